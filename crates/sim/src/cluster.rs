@@ -143,6 +143,10 @@ impl Cluster {
         self.boot(name, role, name, ms).await;
     }
 
+    pub fn kill_all(&self) {
+        self.named(|_| true).iter().for_each(|name| self.kill(name));
+    }
+
     pub async fn restart_all(&self) {
         let names = self.named(|_| true);
         names.iter().for_each(|name| self.kill(name));

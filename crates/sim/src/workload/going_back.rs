@@ -53,8 +53,10 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
     world.store.all_writes_landed().await;
     cluster.excuses_stops.store(false, Relaxed);
     cluster.goes_back.store(false, Relaxed);
-    cluster.restart_all().await;
 
+    // A slot that has landed in the copy may prove the loss, and a delete may have taken a copy of one.
+    persist(|| cluster.recover(tree.name)).await.map_or_else(|error| assert!(overtakes, "{error}"), drop);
+    cluster.restart_all().await;
     if overtakes && !persist(|| cluster.repair(tree.name)).await.expect("repairing").problems.is_empty() {
         let saved = tree.model.lock().saved().to_vec();
         let _right_or_corrupt = persist(|| async { tree.describe(&cluster.any()).await }).await;

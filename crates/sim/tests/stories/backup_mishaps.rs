@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rootline_protocol::{Code, NodeId};
 use rootline_sim::layout::{Object, is_copy_of_slot, original_of, partition_at};
 use rootline_sim::model::Moment;
@@ -37,9 +36,15 @@ fn copies_in(world: &World, folder: &str) -> Vec<String> {
         .collect()
 }
 
-fn slots(world: &World) -> Vec<(String, Bytes)> {
-    let read = |key: String| (key.clone(), world.store.bucket.lock().get(&key).unwrap().1);
-    world.stored(Object::FolderSlot).into_iter().map(read).collect()
+/// A copy has a plain fence in a receipt's place, which says the same of its epoch.
+fn slots(world: &World) -> Vec<(String, String)> {
+    world.stored(Object::FolderSlot).into_iter().map(|key| (key.clone(), header_of(world, &key))).collect()
+}
+
+fn header_of(world: &World, slot: &str) -> String {
+    let text = world.inspect(slot).replace("kind: Receipt", "kind: Fence");
+    let (start, end) = (text.find("SlotHeader").unwrap(), text.find("voucher").unwrap());
+    text[start..end].to_owned()
 }
 
 /// Puts another store's tree in the place of this one.
@@ -130,8 +135,10 @@ fn what_a_dead_backup_of_a_lost_history_has_left_is_never_restored() {
                     back_up(&tree).await.unwrap();
                 }
                 assert_eq!(copies_in(&world, "/displaced/"), [""; 0]);
-                let copy = |key| world.store.bucket.lock().get(&format!("backups/main/{key}")).unwrap().1;
-                assert!(kept.iter().all(|(key, bytes)| copy(key) == bytes));
+                assert!(
+                    kept.iter()
+                        .all(|(key, header)| header_of(&world, &format!("backups/main/{key}")) == *header)
+                );
             }
 
             lose_the_store(&tree).await;

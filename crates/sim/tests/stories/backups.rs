@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rootline_engine::{Copied, Settings};
 use rootline_protocol::{Code, Result};
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, is_copy_of_slot};
 use rootline_sim::model::Moment;
 use rootline_sim::workload::{fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, Verb, World};
@@ -86,7 +86,7 @@ fn a_backup_beside_appends_and_faults_holds_all_that_was_acknowledged_and_no_orp
             wait(2.0).await;
             persist(|| back_up(&tree)).await.unwrap()
         };
-        let ((backup, acknowledged), ()) = futures::join!(take_two, zigzag(&mut pens, 200));
+        let ((backup, acknowledged), ()) = futures::join!(take_two, zigzag(&mut pens, 400));
         world.store.faults.lock().rates.clear();
         assert!(backup.nodes < tree.model.lock().saved().len() as u64, "the appends ended first");
         let is_write_to_tree =
@@ -163,11 +163,12 @@ fn a_backup_whose_files_are_collected_under_it_takes_a_later_snapshot() {
     stories(0..2, |world| async move {
         let (tree, mut pens) = three_partitions(&world, Duration::ZERO).await;
         zigzag(&mut pens, 9).await;
-        let copy = hold(&world, "backup", |request| request.reads(Object::Slot) && request.range.is_none());
+        // It looks for its own copy of a piece, and then reads the piece.
+        let copy = hold(&world, "backup", |request| is_copy_of_slot(request.key.as_ref()));
         let overtake = async {
             copy.sprung().await;
             let slot = world.commits().remove(0);
-            while exists(&world, &slot) {
+            while !world.copies_of(&slot).is_empty() {
                 zigzag(&mut pens, 3).await;
             }
             copy.release();

@@ -12,15 +12,18 @@ use rootline_sim::world::{Request, World};
 
 use crate::kit::*;
 
-/// Runs `check` while one object is damaged, with `query-0`'s caches empty, and then mends it.
-async fn while_damaged(tree: &Tree, key: &str, damage: impl FnOnce(&mut Vec<u8>), check: impl AsyncFnOnce()) {
+/// Runs `check` while every copy of one object is damaged, with `query-0`'s caches empty, and then mends it.
+async fn while_damaged(tree: &Tree, key: &str, damage: impl Fn(&mut Vec<u8>), check: impl AsyncFnOnce()) {
     let bucket = &tree.world().store.bucket;
-    let (_, sound) = bucket.lock().get(key).unwrap();
-    bucket.lock().damage(key, damage);
+    let copies = tree.world().copies_of(key);
+    let sound = bucket.lock().clone();
+    copies.iter().for_each(|key| bucket.lock().damage(key, &damage));
     *tree.cluster.excuses_corrupt.lock() = true;
     tree.cluster.restart("query-0").await;
     check().await;
-    bucket.lock().damage(key, |bytes| *bytes = sound.to_vec());
+    copies
+        .iter()
+        .for_each(|key| bucket.lock().damage(key, |bytes| *bytes = sound.get(key).unwrap().1.to_vec()));
 }
 
 async fn assert_verify_names(tree: &Tree, key: &str) {
@@ -72,6 +75,24 @@ fn a_flipped_bit_anywhere_is_named_by_verify_and_never_changes_a_path() {
 }
 
 #[test]
+fn a_flipped_bit_in_one_copy_of_a_slot_fails_no_query_and_is_repaired() {
+    stories(0..2, |world| async move {
+        let (tree, pen) = runs_and_log(&world).await;
+        tree.cluster.kill("ingest-0");
+        for key in world.commits().iter().flat_map(|slot| world.copies_of(slot)) {
+            let size = world.store.bucket.lock().get(&key).unwrap().1.len();
+            for at in (0..size).step_by(23) {
+                world.store.bucket.lock().damage(&key, |bytes| bytes[at] ^= 1 << (at % 8));
+                tree.cluster.restart("query-0").await;
+                tree.path("query-0", pen.leaf()).await.unwrap();
+                assert_verify_names(&tree, &key).await;
+                assert_eq!(tree.cluster.repair("main").await.unwrap().problems, [""; 0]);
+            }
+        }
+    });
+}
+
+#[test]
 fn a_truncated_or_missing_file_is_named_and_gives_corrupt() {
     story(|world| async move {
         let (tree, pen) = runs_and_log(&world).await;
@@ -117,7 +138,7 @@ fn verify_names_a_slot_that_is_missing_from_the_middle_of_the_log() {
     story(|world| async move {
         let (tree, _) = runs_and_log(&world).await;
         let key = world.commits().remove(0);
-        world.store.bucket.lock().delete(&key);
+        world.lose(&key);
         assert_verify_names(&tree, &key).await;
     });
 }
@@ -133,7 +154,8 @@ fn a_hole_in_a_log_gives_corrupt_and_no_shorter_log() {
             let seen = world.commits().len();
             pen.write_slowly(width + 1).await;
             let (hole, sound) = (&world.commits()[seen..seen + width], world.store.bucket.lock().clone());
-            hole.iter().for_each(|key| world.store.bucket.lock().delete(key));
+            let lost = Vec::from_iter(hole.iter().flat_map(|key| world.copies_of(key)));
+            hole.iter().for_each(|key| world.lose(key));
             *cluster.excuses_corrupt.lock() = true;
 
             // While the owner has the lost slots' starts, an answer may still be whole.
@@ -159,7 +181,7 @@ fn a_hole_in_a_log_gives_corrupt_and_no_shorter_log() {
             assert_corrupt(pen.attempt("ingest-0", 5).await.unwrap(), &hole[0]);
             assert!(!exists(&world, &hole[0]), "a fence has filled the hole");
 
-            for key in hole {
+            for key in &lost {
                 let bytes = sound.get(key).unwrap().1;
                 world.store.bucket.lock().put(&key.as_str().into(), bytes, &Default::default(), 0).unwrap();
             }
@@ -174,7 +196,7 @@ fn a_tree_whose_log_has_a_hole_can_be_dropped() {
     story(|world| async move {
         let (tree, _) = runs_and_log(&world).await;
         let key = world.commits().remove(0);
-        world.store.bucket.lock().delete(&key);
+        world.lose(&key);
         tree.drop_tree().await;
         Pen::start(&tree.create_again(1).await, 5).await;
     });
@@ -235,7 +257,7 @@ fn a_false_link_under_a_good_checksum_gives_corrupt_and_no_path() {
         let [_, leaf] = three_streams(&tree).await.map(|pen| pen.leaf());
         let (key, head) = head_of(&tree, leaf).await;
         let check = async || assert_eq!(tree.path("query-0", leaf).await.unwrap_err().code, Code::Corrupt);
-        while_damaged(&tree, &key, |bytes| forge_links(&mut bytes[head]), check).await;
+        while_damaged(&tree, &key, |bytes| forge_links(&mut bytes[head.clone()]), check).await;
     });
 }
 
@@ -259,7 +281,7 @@ fn a_merge_whose_nodes_do_not_balance_is_not_published() {
             assert!(exists(&world, &key), "the input was replaced");
             assert_verify_names(&tree, &key).await;
         };
-        while_damaged(&tree, &key, |bytes| forge_links(&mut bytes[head]), check).await;
+        while_damaged(&tree, &key, |bytes| forge_links(&mut bytes[head.clone()]), check).await;
         cluster.add(Role::Compact).await;
         assert_intact(&tree).await;
         assert!(!exists(&world, &key), "the mended input is merged");

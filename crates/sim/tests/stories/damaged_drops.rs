@@ -16,7 +16,7 @@ use crate::kit::*;
 type Damage = fn(&World);
 
 fn flip(world: &World, key: &str) {
-    world.store.bucket.lock().damage(key, |bytes| bytes[9] ^= 1);
+    world.copies_of(key).iter().for_each(|key| world.store.bucket.lock().damage(key, |bytes| bytes[9] ^= 1));
 }
 
 async fn merged(world: &Arc<World>) -> (Arc<Tree>, Pen) {
@@ -39,7 +39,7 @@ fn a_damaged_tree_is_dropped_under_its_writer_and_restored() {
         (8, |world| flip(world, world.commits().last().unwrap())),
         (8, |world| {
             let key = world.commits().into_iter().nth_back(4).unwrap();
-            world.store.bucket.lock().delete(&key);
+            world.lose(&key);
         }),
         (8, |world| {
             let key = world.stored(Object::Manifest).remove(0);
@@ -81,7 +81,7 @@ fn a_damaged_tree_is_dropped_under_its_writer_and_restored() {
 
 #[test]
 fn verify_names_the_fence_or_the_name_that_stops_a_backup() {
-    for object in [Object::Slot, Object::StreamName] {
+    for object in [Object::FolderSlot, Object::StreamName] {
         stories(0..2, |world| async move {
             let (tree, _) = merged(&world).await;
             let open = |node: Node| async move { node.open_named_stream("main", "job").await };

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use rootline_engine::Settings;
 use rootline_protocol::{Code, Role};
 use rootline_sim::Tree;
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::{assert_no_garbage, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, Trap, Verb, World};
 
@@ -37,9 +37,9 @@ fn hold_write(world: &World, object: Object, earlier: usize) -> Trap {
     hold(world, "compact-0", move |request| request.writes(object) && writes.fetch_add(1, Relaxed) >= earlier)
 }
 
-/// The compact node gets no warning from its witness, and is left alone with the copy until its deletes are due.
+/// The collectors get no warning from their witnesses, and are left alone with the copy until its deletes are due.
 async fn assert_spares(tree: &Tree, copy: Backup) {
-    ["ingest-0", "query-0"].iter().for_each(|name| tree.cluster.kill(name));
+    tree.cluster.kill("query-0");
     copy.restore_unwitnessed(tree);
     wait(20.0).await;
     assert_intact(tree).await;
@@ -49,9 +49,13 @@ async fn assert_spares(tree: &Tree, copy: Backup) {
 fn no_garbage_is_deleted_from_a_copy_that_needs_it() {
     story(|world| async move {
         let (tree, _) = with_grace(&world).await;
-        let copy = Backup::of(&tree);
+        let (copy, slots) = (Backup::of(&tree), world.commits());
         wait(11.0).await;
-        assert!(!world.stored(Object::Data).is_empty() && !world.commits().is_empty());
+        assert!(
+            !world.stored(Object::Data).is_empty()
+                && world.commits().is_empty()
+                && slots.iter().all(|slot| exists(&world, slot))
+        );
         assert_spares(&tree, copy).await;
     });
 }
@@ -96,11 +100,17 @@ fn a_copy_from_before_a_drop_is_not_closed_by_a_write_that_was_on_its_way() {
         story(|world| async move {
             let (tree, _) = with_grace(&world).await;
             wait(60.0).await;
-            let (copy, write) = (Backup::of(&tree), hold_write(&world, Object::Manifest, earlier));
-            drop_unchecked(&tree).await;
-            write.sprung().await;
-            write.release();
-            assert_spares(&tree, copy).await;
+            let (copy, writes) = (Backup::of(&tree), AtomicUsize::new(0));
+            let write = world.store.trap_all(Mishap::SlowRequest, move |request| {
+                request.writes(Object::Manifest) && writes.fetch_add(1, Relaxed) >= earlier
+            });
+            let drop_it =
+                tree.cluster.call("ingest-0", |node| async move { node.drop_tree("main", None).await });
+            let _failed = tokio::join!(biased; drop_it, async {
+                write.sprung().await;
+                write.release();
+                assert_spares(&tree, copy).await;
+            });
         });
     }
 }
@@ -114,8 +124,10 @@ async fn drop_unchecked(tree: &Tree) {
 fn a_watermark_that_was_on_its_way_does_not_make_a_copy_corrupt() {
     for earlier in 0..2 {
         story(|world| async move {
-            let (tree, _) = with_grace(&world).await;
+            let (tree, mut pen) = with_grace(&world).await;
             let (copy, write) = (Backup::of(&tree), hold_write(&world, Object::Watermark, earlier));
+            // Only a merge of runs leaves garbage in the partition.
+            pen.write_slowly(4).await;
             write.sprung().await;
             write.release();
             assert_spares(&tree, copy).await;
@@ -219,20 +231,24 @@ fn a_tree_whose_manifest_has_gone_back_can_be_dropped() {
 #[test]
 fn a_manifest_that_is_begun_again_gives_no_files_name_again() {
     story(|world| async move {
-        let (tree, mut pen) = with_grace(&world).await;
+        let (tree, _) = with_grace(&world).await;
         wait(3.0).await;
         let (cluster, file) = (&tree.cluster, world.stored(Object::Data).remove(0));
         let bytes = bytes_at(&world, &file);
         ["ingest-0", "compact-0"].iter().for_each(|name| cluster.kill(name));
         let manifest = world.stored(Object::Manifest).remove(0);
         world.store.bucket.lock().delete(&manifest);
-        cluster.restart("ingest-0").await;
+        *cluster.excuses_corrupt.lock() = true;
         cluster.restart("query-0").await;
-        pen.write(5).await;
+        assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+        cluster.recover("main").await.unwrap();
+        *tree.model.lock() = Default::default();
+        cluster.restart("ingest-0").await;
+        Pen::start(&tree, 5).await;
         cluster.restart("compact-0").await;
         wait(8.0).await;
         assert_eq!(bytes_at(&world, &file), bytes);
-        assert!(world.stored(Object::Data).len() > 1, "the log was not merged again");
+        assert!(world.stored(Object::Data).len() > 1, "the new log was not merged");
         read_back(&tree).await;
     });
 }
@@ -246,7 +262,8 @@ fn a_lost_manifest_gives_corrupt_although_only_its_files_are_left() {
         fall_silent(&cluster).await;
         *cluster.excuses_corrupt.lock() = true;
         cluster.excuses_stops.store(true, Relaxed);
-        let lost = [Object::Manifest, Object::Watermark, Object::Slot].map(|object| world.stored(object));
+        let lost = [Object::Manifest, Object::Watermark, Object::Slot, Object::FolderSlot]
+            .map(|object| world.stored(object));
         lost.concat().iter().for_each(|key| world.store.bucket.lock().delete(key));
         cluster.restart_all().await;
         assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
@@ -293,22 +310,28 @@ fn an_upload_that_lands_in_a_copy_from_before_the_first_append_is_no_damage() {
     });
 }
 
+/// The first copies are deleted a pass before the second.
 #[test]
-fn a_delete_that_a_restore_overtakes_gives_corrupt_and_no_smaller_tree() {
-    story(|world| async move {
-        let (tree, _) = with_grace(&world).await;
-        let (cluster, copy) = (&tree.cluster, Backup::of(&tree));
-        let deletes = hold(&world, "compact-0", |request| {
-            request.verb == Verb::Delete && request.concerns(Object::Slot)
+fn a_delete_of_slots_that_a_restore_overtakes_costs_no_node() {
+    for copy_number in 0..2 {
+        story(|world| async move {
+            let (tree, mut pen) = with_grace(&world).await;
+            let (cluster, copy) = (&tree.cluster, Backup::of(&tree));
+            let deletes = world.store.trap_all(Mishap::SlowRequest, move |request| {
+                request.verb == Verb::Delete
+                    && SlotKey::parse(request.key.as_ref())
+                        .is_some_and(|slot| slot.keys()[copy_number] == request.key.as_ref())
+            });
+            pen.write_slowly(8).await;
+            deletes.sprung().await;
+            wait(0.1).await;
+            cluster.kill_all();
+            copy.restore_unwitnessed(&tree);
+            deletes.release();
+            wait(1.0).await;
+            cluster.restart_all().await;
+            assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
+            assert_intact(&tree).await;
         });
-        deletes.sprung().await;
-        wait(0.1).await;
-        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
-        copy.restore_unwitnessed(&tree);
-        deletes.release();
-        wait(1.0).await;
-        *cluster.excuses_corrupt.lock() = true;
-        cluster.restart_all().await;
-        assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
-    });
+    }
 }

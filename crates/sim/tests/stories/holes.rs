@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Result, Role, SearchQuery};
-use rootline_sim::layout::Object;
-use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Bucket, World};
+use rootline_sim::layout::{Object, SlotKey, is_log};
+use rootline_sim::workload::{fall_silent, read_back};
+use rootline_sim::world::{Bucket, Verb, World};
 use rootline_sim::{Tree, persist};
 
 use crate::backups::{back_up, lose_the_store};
@@ -25,18 +25,20 @@ async fn busy_log(world: &Arc<World>) -> (Arc<Tree>, Pen) {
     (tree, pen)
 }
 
-/// Returns the store as it was.
+/// Deletes every copy of each. Returns the store as it was.
 fn lose(world: &World, keys: &[String]) -> Bucket {
-    let mut bucket = world.store.bucket.lock();
-    let sound = bucket.clone();
-    keys.iter().for_each(|key| bucket.delete(key));
+    let sound = world.store.bucket.lock().clone();
+    keys.iter().for_each(|key| world.lose(key));
     sound
 }
 
 fn put_back(world: &World, keys: &[String], sound: &Bucket) {
-    for key in keys {
-        let bytes = sound.get(key).unwrap().1;
-        world.store.bucket.lock().put(&key.as_str().into(), bytes, &Default::default(), 0).unwrap();
+    for key in
+        keys.iter().flat_map(|key| SlotKey::parse(key).map_or(vec![key.clone()], |slot| slot.keys().into()))
+    {
+        if let Ok((_, bytes)) = sound.get(&key) {
+            world.store.bucket.lock().put(&key.into(), bytes, &Default::default(), 0).unwrap();
+        }
     }
 }
 
@@ -88,37 +90,81 @@ fn a_wide_gap_gives_corrupt_to_a_reader_that_has_just_proven_the_log() {
 }
 
 #[test]
-fn a_repair_sets_aside_only_what_a_restore_can_have_left_and_keeps_its_bytes() {
-    for later_slots in [2, 3] {
+fn no_repair_gives_up_the_slots_after_a_gap_and_a_recovery_gives_up_no_others() {
+    for (later_slots, is_owner_killed) in [(2, true), (3, true), (30, true), (30, false)] {
         stories(0..2, |world| async move {
-            let (tree, _) = busy_log(&world).await;
-            tree.cluster.kill("ingest-0");
+            let (tree, mut pen) = busy_log(&world).await;
+            let (cluster, kept) = (&tree.cluster, tree.model.lock().now());
+            for _ in 0..=later_slots {
+                pen.write(1).await;
+            }
+            cluster.excuses_stops.store(true, Relaxed);
+            if is_owner_killed {
+                cluster.kill("ingest-0");
+            }
             let commits = world.commits();
             let (hole, later) = commits[commits.len() - later_slots - 1..].split_at(1);
-            let sound = lose(&world, hole);
-            // They were acknowledged, so the operator has to give them up.
-            assert!(tree.cluster.repair("main").await.unwrap().problems[0].contains(&hole[0]));
-            lose(&world, &world.stored(Object::LogEnd));
+            lose(&world, hole);
+            assert!(cluster.repair("main").await.unwrap().problems[0].contains(&hole[0]));
+            assert!(later.iter().all(|key| exists(&world, key)));
 
-            let found = tree.cluster.repair("main").await.unwrap();
-            if later_slots == 3 {
-                assert!(found.problems[0].contains(&hole[0]) && later.iter().all(|key| exists(&world, key)));
-                return;
-            }
-            assert!(found.problems.is_empty() && found.repairs[0].contains(&hole[0]), "{found:?}");
-            let bytes = |key: &String| world.store.bucket.lock().get(key).unwrap().1;
-            let kept: Vec<_> = world.stored(Object::SetAside).iter().map(bytes).collect();
-            assert!(later.iter().all(|key| kept.contains(&sound.get(key).unwrap().1)));
+            let done = cluster.recover("main").await.unwrap();
+            assert!(done.given_up.len() == 1 && done.given_up[0].cause.contains(&hole[0]), "{done:?}");
+            let commit = |node: Node| async move { node.open_stream("main").await.map(drop) };
+            cluster.call("ingest-0", commit).await.expect_err("the owner goes on from what was given up");
+            assert!(cluster.recover("main").await.unwrap().given_up.is_empty());
+            tree.model.lock().go_back_to(kept);
+            cluster.restart_all().await;
+            *cluster.excuses_corrupt.lock() = false;
+            cluster.add(Role::Compact).await;
+            Pen::start(&tree, 5).await.write_slowly(3).await;
+            assert_intact(&tree).await;
         });
     }
 }
 
+/// The copies that are lost take turns.
+fn lose_one_copy_of_each(world: &World, slots: &[String], first_copy: usize) -> Vec<String> {
+    let lost = Vec::from_iter(
+        slots.iter().zip(first_copy..).map(|(slot, copy)| world.copies_of(slot).remove(copy % 2)),
+    );
+    lost.iter().for_each(|key| world.store.bucket.lock().delete(key));
+    lost
+}
+
 #[test]
-fn the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it() {
+fn the_loss_of_one_copy_of_each_slot_costs_nothing_and_a_repair_writes_them_again() {
     story(|world| async move {
         let (tree, mut pen) = busy_log(&world).await;
-        wait(4.0).await;
+        *tree.cluster.excuses_corrupt.lock() = false;
+        tree.cluster.kill_all();
+        let slots = world.commits();
+        let lost = lose_one_copy_of_each(&world, &slots, 0);
+        let found = tree.cluster.verify("main").await.unwrap();
+        // Whoever reads the last slots writes their second copies.
+        let is_named = |key: &String| found.mendable.iter().any(|problem| problem.contains(key));
+        assert!(
+            found.nodes == 85 && lost.iter().all(|key| is_named(key) || exists(&world, key)),
+            "{found:?}"
+        );
+        assert!(found.problems.len() > 40 && found.problems.len() == found.mendable.len());
+        assert_eq!(tree.cluster.repair("main").await.unwrap().problems, [""; 0]);
+
+        lose_one_copy_of_each(&world, &slots, 1);
+        tree.cluster.restart_all().await;
+        pen.write(5).await;
+        tree.cluster.add(Role::Compact).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn the_loss_of_both_copies_of_an_ended_epochs_last_slots_gives_corrupt_and_no_repair_hides_it() {
+    story(|world| async move {
+        let (tree, mut pen) = busy_log(&world).await;
         let last = Vec::from_iter(world.commits().into_iter().rev().take(3));
+        tree.cluster.restart("ingest-0").await;
+        Pen::open(&tree, "query-0").await;
         tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
         let sound = lose(&world, &last);
         tree.cluster.restart_all().await;
@@ -134,7 +180,7 @@ fn the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it() {
 }
 
 #[test]
-fn a_replaced_owner_that_lives_on_lets_its_successor_record_the_end() {
+fn a_replaced_owner_that_lives_on_writes_nothing_and_its_successors_last_slot_is_stored_twice() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [2, 1, 0]).await;
         let mut pen = Pen::start(&tree, 5).await;
@@ -145,14 +191,13 @@ fn a_replaced_owner_that_lives_on_lets_its_successor_record_the_end() {
         pen.write_slowly(20).await;
         wait(6.0).await;
         let idle = world.store.requests_during(wait(10.0)).await;
-        assert!(!idle.iter().any(|request| request.writes(Object::LogEnd)));
+        assert!(!idle.iter().any(|request| request.is_write() && !request.concerns(Object::Roster)));
 
         let last = [world.commits().pop().unwrap()];
         cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
-        *cluster.excuses_corrupt.lock() = true;
-        lose(&world, &last);
+        lose_one_copy_of_each(&world, &last, world.dice.roll(0..2));
         cluster.restart_all().await;
-        assert_names(tree.describe("query-0").await, &last[0]);
+        read_back(&tree).await;
     });
 }
 
@@ -192,7 +237,9 @@ fn a_lost_stream_name_is_reported_and_gives_the_same_stream() {
 
 #[test]
 fn a_replaced_owner_acknowledges_nothing_although_its_successors_fence_is_lost() {
-    for is_merged in [false, true] {
+    for (is_merged, lost_key) in
+        [false, true].into_iter().flat_map(|is_merged| [0, 1, 2].map(|key| (is_merged, key)))
+    {
         story(|world| async move {
             let (cluster, tree) = scene(&world, [1, 1, usize::from(is_merged)]).await;
             cluster.excuses_stops.store(true, Relaxed);
@@ -200,16 +247,16 @@ fn a_replaced_owner_acknowledges_nothing_although_its_successors_fence_is_lost()
             let mut pen = Pen::start(&tree, 5).await;
             let write = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
             let late = pen.attempt("ingest-0", 5);
-            write.sprung().await;
+            let slot = SlotKey::parse(write.sprung().await.key.as_ref()).unwrap();
             cluster.pause("ingest-0");
             cluster.add(Role::Ingest).await;
             wait(2.0).await;
             Pen::start(&tree, 5).await;
             wait(1.5).await;
 
-            let commits = world.commits();
-            let fence = world.stored(Object::Slot).into_iter().rfind(|key| !commits.contains(key));
-            lose(&world, &[fence.unwrap()]);
+            let fence = &slot.keys()[lost_key];
+            assert!(world.is_fence(fence));
+            world.store.bucket.lock().delete(fence);
             cluster.kill("ingest-1");
             write.release();
             cluster.resume("ingest-0");
@@ -230,7 +277,7 @@ fn a_reader_goes_on_after_the_loss_of_the_last_merged_fence() {
         while !world.commits().is_empty() {
             wait(0.1).await;
         }
-        lose(&world, &world.stored(Object::Slot)[1..]);
+        lose(&world, &world.stored(Object::FolderSlot)[1..]);
         tree.describe("query-0").await.unwrap();
     });
 }
@@ -248,7 +295,7 @@ fn a_lost_fence_makes_a_token_corrupt_until_it_is_put_back_and_never_lost() {
         }
         fall_silent(&cluster).await;
         *cluster.excuses_corrupt.lock() = true;
-        let fences = world.stored(Object::Slot);
+        let fences = world.stored(Object::FolderSlot);
         let sound = lose(&world, &fences[1..2]);
         cluster.restart("query-0").await;
 
@@ -321,15 +368,17 @@ fn an_object_that_is_no_descriptor_hides_no_tree() {
 }
 
 #[test]
-fn the_loss_of_the_last_slot_shows_although_every_node_ends_at_its_acknowledgement() {
-    story(|world| async move {
-        let (tree, _) = busy_log(&world).await;
-        tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
-        let last = [world.commits().pop().unwrap()];
-        lose(&world, &last);
-        tree.cluster.restart_all().await;
-        assert_names(tree.describe("query-0").await, &last[0]);
-    });
+fn the_loss_of_a_copy_of_the_last_slot_costs_nothing_although_every_node_ends_at_its_acknowledgement() {
+    for copy in 0..2 {
+        story(|world| async move {
+            let (tree, _) = busy_log(&world).await;
+            tree.cluster.kill_all();
+            lose_one_copy_of_each(&world, &[world.commits().pop().unwrap()], copy);
+            tree.cluster.restart_all().await;
+            assert_eq!(tree.describe("query-0").await.unwrap().nodes, 85);
+            read_back(&tree).await;
+        });
+    }
 }
 
 #[test]
@@ -347,7 +396,7 @@ fn a_fence_that_is_lost_among_others_is_named_by_verify_and_by_an_old_view() {
         }
         fall_silent(&cluster).await;
         *cluster.excuses_corrupt.lock() = true;
-        let fences = world.stored(Object::Slot);
+        let fences = world.stored(Object::FolderSlot);
         let sound = lose(&world, &fences[1..2]);
 
         assert_names(tree.describe("query-1").await, &fences[0]);
@@ -380,7 +429,7 @@ fn a_damaged_second_record_of_a_name_is_reported_and_mended_by_its_next_use() {
 
 #[test]
 fn a_restored_tree_shows_the_loss_of_its_last_slot_or_its_manifest() {
-    for (compact_nodes, object) in [(0, Object::Slot), (1, Object::Manifest)] {
+    for (compact_nodes, object) in [(0, Object::FolderSlot), (1, Object::Manifest)] {
         stories(0..2, |world| async move {
             let (cluster, tree) = scene(&world, [1, 1, compact_nodes]).await;
             Pen::start(&tree, 5).await;
@@ -402,7 +451,9 @@ fn what_the_store_lists_and_then_denies_is_not_taken_for_absent() {
     let kinds = [
         [Object::Descriptor, Object::UsedName],
         [Object::StreamName, Object::StreamNameCopy],
-        [Object::Slot, Object::LogEnd],
+        [Object::Slot, Object::FolderSlot],
+        [Object::Slot, Object::LogMarker],
+        [Object::Manifest, Object::FolderSlot],
     ];
     for denied in kinds {
         stories(0..2, |world| async move {
@@ -426,7 +477,7 @@ fn what_the_store_lists_and_then_denies_is_not_taken_for_absent() {
     }
 }
 
-/// The last slot is not acknowledged, so the record of the log's end does not cover it.
+/// The listing that would show the gap ends only after it is filled, and another reading has passed a part of the rest.
 #[test]
 fn a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown() {
     story(|world| async move {
@@ -434,25 +485,20 @@ fn a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown() {
         let mut pen = Pen::start(&tree, 5).await;
         tree.describe("query-1").await.unwrap();
         pen.write(1).await;
-        let (hole, acknowledged) = ([world.commits().pop().unwrap()], pen.write(1).await);
-        let record = hold(&world, "ingest-0", |request| request.writes(Object::LogEnd));
-        pen.attempt("ingest-0", 1);
-        record.sprung().await;
-        cluster.kill("ingest-0");
-        let (last, shown) = (world.commits().pop().unwrap(), pen.leaf());
+        let hole = [world.commits().pop().unwrap()];
+        pen.write(1).await;
+        let shown = pen.write(1).await;
         tree.path("query-0", shown).await.unwrap();
+        cluster.kill("ingest-0");
 
         let sound = lose(&world, &hole);
-        let proof = hold(&world, "query-1", |request| request.reads(Object::LogEnd));
+        let proof =
+            hold(&world, "query-1", |request| request.verb == Verb::List && is_log(request.key.as_ref()));
         let fill_the_gap = async {
             proof.sprung().await;
             wait(0.2).await;
             put_back(&world, &hole, &sound);
-            let read = hold(&world, "query-1", move |request| request.key.as_ref() == last);
-            tree.path("query-1", acknowledged).await.unwrap();
             proof.release();
-            wait(0.5).await;
-            read.release();
         };
         futures::join!(tree.path("query-1", shown), fill_the_gap).0.unwrap();
     });

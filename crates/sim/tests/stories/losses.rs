@@ -2,16 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::time::Duration;
 
 use bytes::Bytes;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Role};
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, Trap, World};
 use rootline_sim::{Tree, persist};
-use tokio::time::timeout;
 
 use crate::kit::*;
 
@@ -160,35 +158,40 @@ fn a_first_manifest_that_lands_in_a_lost_ones_place_gives_corrupt_and_costs_no_f
     });
 }
 
+/// Its owner has died with both copies on their way. The successors' epochs are merged, or not yet.
 #[test]
-fn a_commit_that_lands_in_a_lost_fences_place_adds_no_node_and_verify_asks_for_the_fence() {
-    story(|world| async move {
-        let (tree, mut pen) = merged(&world).await;
-        let cluster = &tree.cluster;
-        let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
-        pen.attempt("ingest-0", 5);
-        let slot = commit.sprung().await.key.to_string();
-        cluster.kill("ingest-0");
-        // The manifest names only the last fence.
-        for _ in 0..2 {
-            let owner = cluster.add(Role::Ingest).await;
-            Pen::start(&tree, 5).await;
-            fall_silent(cluster).await;
-            cluster.kill(&owner);
-        }
+fn a_commit_that_lands_in_a_lost_fences_place_adds_no_node_and_hides_none() {
+    for (compact_nodes, successors) in [(0, 1), (0, 2), (1, 1), (1, 2)] {
+        for lost_key in 0..3 {
+            stories(0..2, |world| async move {
+                let (cluster, tree) = scene(&world, [1, 1, compact_nodes]).await;
+                let mut pen = Pen::start(&tree, 5).await;
+                let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+                pen.attempt("ingest-0", 5);
+                let slot = SlotKey::parse(commit.sprung().await.key.as_ref()).unwrap();
+                cluster.kill("ingest-0");
+                for _ in 0..successors {
+                    let owner = cluster.add(Role::Ingest).await;
+                    Pen::start(&tree, 5).await;
+                    fall_silent(&cluster).await;
+                    cluster.kill(&owner);
+                }
+                let fence = &slot.keys()[lost_key];
+                assert!(world.is_fence(fence));
+                world.store.bucket.lock().delete(fence);
+                commit.release();
+                world.store.all_writes_landed().await;
+                assert!(lost_key == 2 || !world.is_fence(fence));
 
-        let lost = Lost::at(&world, slot);
-        commit.release();
-        world.store.all_writes_landed().await;
-        assert_eq!(world.commits(), [&*lost.key]);
-        cluster.restart_all().await;
-        fall_silent(cluster).await;
-        let found = cluster.verify(tree.name).await.unwrap();
-        assert!(found.problems[0].starts_with("the fence before"), "{:?}", found.problems);
-        lost.put_back(&world);
-        assert!(tree.path("query-0", pen.leaf()).await.is_err_and(|error| error.code == Code::UnknownNode));
-        assert_intact(&tree).await;
-    });
+                cluster.restart_all().await;
+                cluster.add(Role::Compact).await;
+                fall_silent(&cluster).await;
+                assert_eq!(tree.path("query-0", pen.leaf()).await.unwrap_err().code, Code::UnknownNode);
+                read_back(&tree).await;
+                assert_verified(&tree).await;
+            });
+        }
+    }
 }
 
 #[test]
@@ -246,7 +249,7 @@ fn a_descriptor_that_is_lost_under_a_builder_costs_no_streams_name() {
 
 #[test]
 fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
-    for object in [Object::Roster, Object::Witness, Object::LevelsManifest, Object::Slot] {
+    for object in [Object::Roster, Object::Witness, Object::LevelsManifest, Object::FolderSlot] {
         stories(0..2, |world| async move {
             let (tree, mut pen) = merged(&world).await;
             let cluster = &tree.cluster;
@@ -262,7 +265,7 @@ fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
                 }
             }
             pen.write_slowly(12).await;
-            if object == Object::Slot {
+            if object == Object::FolderSlot {
                 cluster.restart_all().await;
                 fall_silent(cluster).await;
                 read_back(&tree).await;
@@ -303,15 +306,17 @@ fn a_descriptor_that_is_lost_just_as_a_bank_is_added_is_no_unknown_tree() {
 /// No append follows, and no member comes or goes.
 #[test]
 fn a_log_is_merged_when_its_lost_slot_is_put_back() {
-    for from_the_end in [1, 2] {
+    for from_the_end in [2, 3] {
         story(|world| async move {
             let (cluster, tree) = scene(&world, [1, 1, 0]).await;
             Pen::start(&tree, 5).await.write_slowly(3).await;
             wait(10.0).await;
-            let lost = Lost::at(&world, world.commits().into_iter().nth_back(from_the_end - 1).unwrap());
+            let slot = world.commits().into_iter().nth_back(from_the_end - 1).unwrap();
+            let lost = Vec::from_iter(world.copies_of(&slot).into_iter().map(|key| Lost::at(&world, key)));
             cluster.add(Role::Compact).await;
             wait(60.0).await;
-            lost.put_back(&world);
+            lost.into_iter().for_each(|copy| copy.put_back(&world));
+            wait(15.0).await;
             fall_silent(&cluster).await;
             assert_no_garbage(&cluster, &[&tree]).await;
         });
@@ -340,62 +345,28 @@ fn a_tree_is_swept_when_its_lost_or_damaged_descriptor_is_put_back() {
     }
 }
 
-#[test]
-fn a_commit_in_a_lost_fences_place_is_not_merged_before_the_fence_is_put_back() {
-    stories(0..1, |world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
-        let mut pen = Pen::start(&tree, 5).await;
-        let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
-        pen.attempt("ingest-0", 5);
-        let slot = commit.sprung().await.key.to_string();
-        cluster.kill("ingest-0");
-        cluster.add(Role::Ingest).await;
-        let leaf = Pen::start(&tree, 5).await.leaf();
-
-        cluster.excuses_stops.store(true, Relaxed);
-        *cluster.excuses_corrupt.lock() = true;
-        let lost = Lost::at(&world, slot);
-        commit.release();
-        world.store.all_writes_landed().await;
-        cluster.restart_all().await;
-        cluster.add(Role::Compact).await;
-        wait(30.0).await;
-        lost.put_back(&world);
-        cluster.restart_all().await;
-        wait(5.0).await;
-        let path = tree.path("query-0", leaf).await.map(drop);
-        assert!(path.is_ok(), "the fence is back, and the log still ends there: {path:?}");
-    });
-}
-
 /// The pen goes on writing to its owner, whose rival's fence is held on its way to the next slot.
 async fn contend(world: &Arc<World>) -> (Arc<Tree>, Pen, [Trap; 2]) {
-    let (cluster, tree) = scene(world, [2, 1, 0]).await;
+    let (_, tree) = scene(world, [2, 1, 0]).await;
     let mut pen = Pen::start(&tree, 5).await;
     let rival = rival_of(&pen.owner);
     let fence = hold(world, &rival, |request| request.writes(Object::Slot));
     let dark = keep_in_the_dark(world, &pen.owner);
-    let contender = cluster.clone();
+    let contender = tree.clone();
     world.spawn(async move {
-        loop {
-            let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
-            if contender.call(&rival, open).await.is_err_and(|error| error.code == Code::Corrupt) {
-                break;
-            }
+        while contender.open_stream(&rival).await.is_err() {
             wait(0.1).await;
         }
     });
     fence.sprung().await;
     pen.via = pen.owner.clone();
-    cluster.excuses_stops.store(true, Relaxed);
-    *cluster.excuses_corrupt.lock() = true;
     (tree, pen, [fence, dark])
 }
 
-/// The owner's later slots look like strays behind that fence.
+/// The owner has won the place and acknowledged it, and perhaps later ones. Then one copy is lost, and the fences arrive.
 #[test]
-fn a_fence_in_a_lost_slots_place_is_neither_built_on_nor_merged() {
-    for later_slots in [0, 2] {
+fn a_fence_in_the_place_of_a_lost_copy_costs_no_node() {
+    for (later_slots, lost_copy) in [(0, 0), (0, 1), (2, 0), (2, 1)] {
         story(|world| async move {
             let (tree, mut pen, [fence, dark]) = contend(&world).await;
             let cluster = &tree.cluster;
@@ -404,88 +375,16 @@ fn a_fence_in_a_lost_slots_place_is_neither_built_on_nor_merged() {
             }
             cluster.kill(&pen.owner);
             dark.release();
-            let lost = Lost::at(&world, world.commits().into_iter().nth_back(later_slots).unwrap());
-            let commits = || Vec::from_iter(world.commits().iter().map(|slot| world.inspect(slot)));
-            let before = commits();
+            let lost = SlotKey::parse(fence.sprung().await.key.as_ref()).unwrap().keys()[lost_copy].clone();
+            assert!(!world.is_fence(&lost));
+            world.store.bucket.lock().delete(&lost);
             fence.release();
             wait(3.0).await;
-            assert!(commits() == before, "a slot was written behind the fence");
-            cluster.add(Role::Compact).await;
-            wait(30.0).await;
-            let refusal = tree.describe("query-0").await.unwrap_err();
-            assert!(refusal.code == Code::Corrupt && refusal.message.contains(&lost.key), "{refusal}");
-            assert!(cluster.repair("main").await.unwrap().problems[0].contains(&lost.key));
-
-            lost.put_back(&world);
-            cluster.restart_all().await;
+            assert!(world.is_fence(&lost));
             tree.path("query-0", pen.leaf()).await.unwrap();
+            cluster.add(Role::Compact).await;
             Pen::start(&tree, 5).await;
-            read_back(&tree).await;
-            assert_verified(&tree).await;
+            assert_intact(&tree).await;
         });
     }
-}
-
-/// The slot's record lands only after the contender has taken over.
-#[test]
-fn a_new_owner_keeps_the_record_of_the_slot_whose_place_its_fence_has_taken() {
-    story(|world| async move {
-        let (tree, mut pen, [fence, _]) = contend(&world).await;
-        let (owner, seen) = (pen.owner.clone(), world.clone());
-        let record = hold(&world, &owner, |request| request.writes(Object::LogEnd));
-        let append = pen.attempt(&owner, 1);
-        record.sprung().await;
-        let lost = Lost::at(&world, world.commits().pop().unwrap());
-        let key = lost.key.clone();
-        let commit = hold(&world, &rival_of(&owner), move |request| {
-            request.writes(Object::Slot) && request.key.as_ref() != key && exists(&seen, &key)
-        });
-        fence.release();
-        commit.sprung().await;
-        record.release();
-        timeout(Duration::from_secs(5), append).await.unwrap().unwrap().unwrap();
-        tree.cluster.kill(&owner);
-        commit.release();
-        wait(3.0).await;
-        let problems = tree.cluster.verify("main").await.unwrap().problems;
-        assert!(problems.iter().any(|problem| problem.contains(&lost.key)), "the loss does not show");
-    });
-}
-
-/// The next slot is another fence, so that all behind the commit looks like strays.
-#[test]
-fn a_commit_in_the_place_of_the_first_of_two_fences_hides_no_loss() {
-    story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
-        let mut pen = Pen::start(&tree, 5).await;
-        let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
-        pen.attempt("ingest-0", 5);
-        let slot = commit.sprung().await.key.to_string();
-        cluster.kill("ingest-0");
-        let key = slot.clone();
-        let next = hold(&world, "ingest-1", move |request| {
-            request.writes(Object::Slot) && request.key.as_ref() != key
-        });
-        cluster.add(Role::Ingest).await;
-        let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
-        while next.catches() == 0 {
-            let _held = timeout(Duration::from_millis(500), cluster.call("ingest-1", open)).await;
-            wait(0.1).await;
-        }
-        cluster.kill("ingest-1");
-        cluster.add(Role::Ingest).await;
-        let leaf = Pen::start(&tree, 5).await.leaf();
-
-        cluster.excuses_stops.store(true, Relaxed);
-        *cluster.excuses_corrupt.lock() = true;
-        let lost = Lost::at(&world, slot);
-        commit.release();
-        wait(1.0).await;
-        cluster.restart_all().await;
-        let refusal = tree.path("query-0", leaf).await.map(drop).unwrap_err();
-        assert!(refusal.code == Code::Corrupt && refusal.message.contains(&lost.key), "{refusal}");
-        lost.put_back(&world);
-        cluster.restart_all().await;
-        tree.path("query-0", leaf).await.unwrap();
-    });
 }

@@ -1,22 +1,26 @@
 //! A failover to an older copy overtakes a request on its way, and no request fails.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::future::join_all;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, NodeId, Result, Role};
-use rootline_sim::layout::{Object, partition_at};
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::{assert_no_garbage, assert_verified, read_back};
 use rootline_sim::world::{Mishap, Request, Verb, World};
 use rootline_sim::{Tree, persist};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::kit::*;
-use crate::restores::Backup;
+use crate::restores::{Backup, recover};
 
 /// Drops a tree whose log is not merged. The store goes back to before that, under the requests that `chooses` picks.
 async fn overtake_a_drop(
@@ -25,6 +29,8 @@ async fn overtake_a_drop(
 ) -> Arc<Tree> {
     let (cluster, tree) = scene(world, [1, 1, 0]).await;
     Pen::start(&tree, 5).await;
+    // A dead owner cannot release its epoch, so the drop fences its log.
+    cluster.kill("ingest-0");
     let (copy, held) = (Backup::of(&tree), hold(world, "query-0", chooses));
     let drop_it = cluster.call("query-0", |node| async move { node.drop_tree("main", None).await });
     let (dropped, ()) = tokio::join!(biased; drop_it, async {
@@ -42,7 +48,7 @@ async fn overtake_a_drop(
 fn a_closing_fence_that_a_restore_overtakes_closes_no_log_of_the_copy() {
     story(|world| async move {
         let tree = overtake_a_drop(&world, |request| request.writes(Object::Slot)).await;
-        assert_eq!(receipts(&world), 2, "the closing fence has landed");
+        assert!(world.stored(Object::Slot).iter().any(|key| world.is_fence(key)), "the fence has landed");
         assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
         Pen::start(&tree, 5).await;
         tree.cluster.add(Role::Compact).await;
@@ -63,29 +69,31 @@ fn a_tree_whose_log_ends_in_an_overtaken_closing_fence_is_backed_up_dropped_and_
     });
 }
 
-/// The first closing fence is lost with the drop, and the listing shows a log that is still open.
+/// The first swap announces the drop, and the second closes the manifest.
 #[test]
-fn a_drop_looks_at_the_descriptor_again_before_it_closes_a_log_a_second_time() {
-    story(|world| async move {
-        let (seen, began) = (world.clone(), std::sync::OnceLock::new());
-        let is_last_listing = move |request: &Request| {
-            let before = *began.get_or_init(|| receipts(&seen));
-            request.verb == Verb::List && receipts(&seen) > before
-        };
-        overtake_a_drop(&world, is_last_listing).await;
-        assert_eq!(receipts(&world), 1);
-    });
+fn no_swap_of_a_drop_that_a_restore_overtakes_closes_a_manifest_of_the_copy() {
+    for earlier in 0..2 {
+        story(|world| async move {
+            let swaps = AtomicUsize::new(0);
+            let is_chosen = move |request: &Request| {
+                request.writes(Object::Manifest) && swaps.fetch_add(1, Relaxed) >= earlier
+            };
+            let tree = overtake_a_drop(&world, is_chosen).await;
+            assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
+            Pen::start(&tree, 5).await;
+            tree.cluster.add(Role::Compact).await;
+            assert_intact(&tree).await;
+        });
+    }
 }
 
 /// Every log is closed, and only the swap that ends the drop is left to notice.
 #[test]
 fn a_drop_whose_last_swap_finds_the_tree_live_fails() {
     story(|world| async move {
-        let (seen, began) = (world.clone(), std::sync::OnceLock::new());
-        let is_last_swap = move |request: &Request| {
-            let before = *began.get_or_init(|| receipts(&seen));
-            request.writes(Object::Descriptor) && receipts(&seen) > before
-        };
+        let swaps = AtomicUsize::new(0);
+        let is_last_swap =
+            move |request: &Request| request.writes(Object::Descriptor) && swaps.fetch_add(1, Relaxed) >= 1;
         let tree = overtake_a_drop(&world, is_last_swap).await;
         assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
     });
@@ -98,11 +106,10 @@ fn deletes(object: Object) -> impl Fn(&Request) -> bool {
 /// Each write and delete that empties a dropped tree is overtaken in turn, with all that are on their way by then.
 #[test]
 fn a_tree_whose_drop_a_copy_lacks_answers_rightly_or_corrupt_and_can_be_dropped_again() {
-    use Object::{Data, Descriptor, LevelsManifest, LogEnd, Manifest, Slot, Spans, StreamName, Watermark};
-    let writes =
-        [(Manifest, 0), (Manifest, 2), (Descriptor, 2)].map(|(object, earlier)| (object, false, earlier));
-    let deletes =
-        [Slot, Data, Watermark, LogEnd, StreamName, Spans, LevelsManifest].map(|object| (object, true, 0));
+    use Object::{Data, Descriptor, LevelsManifest, Manifest, Slot, Spans, StreamName, Watermark};
+    let writes = [(Manifest, 0), (Manifest, 2), (Manifest, 4), (Descriptor, 2)]
+        .map(|(object, earlier)| (object, false, earlier));
+    let deletes = [Slot, Data, Watermark, StreamName, Spans, LevelsManifest].map(|object| (object, true, 0));
     for (object, is_deleted, earlier) in writes.into_iter().chain(deletes) {
         stories(0..2, |world| async move {
             let (tree, mut pen) = built_trunk(&world, Settings::tiny()).await;
@@ -121,8 +128,12 @@ fn a_tree_whose_drop_a_copy_lacks_answers_rightly_or_corrupt_and_can_be_dropped_
                 is_chosen && seen.fetch_add(1, Relaxed) >= earlier
             });
             let drop_it = |node: Node| async move { node.drop_tree("main", None).await };
-            cluster.call("query-0", drop_it).await.unwrap();
-            cluster.restart("compact-0").await;
+            let dropper = cluster.clone();
+            world.spawn(async move {
+                if dropper.call("query-0", drop_it).await.is_ok() {
+                    dropper.restart("compact-0").await;
+                }
+            });
             held.sprung().await;
             wait(0.1).await;
             cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
@@ -151,9 +162,9 @@ fn with_replica() -> Settings {
     Settings { replica_lag: Duration::from_secs(Settings::DEFAULT_REPLICA_LAG_S), ..Settings::tiny() }
 }
 
-/// The collector has the files in memory, and its node ends as soon as it says that it has stopped.
+/// A slot has a second copy. The collector has a run's file in memory, and its node ends as soon as it says that it has stopped.
 #[test]
-fn files_that_overtaken_deletes_take_from_a_copy_are_put_back() {
+fn overtaken_deletes_cost_a_copy_no_node_while_their_collector_lives() {
     for (object, is_witnessed) in [(Object::Slot, false), (Object::Slot, true), (Object::Data, true)] {
         story(|world| async move {
             let settings = Settings { replica_lag: Duration::from_secs(12), ..Settings::tiny() };
@@ -168,11 +179,15 @@ fn files_that_overtaken_deletes_take_from_a_copy_are_put_back() {
                 pen.write_alike(2, None, b"lost").await;
                 wait(1.0).await;
             }
-            let held = hold(&world, "compact-0", move |request| {
+            let held = world.store.trap_all(Mishap::SlowRequest, move |request| {
                 request.verb == Verb::Delete && before.contains(&request.key.to_string())
             });
-            held.sprung().await;
-            ["ingest-0", "query-0"].iter().for_each(|name| cluster.kill(name));
+            let collector = held.sprung().await.caller.to_string();
+            cluster
+                .named(|_| true)
+                .iter()
+                .filter(|name| **name != collector)
+                .for_each(|name| cluster.kill(name));
             wait(0.1).await;
             if is_witnessed {
                 copy.restore(&tree)
@@ -180,9 +195,9 @@ fn files_that_overtaken_deletes_take_from_a_copy_are_put_back() {
                 copy.restore_unwitnessed(&tree)
             }
             held.release();
-            let ended = cluster.call("compact-0", |node| async move { Ok(node.stopped().await) });
+            let ended = cluster.call(&collector, |node| async move { Ok(node.stopped().await) });
             let _or_it_has_not_noticed = timeout(Duration::from_secs(2), ended).await;
-            cluster.kill("compact-0");
+            cluster.kill(&collector);
             cluster.settings.lock().replica_lag = Duration::ZERO;
             assert_intact(&tree).await;
         });
@@ -196,7 +211,7 @@ fn no_delete_harms_a_replica_whose_lag_is_allowed() {
         let (cluster, tree) = scene_with(&world, [1, 1, 1], with_replica()).await;
         let mut pen = Pen::start(&tree, 5).await;
         let (copy, lag) = (Backup::of(&tree), with_replica().replica_lag);
-        let held = hold(&world, "compact-0", |request| {
+        let held = world.store.trap_all(Mishap::SlowRequest, |request| {
             deletes(Object::Slot)(request) || deletes(Object::Data)(request)
         });
         let began = Instant::now();
@@ -233,12 +248,12 @@ fn garbage_waits_for_a_replica_at_no_cost_in_requests_and_is_then_collected() {
     });
 }
 
-/// The copy has the child's log, but not its parent. Each of the owner's writes is overtaken in turn, and it is killed
+/// The copy has the child's log, but not its parent. One copy of its slot is overtaken, or both. Its owner is killed
 /// either before it hears of that or only later. The parent comes from its cache, from a peer's, or from the store.
 #[test]
 fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
     for (owners, is_cached) in [(1, true), (2, true), (1, false)] {
-        for (earlier_writes, is_killed) in [(0, false), (0, true), (1, false), (1, true)] {
+        for (lands_early, is_killed) in [(false, false), (false, true), (true, false), (true, true)] {
             story(|world| async move {
                 let most_cache_bytes = if is_cached { u64::MAX } else { 0 };
                 let settings = Settings { most_cache_bytes, ..Settings::for_memory(256 << 20) };
@@ -251,9 +266,9 @@ fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
                 let copy = Backup::of(&tree);
                 spared.tip = Some(other.write(5).await);
 
-                let (seen, before) = (world.clone(), world.commits().len());
+                let is_first = AtomicBool::new(lands_early);
                 let held = hold(&world, &spared.owner, move |request| {
-                    request.writes(Object::Slot) && seen.commits().len() >= before + earlier_writes
+                    request.writes(Object::Slot) && !is_first.swap(false, Relaxed)
                 });
                 let ids = spared.number(2);
                 let batch = tree.model.lock().batch(ids);
@@ -268,10 +283,9 @@ fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
                     held.release();
                 });
                 wait(0.5).await;
-                cluster.restart_all().await;
+                recover(&tree).await;
                 assert_eq!(persist(|| tree.describe("query-0")).await.unwrap().nodes, 10);
                 cluster.add(Role::Compact).await;
-                // The log passes the slot that the old owner has left.
                 pen_in(&tree, 0).await.write_slowly(3).await;
                 assert_intact(&tree).await;
             });
@@ -281,7 +295,7 @@ fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
 
 /// The slot before the child's is repeated. Its first attempt is still on its way at the restore.
 #[test]
-fn a_slot_that_may_land_a_second_time_gives_a_child_no_footing() {
+fn a_slot_that_lands_a_second_time_before_a_child_hides_no_lost_parent() {
     story(|world| async move {
         let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
         tree.grow_to(2).await;
@@ -291,11 +305,9 @@ fn a_slot_that_may_land_a_second_time_gives_a_child_no_footing() {
         let copy = Backup::of(&tree);
         spared.tip = Some(other.write(5).await);
 
-        let (seen, before) = (world.clone(), world.commits().len());
         let late = world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::Slot));
-        let held = hold(&world, "ingest-0", move |request| {
-            request.writes(Object::Slot) && seen.commits().len() > before
-        });
+        other.write(1).await;
+        let held = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
         let ids = spared.number(2);
         let batch = tree.model.lock().batch(ids);
         let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
@@ -307,13 +319,13 @@ fn a_slot_that_may_land_a_second_time_gives_a_child_no_footing() {
             [late, held].iter().for_each(|trap| trap.release());
         });
         wait(0.5).await;
-        cluster.restart_all().await;
+        assert!(recover(&tree).await);
         assert_eq!(persist(|| tree.describe("query-0")).await.unwrap().nodes, 10);
     });
 }
 
 #[test]
-fn only_a_parent_that_is_younger_than_the_logs_last_slot_costs_a_slot() {
+fn no_parent_in_another_partition_costs_a_slot() {
     for owners in [1, 2] {
         story(|world| async move {
             let (_, tree) = scene_with(&world, [owners, 1, 0], Settings::for_memory(256 << 20)).await;
@@ -321,140 +333,117 @@ fn only_a_parent_that_is_younger_than_the_logs_last_slot_costs_a_slot() {
             wait(2.0).await;
             let (mut pen, mut other) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
             let parent = other.write(5).await;
-            for slots in [2, 1] {
+            for _young_and_then_old in 0..2 {
                 wait(1.0).await;
                 let before = world.commits().len();
                 pen.tip = Some(parent);
                 pen.write(1).await;
-                assert_eq!(world.commits().len() - before, slots);
+                assert_eq!(world.commits().len() - before, 1);
             }
         });
     }
 }
 
-/// Leaves a tree of five nodes, whose next append's record has reached a copy from just before that append.
-async fn overtake_a_record(world: &Arc<World>, is_killed: bool) -> (Arc<Tree>, NodeId) {
-    let (cluster, tree) = scene(world, [1, 1, 0]).await;
-    let mut pen = Pen::start(&tree, 5).await;
-    let (copy, held) = (Backup::of(&tree), hold(world, "ingest-0", |request| request.writes(Object::LogEnd)));
-    let ids = pen.number(2);
-    let _either_way = tokio::join!(biased; tree.append("ingest-0", ids), async {
-        held.sprung().await;
-        let model = tree.model.lock().clone();
-        if is_killed {
-            cluster.kill("ingest-0");
-        }
-        copy.restore_unwitnessed(&tree);
-        if !is_killed {
-            *tree.model.lock() = model;
-        }
-        held.release();
-    });
-    wait(0.5).await;
-    assert!(is_killed || cluster.has_stopped("ingest-0"));
-    cluster.restart_all().await;
-    (tree, pen.leaf())
+/// One copy lands in the store, and the other in a copy of the store from just before. The owner may die at that moment.
+#[test]
+fn a_slot_of_which_a_restore_overtakes_one_copy_is_completed_with_no_recovery() {
+    for (held_copy, is_killed) in [(0, false), (1, false), (0, true), (1, true)] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let key = SlotKey::parse(&slot_of(&world, 0)).unwrap().next().keys()[held_copy].clone();
+            let (copy, held) = (
+                Backup::of(&tree),
+                hold(&world, "ingest-0", move |request| request.is_write() && request.key.as_ref() == key),
+            );
+            let ids = pen.number(2);
+            let _either_way = tokio::join!(biased; tree.append("ingest-0", ids), async {
+                held.sprung().await;
+                wait(0.1).await;
+                let model = tree.model.lock().clone();
+                if is_killed {
+                    cluster.kill("ingest-0");
+                }
+                copy.restore_unwitnessed(&tree);
+                *tree.model.lock() = model;
+                held.release();
+            });
+            assert!(!recover(&tree).await);
+            tree.path("query-0", pen.leaf()).await.unwrap();
+            assert_eq!(tree.describe("query-0").await.unwrap().nodes, 7);
+            Pen::start(&tree, 5).await;
+            cluster.add(Role::Compact).await;
+            assert_intact(&tree).await;
+        });
+    }
 }
 
-#[test]
-fn an_owner_whose_record_a_restore_overtakes_puts_its_slot_back() {
-    story(|world| async move {
-        let (tree, leaf) = overtake_a_record(&world, false).await;
-        tree.path("query-0", leaf).await.unwrap();
-        assert_eq!(tree.describe("query-0").await.unwrap().nodes, 7);
-        Pen::start(&tree, 5).await;
-        tree.cluster.add(Role::Compact).await;
-        assert_intact(&tree).await;
-    });
+/// With no check against the model, which a restore leaves in doubt.
+fn send_unchecked(tree: &Arc<Tree>, via: &str, ids: Range<NodeId>) -> JoinHandle<Result<()>> {
+    let (cluster, via, batch) = (tree.cluster.clone(), via.to_owned(), tree.model.lock().batch(ids));
+    let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+    tree.world().spawn(async move { cluster.call(&via, append).await })
 }
 
 /// The copy is from before the takeover. It may also lack the last slot of the owner before.
 #[test]
-fn an_owner_puts_its_fence_back_too_unless_the_copy_lacks_the_slot_before() {
+fn a_receipt_that_a_restore_overtakes_takes_a_recovery_that_keeps_the_copy() {
     for (compact_nodes, lacks_more) in [(0, false), (1, false), (0, true)] {
         story(|world| async move {
             let (cluster, tree) = scene(&world, [1, 1, compact_nodes]).await;
             let mut pen = Pen::start(&tree, 5).await;
             wait(10.0).await;
-            let mut copy = Backup::of(&tree);
+            let copy = Backup::of(&tree);
             if lacks_more {
-                // The record stays as it is in the copy.
-                let record = hold(&world, "ingest-0", |request| request.writes(Object::LogEnd));
-                pen.attempt("ingest-0", 1);
-                record.sprung().await;
+                pen.write(1).await;
             }
             cluster.kill("ingest-0");
             let owner = cluster.add(Role::Ingest).await;
+            let receipt = hold(&world, &owner, |request| request.writes(Object::FolderSlot));
             wait_until_presumed_dead().await;
-            if !lacks_more {
-                copy = Backup::of(&tree);
-            }
-            let record = hold(&world, &owner, |request| request.writes(Object::LogEnd));
-            let batch = {
-                let ids = pen.number(2);
-                tree.model.lock().batch(ids)
-            };
-            let (caller, via) = (cluster.clone(), owner.clone());
-            let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
-            world.spawn(async move { caller.call(&via, append).await });
-            record.sprung().await;
+            let append = send_unchecked(&tree, &owner, pen.number(2));
+            receipt.sprung().await;
             copy.restore_unwitnessed(&tree);
-            let slots = world.stored(Object::Slot);
-            record.release();
-            wait(1.0).await;
-            assert!(cluster.has_stopped(&owner));
-            if lacks_more {
-                assert_eq!(world.stored(Object::Slot), slots);
-            } else {
-                let found = cluster.verify("main").await.unwrap();
-                assert_eq!((found.nodes, found.problems), (7, vec![]));
-            }
+            *cluster.excuses_corrupt.lock() = true;
+            receipt.release();
+            let _lost_or_refused = append.await;
+            // A receipt past the end shows only once the partition has come that far.
+            assert_eq!(recover(&tree).await, !lacks_more);
+            assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
+            *cluster.excuses_corrupt.lock() = false;
+            Pen::start(&tree, 5).await.write_slowly(3).await;
+            cluster.add(Role::Compact).await;
+            assert_intact(&tree).await;
         });
     }
 }
 
-/// The next slot is on its way too, and lands behind the gap. It has a child of a node in another partition.
+/// Two slots are on their way, and both land in the copy. The second has a child of a node in another log.
 #[test]
-fn an_owner_that_has_written_on_puts_its_slot_back_unless_the_next_has_lost_a_parent() {
-    for (owners, is_parent_lost) in [(1, false), (2, false), (1, true), (2, true)] {
+fn slots_that_a_restore_overtakes_stay_unless_they_have_lost_a_parent() {
+    for is_parent_lost in [false, true] {
         story(|world| async move {
-            let (cluster, tree) = scene_with(&world, [owners, 1, 0], Settings::for_memory(256 << 20)).await;
+            let (cluster, tree) = scene_with(&world, [2, 1, 0], Settings::for_memory(256 << 20)).await;
             tree.grow_to(2).await;
             wait(2.0).await;
             let (mut pen, mut other) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
             pen.write(1).await;
             let (kept, copy) = (other.write(1).await, Backup::of(&tree));
             let (lost, owner) = (other.write(1).await, pen.owner.clone());
-
-            let send = |ids| {
-                let (cluster, owner, batch) = (cluster.clone(), owner.clone(), tree.model.lock().batch(ids));
-                let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
-                world.spawn(async move { cluster.call(&owner, append).await })
-            };
-            let record = hold(&world, &owner, |request| request.writes(Object::LogEnd));
-            send(pen.number(1));
-            record.sprung().await;
-            wait(0.1).await;
-            let slot = hold(&world, &owner, |request| request.writes(Object::Slot));
+            let slots = hold(&world, &owner, |request| request.writes(Object::Slot));
+            send_unchecked(&tree, &owner, pen.number(1));
+            wait(0.2).await;
             pen.tip = Some(if is_parent_lost { lost } else { kept });
-            send(pen.number(1));
-            slot.sprung().await;
-            wait(0.1).await;
+            send_unchecked(&tree, &owner, pen.number(1));
+            wait(0.2).await;
             copy.restore_unwitnessed(&tree);
-            [record, slot].iter().for_each(|trap| trap.release());
+            *cluster.excuses_corrupt.lock() = true;
+            slots.release();
             wait(2.0).await;
-            assert!(cluster.has_stopped(&owner));
-            cluster.restart_all().await;
 
-            if is_parent_lost {
-                let record = world.stored(Object::LogEnd).remove(0);
-                assert_eq!(partition_at(&record), Some(0));
-                assert!(cluster.repair("main").await.unwrap().problems[0].contains(&record));
-                world.store.bucket.lock().delete(&record);
-                cluster.repair("main").await.unwrap();
-            }
+            assert_eq!(recover(&tree).await, is_parent_lost);
             let found = cluster.verify("main").await.unwrap();
-            assert_eq!((found.nodes, found.problems), (if is_parent_lost { 2 } else { 4 }, vec![]));
+            assert_eq!((found.nodes, found.problems), (if is_parent_lost { 3 } else { 4 }, vec![]));
         });
     }
 }
@@ -462,14 +451,14 @@ fn an_owner_that_has_written_on_puts_its_slot_back_unless_the_next_has_lost_a_pa
 /// Another attempt has landed, and the append is acknowledged. The owner may write on, and may notice the failover
 /// before the first attempt arrives.
 #[test]
-fn an_owner_puts_its_slot_back_for_a_record_that_lands_a_second_time() {
+fn a_copy_of_a_slot_that_lands_a_second_time_in_an_older_store_needs_no_recovery() {
     for mishap in [Mishap::SlowRequest, Mishap::LandsLate] {
         for (later_appends, delay) in [(0, 0.0), (3, 0.0), (0, 5.5), (3, 5.0)] {
             story(|world| async move {
                 let (cluster, tree) = scene(&world, [1, 1, 0]).await;
                 let mut pen = Pen::start(&tree, 5).await;
                 let copy = Backup::of(&tree);
-                let first = world.store.trap_next(mishap, |request| request.writes(Object::LogEnd));
+                let first = world.store.trap_next(mishap, |request| request.writes(Object::Slot));
                 let (leaf, model) = (pen.write(2).await, tree.model.lock().clone());
                 for _ in 0..later_appends {
                     pen.write(1).await;
@@ -479,9 +468,8 @@ fn an_owner_puts_its_slot_back_for_a_record_that_lands_a_second_time() {
                 *tree.model.lock() = model;
                 wait(delay).await;
                 first.release();
-                let ended = cluster.call("ingest-0", |node| async move { Ok(node.stopped().await) });
-                _ = timeout(Duration::from_secs(10), ended).await.expect("the owner stops");
-                cluster.restart_all().await;
+
+                assert!(!recover(&tree).await);
                 tree.path("query-0", leaf).await.unwrap();
                 assert_eq!(tree.describe("query-0").await.unwrap().nodes, 7);
                 Pen::start(&tree, 5).await;
@@ -492,11 +480,11 @@ fn an_owner_puts_its_slot_back_for_a_record_that_lands_a_second_time() {
     }
 }
 
-/// Some slots of a busy log land a second time, in a copy that lacks the one before them, and so does the next. The
-/// record of the log's end is either refused there, or on its way too.
+/// Some slots of a busy log land a second time, in a copy that lacks the one before them, and so does the next. That is
+/// one copy of each, or both.
 #[test]
 fn slots_that_land_twice_hide_no_failover_from_their_owner() {
-    for (twins, is_record_held) in [(1, false), (8, false), (1, true), (3, true)] {
+    for (twins, copies) in [(1, 1), (8, 1), (1, 2), (3, 2), (8, 2)] {
         story(|world| async move {
             let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
             let mut pen = Pen::start(&tree, 1).await;
@@ -511,13 +499,15 @@ fn slots_that_land_twice_hide_no_failover_from_their_owner() {
                 wait(0.2).await;
             }
             let (copy, mut held) = (Backup::of(&tree), Vec::new());
-            held.extend(
-                is_record_held.then(|| hold(&world, "ingest-0", |request| request.writes(Object::LogEnd))),
-            );
             send();
             for _ in 0..twins {
                 wait(0.2).await;
-                held.push(world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::Slot)));
+                let place = SlotKey::parse(&slot_of(&world, 0)).unwrap().next();
+                for key in place.keys().into_iter().take(copies) {
+                    held.push(world.store.trap_next(Mishap::LandsLate, move |request| {
+                        request.is_write() && request.key.as_ref() == key
+                    }));
+                }
                 send();
             }
             wait(0.2).await;
@@ -527,6 +517,7 @@ fn slots_that_land_twice_hide_no_failover_from_their_owner() {
             let model = tree.model.lock().clone();
             copy.restore_unwitnessed(&tree);
             *tree.model.lock() = model;
+            assert!(held.iter().all(|trap| trap.catches() == 1));
             held.iter().for_each(|trap| trap.release());
             wait(0.05).await;
             next.release();
@@ -535,135 +526,38 @@ fn slots_that_land_twice_hide_no_failover_from_their_owner() {
     }
 }
 
-/// The copy lacks the last slot before the fence. The fence lands there a second time, and the first commit with it. If
-/// the old owner has not recorded that slot, the copy has the same record of the log's end, and takes the next.
+/// The copy lacks the last slot before the fence. Each of the takeover's writes lands there a second time, and so does
+/// the first commit.
 #[test]
-fn a_fence_that_lands_twice_hides_no_failover_from_the_new_owner() {
-    for is_recorded in [true, false] {
-        story(|world| async move {
-            let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
-            let mut pen = Pen::start(&tree, 1).await;
-            let key = world.stored(Object::LogEnd).remove(0);
-            let records = || world.store.bucket.lock().get(&key).unwrap().1;
-            let (copy, recorded) = (Backup::of(&tree), records());
-            if !is_recorded {
-                let record = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LogEnd));
-                pen.attempt("ingest-0", 1);
-                record.sprung().await;
-                cluster.kill("ingest-0");
-                record.release();
-            } else {
-                pen.write(1).await;
-                cluster.kill("ingest-0");
-            }
-            let twin = world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::Slot));
-            let (seen, before) = (world.clone(), receipts(&world));
-            let held = hold(&world, "ingest-0", move |request| {
-                let object = if is_recorded { Object::Slot } else { Object::LogEnd };
-                request.writes(object) && receipts(&seen) > before
-            });
-            let late_commit = (!is_recorded).then(|| {
-                let seen = world.clone();
-                world.store.trap_next(Mishap::LandsLate, move |request| {
-                    request.writes(Object::Slot) && receipts(&seen) > before
-                })
-            });
-            cluster.restart("ingest-0").await;
-            let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
-            let first = async {
-                while held.catches() == 0 {
-                    let _either_way = cluster.call("ingest-0", open).await;
-                    wait(0.1).await;
-                }
-            };
-            tokio::join!(biased; first, async {
-                held.sprung().await;
-                copy.restore_unwitnessed(&tree);
-                late_commit.iter().chain([&twin]).for_each(|trap| trap.release());
-                wait(0.03).await;
-                held.release();
-            });
-            cluster
-                .call("ingest-0", open)
-                .await
-                .expect_err("a commit that came after the failover is acknowledged");
-            assert!(!is_recorded || records() == recorded, "the record covers the hole");
-        });
-    }
-}
-
-/// One record covers two slots. The copy lacks both, and a successor's fence takes the place of the first.
-#[test]
-fn no_slot_is_put_back_behind_another_writers() {
+fn a_takeover_that_lands_twice_hides_no_failover_from_the_new_owner() {
     story(|world| async move {
-        let (cluster, tree) = scene(&world, [2, 1, 0]).await;
-        let mut pen = Pen::start(&tree, 5).await;
-        let (owner, is_record) = (pen.owner.clone(), |request: &Request| request.writes(Object::LogEnd));
-        let send = |ids| {
-            let (cluster, owner, batch) = (cluster.clone(), owner.clone(), tree.model.lock().batch(ids));
-            let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
-            world.spawn(async move { cluster.call(&owner, append).await })
-        };
-        let earlier = hold(&world, &owner, is_record);
-        for _ in 0..3 {
-            send(pen.number(1));
-            wait(0.3).await;
-        }
-        let seen = world.clone();
-        let before = world.inspect(&world.stored(Object::LogEnd)[0]);
-        let record = hold(&world, &owner, move |request| {
-            is_record(request) && seen.inspect(request.key.as_ref()) != before
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        let copy = Backup::of(&tree);
+        pen.write(1).await;
+        cluster.restart("ingest-0").await;
+        let struck = Mutex::new(BTreeSet::new());
+        let twins = world.store.trap_all(Mishap::LandsLate, move |request| {
+            let is_of_log = [Object::Slot, Object::FolderSlot, Object::Manifest]
+                .iter()
+                .any(|&object| request.writes(object));
+            is_of_log && struck.lock().unwrap().insert(request.key.clone())
         });
-        earlier.release();
-        record.sprung().await;
-        keep_in_the_dark(&world, &owner);
-        cluster.excuses_stops.store(true, Relaxed);
-        let lost = world.commits().split_off(world.commits().len() - 2);
-        lost.iter().for_each(|slot| world.store.bucket.lock().delete(slot));
-        let (rival, first) = (rival_of(&owner), lost[0].clone());
-        let seen = world.clone();
-        hold(&world, &rival, move |request| {
-            is_record(request) || request.writes(Object::Slot) && exists(&seen, &first)
-        });
-        while !exists(&world, &lost[0]) {
-            let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
-            let _held = timeout(Duration::from_millis(200), cluster.call(&rival, open)).await;
-            wait(0.1).await;
-        }
-        record.release();
-        wait(8.0).await;
-        assert!(world.store.stragglers.lock().contains(&world.stored(Object::LogEnd)[0]));
-        assert!(!exists(&world, &lost[1]));
-    });
-}
-
-#[test]
-fn an_overtaken_record_whose_writer_has_ended_stays_until_it_is_deleted() {
-    story(|world| async move {
-        let (tree, _) = overtake_a_record(&world, true).await;
-        *tree.cluster.excuses_corrupt.lock() = true;
-        assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
-        let found = tree.cluster.repair("main").await.unwrap();
-        let names_a_record =
-            world.stored(Object::LogEnd).iter().any(|record| found.problems[0].contains(record));
-        assert!(names_a_record && found.repairs.is_empty(), "{found:?}");
-        world.stored(Object::LogEnd).iter().for_each(|record| world.store.bucket.lock().delete(record));
-        *tree.cluster.excuses_corrupt.lock() = false;
-        Pen::start(&tree, 5).await;
-        tree.cluster.add(Role::Compact).await;
-        assert_intact(&tree).await;
-    });
-}
-
-#[test]
-fn a_repair_leaves_the_record_of_a_lost_last_slot() {
-    story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
-        Pen::start(&tree, 5).await;
-        cluster.kill("ingest-0");
-        let last = world.commits().pop().unwrap();
-        world.store.bucket.lock().delete(&last);
-        assert!(cluster.repair("main").await.unwrap().problems[0].contains(&last));
+        pen.write(1).await;
+        assert!(twins.catches() >= 9);
+        let ids = pen.number(1);
+        let batch = tree.model.lock().batch(ids);
+        copy.restore_unwitnessed(&tree);
+        *cluster.excuses_corrupt.lock() = true;
+        twins.release();
+        wait(0.03).await;
+        let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+        cluster
+            .call("ingest-0", append)
+            .await
+            .expect_err("a commit that came after the failover is acknowledged");
+        recover(&tree).await;
+        assert_eq!(tree.describe("query-0").await.unwrap().nodes, 1);
     });
 }
 
@@ -682,7 +576,7 @@ async fn keep_forking(tree: &Tree, mut pen: Pen, last: &Cell<Option<NodeId>>) ->
     }
 }
 
-/// Most need no repair. Whatever is on its way, the manual's remedy mends the others, and leaves no child without its parent.
+/// Whatever is on its way, a recovery mends the tree, and leaves no child without its parent.
 #[test]
 fn a_failover_by_a_moment_under_forking_writers_can_always_be_mended() {
     stories(0..8, |world| async move {
@@ -707,39 +601,8 @@ fn a_failover_by_a_moment_under_forking_writers_can_always_be_mended() {
         cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
         world.store.all_writes_landed().await;
 
-        let problems = cluster.repair("main").await.unwrap().problems;
-        for record in world.stored(Object::LogEnd) {
-            if problems.iter().any(|problem| problem.contains(&record)) {
-                world.store.bucket.lock().delete(&record);
-            }
-        }
+        recover(&tree).await;
         assert_eq!(cluster.repair("main").await.unwrap().problems, [""; 0]);
-    });
-}
-
-/// The owner wins the slot and acknowledges it. Something deletes it, and then the contender's fence arrives.
-#[test]
-fn a_fence_that_lands_in_a_lost_slots_place_hides_no_loss() {
-    story(|world| async move {
-        let (cluster, tree) = scene(&world, [2, 1, 0]).await;
-        let mut pen = Pen::start(&tree, 5).await;
-        let (owner, rival) = (pen.owner.clone(), rival_of(&pen.owner));
-        let fence = hold(&world, &rival, |request| request.writes(Object::Slot));
-        keep_in_the_dark(&world, &owner);
-        while fence.catches() == 0 {
-            let open = |node: Node| async move { node.open_stream("main").await.map(drop) };
-            let _held = timeout(Duration::from_millis(200), cluster.call(&rival, open)).await;
-            wait(0.1).await;
-        }
-        pen.via = owner.clone();
-        pen.write(1).await;
-        cluster.kill(&owner);
-        let last = world.commits().pop().unwrap();
-        world.store.bucket.lock().delete(&last);
-        fence.release();
-        wait(3.0).await;
-        let found = cluster.verify("main").await.unwrap();
-        assert!(found.nodes == 6 || !found.problems.is_empty(), "the loss does not show");
     });
 }
 

@@ -8,15 +8,16 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
 use rootline_sim::persist;
+use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, Verb};
 use tokio::time::Instant;
 
 use crate::kit::*;
 use crate::restores::Backup;
 
-/// The copy's own record of the log's end would have shown that the slot was acknowledged.
+/// A slot from after the copy has landed in it, and the copy has lost one of its own.
 #[test]
-fn a_repair_gives_up_no_slot_behind_a_hole_that_an_overtaken_record_hides() {
+fn a_repair_gives_up_no_slot_behind_a_hole_in_a_copy_that_a_later_slot_has_reached() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 0]).await;
         let mut pen = Pen::start(&tree, 1).await;
@@ -27,14 +28,14 @@ fn a_repair_gives_up_no_slot_behind_a_hole_that_an_overtaken_record_hides() {
         let (slots, mut copy) = (world.commits(), world.store.bucket.lock().clone());
         wait(6.0).await;
         pen.write(1).await;
-        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        cluster.kill_all();
         wait(1.0).await;
 
-        let record = copy.keys().find(|key| Object::at(key) == Some(Object::LogEnd)).unwrap().to_owned();
-        let (_, later) = world.store.bucket.lock().get(&record).unwrap();
-        copy.damage(&record, |bytes| *bytes = later.to_vec());
-        copy.delete(&slots[slots.len() - 2]);
+        let late = world.commits().pop().unwrap();
+        let (_, bytes) = world.store.bucket.lock().get(&late).unwrap();
+        copy.put(&late.into(), bytes, &Default::default(), 0).unwrap();
         *world.store.bucket.lock() = copy;
+        world.lose(&slots[slots.len() - 2]);
         let found = cluster.repair("main").await.unwrap();
         assert!(!found.problems.is_empty() && exists(&world, slots.last().unwrap()), "{found:?}");
     });
@@ -51,29 +52,51 @@ fn no_delete_trusts_a_manifest_from_before_a_stall() {
     restore_while_the_witness_meets(Mishap::SlowRequest);
 }
 
+/// A compact node collects the slots of a dead owner, or else the runs that it has merged.
 fn restore_while_the_witness_meets(mishap: Mishap) {
-    story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
-        Pen::start(&tree, 5).await;
-        let (copy, slots, is_raised) = (Backup::of(&tree), world.commits(), AtomicBool::new(false));
-        cluster.kill("ingest-0");
-        let outage = world.store.trap_all(mishap, move |request| {
-            is_raised.fetch_or(request.verb == Verb::Swap && request.concerns(Object::Watermark), Relaxed)
-                && request.is_from("compact-0")
-                && request.reads(Object::Witness)
-        });
-        cluster.add(Role::Compact).await;
-        outage.sprung().await;
-        cluster.kill("query-0");
-        wait(0.2).await;
-        copy.restore_unwitnessed(&tree);
-        let release = async {
+    for object in [Object::Slot, Object::Data] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, usize::from(object == Object::Data)]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            if object == Object::Data {
+                fall_silent(&cluster).await;
+            }
+            let (copy, needed, seen) = (Backup::of(&tree), world.stored(object), world.clone());
+            let is_due = AtomicBool::new(false);
+            let outage = world.store.trap_all(mishap, move |request| {
+                let is_allowed = match object {
+                    Object::Data => request.verb == Verb::Swap && request.concerns(Object::Watermark),
+                    _ => request.reads(Object::Manifest) && seen.commits().is_empty(),
+                };
+                is_due.fetch_or(is_allowed, Relaxed)
+                    && request.is_from("compact-0")
+                    && request.reads(Object::Witness)
+            });
+            if object == Object::Data {
+                pen.write_alike(5, None, b"merged with the first run").await;
+                pen.write_slowly(2).await;
+            }
+            cluster.kill("ingest-0");
+            if object == Object::Slot {
+                cluster.add(Role::Compact).await;
+            }
+            outage.sprung().await;
+            cluster.kill("query-0");
+            wait(0.2).await;
+            copy.restore_unwitnessed(&tree);
             outage.release();
             wait(2.0).await;
-        };
-        let requests = world.store.requests_during(release).await;
-        assert!(slots.iter().all(|key| exists(&world, key)), "{requests:?}");
-    });
+            // A slot's second copy waits for a later look at the manifest.
+            assert!(
+                needed
+                    .iter()
+                    .flat_map(|key| world.copies_of(key).pop())
+                    .filter(|key| exists(&world, key))
+                    .count()
+                    == needed.len()
+            );
+        });
+    }
 }
 
 const LAG: Duration = Duration::from_secs(120);
@@ -111,7 +134,7 @@ fn an_owner_that_merges_alone_waits_for_the_lag_at_no_cost_in_requests() {
         let mut slots = Vec::new();
         for _ in 0..2 {
             pen.write_slowly(4).await;
-            slots.extend(world.commits());
+            slots.extend(world.slots());
             wait(20.0).await;
             assert_eq!(tree.describe("query-0").await.unwrap().merge_lag_s, 0.0);
             wait(20.0).await;
@@ -121,7 +144,9 @@ fn an_owner_that_merges_alone_waits_for_the_lag_at_no_cost_in_requests() {
         }
         assert!(slots.len() >= 8 && slots.iter().all(|slot| exists(&world, slot)));
         wait(LAG.as_secs_f64()).await;
-        assert_eq!(world.commits().len(), 0);
+        wait(LAG.as_secs_f64() / 4.0).await;
+        // The slot of the last merged piece stays while its epoch is open.
+        assert!(world.slots().len() <= 3, "{:?}", world.slots());
     });
 }
 
@@ -146,7 +171,7 @@ fn a_file_and_a_watermark_that_reach_a_copy_from_before_the_first_commit_are_no_
         let raise = world.store.trap_all(Mishap::Error, |request| {
             request.verb == Verb::Swap && request.concerns(Object::Watermark)
         });
-        Pen::start(&tree, 5).await;
+        Pen::start(&tree, 5).await.write_slowly(4).await;
         raise.sprung().await;
         wait(3.0).await;
         cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));

@@ -43,6 +43,29 @@ impl Backup {
     }
 }
 
+/// What an operator does after a failover: ends every node, and gives up what a slot or a receipt in the copy shows to be lost.
+/// Until then the tree must be `corrupt` or whole. Says whether anything had to be given up.
+pub async fn recover(tree: &Tree) -> bool {
+    let cluster = &tree.cluster;
+    cluster.kill_all();
+    wait(1.0).await;
+    let was_excused = std::mem::replace(&mut *cluster.excuses_corrupt.lock(), true);
+    cluster.restart("query-0").await;
+    let describe = |node: Node| async move { node.describe_tree("main").await };
+    let refusal = persist(|| cluster.call("query-0", describe)).await.err();
+    cluster.kill("query-0");
+    let done = cluster.recover("main").await.unwrap();
+    assert_eq!(
+        refusal.map(|error| error.code),
+        (!done.given_up.is_empty()).then_some(Code::Corrupt),
+        "{done:?}"
+    );
+    assert_eq!(done.problems, [""; 0]);
+    *cluster.excuses_corrupt.lock() = was_excused;
+    cluster.restart_all().await;
+    !done.given_up.is_empty()
+}
+
 /// Appends with no check against the model, to which these nodes are only in doubt.
 async fn append_unchecked(tree: &Tree, pen: &mut Pen) -> Result<()> {
     let ids = pen.number(2);
@@ -111,7 +134,7 @@ fn a_restored_tree_gives_out_no_id_again() {
 }
 
 #[test]
-fn a_busy_owner_acknowledges_nothing_after_a_restore_and_leaves_no_hole() {
+fn a_busy_owner_acknowledges_nothing_after_a_restore_and_a_recovery_keeps_the_copy() {
     story(|world| async move {
         let (tree, mut pen) = unmerged(&world).await;
         let backup = Backup::of(&tree);
@@ -125,9 +148,9 @@ fn a_busy_owner_acknowledges_nothing_after_a_restore_and_leaves_no_hole() {
         pen.attempt("ingest-0", 5).await.unwrap().expect_err("no reader could find it");
         assert!(tree.cluster.has_stopped("ingest-0"));
         *tree.model.lock() = backup.1;
+        recover(&tree).await;
         tree.cluster.add(Role::Compact).await;
         assert_intact(&tree).await;
-        // The new log passes the slot that the old owner wrote.
         Pen::start(&tree, 5).await.write_slowly(4).await;
         assert_intact(&tree).await;
     });
@@ -291,15 +314,13 @@ fn a_new_reader_takes_no_lost_slot_from_an_owner_that_has_not_noticed_the_restor
     });
 }
 
-/// What follows every restore: the tree is what the copy held, and its log grows past all that the lost one left.
+/// What follows every restore: the tree is what the copy held, and it grows past all that the lost one left.
 async fn assert_recovers(tree: &Arc<Tree>, backup: Backup) {
-    tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
-    wait(1.0).await;
+    tree.cluster.kill_all();
     *tree.model.lock() = backup.1;
-    tree.cluster.restart_all().await;
-    persist(|| tree.describe("query-0")).await.unwrap();
-    let found = tree.cluster.verify("main").await.unwrap();
-    assert_eq!(found.problems, [""; 0]);
+    recover(tree).await;
+    // A delete may have taken one copy of a slot.
+    assert_eq!(tree.cluster.repair("main").await.unwrap().problems, [""; 0]);
 
     let number = |key: &String| u64::from_str_radix(key.rsplit('/').next().unwrap(), 16).unwrap();
     let last = |object| tree.world().stored(object).iter().map(number).max().unwrap_or(0);
@@ -386,9 +407,9 @@ fn a_write_that_a_restore_overtakes_carries_no_later_acknowledgement() {
     });
 }
 
-/// Its slot says that the log was whole. Either the witness or the record of the end refutes that, or the write is not repeated.
+/// Its slot vouches for lost ones, unless the write is not repeated.
 #[test]
-fn a_restore_under_the_write_of_a_quiet_owner_leaves_no_hole() {
+fn a_restore_under_the_write_of_a_quiet_owner_costs_no_node_of_the_copy() {
     for (batches, mishap) in [(2, Mishap::Error), (12, Mishap::SlowRequest), (1, Mishap::SlowRequest)] {
         story(|world| async move {
             let (_, tree) = scene(&world, [1, 1, 1]).await;
@@ -488,7 +509,7 @@ fn a_hole_in_a_busy_log_gives_corrupt() {
         }
         let commits = world.commits();
         let hole = &commits[commits.len() - 4];
-        world.store.bucket.lock().delete(hole);
+        world.lose(hole);
         *tree.cluster.excuses_corrupt.lock() = true;
         tree.cluster.restart_all().await;
         let refusal = tree.describe("query-0").await.unwrap_err();
@@ -707,7 +728,7 @@ fn a_drop_that_an_outage_has_held_up_closes_no_log_of_the_copy() {
     story(|world| async move {
         let (tree, _) = unmerged(&world).await;
         let copy = Backup::of(&tree);
-        let outage = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Slot));
+        let outage = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Manifest));
         let drop_it = tree.cluster.call("query-0", |node| async move { node.drop_tree("main", None).await });
         let (dropped, ()) = tokio::join!(biased; drop_it, async {
             outage.sprung().await;
@@ -723,24 +744,23 @@ fn a_drop_that_an_outage_has_held_up_closes_no_log_of_the_copy() {
     });
 }
 
-/// The listing shows the stray, and the manifest that is read after it has merged the fence in its place.
+/// The listing shows what a recovery has left in a lost receipt's place, and the manifest that is read after it has merged
+/// the receipt that has replaced that.
 #[test]
-fn a_search_for_orphans_spares_the_fence_that_has_replaced_a_stray() {
+fn a_search_for_orphans_spares_the_receipt_that_has_replaced_a_stray() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 0]).await;
         let mut pen = Pen::start(&tree, 5).await;
         let (backup, tip) = (Backup::of(&tree), pen.tip);
-        for _ in 0..3 {
-            pen.write(5).await;
-        }
-        let stray = world.commits().pop().unwrap();
+        cluster.restart("ingest-0").await;
+        pen.write(5).await;
+        let stray = world.stored(Object::FolderSlot).pop().unwrap();
         let bytes = world.store.bucket.lock().get(&stray).unwrap().1;
-        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+        cluster.kill_all();
         backup.restore(&tree);
         world.store.bucket.lock().put(&stray.as_str().into(), bytes, &Default::default(), 0).unwrap();
-        cluster.restart_all().await;
+        assert!(recover(&tree).await);
         pen.tip = tip;
-        pen.write(5).await;
 
         let folder = partition_folder(&stray);
         let listing = world.store.trap_all(Mishap::SlowReply, move |request| {
@@ -748,15 +768,14 @@ fn a_search_for_orphans_spares_the_fence_that_has_replaced_a_stray() {
         });
         cluster.add(Role::Compact).await;
         listing.sprung().await;
-        cluster.restart("ingest-0").await;
         pen.write(5).await;
-        assert!(world.inspect(&stray).contains("kind: Fence"));
+        assert!(world.inspect(&stray).contains("kind: Receipt"));
         while !world.commits().is_empty() {
             wait(0.1).await;
         }
         listing.release();
         fall_silent(&cluster).await;
-        assert!(exists(&world, &stray), "the fence was collected");
+        assert!(exists(&world, &stray), "the receipt was collected");
         assert_intact(&tree).await;
     });
 }

@@ -1,12 +1,15 @@
 //! A small object that only repeats what others say is damaged, and is written again.
 
+use std::sync::Arc;
+
 use rootline_protocol::Role;
+use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, World};
 
 use crate::backup_mishaps::{drop_tree, open_named};
-use crate::backups::{assert_restores, back_up};
+use crate::backups::{assert_restores, back_up, lose_the_store};
 use crate::kit::*;
 
 fn flip_a_bit(world: &World, sort: Object) -> String {
@@ -42,12 +45,20 @@ fn verify_names_each_damaged_second_record_and_a_repair_writes_it_again() {
     });
 }
 
+/// Only a restored tree, or one of an earlier format, has such a record.
+async fn restored_log(world: &Arc<World>) -> Arc<Tree> {
+    let (cluster, tree) = scene(world, [1, 1, 0]).await;
+    Pen::start(&tree, 5).await.write_slowly(3).await;
+    back_up(&tree).await.unwrap();
+    lose_the_store(&tree).await;
+    cluster.restore("main").await.unwrap();
+    tree
+}
+
 #[test]
 fn a_record_of_the_end_that_was_written_again_shows_the_loss_of_the_last_slot() {
     story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
-        Pen::start(&tree, 5).await.write_slowly(3).await;
-        cluster.kill("ingest-0");
+        let cluster = &restored_log(&world).await.cluster;
         flip_a_bit(&world, Object::LogEnd);
         assert_eq!(cluster.repair("main").await.unwrap().problems, [""; 0]);
         let last = world.commits().pop().unwrap();
@@ -59,9 +70,7 @@ fn a_record_of_the_end_that_was_written_again_shows_the_loss_of_the_last_slot() 
 #[test]
 fn a_damaged_record_of_the_end_lets_no_repair_give_up_the_slots_after_a_hole() {
     story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
-        Pen::start(&tree, 5).await.write_slowly(3).await;
-        cluster.kill("ingest-0");
+        let cluster = &restored_log(&world).await.cluster;
         flip_a_bit(&world, Object::LogEnd);
         let lost = world.commits().into_iter().nth_back(1).unwrap();
         world.store.bucket.lock().delete(&lost);

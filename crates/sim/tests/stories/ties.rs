@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, CountsQuery, ExportQuery, Format, NodeId, Result, Role, SearchQuery};
-use rootline_sim::layout::{Object, partition_at};
+use rootline_sim::layout::{Object, SlotKey, partition_at};
 use rootline_sim::workload::{fall_silent, read_back};
 use rootline_sim::world::{Bucket, Mishap, World};
 use rootline_sim::{Tree, persist};
@@ -29,15 +29,23 @@ fn is_of_the_parents(key: &str) -> bool {
     partition_at(key) == Some(1)
 }
 
-/// Gives the parents' partition the objects that it has in the `copy`, while no node runs.
+/// Gives the parents' partition and its owners' logs the objects that they have in the `copy`, while no node runs. The children's
+/// logs stay.
 async fn put_in_place(tree: &Tree, copy: &Bucket) {
     let (cluster, world) = (&tree.cluster, tree.world());
     cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
     world.store.all_writes_landed().await;
-    for key in copy_of(world).keys().filter(|key| is_of_the_parents(key)) {
+    let has_children =
+        |slot: &&String| world.partitions_in(slot).contains(&0) && world.inspect(slot).contains("Tie {");
+    let children = Vec::from_iter(
+        world.commits().iter().filter(has_children).filter_map(|slot| Some(SlotKey::parse(slot)?.log)),
+    );
+    let goes_back =
+        |key: &str| SlotKey::parse(key).map_or(is_of_the_parents(key), |slot| !children.contains(&slot.log));
+    for key in copy_of(world).keys().filter(|key| goes_back(key)) {
         world.store.bucket.lock().delete(key);
     }
-    for key in copy.keys().filter(|key| is_of_the_parents(key)) {
+    for key in copy.keys().filter(|key| goes_back(key)) {
         let bytes = copy.get(key).unwrap().1;
         world.store.bucket.lock().put(&key.into(), bytes, &Default::default(), world.unix_ms()).unwrap();
     }
@@ -84,6 +92,10 @@ async fn assert_is_missed(tree: &Tree, parent: NodeId) {
 fn a_child_that_outlives_its_parent_gives_corrupt_until_that_is_put_back() {
     for (owners, is_cached) in [(1, true), (2, true), (1, false)] {
         for (compact_nodes, is_restarted) in [(0, false), (0, true), (1, false), (1, true)] {
+            // One log loses a parent only together with its unmerged children.
+            if owners == 1 && compact_nodes == 0 && !is_restarted {
+                continue;
+            }
             stories(0..1, |world| async move {
                 let most_cache_bytes = if is_cached { u64::MAX } else { 0 };
                 let settings = Settings { most_cache_bytes, ..Settings::for_memory(256 << 20) };
@@ -116,7 +128,7 @@ fn a_child_that_outlives_its_parent_gives_corrupt_until_that_is_put_back() {
 #[test]
 fn no_later_parent_hides_a_lost_one() {
     story(|world| async move {
-        let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 1], Settings::tiny()).await;
+        let (tree, mut parents, mut children) = two_logs(&world, [2, 1, 1], Settings::tiny()).await;
         parents.write(1).await;
         let (copy, lost) = (copy_of(&world), parents.write(1).await);
         fork(&mut children, lost).await;
@@ -128,7 +140,10 @@ fn no_later_parent_hides_a_lost_one() {
             wait(10.0).await;
             tree.cluster.restart_all().await;
         }
-        assert!(world.commits().iter().all(|key| is_of_the_parents(key)), "the children are merged");
+        assert!(
+            world.commits().iter().all(|slot| !world.partitions_in(slot).contains(&0)),
+            "the children are merged"
+        );
         assert_is_missed(&tree, lost).await;
     });
 }
@@ -136,7 +151,7 @@ fn no_later_parent_hides_a_lost_one() {
 #[test]
 fn a_parent_that_could_not_be_looked_up_is_missed_once_it_can() {
     story(|world| async move {
-        let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 1], Settings::tiny()).await;
+        let (tree, mut parents, mut children) = two_logs(&world, [2, 1, 1], Settings::tiny()).await;
         parents.write(1).await;
         fall_silent(&tree.cluster).await;
         let (copy, lost) = (copy_of(&world), parents.write(1).await);
@@ -203,7 +218,7 @@ fn a_merge_goes_on_while_the_parents_of_its_nodes_cannot_be_read() {
         children.tip = None;
         children.write_slowly(2).await;
         wait(20.0).await;
-        assert!(world.commits().iter().all(|key| is_of_the_parents(key)));
+        assert!(world.commits().iter().all(|slot| !world.partitions_in(slot).contains(&0)));
         assert_eq!(ties_of_the_children(&world), 2);
         outage.release();
         assert_intact(&tree).await;
