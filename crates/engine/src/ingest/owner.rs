@@ -20,7 +20,7 @@ use tokio::time::Instant;
 use super::build::{build, work_bytes};
 use super::growth::Growth;
 use super::numbering::Numbering;
-use super::parents::{Parents, outside_parents};
+use super::parents::{Ancestries, Parents, outside_parents};
 use super::pieces::{Entry, Pieces};
 use super::room::Room;
 use super::slow::{Change, SlowChanges};
@@ -274,7 +274,8 @@ impl Owner {
         }
         if saved.end == batch.end_id() {
             drop(turn);
-            return Box::pin(self.compare_with_saved(batch, saved)).await;
+            Box::pin(self.compare_with_saved(batch, saved)).await?;
+            return Box::pin(self.confirm_parents_of_saved(batch, parents)).await;
         }
         if !saved.is_empty() {
             Box::pin(self.compare_with_saved(batch, saved.clone())).await?;
@@ -303,6 +304,25 @@ impl Owner {
         let commit = self.pieces.push_unmade(bytes, size, sources, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)
+    }
+
+    /// The batch may be saved only because it has landed beside a failed check of its parents, so a resend checks them again.
+    async fn confirm_parents_of_saved(&self, batch: &Batch, parents: &Arc<Parents>) -> Result<()> {
+        let is_foreign = |&id: &NodeId| self.tree.known_partition_of(id) != Some(self.partition.key.number);
+        let ids = batch.parents.iter().flatten().copied().filter(is_foreign).collect_vec();
+        if ids.is_empty() {
+            return Ok(());
+        }
+        let found = parents.look_up_for_commit(&self.tree, ids.clone(), self.partition.key.number).await?;
+        // guard parents-of-a-resend: `found.packed(id).is_none()` -> `$ && false`
+        if let Some(lost) = ids.into_iter().find(|&id| found.packed(id).is_none()) {
+            return Err(Code::Corrupt.error(format!(
+                "node {lost} is lost, and its child is saved. Put its objects back, or run `rootline recover`"
+            )));
+        }
+        let Ancestries { youngest, sources, .. } = found;
+        let ties = youngest.into_iter().collect();
+        self.pieces.push_unmade(0, 0, sources, || Entry { ties, ..Entry::default() }).wait().await
     }
 
     /// The first id of the opened stream that holds `id`.

@@ -89,7 +89,7 @@ impl Cached for Directory {
 }
 
 impl End {
-    /// Whether a later slot vouches for this place, so that its slot is lost or collected.
+    /// Whether a later slot vouches for this place, so that its slot is lost or collected, or has come since.
     pub async fn is_hole(&self, trace: &Trace) -> Result<bool> {
         trace.count_read();
         self.is_hole.clone().await.inspect(|_| trace.add_rounds(1))
@@ -310,13 +310,11 @@ impl Reader {
 
     async fn is_hole(self: Arc<Self>, end: u64, is_fenced: bool) -> Result<bool> {
         let later = self.later_slots(end).await?;
-        if is_fenced {
-            return self.is_vouched(end, later).await;
-        }
-        // A listing is no snapshot, and may have missed a slot that came while it ran.
-        Ok(later.first() != Some(&end)
-            && self.is_vouched(end, later).await?
-            && !self.keys.has(self.log.at(end), &Trace::default()).await?)
+        let is_listed = !is_fenced && later.first() == Some(&end);
+        // Mostly it has just come. But a store with too few drives lists what it does not give.
+        let is_denied = async { Ok(is_listed && !self.keys.has(self.log.at(end), &Trace::default()).await?) };
+        let (is_denied, is_vouched) = try_join(is_denied, self.is_vouched(end, later)).await?;
+        Ok(is_denied || is_vouched)
     }
 
     /// The first few that are stored from this one on.
@@ -332,11 +330,12 @@ impl Reader {
         if later.last() >= Some(&(slot + IN_FLIGHT)) {
             return Ok(true);
         }
+        let later = later.into_iter().filter(|&later| later > slot);
         let vouches = async |later: u64| match self.directory(later, &Trace::default()).await {
             Err(Fault::Other(error)) => Err(error),
             read => Ok(read.is_ok_and(|directory| directory.saved > slot)),
         };
-        Ok(try_join_all(later.into_iter().map(vouches)).await?.contains(&true))
+        Ok(try_join_all(later.map(vouches)).await?.contains(&true))
     }
 
     /// On a strand of its own, and to its end even if the walk has failed.

@@ -27,6 +27,8 @@ use crate::log::{End, Reader};
 use crate::store::Fetched;
 
 const SLOTS_AT_ONCE: usize = 256;
+/// On a busy log, a slow listing always shows slots past the end. After so many that a reading has then passed, none is made.
+const MOST_OVERTAKEN: usize = 2;
 
 /// How far this node has followed one epoch through its log.
 #[derive(Clone)]
@@ -68,6 +70,14 @@ impl Reached {
         matches!(self.why, Stop::Over | Stop::LogEnds(End { is_fenced: true, .. }))
     }
 
+    /// Of its log, if it has stopped at one.
+    fn slot(&self) -> u64 {
+        match self.why {
+            Stop::LogEnds(End { slot, .. }) | Stop::Fault(Some(slot), _) => slot,
+            _ => u64::MAX,
+        }
+    }
+
     /// The place of the fence at which it has stopped.
     pub fn fence(&self) -> Option<Place> {
         let (Stop::LogEnds(End { slot, is_fenced: true, .. }), Home::Log(logged)) = (&self.why, self.home)
@@ -79,10 +89,7 @@ impl Reached {
 
     /// Whether a reading by this later manifest would have stopped for the same reason.
     pub fn holds_under(&self, manifest: &Manifest) -> bool {
-        let slot = match self.why {
-            Stop::LogEnds(End { slot, .. }) | Stop::Fault(Some(slot), _) => slot,
-            _ => u64::MAX,
-        };
+        let slot = self.slot();
         // guard floor-check-of-readers: `manifest.floor <= self.end` -> `true || $`
         manifest.floor <= self.end
             && match (self.home, manifest.log.home_of(self.end)) {
@@ -130,25 +137,24 @@ impl Partition {
 
     #[boxed]
     pub(super) async fn prove_end(self: &Arc<Self>, trace: &Trace) -> Result<(Arc<View>, Reached)> {
-        let mut suspected = None;
+        let (mut suspected, mut overtaken) = (None, 0);
         loop {
             let reached = self.follow_log(trace).await?;
-            let ((), loss) =
-                try_join(self.reload_manifest(&trace.fork()), self.find_loss(&reached, &trace.fork()))
-                    .await?;
+            let stop = (reached.end, reached.home, reached.slot());
+            overtaken += usize::from(suspected.is_some_and(|suspected| suspected != stop));
+            let [one, other] = [trace.fork(), trace.fork()];
+            let find_loss = self.find_loss(&reached, overtaken < MOST_OVERTAKEN, &other);
+            let ((), loss) = try_join(self.reload_manifest(&one), find_loss).await?;
             let Some(view) = self.view_that_reaches(&reached) else { continue };
             // guard holes: `!view.is_closed()` -> `false`
             match loss.filter(|_| !view.is_closed()) {
                 None => return Ok((view, reached)),
-                // Only a manifest that is read after the evidence can fail to explain it.
-                Some(loss)
-                    if suspected.replace((reached.end, reached.home))
-                        == Some((reached.end, reached.home)) =>
-                {
-                    // This node stops if it has seen more.
+                // Only a reading and a manifest that come after the evidence can fail to explain it.
+                // This node stops if it has seen more.
+                Some(loss) if suspected == Some(stop) => {
                     return self.confirm_view(trace).await.and(Err(loss));
                 }
-                Some(_) => {}
+                Some(_) => suspected = Some(stop),
             }
         }
     }
@@ -198,7 +204,12 @@ impl Partition {
     }
 
     #[boxed]
-    async fn find_loss(&self, Reached { end, home, why }: &Reached, trace: &Trace) -> Result<Option<Error>> {
+    async fn find_loss(
+        &self,
+        Reached { end, home, why }: &Reached,
+        lists: bool,
+        trace: &Trace,
+    ) -> Result<Option<Error>> {
         if let Stop::Fault(_, fault) = why {
             return Ok(Some(self.lost(fault)));
         } else if let Home::Folder { .. } = home {
@@ -207,7 +218,7 @@ impl Partition {
             return self.loss_in_old_log(&view, trace).await;
         }
         let hole = async {
-            let (Stop::LogEnds(end), Home::Log(logged)) = (why, home) else { return Ok(None) };
+            let (Stop::LogEnds(end), Home::Log(logged), true) = (why, home, lists) else { return Ok(None) };
             let missing = || self.lost(Fault::Missing(logged.log.at(end.slot).path(0).into()));
             // guard listing-for-holes: `.then(missing)` -> `$.filter(|_| false)`
             Ok(end.is_hole(&trace.fork()).await?.then(missing))

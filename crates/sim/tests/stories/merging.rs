@@ -56,10 +56,9 @@ fn writers_of(requests: &[Request], sort: Object) -> BTreeSet<&str> {
     requests.iter().filter(|request| request.writes(sort)).map(|request| &*request.caller).collect()
 }
 
-/// Other reads from a slot's start take a few bytes, or 16 KiB in case its index is long.
 fn reads_whole_slot(request: &Request) -> bool {
     // A piece, and not the start of its slot or its index.
-    let is_piece = |range: &std::ops::Range<u64>| range.start > 0 && range.end - range.start > 1000;
+    let is_piece = |range: &Range<u64>| range.start > 0 && range.end - range.start > 1000;
     request.reads(Object::Slot) && request.range.as_ref().is_some_and(is_piece)
 }
 
