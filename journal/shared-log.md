@@ -57,7 +57,7 @@ does that while it lives, and a compact node afterwards. Fences stay.
 | A new table of epochs | The receipt is the old fence, under the old key | Tokens, backups and histories need no change, and neither does old data |
 | The look reads both copies, and the witness | It takes either copy, and reads the witness only after a silence or when a copy is missing | Half the reads, and a lost copy stops no node. On a busy log the slots are younger than any count of the witness |
 | The look covers every parent that was saved before its slots were sent | Every parent from another log brings that log's mark | The proposed rule is unsound. Let the child's log be idle, and the store lose only the parent. The child's log then writes three slots into the copy, and their looks pass. The parent is older than those, and is lost all the same |
-| Watermarks before slots are deleted | None | A manifest that has gone back names an anchor that is gone, which gives `corrupt` |
+| Watermarks before slots are deleted | One for each partition, which only says that it has a manifest | A manifest that has gone back names an anchor that is gone, which gives `corrupt`. One that is lost with the first receipt would read as an empty partition |
 
 ## The models
 

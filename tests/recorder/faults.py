@@ -423,7 +423,7 @@ def link_rules(cluster, rng):
                     {
                         **store,
                         "contains": rng.choice(
-                            ["/log/", "manifest", "/data/", "catalog", "roster", "witnesses", "list-type"]
+                            ["log-", "manifest", "/data/", "catalog", "roster", "witnesses", "list-type"]
                         ),
                     }
                 ],

@@ -1,7 +1,7 @@
 """ROOTLINE=path/to/rootline python loss.py SEED EPISODES [--only KIND,...] [--port 7700] [--work DIR]
 
 A record of stores that break Rootline's assumptions. In each episode a busy tree loses one object, which is put back 15 s later, or the whole
-store goes back to a copy. Nodes that exit are restarted. Cases that the documents except (last slots, descriptors, names) are not tried."""
+store goes back to a copy. Nodes that exit are restarted. Cases that the documents except (descriptors, names) are not tried."""
 
 import argparse
 import json
@@ -19,7 +19,7 @@ import run as runs
 from wire import *
 
 KINDS_LOST = {
-    "slot": r"/\d+/log/",
+    "slot": "^log-",
     "data": r"/\d+/data/",
     "manifest": r"/\d+/manifest",
     "levels": "/levels/data/",
@@ -45,13 +45,8 @@ def lose(cluster, rng, kind, incarnation):
     prefix = f"trees/{incarnation}/" if KINDS_LOST[kind][0] == "/" else KINDS_LOST[kind][1:]
     keys = re.findall("<Key>(.*?)</Key>", s3(cluster, "GET", f"?list-type=2&prefix={prefix}")[0].decode())
     keys = [key for key in keys if re.search(KINDS_LOST[kind], key)]
-    if kind == "slot":  # among the newest, with three behind it
-        slot = lambda key, more: f"{key[:-16]}{int(key[-16:], 16) + more:016x}"
-        keys = [
-            key
-            for key in keys
-            if all(slot(key, n) in keys for n in (-1, 1, 2, 3)) and slot(key, 12) not in keys
-        ]
+    if kind == "slot":  # a copy of one of a log's newest
+        keys = [key for key in keys if f"{key[:-16]}{int(key[-16:], 16) + 12:016x}" not in keys]
     for key in rng.sample(keys, len(keys)):
         if (found := s3(cluster, "GET", "/" + key)) and s3(
             cluster, "DELETE", "/" + key, None, {"If-Match": found[1]}

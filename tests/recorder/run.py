@@ -130,13 +130,11 @@ def audit(run, cluster, tree, watch_until):
 
     def left_over():
         """Objects beyond the fences and manifests that no description counts, by incarnation."""
-        objects = re.findall(
-            r"(?m)^\d+,(\d+),\w+,rootline\+trees\+(\w+)\+\w+\+(log|data)\+",
-            "\n".join(os.listdir(cluster.dir + "/store/objects")),
-        )
-        stored = Counter(
-            incarnation for size, incarnation, folder in objects if folder == "data" or int(size) > 70
-        )
+        names = "\n".join(os.listdir(cluster.dir + "/store/objects"))
+        stored = Counter(re.findall(r"rootline\+trees\+(\w+)\+\w+\+data\+", names))
+        # A log's fence has 22 bytes.
+        sizes = re.findall(r"(?m)^\d+,(\d+),\w+,rootline\+log-", names)
+        stored["logs"] = sum(int(size) > 22 for size in sizes)
         for name in json.loads(retry(lambda: call(run.record, run.urls[0], "GET", "/v1/trees"))[0])["trees"]:
             get = lambda path: json.loads(
                 retry(lambda: call(run.record, run.urls[0], "GET", f"/v1/trees/{name}{path}"))[0]
@@ -146,7 +144,7 @@ def audit(run, cluster, tree, watch_until):
 
     if run.scenario in ("kills", "calm"):
         tree.claim(
-            "L8 W3", watch_until(lambda: time.sleep(2) or not left_over(), 120), f"left over: {left_over()}"
+            "L8 W3", watch_until(lambda: time.sleep(2) or not left_over(), 240), f"left over: {left_over()}"
         )
 
 

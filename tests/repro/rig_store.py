@@ -104,5 +104,34 @@ def objects(store, prefix=""):
         more = "&continuation-token=" + urllib.parse.quote(token[1])
 
 
-def stored_slots(store, prefix="trees/"):
-    return slots_among(objects(store, prefix))
+def stored_slots(store, prefix=""):
+    return slots_among(objects(store, prefix + IN_SLOT_KEYS))
+
+
+def receipts(store, prefix=""):
+    return folder_slots_among(objects(store, prefix + "trees/"))
+
+
+def lose(store, *slots):
+    """Deletes both copies of each. Returns what they held."""
+    kept = {key: call(store, "GET", "/rootline/" + key)[1] for slot in slots for key in copies_of(slot)}
+    for key in kept:
+        assert call(store, "DELETE", "/rootline/" + key)[0] == 204
+    return kept
+
+
+def put_back(store, kept):
+    for key, content in kept.items():
+        assert call(store, "PUT", "/rootline/" + key, content)[0] == 200
+
+
+def collect_logs(c):
+    """A living node keeps its last slots for minutes, so this starts it again."""
+    c.stop("ingest0", signal.SIGTERM)
+    c.start("ingest0")
+    assert wait_for(lambda: not stored_slots(c.url("store0")), 90), "the logs were not collected"
+
+
+def recover(endpoint):
+    """Returns the exit code of `rootline recover`, and all that it said."""
+    return run("recover", "--store", "s3://rootline", "--endpoint", endpoint)

@@ -38,6 +38,6 @@ for _ in range(32):
 slots = []
 for _ in range(8):
     time.sleep(10)
-    slots.append(sum(is_slot(key) for key in objects(c.url("store0"))))
+    slots.append(len(stored_slots(c.url("store0"))))
 print("slots in the store, every 10 s:", slots)
 verdict(slots[-1] > 1.4 * slots[3], "merged slots pile up")

@@ -11,14 +11,15 @@ Expected: the first merged slot is deleted.
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
-c.stop("compact0", signal.SIGTERM)
-c.procs["compact0"]["env"]["ROOTLINE_REPLICA_LAG"] = "25"
-c.start("compact0")
+for name in "ingest0", "compact0":
+    c.stop(name, signal.SIGTERM)
+    c.procs[name]["env"]["ROOTLINE_REPLICA_LAG"] = "25"
+    c.start(name)
 ingest, store = c.url("ingest0"), c.url("store0")
 must(ingest, "PUT", "/v1/trees/t?partitions=1")
 a = stream(ingest, "t")
 append(ingest, "t", [node(a, None, ("log", "root"))])
-slot = max(key for key in objects(store) if is_slot(key))
+slot = stored_slots(store)[-1]
 
 
 def write():
@@ -33,6 +34,6 @@ for _ in range(2):
     c.faults(outage="--control" not in sys.argv)
     time.sleep(10)
     c.faults()
-is_gone = wait_for(lambda: slot not in objects(store), 15)
+is_gone = wait_for(lambda: slot not in objects(store), 25)
 print(f"merges: {metric(c, 'compact0', 'rootline_merges_total'):.0f}; {slot} is gone: {is_gone}")
 verdict(not is_gone, "a slot that was merged twice the lag ago is still there")

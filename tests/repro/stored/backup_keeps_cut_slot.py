@@ -17,7 +17,9 @@ f = stream(ingest, "t")
 append(ingest, "t", [node(f + i, f + i - 1 if i else None, ("log", f"line {i}")) for i in range(2000)])
 time.sleep(8)
 print(copy("backup", "s3://rootline"))
-key = min(k for k in objects(store, "safe/") if ("/data/" in k if "--control" in sys.argv else is_slot(k)))
+key = min(
+    k for k in objects(store, "safe/") if ("/data/" in k if "--control" in sys.argv else is_folder_slot(k))
+)
 data = call(store, "GET", "/rootline/" + key)[1]
 print("cutting", key, call(store, "PUT", "/rootline/" + key, data[: len(data) // 2])[0])
 for n in range(2):

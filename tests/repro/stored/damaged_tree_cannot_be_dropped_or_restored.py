@@ -31,15 +31,15 @@ key = folder + "/manifest"
 c.stop("compact0")
 if "--slot" in sys.argv:
     append(ingest, "t", [node(f + 2000, f, ("log", "after the backup"))])
-    key = stored_slots(store, folder + "/")[-1]
+    key = stored_slots(store)[-1]
 for name in ("ingest0", "query0"):
     c.stop(name)
 if "--control" in sys.argv:
-    call(store, "DELETE", "/rootline/" + key)
+    lose(store, key)
 else:
     data = bytearray(call(store, "GET", "/rootline/" + key)[1])
     data[30] ^= 1
-    assert call(store, "PUT", "/rootline/" + key, bytes(data))[0] == 200
+    put_back(store, dict.fromkeys(copies_of(key), bytes(data)))
 for name in ("ingest0", "query0", "compact0"):
     c.start(name)
 

@@ -12,10 +12,10 @@ from rig_store import *
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 url, store = c.url("query0"), c.url("store0")
 STORE = ("--store", "s3://rootline", "--endpoint", store)
-is_the_record = is_log_end if "--end" in sys.argv else lambda key: "/watermark" in key
+is_the_record = lambda key: "/watermark" in key
 must(url, "PUT", "/v1/trees/t?partitions=1")
 append(url, "t", [node(stream(url, "t"), None, ("log", "boot"))])
-assert wait_for(lambda: any(is_the_record(key) for key in objects(store)), 60)
+collect_logs(c)
 key = next(key for key in objects(store) if is_the_record(key))
 assert run("backup", "t", *STORE, "--backups", "s3://rootline/kept")[0] == 0
 is_in_backup = any(is_the_record(key) for key in objects(store, "kept/"))

@@ -21,6 +21,8 @@ for n in range(5):
     append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "in the replica"))])
 gateway.replicate()
 gateway.holds = lambda method, path: method == "DELETE" and is_slot(path)
+c.stop("ingest0")  # or it would collect its own log
+c.start("ingest0")
 c.start("compact0")
 gateway.fail_over(lands_before="--control" in sys.argv, kills="compact0")
 gateway.restart_nodes()

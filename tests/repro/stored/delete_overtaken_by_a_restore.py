@@ -17,6 +17,8 @@ a = stream(ingest, "t")
 for n in range(5):
     append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "in the replica"))])
 gateway.replicate()
+c.stop("ingest0")  # or it would collect its own log
+c.start("ingest0")
 c.start("compact0")
 time.sleep(3)
 gateway.holds = lambda method, path: (

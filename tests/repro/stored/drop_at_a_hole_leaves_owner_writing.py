@@ -37,8 +37,7 @@ writer = threading.Thread(target=write, daemon=True)
 writer.start()
 assert wait_for(lambda: len(acknowledged) > 8, 30)
 if "--control" not in sys.argv:
-    key = stored_slots(store)[-4]
-    print("lost", key, call(store, "DELETE", "/rootline/" + key)[0])
+    print("lost", *lose(store, stored_slots(store)[-7]))
 print("DELETE", call(c.url("query0"), "DELETE", "/v1/trees/t")[:2])
 dropped = time.time()
 print(copy("restore"))

@@ -23,7 +23,7 @@ is_control, raised, failed = "--control" in sys.argv, threading.Event(), threadi
 def watch(method, path):
     if method == "PUT" and "/witnesses/" in path:
         raised.set()
-    if is_slot_write(method, path) and not failed.is_set():
+    if method == "PUT" and (is_slot(path) or path.endswith("/0/manifest")) and not failed.is_set():
         gateway.store = outage
         failed.set()
 

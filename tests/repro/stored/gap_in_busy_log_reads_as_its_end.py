@@ -19,10 +19,7 @@ while time.time() < end:
     append(ingest, "t", [node(a + acked, a + acked - 1 if acked else None, ("log", "step"))])
     acked += 1
 c.stop("ingest0"), c.stop("query0")
-lost = "/rootline/" + stored_slots(store)[-3]
-saved = call(store, "GET", lost)[1]
-if "--control" not in sys.argv:
-    call(store, "DELETE", lost)
+lost = {} if "--control" in sys.argv else lose(store, stored_slots(store)[-3])
 c.start("ingest0"), c.start("query0")
 
 status, body, _ = call(query, "GET", "/v1/trees/t/counts")
@@ -33,7 +30,7 @@ for n in range(3 * (status == 200)):
     append(ingest, "t", [node(int(json.loads(body)["first_id"]) + n, None, ("later", "root"))])
 
 c.stop("ingest0"), c.stop("query0")
-call(store, "PUT", lost, saved)
+put_back(store, lost)
 c.start("query0")
 paths = [call(query, "GET", f"/v1/trees/t/nodes/{a + acked - n}/path?last=1")[0] for n in (3, 2, 1)]
 print("with the lost slot put back, the paths of the last three acknowledged nodes:", paths)

@@ -40,7 +40,7 @@ at_slots, may_go_on = threading.Event(), threading.Event()
 
 
 def answer(method, path, headers):
-    if method == "GET" and path.startswith("/backups/") and is_slot(path) and "?" not in path:
+    if method == "GET" and path.startswith("/backups/") and is_folder_slot(path) and "?" not in path:
         at_slots.set()
         may_go_on.wait(40)
         status, body, reply = call(store, method, path, None, dict(headers))

@@ -21,22 +21,16 @@ b = next(b for b in others if b >> 42 != a >> 42)
 append(url, "t", [node(a, None, ("log", "root"))])
 assert run("backup", "t", *STORE, "--backups", "s3://backups")[0] == 0
 
-before = objects(store)
 append(url, "t", [node(a + 1, a, ("log", "lost"))])
-slot = max(key for key in objects(store) if is_slot(key) and key not in before)
+slot = stored_slots(store)[-1]
 parent = a if "--control" in sys.argv else a + 1
 append(url, "t", [node(b + n, parent, ("crash", "a child")) for n in range(5)])
 for name in NODES:
     c.stop(name, signal.SIGTERM)
 
-# Later slots of that log hold no nodes.
-for key in objects(store, log_of(slot)):
-    if key >= slot:
-        assert call(store, "DELETE", f"/rootline/{key}")[0] == 204
-code, said = run("verify", "t", *STORE)
-print(said)
-assert call(store, "DELETE", "/rootline/" + re.search(r"delete (\S+) and run", said)[1])[0] == 204
-print(run("verify", "t", "--repair", *STORE))
+lose(store, slot)
+code, said = recover(store)
+assert code == 0 and "gave up" in said, said
 
 for name in NODES:
     c.start(name)

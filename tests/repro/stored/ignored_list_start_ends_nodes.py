@@ -40,9 +40,7 @@ ingest.process.terminate()
 ingest.process.wait()
 ingest = start("ingest")
 append(ingest.url, "t", [node(a + 2, a + 1, ("log", "after it"))])
-assert wait_for(lambda: sum(is_slot(key) for key in objects(store, "own/trees/")) == 2, 60), (
-    "the log was not collected down to its two fences"
-)
+assert wait_for(lambda: must(ingest.url, "GET", "/v1/trees/t")["merge_lag_s"] == 0, 60), "no merge"
 
 print("a count:", *call(query.url, "GET", "/v1/trees/t/counts")[:2])
 time.sleep(2)

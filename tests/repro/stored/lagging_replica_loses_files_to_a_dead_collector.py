@@ -1,4 +1,4 @@
-"""The store fails over to a replica that lags by up to 40 s, and the collector ends at that moment, with any delete still on its way.
+"""The store fails over to a replica that lags by up to 60 s, and the collector ends at that moment, with any delete still on its way.
 
 Promise R12 and B1: restarted nodes "serve what the copy holds".
 
@@ -19,8 +19,10 @@ for n in range(5):
     append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "in the replica"))])
 gateway.replicate()
 gateway.holds = lambda method, path: method == "DELETE" and is_slot(path)
+c.stop("ingest0")  # or it would collect its own log
+c.start("ingest0")
 c.start("compact0")
-gateway.has_held.wait(40)
+gateway.has_held.wait(60)
 assert any("/0/data/" in key for key in objects(gateway.store, "trees/")), "the log was not merged"
 c.stop("compact0")
 gateway.store = gateway.replica

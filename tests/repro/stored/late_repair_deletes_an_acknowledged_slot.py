@@ -14,7 +14,7 @@ from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 store, url = c.url("store0"), c.url("ingest0")
-REPAIR = ("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint")
+REPAIR = ("recover", "--store", "s3://rootline", "--endpoint")
 c.stop("query0")
 must(url, "PUT", "/v1/trees/t?partitions=1")
 first = stream(url, "t")
@@ -22,16 +22,13 @@ for n in range(3):
     append(url, "t", [node(first + n, None, ("log", "before"))])
 c.stop("compact0")
 c.stop("ingest0")
-keys = sorted(objects(store, "trees/"))
-*_, lost, _, last = slots_among(keys)
-for key in lost, log_end_among(keys):
-    call(store, "DELETE", f"/rootline/{key}")
+lose(store, stored_slots(store)[-3])
 
 late, may_go = [], threading.Event()
 
 
 def answer(method, path, headers):
-    if method in ("DELETE", "PUT") and path.endswith(last) and not (late and "--alone" in sys.argv):
+    if method == "PUT" and path.endswith("/0/manifest") and not (late and "--alone" in sys.argv):
         late.append((method, path, headers.body, dict(headers)))
         if "--alone" in sys.argv:
             return s3_error(503, "ServiceUnavailable", "The request has timed out.")

@@ -8,8 +8,6 @@ Cause: `set_strays_aside` in lsm/holes.rs makes its void conditional on the slot
 Expected: the node that was acknowledged after the log was whole stays.
 --control drops the late write."""
 
-# Open: a failed repair's late write cuts a log whose lost slot has been put back.
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
@@ -21,26 +19,20 @@ first = stream(url, "t")
 for n in range(3):
     append(url, "t", [node(first + n, None, ("log", "before"))])
 c.stop("ingest0")
-keys = sorted(objects(store, "trees/"))
-*_, lost, _, _ = slots_among(keys)
-kept = call(store, "GET", f"/rootline/{lost}")[1]
-for key in lost, log_end_among(keys):
-    call(store, "DELETE", f"/rootline/{key}")
+kept = lose(store, stored_slots(store)[-3])
 
 late = []
 
 
 def answer(method, path, headers):
-    if is_slot_write(method, path):
+    if method == "PUT" and path.endswith("/0/manifest"):
         late.append((method, path, headers.body, dict(headers)))
         return s3_error(503, "ServiceUnavailable", "The request has timed out.")
 
 
-code, said = run(
-    "verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", Proxy(store, answer).url
-)
+code, said = recover(Proxy(store, answer).url)
 assert code == 75, said
-call(store, "PUT", f"/rootline/{lost}", kept)
+put_back(store, kept)
 assert c.verify("t")[0] == 0
 
 c.start("ingest0")

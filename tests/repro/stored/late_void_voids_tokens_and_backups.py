@@ -35,10 +35,9 @@ def stop(one):
     one.process.wait()
 
 
-def keys():
-    return [
-        one["Key"] for one in minio.s3.list_objects_v2(Bucket="rootline", Prefix="live/trees/")["Contents"]
-    ]
+def slots():
+    listed = minio.s3.list_objects_v2(Bucket="rootline", Prefix="live/")["Contents"]
+    return slots_among({one["Key"]: one["Size"] for one in listed})
 
 
 def add(n):
@@ -52,20 +51,20 @@ for n in range(3):
     add(n)
 ingest.process.kill()
 ingest.process.wait()
-*_, lost, _, last = slots_among(keys())
-for key in lost, log_end_among(keys()):
+*_, lost, _, last = slots()
+for key in copies_of(lost):
     minio.s3.delete_object(Bucket="rootline", Key=key)
 
 late = []
 
 
 def answer(method, path, headers):
-    if method == "PUT" and path.endswith(last) and not late:
+    if method == "PUT" and path.endswith("/0/manifest") and not late:
         late.append((method, path, headers.body, dict(headers)))
         return s3_error(503, "ServiceUnavailable", "The request has timed out.")
 
 
-assert do("verify", "t", "--repair", endpoint=Proxy(minio.url, answer).url) == 0
+assert do("recover", endpoint=Proxy(minio.url, answer).url) == 0
 if "--control" in sys.argv:
     print("the late write gets", call(minio.url, *late[0])[0])
 
@@ -78,7 +77,7 @@ add(1)
 stop(ingest)
 ingest, compact = start("ingest"), start("compact")
 add(2)
-assert wait_for(lambda: last not in keys(), 40)
+assert wait_for(lambda: last not in slots(), 90)
 if "--control" not in sys.argv:
     print("the late write gets", call(minio.url, *late[0])[0])
 

@@ -41,7 +41,7 @@ uploading, first_has_ended = threading.Event(), threading.Event()
 
 
 def slow(method, path, _):
-    if is_slot_write(method, path):
+    if is_folder_slot_write(method, path):
         uploading.set()
         first_has_ended.wait(5)
 

@@ -15,7 +15,7 @@ from rig_gateway import *
 def attempt():
     c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
     old, query, store, gateway = c.url("ingest0"), c.url("query0"), c.url("store0"), Gateway(c)
-    slots = lambda: set(stored_slots(store))
+    fences = lambda: {key for key, size in objects(store).items() if is_slot(key) and size == FENCE_BYTES}
     must(old, "PUT", "/v1/trees/t?partitions=8")
     firsts = [stream(old, "t") for _ in range(8)]
     for a in firsts:
@@ -35,15 +35,14 @@ def attempt():
     time.sleep(0.3)
     c.signal("ingest0", signal.SIGSTOP)
 
-    before, new = slots(), Node("ingest", "s3://rootline", store)
+    new = Node("ingest", "s3://rootline", store)
     for a in firsts:
         append(
             new.url, "t", [node(a, None, ("log", "root"))]
         )  # a resend, which makes it take the partition over
-    assert wait_for(lambda: len(slots()) == 16 and len(slots() - before) == 8, 90), (
-        "the logs were not collected down to their fences"
-    )
-    for key in [] if "--control" in sys.argv else slots() - before:
+    is_merged = lambda: must(new.url, "GET", "/v1/trees/t")["merge_lag_s"] == 0
+    assert fences() and wait_for(is_merged, 90), "the logs were not fenced and merged"
+    for key in [] if "--control" in sys.argv else sorted(fences())[: None if "--all" in sys.argv else 1]:
         call(store, "DELETE", "/rootline/" + key)
     gateway.release()
     c.signal("ingest0", signal.SIGCONT)

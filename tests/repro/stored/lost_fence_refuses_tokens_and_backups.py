@@ -10,9 +10,6 @@ from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
-log = lambda: sorted(
-    (key, size) for key, size in objects(store, "trees/").items() if is_slot(key) and partition_of(key) == 0
-)
 backup = lambda: run(
     "backup",
     "t",
@@ -40,9 +37,9 @@ for _ in range(2):
     c.stop("ingest0")
     c.start("ingest0")
     root()
-assert wait_for(lambda: len(log()) == 3, 60), "the log was not collected"
+collect_logs(c)
 assert len(must(query, "GET", f"/v1/trees/t/events?since={since}")["nodes"]) == 2
-call(store, "DELETE", "/rootline/" + log()[1][0])
+call(store, "DELETE", "/rootline/" + receipts(store)[1])
 status, reply, _ = call(query, "GET", f"/v1/trees/t/events?since={since}")
 code, said = backup()
 print(f"the token: {status} {reply[:220]}\nthe backup: {code} {said[:220]}\nverify: {c.verify('t')}")

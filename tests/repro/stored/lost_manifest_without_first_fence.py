@@ -19,10 +19,10 @@ keys = lambda part: {key for key in objects(store, "trees/") if "/0/" + part in 
 must(ingest, "PUT", "/v1/trees/t?partitions=1")
 first = stream(ingest, "t")
 append(ingest, "t", [node(first + i, first + i - 1 if i else None, ("log", f"step {i}")) for i in range(600)])
-assert wait_for(lambda: len(stored_slots(store)) == 1, 60), "the log was not collected"
+collect_logs(c)
 for name in NODES:
     c.stop(name)
-for key in *stored_slots(store), *keys("manifest"):
+for key in *receipts(store), *keys("manifest"):
     call(store, "DELETE", "/rootline/" + key)
 for name in NODES:
     c.start(name)

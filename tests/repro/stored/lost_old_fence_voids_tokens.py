@@ -22,11 +22,12 @@ append(ingest, "t", [node(a + 1, a, ("log", "before the takeover"))])
 c.stop("ingest0")
 c.start("ingest0")
 append(ingest, "t", [node(a + 2, a + 1, ("log", "after it"))])
-slots = lambda: stored_slots(store)
-assert wait_for(lambda: len(slots()) == 2, 60), "the log was not collected down to its two fences"
-print("the fences:", {key: objects(store, "trees/")[key] for key in slots()})
+fences = lambda: receipts(store)
+collect_logs(c)
+assert len(fences()) == 2
+print("the fences:", {key: objects(store, "trees/")[key] for key in fences()})
 if "--control" not in sys.argv:
-    call(store, "DELETE", "/rootline/" + slots()[1])
+    call(store, "DELETE", "/rootline/" + fences()[1])
 
 print("a count at the query node that had the tree open:", *call(query, "GET", "/v1/trees/t/counts")[:2])
 time.sleep(1)

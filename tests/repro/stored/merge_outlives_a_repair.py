@@ -39,12 +39,9 @@ assert has_come.wait(30)
 compact.send_signal(signal.SIGSTOP if "--paused" in sys.argv else signal.SIGKILL)
 time.sleep(4)
 c.stop("ingest0")
-keys = sorted(objects(store, "trees/"))
-lost = slots_among(keys)[-3 : None if "--last" in sys.argv else -2]
-for key in *lost, log_end_among(keys):
-    call(store, "DELETE", f"/rootline/{key}")
+lose(store, *stored_slots(store)[-3 : None if "--last" in sys.argv else -2])
 if "--last" not in sys.argv:
-    code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", store)
+    code, said = recover(store)
     assert code == 0, said
 
 c.start("ingest0")

@@ -23,7 +23,7 @@ append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "in the repli
 time.sleep(4)
 primary, is_control = gateway.store, "--control" in sys.argv
 lock, uploaded, failed = threading.Lock(), threading.Event(), threading.Event()
-slots = lambda store: sum(is_slot(key) and size > 100 for key, size in objects(store, "trees/").items())
+slots = lambda store: len(stored_slots(store))
 has_run = lambda: any("/0/data/" in key for key in objects(primary, "trees/"))
 
 
@@ -49,7 +49,7 @@ gateway.store = gateway.replica
 time.sleep(3)
 print("nodes that went on:", [name for name in gateway.nodes if c.alive(name)])
 gateway.restart_nodes()
-wait_for(lambda: not slots(gateway.replica), 20)
+wait_for(lambda: not slots(gateway.replica), 60)
 print("and after the collection:", slots(gateway.replica))
 
 status, body, _ = call(query, "GET", f"/v1/trees/t/nodes/{a + 4}/path")

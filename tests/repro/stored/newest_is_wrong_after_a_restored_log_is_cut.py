@@ -38,10 +38,9 @@ if "--control" not in sys.argv:
 folder = f"trees/{must(url, 'GET', '/v1/trees/t/incarnation')['incarnation']}/"
 c.stop("ingest0", signal.SIGTERM)
 
-of_first = [key for key in objects(store, folder) if partition_of(key) == 0]
-for key in *slots_among(of_first)[-14:-2], log_end_among(of_first):
-    call(store, "DELETE", f"/rootline/{key}")
-do("verify", *WHERE, "--repair")
+restored = folder_slots_among(key for key in objects(store, folder) if partition_of(key) == 0)
+lose(store, *(stored_slots(store) if "--control" in sys.argv else restored)[-14:-2])
+do("recover", *WHERE)
 c.start("ingest0")
 must(url, "PUT", "/v1/trees/t?partitions=2")
 wrong = [(last, named) for last, named in (crash() for _ in range(24)) if last != named]

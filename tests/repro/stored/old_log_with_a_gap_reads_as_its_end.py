@@ -20,7 +20,7 @@ for n in range(6):
     append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "step"))])
     time.sleep(0.5)
 c.stop("ingest0"), c.stop("query0")
-call(store, "DELETE", "/rootline/" + stored_slots(store)[-3])
+lose(store, stored_slots(store)[-3])
 old = objects(store, "witnesses/")
 then = time.strftime(
     "%Y-%m-%dT%H:%M:%S.000Z", time.gmtime(time.time() - 8 * 86400 * ("--control" not in sys.argv))

@@ -14,7 +14,6 @@ from rig_store import *
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
 nodes = ("ingest0", "query0", "compact0")
-is_collected = lambda: wait_for(lambda: len(stored_slots(store)) == 1, 60)
 
 
 def put_back(version):
@@ -30,12 +29,12 @@ def put_back(version):
 must(ingest, "PUT", "/v1/trees/t?partitions=1")
 f = stream(ingest, "t")
 append(ingest, "t", [node(f, None, ("log", "root"))])
-assert is_collected()
+collect_logs(c)
 time.sleep(3)
 manifest = next(key for key in objects(store, "trees/") if key.endswith("/0/manifest"))
 older = call(store, "GET", "/rootline/" + manifest)[1]
 append(ingest, "t", [node(f + i, f + i - 1, ("log", os.urandom(20).hex())) for i in range(1, 100)])
-assert is_collected()
+collect_logs(c)
 time.sleep(3)
 newest = call(store, "GET", "/rootline/" + manifest)[1]
 files = {key: size for key, size in objects(store, "trees/").items() if "/0/data/" in key}

@@ -57,7 +57,7 @@ os.rename(c.dir + "/copy", folder)
 for name in ["store0", "ingest0", "query0", "compact0"]:
     c.start(name)
 leaf = chain("acknowledged after the restore", 300)
-assert wait_for(lambda: keys("data/") and len(stored_slots(store)) == 1, 60), "the log was not collected"
+collect_logs(c)
 before = keys("data/")
 print("before it wakes:", before, "verify", c.verify("t")[0], flush=True)
 

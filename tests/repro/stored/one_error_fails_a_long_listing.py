@@ -17,12 +17,13 @@ must(ingest, "PUT", "/v1/trees/t?partitions=1")
 a = stream(ingest, "t")
 append(ingest, "t", [node(a, None, ("log", "root"))])
 append(ingest, "t", [node(a + 1, a, ("log", "a day of appends"))])
-slots = lambda: stored_slots(store)
-markers_at = slots()[-1] + "0"
+fences = lambda: receipts(store)
+markers_at = fences()[-1] + "0"
 c.stop("ingest0")
 c.start("ingest0")
 append(ingest, "t", [node(a + 2, a + 1, ("log", "after a restart"))])
-assert wait_for(lambda: len(slots()) == 2, 60), "the log was not collected down to its two fences"
+collect_logs(c)
+assert len(fences()) == 2
 
 
 def walk_markers(method, path, headers):

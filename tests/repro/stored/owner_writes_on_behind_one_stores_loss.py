@@ -34,15 +34,13 @@ def loses_appends():
         shutil.copytree(f"{folder}/{index}", f"{folder}/old{index}")
         store.send_signal(signal.SIGCONT)
 
-    # Where each slot lands is a matter of its key's hash.
-    places = []
-    while len(set(places)) < 2 or places[-1] != places[-2]:
+    # Where each copy lands is a matter of its key's hash. A roster that goes back would show the loss.
+    lost = next(index for index, url in enumerate(urls) if not objects(url, "members/roster"))
+    for _ in range(12):
         append(ingest.url, "t", [node(id, None)])
         id += 1
-        last = [max((key for key in objects(url, "trees/") if is_slot(key)), default="") for url in urls]
-        places.append(last.index(max(last)))
     time.sleep(0.1)
-    for index in range(2) if "--control" in sys.argv else [1 - places[-1]]:
+    for index in range(2) if "--control" in sys.argv else [lost]:
         stores[index].kill()
         stores[index].wait()
         stores[index], _ = start_store(f"{folder}/old{index}", urls[index][7:])
@@ -65,12 +63,8 @@ def loses_appends():
     replies = [call(query.url, "GET", f"/v1/trees/t/nodes/{id}/path") for id in later]
     failed = [reply[:2] for reply in replies if reply[0] in (404, 500)]
     print(f"{len(failed)} cannot be read: {failed[:1]}")
-    for url in urls if failed else []:
-        for key in objects(url, "trees/"):
-            if is_log_end(key):
-                call(url, "DELETE", f"/rootline/{key}")
-    code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", ",".join(urls))
-    print(f"as the error advises, verify --repair exits {code}: {said[-200:]}")
+    if failed:
+        print(recover(",".join(urls)))
     for process in [query.process, *stores]:
         process.kill()
     return bool(failed)

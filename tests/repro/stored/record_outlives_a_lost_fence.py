@@ -24,7 +24,7 @@ def is_left_corrupt():
     stream(ingest, "t" if "--control" in sys.argv else "other")
     late = node(a + 1, a, ("log", "late"))
     gateway.replicate()
-    gateway.holds = lambda method, path: is_log_end_write(method, path)
+    gateway.holds = lambda method, path: is_folder_slot_write(method, path)
     ThreadPoolExecutor().submit(call, ingest, "POST", "/v1/trees/t/nodes", {"nodes": [late]})
     gateway.fail_over(lands_before=False)
     wait_for(lambda: not c.alive("ingest0"), 4)

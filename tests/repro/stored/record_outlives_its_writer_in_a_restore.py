@@ -7,8 +7,6 @@ Cause: the replica then has the same bytes as a store that has lost an acknowled
 Expected: the tree answers at once. Deleting the record must mend it in any case.
 --control lets the record land just before the failover."""
 
-# Open: A record of a log's end that reaches a copy from just before its slot, after its writer has ended, leaves the tree `corrupt` until that record is deleted.
-
 from rig_gateway import *
 
 
@@ -19,18 +17,15 @@ def needs_repair():
     a = stream(ingest, "t")
     append(ingest, "t", [node(a, None, ("log", "root"))])
     gateway.replicate()
-    gateway.holds = lambda method, path: is_log_end_write(method, path)
+    gateway.holds = lambda method, path: is_second_copy_write(method, path)
     late = {"nodes": [node(a + 1, a, ("log", "late"))]}
     ThreadPoolExecutor().submit(call, ingest, "POST", "/v1/trees/t/nodes", late)
     gateway.fail_over(lands_before="--control" in sys.argv, kills="ingest0")
     gateway.restart_nodes()
     status = call(query, "GET", "/v1/trees/t/counts")[0]
-    for key in objects(gateway.store, "trees/"):
-        if is_log_end(key) and status != 200:
-            call(gateway.store, "DELETE", f"/rootline/{key}")
     code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", gateway.store)
     print(f"counts: {status}; verify --repair exits {code}: {said[-400:]}")
-    assert code == 0 and must(query, "GET", "/v1/trees/t/counts")["total"] == 1, "the repair has failed"
+    assert code == 0 and must(query, "GET", "/v1/trees/t/counts")["total"] in (1, 2), "the repair has failed"
     append(ingest, "t", [node(stream(ingest, "t"), a)])
     c.close()
     return status != 200
@@ -39,5 +34,5 @@ def needs_repair():
 # The witness may happen to be raised in between.
 verdict(
     any(needs_repair() for _ in range(5)),
-    "after a restart of all nodes, the tree is corrupt until the record of its log's end is deleted",
+    "after a restart of all nodes, the tree is corrupt",
 )

@@ -17,7 +17,7 @@ def attempt():
     a = stream(ingest, "t")
     append(ingest, "t", [node(a, None, ("log", "root"))])
     gateway.replicate()
-    gateway.holds = lambda method, path: is_log_end_write(method, path)
+    gateway.holds = lambda method, path: is_second_copy_write(method, path)
     late = ThreadPoolExecutor().submit(
         call, ingest, "POST", "/v1/trees/t/nodes", {"nodes": [node(a + 1, a, ("log", "late"))]}
     )

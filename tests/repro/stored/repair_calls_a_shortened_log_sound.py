@@ -21,8 +21,7 @@ def gives_up_nodes():
         append(ingest, "t", [node(a + n, a + n - 1 if n else None, ("log", "acknowledged"))])
         time.sleep(0.1)
     time.sleep(6 * ("--control" in sys.argv))
-    slot = max(key for key in objects(store) if is_slot(key))
-    assert call(store, "DELETE", f"/rootline/{slot}")[0] == 204
+    lose(store, stored_slots(store)[-1])
     call(ingest, "POST", "/v1/trees/t/nodes", {"nodes": [node(a + 20, a + 19)]}, timeout=5)
     assert wait_for(lambda: not c.alive("ingest0"), 20), "the owner has not noticed"
     code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", store)

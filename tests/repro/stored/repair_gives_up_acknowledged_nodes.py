@@ -21,14 +21,13 @@ def loses_nodes():
     append(ingest, "t", [node(a, None, ("log", "root"))])
     before = objects(store)
     append(ingest, "t", [node(a + 1, a, ("log", "acknowledged"))])
-    (slot,) = [key for key in objects(store) if is_slot(key) and key not in before]
+    slot = [key for key in stored_slots(store) if key not in before][-1]
     b = next(b for b in others if b >> 42 != a >> 42)
     append(ingest, "t", [node(b, a + 1, ("log", "its child"))])
     time.sleep(6 * ("--control" in sys.argv))
     for name in "ingest0", "query0":
         c.stop(name, signal.SIGTERM)
-    status, saved, _ = call(store, "GET", f"/rootline/{slot}")
-    assert status == 200 and call(store, "DELETE", f"/rootline/{slot}")[0] == 204
+    saved = lose(store, slot)
 
     code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", store)
     print(f"verify --repair exits {code}: {said[-900:]}")
@@ -39,7 +38,8 @@ def loses_nodes():
     print("the acknowledged node:", *call(query, "GET", f"/v1/trees/t/nodes/{a + 1}/path")[:2])
     other = {"nodes": [node(a + 1, a, ("log", "another"))]}
     print("another node under its id:", call(ingest, "POST", "/v1/trees/t/nodes", other)[0])
-    print("putting the slot back:", call(store, "PUT", f"/rootline/{slot}", saved, {"If-None-Match": "*"})[0])
+    for key, content in saved.items():
+        print("putting it back:", call(store, "PUT", f"/rootline/{key}", content, {"If-None-Match": "*"})[0])
     for name in "ingest0", "query0":
         c.stop(name)
         c.start(name)

@@ -17,7 +17,7 @@ must(url, "PUT", "/v1/trees/t?partitions=1")
 append(url, "t", [node(stream(url, "t"), None, ("log", "boot"))])
 assert wait_for(lambda: must(url, "GET", "/v1/trees/t")["merge_lag_s"] == 0, 30)
 
-fence = "/rootline/" + min(key for key in objects(store, "trees/") if is_slot(key))
+fence = "/rootline/" + receipts(store)[0]
 if "--control" in sys.argv:
     call(store, "DELETE", fence)
 else:

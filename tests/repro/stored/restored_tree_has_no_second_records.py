@@ -41,7 +41,9 @@ def without(key, role, ask):
 
 status, _ = without(prefix + "catalog/t", "query", ("GET", "/v1/trees/t"))
 wrong += ["the tree is unknown"] * (status == 404)
-status, body = without(slots_among(keys)[-1], "query", ("GET", "/v1/trees/t/counts"))
+status, body = without(
+    (folder_slots_among(keys) if prefix else stored_slots(store))[-1], "query", ("GET", "/v1/trees/t/counts")
+)
 wrong += [f"counts give {body.get('total')} of 6"] * (status == 200 and body["total"] != 6)
 name = next(key for key in keys if "/streams/" in key)
 status, body = without(name, "ingest", ("POST", "/v1/trees/t/streams?name=job"))

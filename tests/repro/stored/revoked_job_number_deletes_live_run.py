@@ -41,7 +41,7 @@ shutil.rmtree(folder)
 os.rename(c.dir + "/copy", folder)
 for name in ["store0", "ingest0", "query0", "compact0"]:
     c.start(name)
-assert wait_for(lambda: keys("data/") and len(stored_slots(store)) == 1, 60), "the log was not collected"
+collect_logs(c)
 data = keys("data/")
 print("before it wakes:", data, "verify", c.verify("t")[0], flush=True)
 

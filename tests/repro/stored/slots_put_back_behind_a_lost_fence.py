@@ -29,10 +29,10 @@ def is_beyond_repair():
 
     def holds(method, path):
         """Copies that race the slow write are slower still."""
-        is_record = is_log_end_write(method, path) and not gateway.released.is_set()
-        if is_record and not first_write.acquire(False):
+        is_second = is_second_copy_write(method, path) and not gateway.released.is_set()
+        if is_second and not first_write.acquire(False):
             time.sleep(2)
-        return is_record
+        return is_second
 
     gateway.holds = holds
     pool, began = ThreadPoolExecutor(4), time.time()
@@ -47,9 +47,7 @@ def is_beyond_repair():
     status, said, _ = call(query, "GET", "/v1/trees/t/counts")
     print(status, said[:300].decode())
     if status != 200:
-        record = re.search(r"delete (\S+) and run", said.decode())[1]
-        assert call(gateway.store, "DELETE", f"/rootline/{record}")[0] == 204
-        print(run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", gateway.store))
+        print(recover(gateway.store))
         gateway.restart_nodes()
         status = call(query, "GET", "/v1/trees/t/counts")[0]
         print("after the repair:", status)
@@ -60,5 +58,5 @@ def is_beyond_repair():
 # The witness may happen to be raised in between.
 verdict(
     any(is_beyond_repair() for _ in range(3)),
-    "after a short failover the tree stays corrupt, although its record was deleted and verify --repair has run",
+    "after a short failover the tree stays corrupt, although `recover` has run",
 )

@@ -44,14 +44,11 @@ def loses_appends():
 
     copied, lost = 1 << 30, None
     ingest = Node("ingest", "s3://rootline", ",".join(map(gateway, range(2))))
-    # Where each object lands is a matter of its key's hash. A roster or a record that goes back would show the loss.
+    # Where each object lands is a matter of its key's hash. A roster that goes back would show the loss.
     lost = next(index for index, url in enumerate(urls) if not objects(url, "members/roster"))
-    for tree in map("t{}".format, range(99)):
-        ends = {key for key in objects(urls[lost], "trees/") if is_log_end(key)}
-        must(ingest.url, "PUT", f"/v1/trees/{tree}?partitions=1")
-        id = stream(ingest.url, tree)
-        if ends == {key for key in objects(urls[lost], "trees/") if is_log_end(key)}:
-            break
+    tree = "t"
+    must(ingest.url, "PUT", f"/v1/trees/{tree}?partitions=1")
+    id = stream(ingest.url, tree)
     stores[lost].send_signal(signal.SIGSTOP)
     assert wait_for(lambda: is_stopped(stores[lost].pid), 10, pause=0.002)
     shutil.copytree(f"{folder}/{lost}", f"{folder}/replica")

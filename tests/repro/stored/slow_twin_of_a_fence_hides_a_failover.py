@@ -46,11 +46,11 @@ def loses_appends():
         with lock:
             is_first = path not in slots
             slots.extend([path] * is_first)
-        if path != slots[0]:
+        if place_of(path) != place_of(slots[0]):
             is_next_on_its_way.set()
         elif is_first:
             slow_write.wait()
-        return path != slots[0]
+        return place_of(path) != place_of(slots[0])
 
     gateway.holds = holds
     c.stop(old, signal.SIGTERM)

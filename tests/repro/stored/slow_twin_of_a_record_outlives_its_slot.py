@@ -22,7 +22,7 @@ def is_left_corrupt():
     append(ingest, "t", [node(a, None, ("log", "root"))])
     gateway.replicate()
     first = threading.Lock()
-    gateway.holds = lambda method, path: is_log_end_write(method, path) and first.acquire(False)
+    gateway.holds = lambda method, path: is_second_copy_write(method, path) and first.acquire(False)
     began = time.time()
     append(ingest, "t", [node(a + 1, a, ("log", "late"))])
     time.sleep(0.1)

@@ -32,10 +32,10 @@ def loses_an_acknowledged_node():
 
     def holds(method, path):
         """Copies that race the slow write are slower still."""
-        is_record = is_log_end_write(method, path) and not gateway.released.is_set()
-        if is_record and not first_write.acquire(False):
+        is_second = is_second_copy_write(method, path) and not gateway.released.is_set()
+        if is_second and not first_write.acquire(False):
             time.sleep(2)
-        return is_record
+        return is_second
 
     def slots():
         return [metric(c, name, "rootline_log_slots_total") for name in c.names("ingest")]
@@ -60,9 +60,7 @@ def loses_an_acknowledged_node():
     status, said, _ = call(query, "GET", f"/v1/trees/t/nodes/{b}/path")
     print("its path:", status, said[:150].decode())
     if saved and b'"corrupt"' in said:
-        record = re.search(r"delete (\S+) and run", said.decode())[1]
-        assert call(gateway.store, "DELETE", f"/rootline/{record}")[0] == 204
-        print(run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", gateway.store))
+        print(recover(gateway.store))
         status = call(query, "GET", f"/v1/trees/t/nodes/{b}/path")[0]
         print("after the repair:", status)
     c.close()

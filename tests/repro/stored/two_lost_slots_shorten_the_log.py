@@ -21,8 +21,7 @@ must(query, "GET", "/v1/trees/t/counts")
 for n in range(1, 9):
     append(ingest, "t", [node(a + n, a + n - 1, ("crash", "step"))])
 slots = stored_slots(store)
-for key in slots[-8 : -7 if "--control" in sys.argv else -6]:
-    call(store, "DELETE", "/rootline/" + key)
+lose(store, *slots[-8 : -7 if "--control" in sys.argv else -6])
 
 began, short = time.time(), 0
 while time.time() < began + 13:

@@ -40,12 +40,10 @@ kept = slots()
 write(c.url(other), 2)
 time.sleep(10)
 
-[record] = [key for key in objects(store, "trees/") if is_log_end(key)] or [None]
-versions = set()
-for _ in range(40):
-    versions.add(call(store, "GET", f"/rootline/{record}")[1])
-    time.sleep(0.25)
-print(f"the record was rewritten {len(versions) - 1} times between 10 and 20 s after the last append")
+before = set(objects(store))
+time.sleep(10)
+written = set(objects(store)) - before
+print(f"written between 10 and 20 s after the last append: {written}")
 
 nodes = [*c.names("ingest"), "query0"]
 for name in nodes:
@@ -58,6 +56,6 @@ status, body, _ = call(query, "GET", "/v1/trees/t/counts")
 total, path = json.loads(body).get("total"), call(query, "GET", f"/v1/trees/t/nodes/{a + count - 1}/path")[0]
 print(f"counts: {status} {total} of {count}; the last node's path: {path}; verify exits {c.verify('t')[0]}")
 verdict(
-    len(versions) > 1 or total not in (None, count) or path == 404,
-    f"{len(versions) - 1} writes in 10 idle seconds; counts give {total} of {count} acknowledged nodes, and the last one's path {path}",
+    written or total not in (None, count) or path == 404,
+    f"{len(written)} writes in 10 idle seconds; counts give {total} of {count} acknowledged nodes, and the last one's path {path}",
 )

@@ -58,7 +58,11 @@ def upgrade(programs):
         back_up(old, "updated")
         if step == 0 and len(programs) > 2:
             back_up(old, "skipped")
-        if release(old) >= "0.5":
+        if new == BIN:
+            site.stop(*QUERY, *INGEST, *COMPACT, number=END)
+            site.start(new, *QUERY, *INGEST, *COMPACT)
+            marks[0].check(load.acked[:])
+        elif release(old) >= "0.5":
             for name in INGEST + COMPACT + QUERY:
                 replace(new, name)
                 if "--archive" not in sys.argv:

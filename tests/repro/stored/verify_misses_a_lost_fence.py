@@ -16,10 +16,11 @@ for n in (1, 2):
     c.stop("ingest0")
     c.start("ingest0")
     append(ingest, "t", [node(a + n, a + n - 1, ("log", "after a takeover"))])
-slots = lambda: stored_slots(store)
-assert wait_for(lambda: len(slots()) == 3, 60), "the log was not collected down to its three fences"
+fences = lambda: receipts(store)
+collect_logs(c)
+assert len(fences()) == 3
 if "--control" not in sys.argv:
-    call(store, "DELETE", "/rootline/" + slots()[1])
+    call(store, "DELETE", "/rootline/" + fences()[1])
 
 verified = c.verify("t")
 print(*verified)

@@ -16,9 +16,8 @@ c.stop("compact0")
 must(url, "PUT", "/v1/trees/t?partitions=1")
 append(url, "t", [node(stream(url, "t"), None, ("log", "saved"))])
 c.stop("ingest0")
-slot = "/rootline/" + max(key for key in objects(store, "trees/") if is_slot(key))
-if "--control" not in sys.argv:
-    call(store, "PUT", slot, call(store, "GET", slot)[1] + b"\n")
+for key in [] if "--control" in sys.argv else copies_of(stored_slots(store)[-1]):
+    put_back(store, {key: call(store, "GET", "/rootline/" + key)[1] + b"\n"})
 backup, verify = run("backup", *WHERE, "--backups", "s3://backups"), run("verify", *WHERE, "--repair")
 print(*backup, *verify, sep="\n")
 verdict(backup[0] != 0 and verify[0] == 0, "no backup can be made of a tree that `verify` calls sound")

@@ -80,7 +80,7 @@ async fn an_interrupted_import_is_continued_and_a_changed_file_is_refused() {
     world.http().open("t").await;
     // The store lets one write to the log pass at a time, until some nodes are saved. The file is longer than
     // that write and the batches in flight behind it. Each different hold releases the one before.
-    let hold = |step: u64| json!({"hold": {"method": "PUT", "key_contains": "/log/", "count": 1000 + step}});
+    let hold = |step: u64| json!({"hold": {"method": "PUT", "key_contains": "log-", "count": 1000 + step}});
     world.set_faults(hold(0)).await;
     let mut import = program.command(&["import", "t", "tree.csv"]).spawn().unwrap();
     let store = world.store();

@@ -269,7 +269,7 @@ async fn verify_names_a_damaged_object_and_passes_once_it_is_put_back() {
     let fetch = async |url: &str| http.get(url).send().await.unwrap().bytes().await.unwrap().to_vec();
     let listing = String::from_utf8(fetch(&format!("{bucket}?list-type=2")).await).unwrap();
     let keys = listing.split("<Key>").skip(1).map(|rest| rest.split_once('<').unwrap().0);
-    let key = keys.filter(|key| key.contains("/log/")).max().unwrap();
+    let key = keys.filter(|key| key.contains("/log-a/")).max().unwrap();
     let url = format!("{bucket}/{key}");
     let sound = fetch(&url).await;
     let mut damaged = sound.clone();

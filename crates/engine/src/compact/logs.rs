@@ -20,6 +20,7 @@ use crate::base::fault::Fault;
 use crate::base::{Stage, Trace};
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::slot::EpochKey;
+use crate::jobs::note_manifest;
 use crate::log::{KEYS, Writer};
 use crate::lsm::{Partition, Storage};
 use crate::store::PAGE_OBJECTS;
@@ -50,6 +51,7 @@ struct Tracked {
     is_open: bool,
     /// The first slot that it needed at the last look.
     needs: u64,
+    has_watermark: bool,
 }
 
 impl Compactor {
@@ -104,6 +106,7 @@ impl Collector<'_> {
             slots: (first, last),
             is_open,
             needs: first,
+            has_watermark: false,
         });
         (tracked.slots, tracked.is_open) = ((tracked.slots.0.min(first), tracked.slots.1.max(last)), is_open);
     }
@@ -190,6 +193,8 @@ impl Collector<'_> {
         }
 
         if deletes {
+            // guard watermarks-before-slots: drop
+            self.note_manifests().await?;
             self.storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
             // guard copies-are-deleted-apart: `self.deleted[0]` -> `due.max($)`
             let second = self.deleted[0].min(unneeded);
@@ -211,6 +216,18 @@ impl Collector<'_> {
             self.storage.store.delete(&[self.log.marker()]).await?;
         }
         failure.map(|()| self.deleted == [ALL; KEYS])
+    }
+
+    async fn note_manifests(&mut self) -> Result<()> {
+        let is_due = |tracked: &&mut Tracked| {
+            let manifest = &tracked.partition.known().manifest;
+            !tracked.has_watermark && manifest.floor > 0 && !manifest.closed
+        };
+        let note = async |tracked: &mut Tracked| {
+            note_manifest(self.storage, tracked.partition.key).await.map(|()| tracked.has_watermark = true)
+        };
+        let notes = self.epochs.values_mut().filter(is_due).map(note).collect_vec();
+        stream::iter(notes).buffer_unordered(READS_IN_FLIGHT).try_collect().await
     }
 
     /// The first slot that the epoch needs, as of now.

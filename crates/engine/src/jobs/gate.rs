@@ -24,6 +24,7 @@ use super::Root;
 use crate::base::fault::Fault;
 use crate::base::{Budget, Refresher, Reservation, Trace};
 use crate::format::file::Extent;
+use crate::format::manifest::Manifest;
 use crate::format::names::{FileKey, FileName, Folder, PartitionKey};
 use crate::format::record::Versioned;
 use crate::format::watermark::Watermark;
@@ -202,6 +203,11 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
         };
         store.swap(&path, raise).await.map(drop)
     }
+}
+
+/// Before the first of a partition's merged pieces is deleted. From then on, no manifest does not mean an empty partition.
+pub async fn note_manifest(storage: &Arc<Storage>, key: PartitionKey) -> Result<()> {
+    Gate::<Manifest>::new(storage.clone(), key.folder(), 1).raise_watermark(key).await
 }
 
 pub(super) fn gone_back(path: &Path) -> Error {

@@ -17,6 +17,7 @@ mod worker;
 
 pub use chores::Chores;
 pub use garbage::Sightings;
+pub use gate::note_manifest;
 pub use load::Load;
 pub use nudger::{Nudger, Outbox, nudge_from_outside};
 pub use orphans::Search;

@@ -255,7 +255,7 @@ fn a_backup_fails_without_a_fence_until_that_is_put_back() {
                 pen.write(5).await;
             }
             fall_silent(&cluster).await;
-            let fence = world.stored(Object::Slot).remove(lost);
+            let fence = world.stored(Object::FolderSlot).remove(lost);
             let bytes = world.store.bucket.lock().get(&fence).unwrap().1;
             world.store.bucket.lock().delete(&fence);
             *cluster.excuses_corrupt.lock() = true;

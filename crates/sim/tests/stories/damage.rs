@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rootline_engine::Settings;
 use rootline_protocol::{Code, EventFilter, Format, NodeId, PathQuery, Result, Role};
 use rootline_sim::Tree;
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::{assert_verified, fall_silent};
 use rootline_sim::world::{Request, World};
 
@@ -26,15 +26,20 @@ async fn while_damaged(tree: &Tree, key: &str, damage: impl Fn(&mut Vec<u8>), ch
         .for_each(|key| bucket.lock().damage(key, |bytes| *bytes = sound.get(key).unwrap().1.to_vec()));
 }
 
+/// Either copy of a slot may be named.
+fn without_copy(key: &str) -> &str {
+    SlotKey::parse(key).and(key.split_once('/')).map_or(key, |(_, place)| place)
+}
+
 async fn assert_verify_names(tree: &Tree, key: &str) {
     let problems =
         tree.cluster.verify(tree.name).await.map_or_else(|error| vec![error.message], |found| found.problems);
-    assert!(problems.iter().any(|problem| problem.contains(key)), "{key} is not among {problems:?}");
+    assert!(problems.iter().any(|problem| problem.contains(without_copy(key))), "{key} is not among {problems:?}");
 }
 
 fn assert_corrupt<T: std::fmt::Debug>(reply: Result<T>, key: &str) {
     let error = reply.unwrap_err();
-    assert!(error.code == Code::Corrupt && error.message.contains(key), "{error:?} does not blame {key}");
+    assert!(error.code == Code::Corrupt && error.message.contains(without_copy(key)), "{error:?} does not blame {key}");
 }
 
 /// A path whose first 40 nodes are in runs and whose last 10 are in the log, with no compactor left.
@@ -197,6 +202,8 @@ fn a_tree_whose_log_has_a_hole_can_be_dropped() {
         let (tree, _) = runs_and_log(&world).await;
         let key = world.commits().remove(0);
         world.lose(&key);
+        // Its writer stops if it misses one of its last slots.
+        tree.cluster.restart("ingest-0").await;
         tree.drop_tree().await;
         Pen::start(&tree.create_again(1).await, 5).await;
     });

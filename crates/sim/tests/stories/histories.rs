@@ -124,10 +124,9 @@ async fn drop_unchecked(tree: &Tree) {
 fn a_watermark_that_was_on_its_way_does_not_make_a_copy_corrupt() {
     for earlier in 0..2 {
         story(|world| async move {
-            let (tree, mut pen) = with_grace(&world).await;
+            let (tree, _) = with_grace(&world).await;
             let (copy, write) = (Backup::of(&tree), hold_write(&world, Object::Watermark, earlier));
-            // Only a merge of runs leaves garbage in the partition.
-            pen.write_slowly(4).await;
+            tree.cluster.restart("ingest-0").await;
             write.sprung().await;
             write.release();
             assert_spares(&tree, copy).await;
@@ -253,16 +252,17 @@ fn a_manifest_that_is_begun_again_gives_no_files_name_again() {
     });
 }
 
-/// Format 4 has left no watermark, and a backup of format 3 no old fence.
+/// A backup of format 3 has left no old fence, and a receipt may be lost. Only the watermark tells.
 #[test]
 fn a_lost_manifest_gives_corrupt_although_only_its_files_are_left() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         Pen::start(&tree, 5).await;
         fall_silent(&cluster).await;
+        wait(20.0).await;
         *cluster.excuses_corrupt.lock() = true;
         cluster.excuses_stops.store(true, Relaxed);
-        let lost = [Object::Manifest, Object::Watermark, Object::Slot, Object::FolderSlot]
+        let lost = [Object::Manifest, Object::Slot, Object::FolderSlot]
             .map(|object| world.stored(object));
         lost.concat().iter().for_each(|key| world.store.bucket.lock().delete(key));
         cluster.restart_all().await;

@@ -189,7 +189,8 @@ fn a_replaced_owner_that_lives_on_writes_nothing_and_its_successors_last_slot_is
         pen.write_slowly(1).await;
         cluster.resume(&replaced);
         pen.write_slowly(20).await;
-        wait(6.0).await;
+        fall_silent(&cluster).await;
+        wait(20.0).await;
         let idle = world.store.requests_during(wait(10.0)).await;
         assert!(!idle.iter().any(|request| request.is_write() && !request.concerns(Object::Roster)));
 

@@ -74,7 +74,7 @@ fn restore_while_the_witness_meets(mishap: Mishap) {
             });
             if object == Object::Data {
                 pen.write_alike(5, None, b"merged with the first run").await;
-                pen.write_slowly(2).await;
+                pen.write_slowly(12).await;
             }
             cluster.kill("ingest-0");
             if object == Object::Slot {
@@ -171,7 +171,8 @@ fn a_file_and_a_watermark_that_reach_a_copy_from_before_the_first_commit_are_no_
         let raise = world.store.trap_all(Mishap::Error, |request| {
             request.verb == Verb::Swap && request.concerns(Object::Watermark)
         });
-        Pen::start(&tree, 5).await.write_slowly(4).await;
+        Pen::start(&tree, 5).await;
+        cluster.restart("ingest-0").await;
         raise.sprung().await;
         wait(3.0).await;
         cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));

@@ -116,7 +116,12 @@ fn a_child_that_outlives_its_parent_gives_corrupt_until_that_is_put_back() {
 
                 let newest = copy_of(&world);
                 put_in_place(&tree, &copy).await;
-                assert_is_missed(&tree, lost).await;
+                if (owners, compact_nodes) == (1, 0) {
+                    // The children's earlier epoch ends in the same log, and misses the slot itself.
+                    assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+                } else {
+                    assert_is_missed(&tree, lost).await;
+                }
                 put_in_place(&tree, &newest).await;
                 *tree.cluster.excuses_corrupt.lock() = false;
                 read_back(&tree).await;
