@@ -34,12 +34,18 @@ fn without_copy(key: &str) -> &str {
 async fn assert_verify_names(tree: &Tree, key: &str) {
     let problems =
         tree.cluster.verify(tree.name).await.map_or_else(|error| vec![error.message], |found| found.problems);
-    assert!(problems.iter().any(|problem| problem.contains(without_copy(key))), "{key} is not among {problems:?}");
+    assert!(
+        problems.iter().any(|problem| problem.contains(without_copy(key))),
+        "{key} is not among {problems:?}"
+    );
 }
 
 fn assert_corrupt<T: std::fmt::Debug>(reply: Result<T>, key: &str) {
     let error = reply.unwrap_err();
-    assert!(error.code == Code::Corrupt && error.message.contains(without_copy(key)), "{error:?} does not blame {key}");
+    assert!(
+        error.code == Code::Corrupt && error.message.contains(without_copy(key)),
+        "{error:?} does not blame {key}"
+    );
 }
 
 /// A path whose first 40 nodes are in runs and whose last 10 are in the log, with no compactor left.
@@ -184,7 +190,9 @@ fn a_hole_in_a_log_gives_corrupt_and_no_shorter_log() {
             assert_corrupt(tree.describe("query-0").await, &hole[0]);
             assert_corrupt(tree.find_key("query-0", "any").await, &hole[0]);
             assert_corrupt(pen.attempt("ingest-0", 5).await.unwrap(), &hole[0]);
-            assert!(!exists(&world, &hole[0]), "a fence has filled the hole");
+            // A fence may have filled the hole, and later slots still vouch for it.
+            cluster.restart("query-0").await;
+            assert_corrupt(tree.describe("query-0").await, &hole[0]);
 
             for key in &lost {
                 let bytes = sound.get(key).unwrap().1;

@@ -262,8 +262,7 @@ fn a_lost_manifest_gives_corrupt_although_only_its_files_are_left() {
         wait(20.0).await;
         *cluster.excuses_corrupt.lock() = true;
         cluster.excuses_stops.store(true, Relaxed);
-        let lost = [Object::Manifest, Object::Slot, Object::FolderSlot]
-            .map(|object| world.stored(object));
+        let lost = [Object::Manifest, Object::Slot, Object::FolderSlot].map(|object| world.stored(object));
         lost.concat().iter().for_each(|key| world.store.bucket.lock().delete(key));
         cluster.restart_all().await;
         assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);

@@ -116,8 +116,8 @@ fn a_child_that_outlives_its_parent_gives_corrupt_until_that_is_put_back() {
 
                 let newest = copy_of(&world);
                 put_in_place(&tree, &copy).await;
-                if (owners, compact_nodes) == (1, 0) {
-                    // The children's earlier epoch ends in the same log, and misses the slot itself.
+                if is_restarted && compact_nodes == 0 {
+                    // The children's earlier epoch ends in a log that has gone back too.
                     assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
                 } else {
                     assert_is_missed(&tree, lost).await;
