@@ -52,6 +52,14 @@ class Gateway:
         for name in self.nodes:
             self.c.start(name)
 
+    def recover(self, events):
+        """Afterwards the tree `t` must be sound, and have so many events."""
+        code, said = recover(self.store)
+        assert code == 0, said
+        self.restart_nodes()
+        assert must(self.c.url("query0"), "GET", "/v1/trees/t/counts")["total"] == events, said
+        assert self.c.verify("t", self.store)[0] == 0
+
     def replicate(self):
         """Starts a second store on a copy of this moment."""
         c = self.c

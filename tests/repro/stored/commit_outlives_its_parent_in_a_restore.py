@@ -1,13 +1,13 @@
 """The store fails over to a replica that lags by 6 s, while a commit is on its way whose parent, in another partition, the replica lacks.
 
-The commit lands and is acknowledged. After every node has restarted its path is `corrupt` for good, and counts and exports show it without its parent.
+Promise R12 (the tree stays sound), X1 (no node without its ancestors), B4. 0.7.0 left the child out by itself.
 
-Promise R12 (the tree stays sound), X1 (no node without its ancestors), B4.
+Cause: the late slot vouches for the lost one, so the replica has the same bytes as a store that has lost an acknowledged slot.
 
-Cause: ingest/log.rs, Log::commit, looks before it writes and not after. A slot does not say which slots of other logs it rests on.
-
-Expected: the child is absent, or its path can be read; `verify` finds the tree sound.
+Expected: the child is absent, or its path can be read; `verify` finds the tree sound. That must be so after `rootline recover`.
 --control lets the commit land just before the failover."""
+
+# Open: A commit that reaches a replica without the slot before it leaves the tree `corrupt` until `rootline recover`.
 
 from rig_gateway import *
 
@@ -33,6 +33,8 @@ code, said = c.verify("t", gateway.store)
 print(
     f"its path: {path[0]} {path[1][:170]}\ncounts: {counts[0]} {counts[1][:300]}\nverify exits {code}: {said[-200:]!r}"
 )
+assert counts[0] != 200 or json.loads(counts[1])["total"] == 1, "the child counts without its parent"
+gateway.recover(events=1)
 verdict(
     path[0] not in (200, 404) or code,
     f"after the restart the child's path gives {path[0]}, and verify exits {code}",

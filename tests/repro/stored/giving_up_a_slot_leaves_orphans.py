@@ -1,13 +1,10 @@
-"""A log's last slot is lost for good, and the operator gives its appends up as the error and the manual say: delete `ends/P`, and run
-`verify --repair`. A node of that slot has children in another partition. They stay: counts, searches and exports give them with status 200
-although their parent is unknown, and `backup` replaces its last sound snapshot with them and exits with 0. `verify` then names their sound
-slot, and says to restore it from a backup. No step mends the tree.
+"""Both copies of a slot are lost for good, and the operator gives its appends up with `rootline recover`. A node of that slot has children in
+another partition.
 
-Promises: X1 (no node is shown or counted without its ancestors), R4 (a backup has none). operating.md, Checking stored data, warns of neither.
-Cause: verify/mod.rs repairs each log by itself, and nothing records that it found orphans. Readers check the parents only of slots that are new to them.
-Expected: the children go with their parent, or calls stay `corrupt`.
---control hangs the children from a node that is not lost.
-"""
+Promise X1: no node is counted without its ancestors.
+
+Expected: the children are given up too.
+--control hangs the children from a node that is not lost."""
 
 from rig_store import *
 

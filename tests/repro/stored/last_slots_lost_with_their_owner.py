@@ -1,10 +1,9 @@
-"""All nodes are killed just after three acknowledgements, and those slots are lost. The rest reads as the whole log.
+"""All nodes are killed just after three acknowledgements, and one copy of each of those slots is lost.
 
 Promise: a loss gives `corrupt`, never a shorter log.
-Cause: the record of a log's end lags by about 3 s.
 
-Expected: all six nodes, or an error. --control deletes nothing.
-"""
+Expected: all six nodes, or an error.
+--control deletes nothing."""
 
 from rig_store import *
 

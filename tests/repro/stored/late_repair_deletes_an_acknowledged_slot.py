@@ -1,13 +1,9 @@
-"""A log has a gap, and the operator gives up the two slots after it as docs/operating.md says. The request of `verify --repair` that removes the last is slow, and a second
-repair does the work meanwhile. Appends resume, and the log uses those slots' numbers again. Then the request lands, and destroys an acknowledged node.
-With --alone there is only one repair. Its request gets a 503, is repeated, and also takes effect late.
+"""A slot is lost, and the operator runs `rootline recover`. Its swap of the manifest is slow, so the operator runs it again. Appends resume,
+and then the first swap lands. With --alone, that swap is answered with 503, tried again, and lands a second time.
 
-Promises: acknowledged nodes survive (B1); late writes at the store lose nothing (F10); of repairs, "Several may run at once" (docs/operating.md).
+Promise B1.
 
-Cause: `set_strays_aside` in lsm/holes.rs frees a slot's key by a plain delete, although writers replace strays with `If-Match` and the key is used again
-at once. A repair that is paused between its look and its delete does the same.
-
-Expected: the node that was acknowledged after the repair stays.
+Expected: a node that was acknowledged after the recovery can be read.
 --control lets the request land before the appends resume."""
 
 from rig_store import *

@@ -1,11 +1,9 @@
-"""A log has a gap, and the operator sets out to give up the two slots after it. The writes of `verify --repair` get 503, so it exits with 75. The operator
-then finds the lost slot and puts it back, `verify` says sound, and appends resume. Then a write of the repair lands, and cuts the log below an acknowledged node.
+"""A slot is lost, and `rootline recover` fails while its swap of the manifest is on its way. The operator puts the slot back instead.
+Appends resume, and then the swap lands.
 
-Promises: acknowledged nodes survive (B1); late writes at the store lose nothing (F10).
+Promise B1.
 
-Cause: `set_strays_aside` in lsm/holes.rs makes its void conditional on the slot's bytes alone, which stay the same when that slot joins the log again.
-
-Expected: the node that was acknowledged after the log was whole stays.
+Expected: a node that was acknowledged meanwhile can be read.
 --control drops the late write."""
 
 from rig_store import *

@@ -8,7 +8,8 @@ Cause: a void names a random epoch, counts as a fence, and is never collected. `
 after a place for the log's, so every place between the fence before and the void seems to have lost a fence.
 
 Expected: the token, the backup and the query node go on.
---control lets the write land before the appends resume."""
+--control lets the write land before the appends resume.
+The late write is now the swap of the manifest by `rootline recover`."""
 
 # Needs: MINIO
 

@@ -7,7 +7,8 @@ still stalled".
 Cause: ingest/log.rs, Log::commit, takes a won slot for a commit however long ago it looked. Only the fence's presence can stop it.
 
 Expected: whatever is acknowledged can be read.
---control deletes nothing."""
+--control deletes nothing.
+One of the fence's three keys is lost. With --all they all are, which docs/promises.md excepts."""
 
 from rig_gateway import *
 

@@ -1,9 +1,6 @@
-"""The last three slots of a log are lost while no node runs. Every node takes the rest for the whole log, and `verify` calls the tree sound.
+"""One copy of each of a log's last three slots is lost while no node runs. The writer had been idle for 8 s, and was stopped with SIGTERM.
 
-Promise B1, B6 and R13 ("never a shorter log"); docs/promises.md excludes this under "What is not promised". Here the writer had been idle for 8 s
-and was stopped with SIGTERM, so it had time to record where its log ends.
-
-Cause: lsm/holes.rs proves a hole only by a later slot. Until a merge, nothing else in the store says how long a log is.
+Promise B1, B6 and R13 ("never a shorter log").
 
 Expected: all six nodes, or an error.
 --control deletes nothing."""

@@ -1,14 +1,13 @@
-"""The store fails over to a replica that lags by one commit, under a second, while the next commit of a quiet log is on its way.
+"""The store fails over to a replica that lags by one commit, while the next commit of a quiet log is on its way.
 
-After every node has restarted, the partition answers `corrupt` to questions and appends until slots are deleted by hand.
+Promise R12: restarted nodes "serve what the copy holds". 0.7.0 did so. docs/promises.md excepts this under "What is not promised".
 
-Promise R12: restarted nodes "serve what the copy holds". docs/promises.md excepts this under "What is not promised".
+Cause: the late slot vouches for the lost one, so the replica has the same bytes as a store that has lost an acknowledged slot.
 
-Cause: the late slot has a voucher, which the replica honours since the witness is raised only every 4 s (store/witness.rs). So lsm/holes.rs,
-first_that_is_no_stray, takes the lost slot for a hole.
-
-Expected: the tree answers, and takes appends.
+Expected: the tree answers, and takes appends. It must do so after `rootline recover`.
 --control lets the commit land just before the failover."""
+
+# Open: A commit that reaches a replica without the slot before it leaves the tree `corrupt` until `rootline recover`.
 
 from rig_gateway import *
 
@@ -32,6 +31,7 @@ def attempt():
     print(
         f"counts: {counts[0]} {counts[1][:190]}; a new stream: {opened[0]}; verify exits {c.verify('t', gateway.store)[0]}"
     )
+    gateway.recover(events=1)
     c.close()
     return 500 in (counts[0], opened[0])
 

@@ -1,10 +1,8 @@
-"""The store fails over to a replica that lacks only a log's last slot, and the owner ends while the record of that slot is on its way.
+"""The store fails over to a replica that lacks only a log's last slot, and the owner ends while that slot's second copy is on its way.
 
-Promise R12: restarted nodes "serve what the copy holds". docs/promises.md excepts this under "What is not promised".
+Promise R12: restarted nodes "serve what the copy holds".
 
-Cause: the replica then has the same bytes as a store that has lost an acknowledged slot, and nobody is left to put the slot back.
-
-Expected: the tree answers at once. Deleting the record must mend it in any case.
+Expected: after a restart of all nodes, the tree answers and takes appends.
 --control lets the record land just before the failover."""
 
 from rig_gateway import *

@@ -1,10 +1,8 @@
-"""The store fails over to a replica that lacks only a log's last slot, while the record of that slot is on its way.
+"""The store fails over to a replica that lacks only a log's last slot, while that slot's second copy is on its way.
 
 Promise R12: restarted nodes "serve what the copy holds".
 
-Cause: the record lands, and the replica then looks like a store that has lost an acknowledged slot.
-
-Expected: the tree answers, and takes appends.
+Expected: after a restart of all nodes, the tree answers and takes appends.
 --control lets the record land just before the failover."""
 
 from rig_gateway import *

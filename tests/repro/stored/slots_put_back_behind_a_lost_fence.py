@@ -1,14 +1,9 @@
-"""An owner takes a partition over and commits four slots in a fifth of a second, while the write of the log's end is slow. The store fails over to a
-replica from just before the takeover, and the records arrive there. The owner puts its four commits back, but not the fence before them. So the
-tree is `corrupt`, and the way out that the error and the manual give no longer works: `verify --repair` sets aside at most two slots.
+"""An owner takes a partition over and commits four slots, whose second copies are slow. The store fails over to a replica from just before
+the takeover, and those copies arrive there.
 
-Promises: "A failover by a fraction of a second no longer leaves a busy tree corrupt, unless its owner ends at that moment or a later append has
-lost its parent" (the changelog); "Deleting that record mends the tree" (docs/promises.md, "What is not promised").
+Promise R12: restarted nodes "serve what the copy holds".
 
-Cause: ingest/log.rs keeps only commits, and `put_back_if_lost` does not look whether the slot before the first lost one is there. A slot that it
-had no memory for leaves the same gap. lsm/holes.rs, `set_strays_aside`, then finds more than `MOST_STRAYS`.
-
-Expected: the tree answers, at the latest after the record is deleted and `verify --repair` has run.
+Expected: the tree answers, at the latest after `rootline recover`.
 --control makes the replica after the takeover."""
 
 from rig_gateway import *

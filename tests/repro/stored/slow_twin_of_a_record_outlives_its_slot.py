@@ -1,14 +1,9 @@
-"""A write of a log's end is slow, so the owner sends a copy, which lands. The owner finds its slot and lets it go. The store then fails over
-to a replica that lacks only that slot and its record, and the slow first write arrives there. No request fails, the owner lives on until it
-stops by itself, and the tree has one partition, so no parent is lost.
+"""The write of a slot's second copy is slow, and another attempt lands. The store then fails over to a replica that lacks that slot,
+and the slow write arrives there.
 
-Promise: "A failover by a fraction of a second no longer leaves a busy tree corrupt, unless its owner ends at that moment or a later append has
-lost its parent" (the changelog); docs/promises.md, "The record of a log's end is on its way", and its list of what is not promised.
+Promise R12: restarted nodes "serve what the copy holds".
 
-Cause: ingest/log.rs lets a slot go at the first look after one attempt of its record has won. The attempt that has lost the race is still on
-its way, and its condition holds again in the replica. Commits count their open `Attempts` for this; `offer_record` does not.
-
-Expected: after a restart of all nodes the tree answers, with or without the last node.
+Expected: after a restart of all nodes, the tree answers and takes appends.
 --control lets the slow write arrive just before the failover."""
 
 from rig_gateway import *

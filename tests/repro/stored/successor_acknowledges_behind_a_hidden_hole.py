@@ -1,13 +1,9 @@
-"""As in slots_put_back_behind_a_lost_fence, an owner puts four commits back behind a fence that a failover of a fraction of a second has lost.
-A second ingest node had read those slots. It finds the last three of them in the store, takes the partition over, and acknowledges new appends
-behind the hole, seconds after the failover. No node that starts later can read them, and no repair brings them back.
+"""As in slots_put_back_behind_a_lost_fence, copies of four slots reach a replica from before their owner's takeover. A second ingest node
+has read those slots, and gets an append seconds after the failover.
 
-Promises: B1 (acknowledged nodes survive any crash); docs/promises.md, "A store that loses writes": nothing is built on the lost appends, and
-a node stops if what it saw is gone.
+Promises B1 and R11.
 
-Cause: `confirm_view` (lsm/continuity.rs) looks at `MOST_STRAYS` + 1 slots. `put_back_if_lost` (ingest/log.rs) can leave more than that behind a gap.
-
-Expected: what is acknowledged after the failover can be read after a restart.
+Expected: that append is refused, or can be read after a restart of all nodes.
 --control makes the replica after the takeover."""
 
 from rig_gateway import *
