@@ -1,13 +1,11 @@
 """The store fails over to a copy that is older than `--replica-lag` allows, and the collector ends while its delete is on its way.
 
-Promise R12 and B1: restarted nodes "serve what the copy holds". docs/promises.md excepts this under "What is not promised".
+Promise R12 and B1: restarted nodes "serve what the copy holds".
 
-Cause: the delete is unconditional, and nobody is left to put the file back. journal/bugs/delete-overtaken-by-a-failover.md has the proof.
+A slot's second copy goes only after a later look at the manifest. A run's file has no second copy, so docs/promises.md excepts that.
 
 Expected: the five nodes that the copy held are there.
 --control lets the delete land just before the failover."""
-
-# Open: A delete that reaches a copy older than `--replica-lag`, after its node has ended, destroys that copy's nodes, and the tree is `corrupt`.
 
 from rig_gateway import *
 

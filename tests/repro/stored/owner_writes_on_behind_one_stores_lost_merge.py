@@ -4,11 +4,13 @@ Nobody can read their paths.
 
 Promises: B1; R11, a node "acknowledges no later append"; docs/stores.md, a running node "exits if any of them is emptied or goes back".
 
-Cause: lsm/continuity.rs, `confirm_log_through`, looks for the last unmerged slot in each store, and `still_has` lets the manifest speak for all that is
-merged. It does so only for its own store. The witness misses a loss of under 4 s, and the log is merged within 2 s.
+Cause: a commit looks only for its log's last slots. The witness misses a loss of under 4 s, and the log is merged within 2 s. 0.7.0 looked for
+new files in every store at each commit, which cost requests for each tree and store.
 
 Expected: every append that was sent after the loss and acknowledged can be read.
 --control takes both stores back."""
+
+# Open: An owner misses that one of several stores has lost a merge of the last 4 s, and acknowledges children of its nodes.
 
 from rig_store import *
 

@@ -41,6 +41,8 @@ for key in objects(store, "trees/").keys() - copy.keys():
     call(store, "DELETE", "/rootline/" + key)
 for key, data in copy.items():
     call(store, "PUT", "/rootline/" + key, data)
+# The copy's last epoch was open, and its log has been collected since.
+print(recover(store))
 [c.start(name) for name in restarted]
 new = add("after the restore")
 for _ in range(2):

@@ -657,6 +657,8 @@ fn no_cache_gives_a_parent_that_a_restore_has_lost() {
             let model = tree.model.lock().clone();
             backup.restore_unwitnessed(&tree);
 
+            // The child's slot is written beside the look for its parent.
+            *tree.cluster.excuses_corrupt.lock() = true;
             *tree.model.lock() = model;
             let ids = spared.number(2);
             let batch = tree.model.lock().batch(ids);

@@ -98,11 +98,14 @@ fn a_child_that_outlives_its_parent_gives_corrupt_until_that_is_put_back() {
             }
             stories(0..1, |world| async move {
                 let most_cache_bytes = if is_cached { u64::MAX } else { 0 };
-                let settings = Settings { most_cache_bytes, ..Settings::for_memory(256 << 20) };
+                let idle_after = Duration::from_secs(if compact_nodes == 0 { 120 } else { 18 });
+                let settings = Settings { most_cache_bytes, idle_after, ..Settings::for_memory(256 << 20) };
                 let (tree, one, mut children) = two_logs(&world, [owners, 1, compact_nodes], settings).await;
                 let mut pens = [one, pen_in(&tree, 1).await];
                 pens.sort_by_key(|pen| pen.stream);
                 let (earlier, kept) = (pens[0].write(1).await, pens[1].write(1).await);
+                // Merged epochs end when they are idle, and then need no log.
+                wait(45.0 * compact_nodes as f64).await;
                 let copy = copy_of(&world);
                 let lost = pens[0].write(1).await;
                 if is_restarted {
@@ -112,16 +115,11 @@ fn a_child_that_outlives_its_parent_gives_corrupt_until_that_is_put_back() {
                 for parent in [earlier, lost, kept] {
                     fork(&mut children, parent).await;
                 }
-                wait(15.0 * compact_nodes as f64).await;
+                wait(45.0 * compact_nodes as f64).await;
 
                 let newest = copy_of(&world);
                 put_in_place(&tree, &copy).await;
-                if is_restarted && compact_nodes == 0 {
-                    // The children's earlier epoch ends in a log that has gone back too.
-                    assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
-                } else {
-                    assert_is_missed(&tree, lost).await;
-                }
+                assert_is_missed(&tree, lost).await;
                 put_in_place(&tree, &newest).await;
                 *tree.cluster.excuses_corrupt.lock() = false;
                 read_back(&tree).await;
