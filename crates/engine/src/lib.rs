@@ -46,11 +46,12 @@ mod triage;
 mod verify;
 
 pub use backup::{Copied, Records, back_up, back_up_with_records, restore, restore_with_records};
+pub use backup::{back_up_project, list_trees, restore_project};
 pub use base::{
     Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
     may_be_refused, run_contained,
 };
-pub use cluster::{Address, LARGE_FORWARD_BYTES, wait_for_old_query_nodes};
+pub use cluster::{Address, LARGE_FORWARD_BYTES};
 pub use format::inspect::inspect;
 pub use format::names::stripe_of;
 pub use ingest::Routed;

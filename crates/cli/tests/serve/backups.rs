@@ -37,6 +37,34 @@ async fn a_backup_of_a_running_cluster_is_restored_onto_striped_stores() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn marks_and_rules_go_with_a_backup_and_a_restore_undoes_no_later_mark() {
+    use rootline_protocol::{MarkQuery, Rule, Signature, Status};
+    let (first, backups, second) = &(store().await, store().await, store().await);
+    let words = |verb| format!("{verb} t --backups s3://bucket/kept --backups-endpoint {}", backups.url());
+    let (node, rules) = (Node::spawn(&mut serve(&[first])).await, vec![Rule::Mask("bob".into())]);
+    node.save_path(3).await;
+    let client = Client::new(&node.url).unwrap();
+    client.set_rules("t", rules.clone()).await.unwrap();
+    for (bug, status) in [(1, Status::Known), (2, Status::Known), (2, Status::Fixed)] {
+        client.mark("t", Signature(bug), &MarkQuery::new(status)).await.unwrap();
+        success(&mut rootline(&words("backup"), &[first])).await;
+    }
+    let saved = client.project("t").await.unwrap();
+
+    success(&mut rootline(&words("restore"), &[second])).await;
+    let node = Node::spawn(&mut serve(&[second])).await;
+    let client = Client::new(&node.url).unwrap();
+    assert_eq!(
+        (client.project("t").await.unwrap(), saved.rules.len(), saved.marks.len()),
+        (saved.clone(), 1, 2)
+    );
+
+    client.mark("t", Signature(1), &MarkQuery::new(Status::None)).await.unwrap();
+    failure(&mut rootline(&words("restore"), &[second])).await;
+    assert_eq!(client.project("t").await.unwrap().marks, saved.marks[1..]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_locked_bucket_takes_a_backup_and_one_that_refuses_writes_fails_it_for_good() {
     let (store, backups) = (&store().await, Guarded::start().await);
     let words = format!("backup t --backups s3://bucket/kept --backups-endpoint {}", backups.url);
@@ -82,4 +110,25 @@ async fn verify_changes_damaged_levels_only_when_it_is_asked_to() {
     let said = success(&mut rootline("verify t --repair", &[store])).await;
     assert!(said.starts_with("repair: ") && !said.contains("note: "), "{said}");
     assert!(success(&mut rootline("verify t", &[store])).await.starts_with("t is sound: 120 nodes"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_of_all_trees_goes_on_past_one_that_fails() {
+    let (first, backups, second) = &(store().await, store().await, store().await);
+    let words = |verb| format!("{verb} --backups s3://bucket/kept --backups-endpoint {}", backups.url());
+    let node = Node::spawn(&mut serve(&[first])).await;
+    let client = Client::new(&node.url).unwrap();
+    client.list_trees().await.unwrap();
+    assert!(failure(&mut rootline(&words("backup --all"), &[first])).await.contains("no trees"));
+    node.save_path(3).await;
+    client.create_tree("a", None).await.unwrap();
+    let said = success(&mut rootline(&words("backup --all"), &[first])).await;
+    assert!(said.contains("backed up a: 0 nodes") && said.contains("backed up t: 3 nodes"), "{said}");
+
+    client.drop_tree("a").await.unwrap();
+    client.create_tree("a", None).await.unwrap();
+    node.save_path(2).await;
+    let said = failure(&mut rootline(&words("backup --all"), &[first])).await;
+    assert!(said.contains("a was not backed up") && said.contains("1 of 2 trees"), "{said}");
+    assert!(success(&mut rootline(&words("restore t"), &[second])).await.contains("restored t: 5 nodes"));
 }

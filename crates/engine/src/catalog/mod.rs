@@ -9,6 +9,7 @@ mod directory;
 mod latest;
 pub mod lifecycle;
 mod snapshot;
+mod spread;
 mod ties;
 mod tree;
 mod untied;

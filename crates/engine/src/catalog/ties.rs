@@ -109,7 +109,7 @@ impl Tree {
         let (parent, holder) = (tie.parent, self.holder_of(tie));
         format!(
             "node {parent} is lost, and other partitions still have its children: {holder} has gone back without \
-             them. Put its newest objects back, or restore the whole tree"
+             them. Put its newest objects back, or run `rootline recover`"
         )
     }
 }

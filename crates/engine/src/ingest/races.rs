@@ -16,7 +16,7 @@ fn every_entry_gets_into_a_slot() {
         let membership =
             Membership::join(storage.witness.clone(), environment.peers, Role::Ingest, "here".into()).await;
         let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
-        lifecycle::create(&storage, "t", None, 1).await.unwrap();
+        lifecycle::create(&storage, "t", Some(1)).await.unwrap();
         let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();
         let tenure = tree.partition(0).take_over(|| tree.clone().confirm()).await.unwrap().unwrap();
         let log = Pieces::new(tree.partition(0), tenure, Nudger::new(outbox, tree, 0));

@@ -52,7 +52,7 @@ impl Store {
         *record.version() += 1;
         let bytes = record.encode();
         let attempt = || self.clone().put(path.clone(), bytes.clone(), unchanged.clone());
-        let request = Request { class: Class::Commit, bytes: bytes.len(), written: Some(path) };
+        let request = Request::write(Class::Commit, path, bytes.len());
         self.0.traffic.run_in_turn(request, checking_repeats(before_repeat, attempt)).await
     }
 
@@ -105,8 +105,7 @@ impl Store {
     #[boxed]
     pub async fn replace<T>(&self, path: &Path, found: Examined<T>, bytes: Bytes) -> Result<bool> {
         let Examined { unchanged, .. } = found;
-        let request = Request { class: Class::Bulk.outside_jobs(), bytes: bytes.len(), written: Some(path) };
-        self.transfer(path, request, move |store, path| store.put(path, bytes.clone(), unchanged.clone()))
-            .await
+        let request = Request::write(Class::Bulk.outside_jobs(), path, bytes.len());
+        self.transfer(request, move |store, path| store.put(path, bytes.clone(), unchanged.clone())).await
     }
 }
