@@ -93,6 +93,8 @@ pub struct Settings {
     /// No copy is larger: a query holds several in memory, and reads each with one request.
     pub largest_span_bytes: u64,
 
+    /// A node that meets a tree of up to this size reads its runs whole, side by side.
+    pub small_tree_bytes: u64,
     /// A manifest in use is reread this often.
     pub manifest_refresh: Duration,
     /// A tree's descriptor is trusted this long, so that reads stop within 10 s of a drop.
@@ -228,6 +230,7 @@ impl Settings {
             window_interval: Duration::from_millis(3500),
             share_bytes: 64 * MIB,
             largest_span_bytes: 16 * MIB,
+            small_tree_bytes: 4 * MIB,
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),
             housekeeping_interval: Duration::from_millis(500),
@@ -284,6 +287,7 @@ impl Settings {
             window_interval: Duration::from_millis(500),
             share_bytes: 16 << 10,
             largest_span_bytes: 16 << 10,
+            small_tree_bytes: 0,
             ..Settings::for_memory(256 * MIB)
         }
     }
@@ -300,7 +304,7 @@ impl Settings {
                 [3, 22, 4, 2, 1, 2, 5, 3, 23, 9, 17, 0]
             }
             Role::Ingest => [8, 20, 5, 2, 1, 4, 15, 4, 23, 0, 12, 0],
-            Role::Query => [15, 0, 6, 5, 6, 24, 24, 10, 5, 0, 0, 0],
+            Role::Query => [12, 0, 5, 4, 3, 37, 22, 10, 5, 0, 0, 0],
             Role::Compact => [2, 0, 8, 1, 1, 1, 3, 2, 1, 0, 24, 56],
         };
         // A parent that is not in memory costs a read, and an owner's other needs do not grow with its tree.

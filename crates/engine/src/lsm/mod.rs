@@ -23,6 +23,7 @@ mod region;
 mod rows;
 pub mod run_writer;
 pub mod scan;
+mod small_runs;
 mod storage;
 pub mod table;
 mod tail;

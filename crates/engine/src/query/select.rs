@@ -29,6 +29,7 @@ pub struct Selector {
     times: Option<RangeInclusive<i64>>,
     kinds: Option<FxHashSet<Vec<u8>>>,
     text: Option<Finder<'static>>,
+    excluded_text: Option<Finder<'static>>,
     regex: Option<Matcher>,
 }
 
@@ -36,7 +37,8 @@ impl Selector {
     pub fn new(filter: EventFilter, matching_only: bool) -> Self {
         let kinds =
             filter.kinds.as_ref().map(|kinds| kinds.iter().map(|kind| kind.clone().into_bytes()).collect());
-        let text = filter.contains.as_ref().map(|text| Finder::new(text).into_owned());
+        let finder = |text: &Option<Vec<u8>>| text.as_ref().map(|text| Finder::new(text).into_owned());
+        let (text, excluded_text) = (finder(&filter.contains), finder(&filter.not_contains));
         let (keeps_all_events, times) = (filter == EventFilter::default(), filter.times());
         let regex = filter.regex.clone().map(Matcher::new);
         let (filter, fingerprint, keys, is_eager) = (Arc::new(filter), OnceLock::new(), Keys::All, true);
@@ -50,6 +52,7 @@ impl Selector {
             times,
             kinds,
             text,
+            excluded_text,
             regex,
         }
         .with_keys(keys)
@@ -124,7 +127,9 @@ impl Selector {
 
     /// The same for some rows of a path.
     pub fn select(&self, mut all: Rows, rows: Range<usize>) -> Rows {
-        if self.matching_only {
+        if self.keeps_all() && self.keys == Keys::All && rows.len() == all.len() {
+            return all;
+        } else if self.matching_only {
             let mut kept = Rows::default();
             rows.for_each(|row| self.push(&mut kept, all.depths[row], all.ids[row], all.payloads.get(row)));
             return kept;
@@ -164,6 +169,7 @@ impl Selector {
         self.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
             && self.times.as_ref().is_none_or(|times| event.time.is_some_and(|time| times.contains(&time)))
             && self.text.as_ref().is_none_or(|text| text.find(event.body).is_some())
+            && self.excluded_text.as_ref().is_none_or(|text| text.find(event.body).is_none())
             && self.regex.as_ref().is_none_or(|regex| regex.is_match(event.body))
     }
 }

@@ -135,7 +135,8 @@ pub async fn export_plan(call: Call) -> Reply<Json<ExportPlan>> {
     params(
         TreeName,
         ("under" = Option<Id>, Query, description = "Keeps this node's subtree"),
-        ("part" = Option<String>, Query, description = "From a plan")
+        ("part" = Option<String>, Query, description = "From a plan"),
+        ("kinds" = Option<String>, Query, description = "Keeps every node, with only the events of these kinds")
     ),
     responses((
         status = 200,
@@ -154,7 +155,7 @@ pub(super) fn forest_format(call: &Call) -> Result<Format> {
 
 /// Keeps the permit until the last chunk.
 pub(super) fn stream((chunks, permit): (Chunks, Permit), format: Format) -> impl IntoResponse {
-    let chunks = in_turns(chunks).inspect_ok(move |_| {
+    let chunks = in_turns(chunks, None).inspect_ok(move |_| {
         let _held = &permit;
     });
     ([(CONTENT_TYPE, format.media_type()), (VARY, "accept")], Body::from_stream(chunks))

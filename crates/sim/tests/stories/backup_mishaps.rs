@@ -306,8 +306,8 @@ fn a_restore_goes_on_with_the_backup_that_overtakes_it() {
         let (tree, mut follower, older, newer) = two_backups(&world).await;
         set_backups(&world, &older);
         let reads = hold(&world, "restore", |request| {
-            let key = request.key.as_ref();
-            is_copy_of_slot(key) && original_of(key).and_then(partition_at) == Some(2)
+            let is_file = |key: &&str| matches!(Object::at(key), Some(Object::Data | Object::FolderSlot));
+            original_of(request.key.as_ref()).filter(is_file).and_then(partition_at) == Some(2)
         });
         let overtake = async {
             reads.sprung().await;
