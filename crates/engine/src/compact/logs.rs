@@ -6,6 +6,7 @@
 //! manifests again. Fences stay, to stop a writer that has stalled.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -146,6 +147,17 @@ impl Collector<'_> {
 
     /// Says whether the whole log is gone.
     async fn pass(&mut self, writer: Option<&Writer>) -> Result<bool> {
+        if self.deleted == [ALL; KEYS] {
+            // A write that was sent twice, or a reader's second copy, may have landed after its slot was collected.
+            let is_empty = try_join_all((0..KEYS).map(|copy| self.delete(copy, 0..ALL)))
+                .await?
+                .iter()
+                .all(|&count| count == 0);
+            if is_empty {
+                self.storage.store.delete(&[self.log.marker()]).await?;
+            }
+            return Ok(is_empty);
+        }
         let (written, needed_by_looks) = writer.map(Writer::review).unwrap_or_default();
         written.into_iter().for_each(|(key, written)| self.track(key, written.slots, written.is_open));
 
@@ -201,7 +213,10 @@ impl Collector<'_> {
             for (copy, end) in
                 [due.min(unneeded), second, if second == ALL { ALL } else { 0 }].into_iter().enumerate()
             {
-                self.storage.runtime.in_stage(Stage::Collection, self.delete(copy, end)).await?;
+                self.storage
+                    .runtime
+                    .in_stage(Stage::Collection, self.delete(copy, self.deleted[copy]..end))
+                    .await?;
                 self.deleted[copy] = self.deleted[copy].max(end);
             }
             self.unneeded.retain(|&(_, end)| end >= self.deleted[0]);
@@ -212,10 +227,7 @@ impl Collector<'_> {
                 writer.inspect(|writer| writer.forget(key));
             }
         }
-        if self.deleted == [ALL; KEYS] {
-            self.storage.store.delete(&[self.log.marker()]).await?;
-        }
-        failure.map(|()| self.deleted == [ALL; KEYS])
+        failure.map(|()| false)
     }
 
     async fn note_manifests(&mut self) -> Result<()> {
@@ -272,12 +284,9 @@ impl Collector<'_> {
         Ok(ALL)
     }
 
-    async fn delete(&self, copy: usize, end: u64) -> Result<()> {
-        let (Storage { logs, store, metrics, .. }, mut from) = (&**self.storage, self.deleted[copy]);
-        if end == ALL && from < ALL {
-            // A write that was sent twice may have landed after its slot was collected.
-            from = 0;
-        }
+    /// Counts those that it has deleted.
+    async fn delete(&self, copy: usize, Range { start: mut from, end }: Range<u64>) -> Result<usize> {
+        let (Storage { logs, store, metrics, .. }, mut count) = (&**self.storage, 0);
         while from < end {
             let page = logs.keys.list(self.log, copy, from, PAGE_OBJECTS, &Trace::default()).await?;
             // guard fences-stay: `!listed.is_fence && ` -> ``
@@ -286,7 +295,8 @@ impl Collector<'_> {
             store.delete(&dead).await?;
             metrics.collected_objects.inc_by(dead.len() as u64);
             from = page.get(PAGE_OBJECTS - 1).map_or(ALL, |last| last.slot + 1);
+            count += dead.len();
         }
-        Ok(())
+        Ok(count)
     }
 }

@@ -93,6 +93,11 @@ pub async fn merge(
         .cloned()
         .collect();
 
+    assert!(
+        !runs.is_empty() || slots.len() as u64 == claimed.end - claimed.start,
+        "a merge has all the pieces that it claims"
+    );
+
     let window_bytes = (WINDOWS_AHEAD + 1) as u64 * u64::from(WINDOW_BYTES);
     let run_bytes: u64 = runs.iter().map(|run| run.bytes()).sum();
     let log_bytes: u64 = slots.iter().map(|slot| slot.bytes).sum();

@@ -321,7 +321,7 @@ impl<'a> Visit<'a> {
         };
         let start = |manifest: &Manifest, claim: Claim<Work>| {
             let counted = is_large(manifest, &claim.work).then(|| compactor.load.add_job());
-            let view = View { manifest: Arc::new(manifest.clone()), ..view.clone() };
+            let view = view.under(manifest.clone());
             let job = jobs::run(partition.clone(), compactor.budgets.clone(), view, tree.clone(), claim);
             async move { (job.await, counted).0 }
         };

@@ -4,7 +4,7 @@
 //!
 //! | what | when |
 //! |---|---|
-//! | the epoch, its receipt, and the descriptor with the partition's banks | until a slot that came after them is saved |
+//! | the epoch, its receipt, and the descriptor with the partition's banks | until a slot that came after them is saved, and after a long silence |
 //! | a parent that came with its owner's mark | the writer looks for the mark |
 //! | any other parent from a partition that is not written here | the last pieces of that partition |
 
@@ -22,12 +22,13 @@ use super::parents::Sources;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Reservation, Runtime, Trace};
+use crate::format::epoch::Home;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::format::ties::Ties;
 use crate::jobs::Nudger;
-use crate::log::{IN_FLIGHT, Seat, has_changed_hands};
+use crate::log::{Cut, IN_FLIGHT, Seat, has_changed_hands};
 use crate::lsm::{OwnEpoch, ParentBlock, Partition, Tenure};
 use crate::skiptree::PackedBlock;
 
@@ -37,6 +38,9 @@ const WORK_AT_ONCE: usize = 512 << 10;
 /// A piece is acknowledged no sooner after it was stamped. Members' clocks are closer than that, so an append that
 /// follows it gets a later stamp in any partition. Only a local store writes faster.
 const LEAST_COMMIT: Duration = Duration::from_millis(3);
+
+/// Another node may have fenced a log that has been still for this long, and all three fences may have been lost.
+const TIME_FOR_A_TAKEOVER: Duration = Duration::from_secs(2);
 
 /// What is committed whole or not at all.
 #[derive(Default)]
@@ -187,10 +191,9 @@ impl Pieces {
 
     async fn try_commit(&self, seat: Seat, number: u64, before: Option<Commit>) -> Result<()> {
         let (storage, tree, slot) = (&self.partition.storage, &self.nudger.tree, seat.slot);
-        let saved = seat.until_cut().await;
+        let (cut, began) = (seat.until_cut().await, Instant::now());
         let mut piece = self.state.lock().gathering.remove(&number).expect("a seat comes with an entry");
-        let (saved, has_marks, unconfirmed) =
-            (saved?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));
+        let (cut, has_marks, unconfirmed) = (cut?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));
         let write = async {
             let made = self.make(number, piece).await;
             let File { bytes, prelude, .. } = &made.file;
@@ -200,12 +203,16 @@ impl Pieces {
         };
         let confirm = async |other| tree.partition(other).confirm_view(&Trace::default()).await;
         let checks = try_join(
-            self.confirm_epoch(number, slot, saved),
+            self.confirm_epoch(number, slot, cut),
             try_join_all(unconfirmed.into_iter().map(confirm)),
         );
         // The slot waits for every piece, whatever becomes of its checks.
         let (written, checked) = join(write, checks).await;
         let (Made { file, earliest, held }, committed) = checked.and(written)?;
+        // guard manifest-after-a-stall: if $ && false
+        if began.elapsed() > TIME_FOR_A_TAKEOVER {
+            self.confirm_home(number).boxed().await?;
+        }
 
         let SlotHeader { ties, tally, .. } = file.index.slot.as_ref().expect("a piece has a header");
         if has_marks && !committed.has_marks {
@@ -260,8 +267,8 @@ impl Pieces {
         Made { file: storage.runtime.compute(piece.bytes / 16, assemble).await, earliest, held }
     }
 
-    /// For a piece in this `slot`, which was cut when those before `saved` were saved.
-    async fn confirm_epoch(&self, number: u64, slot: u64, saved: u64) -> Result<()> {
+    /// For a piece in this `slot`.
+    async fn confirm_epoch(&self, number: u64, slot: u64, Cut { saved, silence }: Cut) -> Result<()> {
         let (partition, tree, logged) = (&self.partition, &self.nudger.tree, &self.epoch.tenure.logged);
         let banks = tree.bank_count();
         let since = {
@@ -270,24 +277,16 @@ impl Pieces {
             let first =
                 if grown.take_if(|grown| grown.0 != banks).is_some() { saved + IN_FLIGHT } else { slot };
             match *grown.get_or_insert((banks, first, false)) {
-                (.., true) => return Ok(()),
-                (_, since, false) => since,
+                (.., true) if silence < TIME_FOR_A_TAKEOVER => return Ok(()),
+                (_, since, _) => since,
             }
         };
         let receipt =
             OptionFuture::from((number == logged.epoch.start + 1).then(|| partition.write_receipt(logged)));
-        // guard look-at-a-new-epoch: `partition.reload_manifest(&Trace::default())` -> `std::future::ready(Ok(()))`
-        try_join3(
-            receipt.map(Option::transpose),
-            partition.reload_manifest(&Trace::default()),
-            tree.clone().confirm(),
-        )
-        .boxed()
-        .await?;
-        let view = partition.known();
-        if view.epoch_before(number.min(view.end())).is_some_and(|id| id != logged.epoch.id) {
-            return Err(has_changed_hands());
-        }
+        // guard look-at-a-new-epoch: `self.confirm_home(number)` -> `std::future::ready(Ok(()))`
+        try_join3(receipt.map(Option::transpose), self.confirm_home(number), tree.clone().confirm())
+            .boxed()
+            .await?;
         if saved > since
             && let Some(grown) = self.state.lock().grown.as_mut().filter(|grown| grown.0 == banks)
         {
@@ -295,5 +294,18 @@ impl Pieces {
             self.epoch.note_covered();
         }
         Ok(())
+    }
+
+    /// Succeeds if the manifest, as of now, has the piece with this number in this epoch.
+    async fn confirm_home(&self, number: u64) -> Result<()> {
+        let (partition, trace) = (&self.partition, &Trace::default());
+        partition.reload_manifest(trace).await?;
+        let view = partition.known();
+        let home = match view.manifest.log.home_of(number) {
+            _ if number < view.manifest.floor => partition.epoch_before(&view, number + 1, trace).await?,
+            Home::Log(logged) => Some(logged.epoch.id),
+            Home::Folder { .. } | Home::Nowhere => None,
+        };
+        if home == Some(self.epoch.tenure.key.id) { Ok(()) } else { Err(has_changed_hands()) }
     }
 }

@@ -17,7 +17,7 @@ use crate::format::names::LogId;
 use crate::format::slot::Mark;
 
 /// Slots that are cut and not saved.
-pub const IN_FLIGHT: u64 = 4;
+pub const IN_FLIGHT: u64 = 8;
 
 pub struct Commits {
     log: LogId,
@@ -135,7 +135,6 @@ mod tests {
             )
         };
         assert_eq!([(); 4].map(|()| commits.cut()), [0, 1, 2, 3]);
-        assert!(!commits.has_room());
         assert_eq!(looks(&mut commits), [(0, 0..0)]);
 
         commits.note_passed(0);
@@ -152,5 +151,7 @@ mod tests {
         (1..7).for_each(|slot| commits.note_passed(slot));
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| commits.next_acknowledgement())), [1, 2, 3, 4, 5]);
         assert_eq!(commits.mark().nonces, [[2; 2], [3; 2], [4; 2], [5; 2]]);
+        (1..IN_FLIGHT).for_each(|_| _ = commits.cut());
+        assert!(!commits.has_room());
     }
 }

@@ -79,21 +79,6 @@ impl Keys {
         Ok(lacking.into_iter().flatten().next())
     }
 
-    /// For this node's own mark. Stops the node if the store has lost any of it.
-    #[boxed]
-    pub(super) async fn look(&self, mark: &Mark) -> Result<()> {
-        let check = || async {
-            self.store.runtime().unless_stopped()?;
-            let Some(place) = self.lacks(mark).await? else { return Ok(()) };
-            let later = self.list(place.log, KEYS - 1, place.slot, usize::MAX, &Trace::default()).await?;
-            Err(match later.iter().any(|listed| listed.is_fence) {
-                true => Error::unavailable("another node has fenced and collected it"),
-                false => self.store.has_lost(&place.path(0)),
-            })
-        };
-        self.store.steadily(check).await
-    }
-
     /// In the stores that hold this place.
     #[boxed]
     pub(super) async fn confirm_witness(&self, place: Place) -> Result<()> {

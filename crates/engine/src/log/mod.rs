@@ -26,7 +26,7 @@ pub use commits::IN_FLIGHT;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use reader::{End, Reader};
-pub use writer::{Seat, Writer, has_changed_hands};
+pub use writer::{Cut, Seat, Writer, has_changed_hands};
 
 use crate::base::Settings;
 use crate::format::names::{LogId, PartitionKey, Place};

@@ -46,7 +46,7 @@ const COPY_PAUSE: Duration = Duration::from_millis(10);
 /// A busy writer may win every race for the next place, until it learns that it should stop.
 const FENCE_PATIENCE: Duration = Duration::from_secs(10);
 /// Of those past the end, so many are read. The last of them would vouch for any slot that was saved there.
-const LISTED_SLOTS: usize = 4 * IN_FLIGHT as usize;
+const LISTED_SLOTS: usize = 2 * IN_FLIGHT as usize;
 
 pub struct Reader {
     pub log: LogId,
@@ -140,7 +140,7 @@ impl Reader {
             .fresh(self.keys.store.runtime(), trace, |trace| {
                 let reader = self.clone();
                 async move {
-                    for probes in [FIRST_PROBES, IN_FLIGHT] {
+                    for probes in [FIRST_PROBES, 2 * FIRST_PROBES] {
                         if let Some(end) = reader.probe(probes, COPY_PATIENCE, &trace).await? {
                             return Ok(end);
                         }
@@ -206,7 +206,7 @@ impl Reader {
             self.note_counted(last.map_or(0, |last| last.saturating_sub(IN_FLIGHT - 1)));
             let is_near =
                 listed.iter().all(|page| page.len() < PAGE_OBJECTS) || self.counted.load(SeqCst) == from;
-            if is_near && let Some(end) = self.probe(2 * IN_FLIGHT, patience, trace).await? {
+            if is_near && let Some(end) = self.probe(IN_FLIGHT + 2 * FIRST_PROBES, patience, trace).await? {
                 return Ok(end);
             }
         }

@@ -12,15 +12,16 @@ use futures::channel::oneshot;
 use futures::future::{BoxFuture, OptionFuture, Shared, join_all, try_join, try_join_all, try_join3};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::commits::Commits;
-use super::keys::Keys;
+use super::keys::{KEYS, Keys};
 use super::pace::{Pace, Waiting};
-use crate::base::Settings;
 use crate::base::sync::Mutex;
+use crate::base::{Settings, Trace};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::record::{Beat, Record};
@@ -72,7 +73,7 @@ struct Group {
     pieces: Vec<oneshot::Receiver<(Entry, Bytes)>>,
     /// Of the other logs that hold its nodes' parents.
     marks: BTreeMap<LogId, Mark>,
-    cut: (oneshot::Sender<u64>, Signal<u64>),
+    cut: (oneshot::Sender<Cut>, Signal<Cut>),
     acknowledged: (oneshot::Sender<Acknowledged>, Signal<Acknowledged>),
 }
 
@@ -92,9 +93,18 @@ pub struct Seat {
     pub slot: u64,
     epoch: EpochKey,
     position: usize,
-    cut: Signal<u64>,
+    cut: Signal<Cut>,
     piece: oneshot::Sender<(Entry, Bytes)>,
     acknowledged: Signal<Acknowledged>,
+}
+
+/// How the log stood when a slot was cut.
+#[derive(Clone, Copy)]
+pub struct Cut {
+    /// The first slot that was not saved.
+    pub saved: u64,
+    /// Since the slot before was cut.
+    pub silence: Duration,
 }
 
 pub struct Committed {
@@ -119,8 +129,8 @@ fn signal<T: Clone>() -> (oneshot::Sender<T>, Signal<T>) {
 }
 
 impl Seat {
-    /// Waits until no more can join the slot. Returns how many slots were saved by then.
-    pub async fn until_cut(&self) -> Result<u64> {
+    /// Waits until no more can join the slot.
+    pub async fn until_cut(&self) -> Result<Cut> {
         self.cut.clone().await.map_err(|_| has_changed_hands())
     }
 
@@ -313,14 +323,36 @@ impl Writer {
             let (saved, slot, silence) =
                 (state.commits.saved(), state.commits.cut(), state.pace.note_cut(waiting));
             state.sent.push_back(Sent { acknowledged: acknowledged.0, outcome: None });
-            let _or_nobody_waits = cut.0.send(saved);
+            let _or_nobody_waits = cut.0.send(Cut { saved, silence });
             start(self.clone().write(slot, saved, pieces, marks, silence > SILENCE).boxed());
         };
         while let Some((slot, mark)) = state.commits.next_look() {
-            let keys = self.keys.clone();
-            start(async move { keys.look(&mark).await.map(|()| Event::Passed(slot)) }.boxed());
+            let writer = self.clone();
+            start(async move { writer.look(&mark).await.map(|()| Event::Passed(slot)) }.boxed());
         }
         due
+    }
+
+    /// Stops the node if the store has lost any of this mark.
+    #[boxed]
+    async fn look(&self, mark: &Mark) -> Result<()> {
+        let (keys, trace) = (&self.keys, &Trace::default());
+        let check = || async {
+            keys.store.runtime().unless_stopped()?;
+            let Some(place) = keys.lacks(mark).await? else { return Ok(()) };
+            let is_fenced = keys
+                .list(self.id, KEYS - 1, place.slot, usize::MAX, trace)
+                .await?
+                .iter()
+                .any(|key| key.is_fence);
+            // A look before a repeated request may come after that has ended, and this node's collector has moved on.
+            let state = self.state.lock();
+            Err(match is_fenced || state.has_ended || place.slot < state.commits.mark().first {
+                true => Error::unavailable("its slots have been collected"),
+                false => keys.store.has_lost(&place.path(0)),
+            })
+        };
+        keys.store.steadily(check).await
     }
 
     async fn write(
@@ -334,8 +366,8 @@ impl Writer {
         let (keys, place) = (&self.keys, self.id.at(slot));
         // A failure may be a restore under way, and the slot would prove a loss in the copy.
         let look_again = || {
-            let (keys, mark) = (keys.clone(), self.mark());
-            async move { try_join(keys.look(&mark), keys.confirm_witness(place)).await.map(drop) }
+            let (writer, mark) = (self.clone(), self.mark());
+            async move { try_join(writer.look(&mark), writer.keys.confirm_witness(place)).await.map(drop) }
         };
         let write = async {
             let pieces =

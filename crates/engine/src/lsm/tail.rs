@@ -31,7 +31,7 @@ const OWNER_PATIENCE: Duration = Duration::from_millis(80);
 /// An owner that did not answer is left alone for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(3);
 /// A slot is at hand for longer than it waits for its merge.
-const KEPT_FOR: Duration = Duration::from_secs(15);
+const KEPT_FOR: Duration = Duration::from_secs(120);
 /// Readers go by manifests that are up to this old, so a slot outlasts its merge.
 const KEPT_AFTER_MERGE: Duration = Duration::from_secs(4);
 const REPLY_BYTES: usize = 8 << 20;

@@ -84,8 +84,9 @@ pub async fn assert_no_garbage(cluster: &Cluster, trees: &[&Tree]) {
 
 async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[String]) {
     // A log's collector makes no requests between its passes.
-    let began = Instant::now();
-    while !cluster.world.unneeded_slots().is_empty() && began.elapsed() < CATCHING_UP {
+    // It leaves a log alone until its writer has given its idle epochs up.
+    let (began, patience) = (Instant::now(), CATCHING_UP + cluster.settings.lock().idle_after);
+    while !cluster.world.unneeded_slots().is_empty() && began.elapsed() < patience {
         sleep(QUIET).await;
     }
     let stored = files(&cluster.world);

@@ -163,6 +163,8 @@ fn a_slot_that_a_stalled_owner_writes_again_into_a_dropped_tree_is_collected() {
             let _append = pen.attempt("ingest-0", 5);
             let slot = lost.sprung().await.key;
             cluster.pause("ingest-0");
+            // The last of its role would keep its log.
+            cluster.add(rootline_protocol::Role::Ingest).await;
             wait_until_presumed_dead().await;
             cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
             wait(20.0).await;

@@ -52,8 +52,8 @@ fn a_writer_that_waits_for_each_acknowledgement_is_not_paced() {
             pen.write(1).await;
         }
         let each = (world.now() - began) / 200;
-        // The slower of two writes.
-        assert!(each < Duration::from_millis(80), "{each:?} each");
+        // The slowest of two writes and a look.
+        assert!(each < Duration::from_millis(95), "{each:?} each");
     });
 }
 
