@@ -305,10 +305,10 @@ fn a_restore_goes_on_with_the_backup_that_overtakes_it() {
     stories(0..2, |world| async move {
         let (tree, mut follower, older, newer) = two_backups(&world).await;
         set_backups(&world, &older);
-        let reads = hold(&world, "restore", |request| {
-            let is_file = |key: &&str| matches!(Object::at(key), Some(Object::Data | Object::FolderSlot));
-            original_of(request.key.as_ref()).filter(is_file).and_then(partition_at) == Some(2)
-        });
+        let is_replaced = |key: &&str| key.starts_with("backups/") && newer.get(key).is_err();
+        let replaced = Vec::from_iter(older.keys().filter(is_replaced).map(String::from));
+        let reads =
+            hold(&world, "restore", move |request| replaced.iter().any(|key| key == request.key.as_ref()));
         let overtake = async {
             reads.sprung().await;
             set_backups(&world, &newer);
