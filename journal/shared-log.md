@@ -30,11 +30,12 @@ A **slot** is a directory and one **piece** for each partition with work. A piec
 pieces are numbered as those were. So stamps, cuts, runs, ties and tokens are unchanged, and a backup can store a piece as an old slot.
 A log's id is its writer's member id and a serial number.
 
-**Commit** (`log/commits.rs` decides, `log/writer.rs` does the I/O). A slot is cut every 70 ms or when it is full, and four may be in flight. It
+**Commit** (`log/commits.rs` decides, `log/writer.rs` does the I/O). A slot is cut every 70 ms or when it is full, and eight may be in flight. It
 vouches for the slots that were saved when it was cut. Both keys are written with `If-None-Match`, and each request has its own nonce. Beside
 the write, once the slot before is saved, the writer looks for the last few slots. That set of places and nonces is a **mark**. An owner that gives out
 parents gives its mark with them, and the child's writer looks for that too, beside its own write. Until a slot that is younger than its epoch and its
-tree's banks has been saved, a piece also reads its manifest and its descriptor.
+tree's banks has been saved, a piece also reads its manifest and its descriptor. So does one that follows 2 s of silence or was slow,
+since its log may have been fenced and the fences lost.
 
 **Read** (`log/reader.rs`, `lsm/follow.rs`). A slot counts if two keys hold it, or if a later slot vouches for it. A reader that finds one copy waits briefly,
 and then writes the other. A partition's pieces lie in the slots from its epoch's **anchor** on, which is the place of the last merged piece or of the
@@ -70,3 +71,43 @@ does that while it lives, and a compact node afterwards. Fences stay.
 | a hand-over by fence or release, while the store or only the manifest goes back | 582 | waiting for the release; the seal; the second walk; the receipt; the look at a new epoch |
 
 They leave out collection by anchors, a rollback together with a lost object, and liveness.
+They also have four slots in flight, where the code has eight.
+
+## Measurements
+
+One 32-core machine, the stand-in store with S3's latencies, two ingest nodes, 20 s after 3M nodes of history. Each figure is from **one run**, of a version with four slots in flight
+that raced 40% of its writes against a copy. It now has eight and races 10%, and was not timed again.
+
+| workload | 0.7.0 | shared log | target |
+|---|---|---|---|
+| `search`, no queries: acknowledgement p50 / p99 | 264 / 509 ms | 181 / 352 ms | 120 / 250 ms: **missed** |
+| the same: requests | $7.68 an hour | $3.02 an hour | |
+| the same: reads, writes, bytes written | 61k, 7,961, 6.6 GB | 18k, 3,386, 9.1 GB | |
+| `search` with 200 queriers: nodes/s, p50 / p99 | 1.47M, 325 / 788 ms | 1.49M, 201 / 381 ms | |
+| the same: query p99 | 364 ms | 316 ms | |
+| `relay`: nodes/s | 0.56M | 0.80M | 1.5M: **missed** |
+| the same: query p99 | 696 ms | 1,122 ms | |
+| `hops`: nodes/s | 0.98M | 1.41M | |
+| `shuffle`: nodes/s | 1.12M | 1.47M | |
+
+In the simulation, with the same latencies and tiny batches, an acknowledgement takes 115 / 201 ms, a lone writer's 85 ms, and a step round a ring of partitions 110 ms.
+A story checks that a commit's requests do not grow with 50 trees or 8 stores. Many trees were not timed.
+
+The miss in `search` is mostly transfer: 70 ms of one node's appends are 4.5 MB, which take one request 50 ms. On a busy machine with one ingest node and 500k nodes/s,
+an interval of 70 ms gave 166 / 394 ms for $1.38 an hour, and one of 25 ms gave 145 / 230 ms for $2.80. So smaller full slots should buy latency with requests.
+
+The miss in `relay` is not explained. Two suspects: its writers move in step, so that slots grow to 13 MB; and the calls for parents now share one line to each owner, where they had eight.
+
+The rival, a log for each partition with one slot in flight, needs no other format. It was not built, so nothing here shows that the shared log is the faster of the two.
+
+## Wrong guesses
+
+| guess | what happened |
+|---|---|
+| Racing the slowest 40% of writes is cheap | A trickle cost $1,495 a month. It is 10% again |
+| A reader can walk to a busy log's end | It chased the writer. It now reads both keys at once, and skips ahead by a listing |
+| A batch that is saved already can be acknowledged again at once | It may have landed beside a failed look for its parent. Its parents are now checked too |
+| A gap that has been filled is no hole | The view that had stopped there was accepted, and was short. It is read again |
+| A merge may use the newest view | Its manifest then named the wrong epoch. It uses the view under the manifest that has its claim (seed 1000000000160) |
+| A slot that a look misses is lost | The node's own collector may have passed it, and the node stopped for nothing (seed 1000000000506) |
+| The look makes a check for lost fences needless | With all three keys of a fence lost, a stalled owner acknowledged nodes that nobody found |

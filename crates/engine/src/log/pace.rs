@@ -25,7 +25,8 @@ pub struct Pace {
 /// What the next slot would hold.
 #[derive(Clone, Copy)]
 pub struct Waiting {
-    pub is_full: bool,
+    /// It is full, or opens an epoch.
+    pub is_urgent: bool,
     /// When an entry last joined others in it.
     pub last_joined: Option<Instant>,
 }
@@ -39,8 +40,8 @@ impl Pace {
 
     /// A log `is_idle` if all its slots are acknowledged.
     pub fn due(&self, waiting: Waiting, is_idle: bool) -> Instant {
-        let waits =
-            !waiting.is_full && (!is_idle || self.slots_without_wait == 0 && self.typical_write > FAST_WRITE);
+        let waits = !waiting.is_urgent
+            && (!is_idle || self.slots_without_wait == 0 && self.typical_write > FAST_WRITE);
         let interval = if waits { self.interval.max(LEAST_INTERVAL) } else { LEAST_INTERVAL };
         self.last_cut.map_or_else(Instant::now, |cut| cut + interval)
     }
@@ -55,7 +56,7 @@ impl Pace {
             (self.fruitless_waits, self.slots_without_wait) = (0, 0);
         } else if self.slots_without_wait > 0 {
             self.slots_without_wait -= 1;
-        } else if !waiting.is_full {
+        } else if !waiting.is_urgent {
             self.fruitless_waits = (self.fruitless_waits + 1).min(*FRUITLESS_WAITS.end());
             self.slots_without_wait = slots_without_wait(self.fruitless_waits);
         }

@@ -25,6 +25,7 @@ use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::commits::IN_FLIGHT;
@@ -57,6 +58,8 @@ pub struct Reader {
     read_bytes: AtomicU32,
     ends: Refresher<End>,
     fences: Refresher<End>,
+    /// Told when a fence is about to be offered, or is found.
+    is_at_end: Notify,
 }
 
 /// A place whose slot did not count when the search began.
@@ -107,6 +110,7 @@ impl Reader {
             read_bytes,
             ends: Refresher::default(),
             fences: Refresher::default(),
+            is_at_end: Notify::new(),
         }
     }
 
@@ -160,6 +164,7 @@ impl Reader {
                 loop {
                     // The writer may be dead, so nobody waits for its second copies.
                     let end = reader.find_distant_end(Duration::ZERO, &trace).await?;
+                    reader.is_at_end.notify_waiters();
                     if end.is_fenced {
                         return Ok(end);
                     } else if began.elapsed() > FENCE_PATIENCE {
@@ -171,6 +176,13 @@ impl Reader {
             }
         };
         self.fences.fresh(self.keys.store.runtime(), &Trace::default(), fence).await
+    }
+
+    /// The same, and `meanwhile` is given a place before which all slots count.
+    pub async fn fence_beside<F: Future>(self: &Arc<Self>, meanwhile: impl FnOnce(u64) -> F) -> Result<End> {
+        let is_at_end = self.is_at_end.notified();
+        let meanwhile = is_at_end.then(|()| meanwhile(self.counted.load(SeqCst)));
+        Ok(try_join(self.fence(), meanwhile.map(Ok)).await?.0)
     }
 
     /// Whether the store has a fence that the writer cannot pass.

@@ -70,6 +70,8 @@ struct Group {
     bytes: usize,
     began: Instant,
     last_joined: Option<Instant>,
+    /// Appends wait for that, and then for a slot of their own.
+    has_opening: bool,
     pieces: Vec<oneshot::Receiver<(Entry, Bytes)>>,
     /// Of the other logs that hold its nodes' parents.
     marks: BTreeMap<LogId, Mark>,
@@ -168,6 +170,8 @@ impl Writer {
             return None;
         }
         let slot = self.gather(&mut state, 0, &[]);
+        state.waiting.back_mut().expect("one is gathered").has_opening = true;
+        self.woken.notify_one();
         Some(state.seat(epoch, slot))
     }
 
@@ -254,6 +258,7 @@ impl Writer {
                 bytes: 0,
                 began: Instant::now(),
                 last_joined: None,
+                has_opening: false,
                 pieces: Vec::new(),
                 marks: BTreeMap::new(),
                 cut: signal(),
@@ -314,7 +319,8 @@ impl Writer {
         }
         let due = loop {
             let Some(group) = state.waiting.front().filter(|_| state.commits.has_room()) else { break None };
-            let waiting = Waiting { is_full: group.bytes >= self.full_bytes, last_joined: group.last_joined };
+            let is_urgent = group.has_opening || group.bytes >= self.full_bytes;
+            let waiting = Waiting { is_urgent, last_joined: group.last_joined };
             let due = state.pace.due(waiting, state.commits.is_idle());
             if due > Instant::now() {
                 break Some(due);

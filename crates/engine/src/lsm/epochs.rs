@@ -61,7 +61,7 @@ impl Partition {
         self: &Arc<Self>,
         is_wanted: impl Fn() -> F,
     ) -> Result<Option<Tenure>> {
-        let trace = &Trace::default();
+        let (trace, _turn) = (&Trace::default(), self.changing_epochs.lock().await);
         let ((view, reached), (), ()) = try_join3(
             self.stop_writer(None),
             is_wanted(),
@@ -90,6 +90,7 @@ impl Partition {
     /// Ends the epoch with this id, if it is open.
     #[boxed]
     pub async fn end_epoch(self: &Arc<Self>, id: u64) -> Result<()> {
+        let _turn = self.changing_epochs.lock().await;
         let (view, reached) = self.stop_writer(Some(id)).await?;
         if view.is_closed() || view.manifest.log.open().is_none_or(|open| open.epoch.id != id) {
             return Ok(());
@@ -168,8 +169,8 @@ impl Partition {
                     released = self.release(open).await;
                 }
                 let fence = match released {
-                    // guard fence: `self.cursor(open, |_| {}).reader.fence().await?` -> `self.cursor(open, |_| {}).reader.find_end(trace).await.map(|mut end| { end.is_fenced = true; end })?`
-                    None => Some(self.cursor(open, |_| {}).reader.fence().await?),
+                    // guard fence: `self.fence(open).await?` -> `self.cursor(open, |_| {}).reader.find_end(trace).await.map(|mut end| { end.is_fenced = true; end })?`
+                    None => Some(self.fence(open).await?),
                     Some(_) => None,
                 };
                 self.cursor(open, |cursor| (cursor.released, cursor.fence) = (released, fence));

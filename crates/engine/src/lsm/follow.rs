@@ -271,49 +271,62 @@ impl Partition {
             return Ok((end, Stop::NoMoreYet));
         }
         let mut fence = None;
-        let Cursor { reader, slot, released, .. } = self.cursor(logged, |cursor| fence = cursor.fence.take());
-        let view = self.known();
-        let last = view
-            .tail
-            .last()
-            .filter(|last| last.header.epoch == logged.epoch)
-            .and_then(|last| last.file.place());
-        let (from, mut next) = (last.map_or(logged.anchor, |last| last.slot + 1).max(slot), view.end());
+        let Cursor { reader, released, .. } = self.cursor(logged, |cursor| fence = cursor.fence.take());
+        let (next, damaged) = (self.known().end(), Fault::Damaged(self.key.manifest().into()));
         if next <= logged.epoch.start {
-            return Ok((next, Stop::Fault(None, Fault::Damaged(self.key.manifest().into()))));
+            return Ok((next, Stop::Fault(None, damaged)));
         }
-        let (until, why) = match (logged.end, released) {
-            (Some(end), _) => (end.slot, Stop::Fault(None, Fault::Damaged(self.key.manifest().into()))),
-            (None, Some(released)) => (released, Stop::Over),
-            (None, None) => {
-                let end = match fence {
-                    Some(end) => end,
-                    None => reader.find_end(trace).await?,
-                };
-                (end.slot, Stop::LogEnds(end))
+        let (until, why) = match (logged.end, released, fence) {
+            (Some(end), ..) => (end.slot, Stop::Fault(None, damaged)),
+            (None, Some(released), _) => (released, Stop::Over),
+            (None, None, Some(fence)) => (fence.slot, Stop::LogEnds(fence)),
+            (None, None, None) => reader.find_end(trace).await.map(|end| (end.slot, Stop::LogEnds(end)))?,
+        };
+        let (next, fault) = self.read_pieces(logged, until, trace).await;
+        Ok((next, fault.unwrap_or(why)))
+    }
+
+    /// Stops the epoch's writer. The pieces that count already are read meanwhile, to save the next reading its rounds.
+    pub(super) async fn fence(self: &Arc<Self>, open: &LoggedEpoch) -> Result<End> {
+        let read_ahead = |until| async move {
+            let view = self.known();
+            if view.manifest.log.home_of(view.end()) == Home::Log(*open) {
+                self.read_pieces(open, until, &Trace::default()).await;
             }
         };
-        for first in (from..until).step_by(SLOTS_AT_ONCE) {
+        self.cursor(open, |_| {}).reader.fence_beside(read_ahead).await
+    }
+
+    /// From slots that count. Returns the number of the next piece, and what has kept it from reading them all.
+    #[boxed]
+    async fn read_pieces(
+        self: &Arc<Self>,
+        logged: &LoggedEpoch,
+        until: u64,
+        trace: &Trace,
+    ) -> (u64, Option<Stop>) {
+        let (Cursor { reader, slot, .. }, view) = (self.cursor(logged, |_| {}), self.known());
+        let last = view.tail.last().filter(|last| last.header.epoch == logged.epoch);
+        let from = last.and_then(|last| last.file.place()).map_or(logged.anchor, |last| last.slot + 1);
+        let mut next = view.end();
+        for first in (from.max(slot)..until).step_by(SLOTS_AT_ONCE) {
             let (slots, wanted) = (first..until.min(first + SLOTS_AT_ONCE as u64), next);
             let read = |slot| self.read_piece(&reader, logged, slot, wanted, trace.fork());
             for (slot, read) in slots.clone().zip(join_all(slots.clone().map(read).collect_vec()).await) {
-                match read {
-                    Ok(None) => {}
+                let fault = match read {
+                    Ok(None) => continue,
                     Ok(Some((piece, start))) if self.take_slot(&piece, &start, &[]) => {
-                        next = next.max(piece.header.number + 1)
+                        next = next.max(piece.header.number + 1);
+                        continue;
                     }
-                    Ok(Some(_)) => {
-                        return Ok((
-                            next,
-                            Stop::Fault(Some(slot), Fault::Damaged(logged.log.at(slot).path(0).into())),
-                        ));
-                    }
-                    Err(fault) => return Ok((next, Stop::Fault(Some(slot), fault))),
-                }
+                    Ok(Some(_)) => Fault::Damaged(logged.log.at(slot).path(0).into()),
+                    Err(fault) => fault,
+                };
+                return (next, Some(Stop::Fault(Some(slot), fault)));
             }
             self.cursor(logged, |cursor| cursor.slot = cursor.slot.max(slots.end));
         }
-        Ok((next, why))
+        (next, None)
     }
 
     /// The epoch's piece in this slot, unless its number is below `wanted`.
