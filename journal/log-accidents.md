@@ -48,7 +48,7 @@ In all cases that are marked worse, two objects are lost or the store has gone b
 | The store lists slots and their record, and denies them | `what_the_store_lists_and_then_denies_is_not_taken_for_absent` | An error, and whole afterwards | Same |
 | The record of the end is damaged, alone or with a slot lost | `verify_names_each_damaged_second_record_and_a_repair_writes_it_again`, `a_record_of_the_end_that_was_written_again_shows_the_loss_of_the_last_slot`, `a_damaged_record_of_the_end_lets_no_repair_give_up_the_slots_after_a_hole`, `stored/damaged_watermark_has_no_remedy` | A repair writes it again, but not at a hole | Same. Only restored and older trees have one |
 | A slot is lost, and a contender's fence lands in its place | `a_fence_that_lands_in_a_lost_slots_place_hides_no_loss`, `a_fence_in_a_lost_slots_place_is_neither_built_on_nor_merged`, `a_new_owner_keeps_the_record_of_the_slot_whose_place_its_fence_has_taken` | `corrupt`. Whole once it is put back | **Better:** with one copy lost, the slot counts |
-| A fence is lost, and the old owner's commit lands in its place | `a_replaced_owner_acknowledges_nothing_although_its_successors_fence_is_lost`, `a_commit_that_lands_in_a_lost_fences_place_adds_no_node_and_verify_asks_for_the_fence`, `a_commit_in_a_lost_fences_place_is_not_merged_before_the_fence_is_put_back`, `a_commit_in_the_place_of_the_first_of_two_fences_hides_no_loss`, `stored/lost_fence_lets_replaced_owner_acknowledge` | Not acknowledged and not merged. `corrupt` if the fence was unmerged | **Better:** one of three keys costs nothing. **Worse:** with all three lost, the stalled owner acknowledges nodes that nobody finds |
+| A fence is lost, and the old owner's commit lands in its place | `a_replaced_owner_acknowledges_nothing_although_its_successors_fence_is_lost`, `a_commit_that_lands_in_a_lost_fences_place_adds_no_node_and_verify_asks_for_the_fence`, `a_commit_in_a_lost_fences_place_is_not_merged_before_the_fence_is_put_back`, `a_commit_in_the_place_of_the_first_of_two_fences_hides_no_loss`, `stored/lost_fence_lets_replaced_owner_acknowledge` | Not acknowledged and not merged. `corrupt` if the fence was unmerged | **Better:** one of three keys costs nothing. With all three lost, the stalled owner acknowledges nothing |
 | The last merged fence is lost or damaged | `a_reader_goes_on_after_the_loss_of_the_last_merged_fence`, `a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node`, `a_repair_writes_a_damaged_newest_fence_again_and_keeps_its_bytes`, `verify_names_the_fence_or_the_name_that_stops_a_backup`, `stored/repair_leaves_a_damaged_newest_fence`, `stored/lost_old_fence_voids_tokens`, `stored/verify_misses_names_and_fences` | Readers go on. A repair writes it again | The same for a receipt |
 | An earlier merged fence is lost | `a_lost_fence_makes_a_token_corrupt_until_it_is_put_back_and_never_lost`, `a_fence_that_is_lost_among_others_is_named_by_verify_and_by_an_old_view`, `stored/lost_fence_refuses_tokens_and_backups`, `stops/lost_fence_stops_an_old_view`, `stored/verify_misses_a_lost_fence` | Older tokens and views get `corrupt`. `verify` names it | The same for a receipt. There are more of them, since idle epochs end |
 | The same, and the tree is backed up | `a_backup_keeps_a_fence_that_the_tree_has_lost`, `a_backup_fails_without_a_fence_until_that_is_put_back` | Sound if the backup had it. Otherwise status 0 and a damaged copy, which is now a failure | The backup fails |

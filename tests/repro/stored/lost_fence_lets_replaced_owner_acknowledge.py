@@ -8,7 +8,7 @@ Cause: ingest/log.rs, Log::commit, takes a won slot for a commit however long ag
 
 Expected: whatever is acknowledged can be read.
 --control deletes nothing.
-One of the fence's three keys is lost. With --all they all are, which docs/promises.md excepts."""
+All three keys of the fence are lost."""
 
 from rig_gateway import *
 
@@ -43,7 +43,7 @@ def attempt():
         )  # a resend, which makes it take the partition over
     is_merged = lambda: must(new.url, "GET", "/v1/trees/t")["merge_lag_s"] == 0
     assert fences() and wait_for(is_merged, 90), "the logs were not fenced and merged"
-    for key in [] if "--control" in sys.argv else sorted(fences())[: None if "--all" in sys.argv else 1]:
+    for key in [] if "--control" in sys.argv else fences():
         call(store, "DELETE", "/rootline/" + key)
     gateway.release()
     c.signal("ingest0", signal.SIGCONT)

@@ -35,7 +35,7 @@ async fn exercise(command: impl Fn(&str) -> Command) {
     let leaf = nodes[0].save_path(20).await;
     eventually("the log is merged and collected", async || {
         nodes[2].metric("rootline_merges_total").await > 0
-            && nodes[2].metric("rootline_collected_objects_total").await > 0
+            && nodes[0].metric("rootline_collected_objects_total").await > 0
     })
     .await;
     let path = Client::new(&nodes[1].url).unwrap().path("t", leaf, &PathQuery::default()).await.unwrap();

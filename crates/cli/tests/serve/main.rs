@@ -221,7 +221,12 @@ async fn striped_stores_open_only_in_their_own_order() {
     let mut first = Node::spawn(&mut serve(&[a, b, c])).await;
     let leaf = first.save_path(40).await;
     first.child.kill().await.unwrap();
-    assert!([a, b, c].iter().all(|store| store.stats().objects > 4));
+    // Each copy of the log keeps to one store, and each store has a marker and a witness.
+    let objects = [a, b, c].map(|store| store.stats().objects);
+    assert!(
+        objects.iter().filter(|&&n| n > 40).count() == 2 && objects.iter().all(|&n| n > 1),
+        "{objects:?}"
+    );
 
     for wrong in [&[a, c, b][..], &[a, b], &[b]] {
         assert!(failure(&mut serve(wrong)).await.contains("same --endpoint list"));

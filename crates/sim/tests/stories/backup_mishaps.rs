@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootline_protocol::{Code, NodeId};
-use rootline_sim::layout::{Object, is_copy_of_slot, original_of, partition_at};
+use rootline_sim::layout::{Object, is_copy_of_slot};
 use rootline_sim::model::Moment;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Bucket, Mishap, Request, Verb, World};
@@ -284,8 +284,12 @@ async fn two_backups(world: &Arc<World>) -> (Arc<Tree>, Follower, Bucket, Bucket
     zigzag(&mut pens, 30).await;
     tree.follow(&mut follower).await.unwrap();
     let mut buckets = Vec::new();
-    for batches in [0, 90] {
+    for batches in [3, 90] {
         zigzag(&mut pens, batches).await;
+        // The first has unmerged pieces, which the second replaces.
+        if !buckets.is_empty() {
+            fall_silent(&tree.cluster).await;
+        }
         persist(|| back_up(&tree)).await.unwrap();
         buckets.push(world.store.bucket.lock().clone());
     }

@@ -45,6 +45,8 @@ async fn interleave(tree: &Tree, pens: &mut [Pen], bytes: usize) -> [Option<Node
             tips[lineage] = Some(tree.model.lock().add(pen.stream, parent, payload));
         }
         pen.send(first..first + 2 * tips.len() as u64).await;
+        // So that they fill many runs.
+        wait(0.06).await;
     }
     tips
 }

@@ -500,19 +500,16 @@ fn a_merge_that_fails_on_a_damaged_table_gives_way_to_its_repair() {
     stories(0..2, |world| async move {
         let settings = Settings { damage_patience: Duration::from_secs(3600), ..Settings::tiny() };
         let (tree, mut pen) = built_trunk(&world, settings).await;
-        let key = in_use(&tree, pen.leaf(), Object::Rows).await.remove(0);
+        // The newest is merged soonest.
+        let keys = in_use(&tree, pen.leaf(), Object::Rows).await;
+        let key = keys.into_iter().max_by_key(|key| key.rsplit('/').next().map(String::from)).unwrap();
         spoil(&world, &key, false);
-        for round in 0.. {
-            assert!(round < 4, "no job fails on it");
-            for _ in 0..10 {
-                pen.write(200).await;
-                wait(2.0).await;
-            }
-            let requests = world.store.requests_during(wait(5.0)).await;
-            if requests.iter().any(|request| request.key.as_ref() == key) {
-                break;
-            }
+        for _ in 0..10 {
+            pen.write(200).await;
+            wait(2.0).await;
         }
+        let requests = world.store.requests_during(wait(5.0)).await;
+        assert!(requests.iter().any(|request| request.key.as_ref() == key), "no job fails on it");
         let found = tree.cluster.repair("main").await.unwrap();
         assert!(found.level_problems.is_empty(), "{found:?}");
         fall_silent(&tree.cluster).await;
