@@ -17,7 +17,7 @@ use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use super::commits::Commits;
+use super::commits::{Commits, IN_FLIGHT};
 use super::keys::{KEYS, Keys};
 use super::pace::{Pace, Waiting};
 use crate::base::sync::Mutex;
@@ -33,6 +33,8 @@ const SILENCE: Duration = Duration::from_millis(400);
 const MEMORY_IN_SLOTS: usize = 256;
 /// Appends are refused while a full slot has waited this long: they would outlast their clients' patience.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
+/// Behind a slot that takes this long, only half as many are sent. On a narrow link they would all run out of time together.
+const SLOW_SLOT: Duration = Duration::from_secs(1);
 
 pub struct Writer {
     pub id: LogId,
@@ -80,6 +82,7 @@ struct Group {
 }
 
 struct Sent {
+    at: Instant,
     acknowledged: oneshot::Sender<Acknowledged>,
     outcome: Option<Acknowledged>,
 }
@@ -314,11 +317,11 @@ impl Writer {
         start: impl Fn(BoxFuture<'static, Result<Event>>),
     ) -> Option<Instant> {
         while state.commits.next_acknowledgement().is_some() {
-            let Sent { acknowledged, outcome } = state.sent.pop_front().expect("it was sent");
+            let Sent { acknowledged, outcome, .. } = state.sent.pop_front().expect("it was sent");
             let _or_nobody_waits = acknowledged.send(outcome.expect("it is saved"));
         }
         let due = loop {
-            let Some(group) = state.waiting.front().filter(|_| state.commits.has_room()) else { break None };
+            let Some(group) = state.waiting.front().filter(|_| state.has_room()) else { break None };
             let is_urgent = group.has_opening || group.bytes >= self.full_bytes;
             let waiting = Waiting { is_urgent, last_joined: group.last_joined };
             let due = state.pace.due(waiting, state.commits.is_idle());
@@ -328,7 +331,7 @@ impl Writer {
             let Group { pieces, marks, cut, acknowledged, .. } = state.waiting.pop_front().expect("it waits");
             let (saved, slot, silence) =
                 (state.commits.saved(), state.commits.cut(), state.pace.note_cut(waiting));
-            state.sent.push_back(Sent { acknowledged: acknowledged.0, outcome: None });
+            state.sent.push_back(Sent { at: Instant::now(), acknowledged: acknowledged.0, outcome: None });
             let _or_nobody_waits = cut.0.send(Cut { saved, silence });
             start(self.clone().write(slot, saved, pieces, marks, silence > SILENCE).boxed());
         };
@@ -407,6 +410,11 @@ impl Writer {
 }
 
 impl State {
+    fn has_room(&self) -> bool {
+        let is_slow = self.sent.front().is_some_and(|oldest| oldest.at.elapsed() > SLOW_SLOT);
+        self.commits.has_room() && !(is_slow && self.commits.next() >= self.commits.saved() + IN_FLIGHT / 2)
+    }
+
     /// In the last group, which is this `slot`'s.
     fn seat(&mut self, epoch: EpochKey, slot: u64) -> Seat {
         let (group, (piece, filled)) =

@@ -12,7 +12,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join, try_join3};
+use futures::channel::oneshot;
+use futures::future::{join_all, ready, try_join, try_join3};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
@@ -51,6 +53,11 @@ impl Tenure {
     }
 }
 
+/// What a write waits for.
+trait Gate: Future<Output = Result<()>> + Clone + Send + Sync + 'static {}
+
+impl<F: Future<Output = Result<()>> + Clone + Send + Sync + 'static> Gate for F {}
+
 fn has_moved_on() -> Error {
     Error::unavailable("another node is taking the partition over")
 }
@@ -77,13 +84,18 @@ impl Partition {
         let ((writer, seat), opened_ms) = (self.storage.logs.open(key), self.storage.runtime.unix_ms());
         let logged = LoggedEpoch { epoch, opened_ms, log: writer.id, anchor: seat.slot, end: None };
         let tenure = Tenure { key, logged, writer };
-        try_join3(
-            seat.fill(epoch.start, Bytes::new(), 0, 0),
-            self.confirm_stop(&view, &reached),
-            is_wanted(),
+        let opening = seat.fill(epoch.start, Bytes::new(), 0, 0);
+        let (checks, (passed, has_passed)) =
+            (try_join3(opening, self.confirm_stop(&view, &reached), is_wanted()), oneshot::channel());
+        // The swap reads meanwhile, and writes afterwards.
+        let has_passed = has_passed.map_err(|_| has_moved_on()).shared();
+        try_join(
+            checks
+                .and_then(|_| ready(self.storage.runtime.unless_stopped()))
+                .map_ok(|()| _ = passed.send(())),
+            self.swap_epochs(&view, id, Some(logged), has_passed),
         )
         .await?;
-        self.swap_epochs(&view, id, Some(logged)).await?;
         Ok(Some(tenure))
     }
 
@@ -97,7 +109,7 @@ impl Partition {
         }
         let seal = self.seal(&view, &reached).await?;
         self.confirm_stop(&view, &reached).await?;
-        self.swap_epochs(&view, seal, None).await
+        self.swap_epochs(&view, seal, None, ready(Ok(()))).await
     }
 
     /// Makes sure that no epoch opens under this seal any more.
@@ -260,7 +272,13 @@ impl Partition {
     }
 
     #[boxed]
-    async fn swap_epochs(self: &Arc<Self>, view: &View, seal: u64, next: Option<LoggedEpoch>) -> Result<()> {
+    async fn swap_epochs(
+        self: &Arc<Self>,
+        view: &View,
+        seal: u64,
+        next: Option<LoggedEpoch>,
+        first: impl Gate,
+    ) -> Result<()> {
         let (end, last) = (view.end(), view.tail.last().and_then(|last| last.file.place()));
         let swap = |manifest: &mut Manifest| {
             // guard seals-of-takeovers: `manifest.log.seal != seal` -> `false`
@@ -282,11 +300,19 @@ impl Partition {
             manifest.jobs.revoke(|claim| matches!(&claim.work, Work::Merge(pieces) if pieces.end > end));
             Ok(())
         };
-        self.swap_manifest(swap).await
+        self.swap_manifest_after(first, swap).await
     }
 
     async fn swap_manifest(
         self: &Arc<Self>,
+        change: impl Fn(&mut Manifest) -> Result<()> + Sync,
+    ) -> Result<()> {
+        self.swap_manifest_after(ready(Ok(())), change).await
+    }
+
+    async fn swap_manifest_after(
+        self: &Arc<Self>,
+        first: impl Gate,
         change: impl Fn(&mut Manifest) -> Result<()> + Sync,
     ) -> Result<()> {
         self.storage.runtime.unless_stopped()?;
@@ -294,7 +320,7 @@ impl Partition {
         let change = |manifest: &mut Manifest| {
             if manifest.version < seen.manifest.version { Err(has_moved_on()) } else { change(manifest) }
         };
-        let swapped = self.storage.store.swap(&self.key.manifest(), change).await;
+        let swapped = self.storage.store.swap_if(&self.key.manifest(), change, |_, _| first.clone()).await;
         Ok(self.adopt_manifest(self.unless_moved_on(swapped).await?, &seen, &Trace::default()).await?)
     }
 
