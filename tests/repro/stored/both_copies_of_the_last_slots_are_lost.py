@@ -9,21 +9,9 @@ Expected: all six nodes, or an error.
 
 # Open: The loss of both copies of a log's last slots shows nowhere, if their writer has ended too.
 
-from rig_store import *
+import runpy
+import sys
+from pathlib import Path
 
-c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
-ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
-c.stop("compact0")
-must(ingest, "PUT", "/v1/trees/t?partitions=1")
-a, slots = stream(ingest, "t"), lambda: set(stored_slots(store))
-for n in range(6):
-    if n == 3:
-        time.sleep(5)
-        kept = slots()
-    append(ingest, "t", [node(a + n, None, ("log", "step"))])
-c.stop("ingest0"), c.stop("query0")
-if "--control" not in sys.argv:
-    lose(store, *slots() - kept)
-c.start("ingest0"), c.start("query0")
-total = json.loads(call(query, "GET", "/v1/trees/t/counts")[1]).get("total")
-verdict(total not in (None, 6), f"counts give {total} of 6 acknowledged nodes with no error")
+sys.argv.append("--both")
+runpy.run_path(str(Path(__file__).with_name("last_slots_lost_with_their_owner.py")))

@@ -3,7 +3,7 @@
 Promise: a loss gives `corrupt`, never a shorter log.
 
 Expected: all six nodes, or an error.
---control deletes nothing."""
+--control deletes nothing, and --both deletes both copies."""
 
 from rig_store import *
 
@@ -19,7 +19,10 @@ for n in range(6):
     append(ingest, "t", [node(a + n, None, ("log", "step"))])
 c.stop("ingest0"), c.stop("query0")
 for key in [] if "--control" in sys.argv else slots() - kept:
-    call(store, "DELETE", "/rootline/" + key)
+    if "--both" in sys.argv:
+        lose(store, key)
+    else:
+        call(store, "DELETE", "/rootline/" + key)
 c.start("ingest0"), c.start("query0")
 total = json.loads(call(query, "GET", "/v1/trees/t/counts")[1]).get("total")
 verdict(total not in (None, 6), f"counts give {total} of 6 acknowledged nodes with no error")
