@@ -33,6 +33,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [Compaction: tiered against levelled](compaction.md)
 - [A tree that ages](ageing.md)
+- [Light and idle trees](many-trees.md)
 - [Names that never come back, and one gate for deletes](names-and-deletes.md)
 
 ## Path queries
@@ -49,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [When does a path show where a bug became likely?](turning-point.md)
 - [Signatures: from crashes to bugs](signatures.md)
 - [Counting bugs at a cost that does not grow](bug-table.md)
+- [Which faults does a bug need?](causes.md)
 - [Letting campaigns end: close, prune and retain](retention.md)
 - [Triage from the clients](triage-clients.md)
 - [The page as a tool for triage](web-triage.md)
@@ -58,6 +60,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [One scheme for the store's traffic](store-traffic.md)
 - [Throttling, and one write a second to a name](throttling.md)
+- [Hot objects, and a full store](hot-objects.md)
 - [What requests cost](requests.md)
 - [A doubt is not an absence](doubt.md)
 
