@@ -23,6 +23,9 @@ Looking and then sending is a race. Only the last two rows were built.
 The price is a small tree of records beside every imported tree, and one more commit before the first node. Imports of unrelated files into one tree now send one after another, and each
 that loses a turn looks its keys up again. An import that follows a killed one waits 4 s before it seals that one's stream.
 
+I first refused a file as soon as the comparison found a clash. But the lookups are many requests, and another import may begin to send between two of them. One then misses a parent and the next finds
+its child, so a sound file was refused for "another parent". The runs with random kills never met this; reading the code did. A refusal now counts only if the turn is still free afterwards.
+
 ## Finding the saved nodes
 
 The key index is sorted by hash, and the nodes by id. No one order of batches suits both, so there are two calls.
@@ -72,5 +75,7 @@ A first import takes less CPU because it no longer hashes several readings. A re
 |---|---|---|
 | open the stream, the records and the tree's size side by side, and skip the wait in an empty tree: 5 rows | 2.25 s | 1.59 s |
 | find a key's matches through a table of hash ranges, not a binary search: the same 2M rows again | 13.1 CPU s | 10.0 CPU s |
+
+Six imports of overlapping files with 282,000 nodes in all ran at once, were killed at random and run again, while the store failed 5% of requests and lost 5% of replies. After three rounds and 40 kills, each tree ended with exactly the union, every parent and body right.
 
 The first version made ten calls in a row before its first node, which I had guessed would add 0.3 s. It added 0.7.

@@ -2,15 +2,19 @@
 
 use std::any::Any;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::pending;
 use futures::stream::BoxStream;
 use rootline_protocol::reply::decode_arrow_part;
 use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result, Rows, StoreCost};
 
 use super::admission::{Admission, Lane};
 use super::allowance::Allowance;
+use super::part::Shape;
 use super::pipeline::Pipeline;
 use super::plan::{Plan, plan};
 use super::pools::Pools;
@@ -32,6 +36,8 @@ pub struct PathReply {
     pub body: BoxStream<'static, Result<Bytes>>,
     /// Present if the body may need reads that the summary does not count. Gives the cost so far.
     pub later_cost: Option<Box<dyn Fn() -> StoreCost + Send>>,
+    /// Whoever sends the body sets this while it keeps the body waiting, so that the client does not seem slow.
+    pub is_queued: Arc<AtomicBool>,
 }
 
 /// What all the work for one reply shares.
@@ -51,10 +57,15 @@ impl Question {
         self.queries.pools(&self.selector.filter)
     }
 
+    pub fn shape(&self) -> Shape {
+        let Selector { matching_only, keys, .. } = self.selector;
+        Shape { format: self.format, filter: self.selector.fingerprint(), matching_only, keys }
+    }
+
     pub fn path<'a>(&'a self, allowance: &'a Allowance) -> Path<'a> {
         let Question { queries, tree, leaf, selector, .. } = self;
         // guard keys-beside-heads: `Some(selector)` -> `$.filter(|_| false)`
-        Path { queries, tree, leaf, allowance, recall: None, selector: Some(selector) }
+        Path { queries, tree, leaf, allowance, recall: None, prefetch: None, selector: Some(selector) }
     }
 
     /// How much of the forgotten steps is resolved again at once.
@@ -87,7 +98,8 @@ pub async fn path(
         cost: trace.cost(),
     };
     let later_cost = (!is_loaded).then(|| Box::new(move || trace.cost()) as _);
-    Ok(PathReply { summary, body: reply::body(question, pipeline), later_cost })
+    let is_queued = Arc::<AtomicBool>::default();
+    Ok(PathReply { summary, body: reply::body(question, pipeline, is_queued.clone()), later_cost, is_queued })
 }
 
 /// Takes a path's rows in order, a part at a time.
@@ -115,7 +127,7 @@ pub async fn fold(
     while let Some(part) = pipeline.first_part().await? {
         let bytes = pipeline.pop().decoded_bytes();
         let work = move || {
-            folded.add(&decode_arrow_part(part.encoded.bytes.clone())?);
+            folded.add(&decode_arrow_part(part.encoded.chunks.concat().into())?);
             drop(part);
             Result::<_>::Ok(folded)
         };
@@ -134,10 +146,15 @@ async fn prove(
     trace: &Trace,
 ) -> Result<(Arc<Question>, Plan)> {
     let admission = Arc::new(lane.admission());
+    let is_cold = tree.levels_manifest.is_stale();
     tree.renew_manifests(trace);
     levels::read_ahead(&tree, trace);
     let selector = Selector::of(query);
-    let leaf = find_for(&tree, leaf, Some(&selector), trace).await?;
+    let leaf = tokio::select! {
+        biased;
+        never = tree.read_if_small(trace).then(|()| pending()), if is_cold => never,
+        leaf = find_for(&tree, leaf, Some(&selector), trace) => leaf?,
+    };
     let depths = query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;
     let segment_ends = segments::ends(&tree, &leaf, &selector, format, trace).await?;
     let (queries, trace) = (queries.clone(), trace.clone());

@@ -71,7 +71,11 @@ pub async fn fall_silent(cluster: &Cluster) {
     while last_work.elapsed() <= collection_grace || last_work.elapsed() <= longest_merge_wait && has_log() {
         let requests = cluster.world.store.requests_during(sleep(QUIET)).await;
         if let Some(request) = requests.iter().rfind(|request| !request.concerns(Object::Roster)) {
-            assert!(began.elapsed() < CATCHING_UP, "idle trees still cause requests, such as {request}");
+            // The collection of a log begins only once it is merged.
+            assert!(
+                began.elapsed() < CATCHING_UP + longest_merge_wait,
+                "idle trees still cause requests, such as {request}"
+            );
             last_work = Instant::now();
         }
     }
