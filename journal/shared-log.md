@@ -76,7 +76,7 @@ They also have four slots in flight, where the code has eight.
 ## Measurements
 
 One 32-core machine, the stand-in store with S3's latencies, two ingest nodes, 20 s after 3M nodes of history. Each figure is from **one run**, of a version with four slots in flight
-that raced 40% of its writes against a copy. It now has eight and races 10%, and was not timed again.
+that raced 40% of its writes against a copy. The second table has the present version.
 
 | workload | 0.7.0 | shared log | target |
 |---|---|---|---|
@@ -85,7 +85,7 @@ that raced 40% of its writes against a copy. It now has eight and races 10%, and
 | the same: reads, writes, bytes written | 61k, 7,961, 6.6 GB | 18k, 3,386, 9.1 GB | |
 | `search` with 200 queriers: nodes/s, p50 / p99 | 1.47M, 325 / 788 ms | 1.49M, 201 / 381 ms | |
 | the same: query p99 | 364 ms | 316 ms | |
-| `relay`: nodes/s | 0.56M | 0.80M | 1.5M: **missed** |
+| `relay`: nodes/s | 0.56M | 0.80M | 1.5M: missed, but see below |
 | the same: query p99 | 696 ms | 1,122 ms | |
 | `hops`: nodes/s | 0.98M | 1.41M | |
 | `shuffle`: nodes/s | 1.12M | 1.47M | |
@@ -93,10 +93,19 @@ that raced 40% of its writes against a copy. It now has eight and races 10%, and
 In the simulation, with the same latencies and tiny batches, an acknowledgement takes 115 / 201 ms, a lone writer's 85 ms, and a step round a ring of partitions 110 ms.
 A story checks that a commit's requests do not grow with 50 trees or 8 stores. Many trees were not timed.
 
-The miss in `search` is mostly transfer: 70 ms of one node's appends are 4.5 MB, which take one request 50 ms. On a busy machine with one ingest node and 500k nodes/s,
-an interval of 70 ms gave 166 / 394 ms for $1.38 an hour, and one of 25 ms gave 145 / 230 ms for $2.80. So smaller full slots should buy latency with requests.
+With eight slots in flight and 10% raced, on another such machine, at 1.5M nodes/s with keys and no queries. These are single runs too. Their trees are shallower
+(`--nodes 2M --depth 20k --writer-changes 20 --phases ingest --seconds 20`), and 0.7.0 was not run beside them.
 
-The miss in `relay` is not explained. Two suspects: its writers move in step, so that slots grow to 13 MB; and the calls for parents now share one line to each owner, where they had eight.
+| a slot is full at | `search`: p50 / p99 | an hour | `relay`: nodes/s | p50 / p99 | an hour |
+|---|---|---|---|---|---|
+| **4 MiB**, as built | 178 / 326 ms | $2.82 | 1.51M | 192 / 411 ms | $3.50 |
+| 2 MiB | 166 / 298 ms | $3.93 | 1.50M | 187 / 357 ms | $5.88 |
+| 1 MiB | 175 / 301 ms | $6.65 | 1.50M | 240 / 484 ms | $8.59 |
+
+So `relay` keeps its rate here. The likely cause is the wider window, since four slots carried about what it had reached, but the two tables' runs differ in more than that.
+
+The miss in `search` stays, and smaller slots do not cure it. What is left is probably the order: a slot waits for the slower copy of every slot before it, and its look begins only
+when the one before is saved. The closer the slots, the more often that look adds a round. That is a guess, to be tested first by timing those stages.
 
 The rival, a log for each partition with one slot in flight, needs no other format. It was not built, so nothing here shows that the shared log is the faster of the two.
 
@@ -105,6 +114,8 @@ The rival, a log for each partition with one slot in flight, needs no other form
 | guess | what happened |
 |---|---|
 | Racing the slowest 40% of writes is cheap | A trickle cost $1,495 a month. It is 10% again |
+| The transfer of large slots explains the missed latency | Slots of a quarter of the size gain nothing |
+| Eight slots in flight do no harm | On a narrow link they ran out of time together. Behind a slot that has taken a second, four are sent |
 | A reader can walk to a busy log's end | It chased the writer. It now reads both keys at once, and skips ahead by a listing |
 | A batch that is saved already can be acknowledged again at once | It may have landed beside a failed look for its parent. Its parents are now checked too |
 | A gap that has been filled is no hole | The view that had stopped there was accepted, and was short. It is read again |

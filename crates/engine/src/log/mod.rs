@@ -23,6 +23,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 pub use commits::IN_FLIGHT;
+use futures::lock::OwnedMutexLockFuture;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use reader::{End, Reader};
@@ -43,6 +44,7 @@ pub struct Logs {
     own: Mutex<Own>,
     readers: Mutex<BTreeMap<LogId, Weak<Reader>>>,
     directories: Arc<Cache<Place>>,
+    turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
 }
 
 #[derive(Default)]
@@ -61,7 +63,17 @@ impl Logs {
             settings: settings.clone(),
             own: Mutex::default(),
             readers: Mutex::default(),
+            turns: Mutex::default(),
         }
+    }
+
+    /// Held while this node ends or opens one of the partition's epochs, so that it breaks no seal of its own.
+    pub fn turn_at_epochs(&self, partition: PartitionKey) -> OwnedMutexLockFuture<()> {
+        let mut turns = self.turns.lock();
+        turns.retain(|_, turn| turn.strong_count() > 0);
+        let turn = turns.get(&partition).and_then(Weak::upgrade).unwrap_or_default();
+        turns.insert(partition, Arc::downgrade(&turn));
+        turn.lock_owned()
     }
 
     /// Takes a seat for an epoch's opening in this node's log, which is begun if need be.

@@ -68,7 +68,7 @@ impl Partition {
         self: &Arc<Self>,
         is_wanted: impl Fn() -> F,
     ) -> Result<Option<Tenure>> {
-        let (trace, _turn) = (&Trace::default(), self.changing_epochs.lock().await);
+        let (trace, _turn) = (&Trace::default(), self.storage.logs.turn_at_epochs(self.key).await);
         let ((view, reached), (), ()) = try_join3(
             self.stop_writer(None),
             is_wanted(),
@@ -102,7 +102,7 @@ impl Partition {
     /// Ends the epoch with this id, if it is open.
     #[boxed]
     pub async fn end_epoch(self: &Arc<Self>, id: u64) -> Result<()> {
-        let _turn = self.changing_epochs.lock().await;
+        let _turn = self.storage.logs.turn_at_epochs(self.key).await;
         let (view, reached) = self.stop_writer(Some(id)).await?;
         if view.is_closed() || view.manifest.log.open().is_none_or(|open| open.epoch.id != id) {
             return Ok(());

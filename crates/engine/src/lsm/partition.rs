@@ -37,8 +37,6 @@ pub struct Partition {
     unwritten: Unwritten,
     pub(super) log_reads: Refresher<Reached>,
     pub(super) cursor: Mutex<Option<Cursor>>,
-    /// Held while this node ends or opens an epoch, so that it breaks no seal of its own.
-    pub(super) changing_epochs: futures::lock::Mutex<()>,
     pub(super) continuity: Continuity,
     pub(super) follower: Follower,
     /// When the last reading that has reached the log's end began.
@@ -71,7 +69,6 @@ impl Partition {
             log_reads: Refresher::default(),
             continuity: Continuity::default(),
             cursor: Mutex::default(),
-            changing_epochs: Default::default(),
             follower: Follower::default(),
             log_followed: Mutex::default(),
             node_sought: Mutex::default(),
