@@ -37,7 +37,10 @@ def counts_after_a_failover():
     status, body, _ = call(query, "GET", "/v1/trees/t/counts")
     print("counts:", status, body[:230])
     if status != 200:
-        assert recover(gateway.store)[0] == 0 and c.verify("t", gateway.store)[0] == 0
+        assert recover(gateway.store)[0] == 0
+        # The replica may have been made between the two copies of a slot.
+        code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", gateway.store)
+        assert code == 0, said
     c.close()
     return status
 

@@ -15,7 +15,7 @@ from rig import *
 def attempt():
     c = Cluster("--ingest", "2", "--query", "1", "--compact", "1", *INSTANT, "--memory", "512MiB")
     query, store, nodes = c.url("query0"), c.dir + "/store", ["ingest0", "ingest1", "query0", "compact0"]
-    must(query, "PUT", "/v1/trees/t")
+    must(query, "PUT", "/v1/trees/t?partitions=8")
     opened = [call(query, "POST", "/v1/trees/t/streams") for _ in range(8)]
     first_ids = {headers["Rootline-Route"]: int(json.loads(body)["first_id"]) for _, body, headers in opened}
     busy, idle = c.url("ingest0"), c.url("ingest1")

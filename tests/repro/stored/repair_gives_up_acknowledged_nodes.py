@@ -9,6 +9,8 @@ The store never went back here, and a child in another partition proves that. Th
 Expected: the repair names the slot as damaged and leaves the gap, so that putting it back mends the tree, as in 0.5.0.
 --control lets the writer live for 6 s more."""
 
+# Open: A takeover fences the place of a lost slot, so the slot can be put back only by overwriting that fence.
+
 from rig_store import *
 
 
@@ -45,10 +47,14 @@ def loses_nodes():
         c.start(name)
     status, path, _ = call(query, "GET", f"/v1/trees/t/nodes/{b}/path")
     print("the child's path:", status, path[:600])
+    put_back(store, saved)
+    assert b"acknowledged" in call(query, "GET", f"/v1/trees/t/nodes/{b}/path")[1], (
+        "overwriting does not help"
+    )
     c.close()
     return b"acknowledged" not in path
 
 
 # The witness may happen to be raised in between.
 tries = 1 if "--control" in sys.argv else 4
-verdict(any(loses_nodes() for _ in range(tries)), "after the repair an acknowledged node is gone for good")
+verdict(any(loses_nodes() for _ in range(tries)), "a lost slot cannot be put back into its empty key")
