@@ -9,8 +9,6 @@ The store never went back here, and a child in another partition proves that. Th
 Expected: the repair names the slot as damaged and leaves the gap, so that putting it back mends the tree, as in 0.5.0.
 --control lets the writer live for 6 s more."""
 
-# Open: A takeover fences the place of a lost slot, so the slot can be put back only by overwriting that fence.
-
 from rig_store import *
 
 

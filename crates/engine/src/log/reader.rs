@@ -212,14 +212,19 @@ impl Reader {
             let from = self.counted.load(SeqCst);
             let list = async |copy| self.keys.list(self.log, copy, from, PAGE_OBJECTS, &trace.fork()).await;
             let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
-            let last =
-                listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot).max();
+            let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
+            let slots = slots.sorted_unstable().dedup().collect_vec();
+            let last = slots.last();
             // No slot is cut so far ahead of one that is not saved.
             self.note_counted(last.map_or(0, |last| last.saturating_sub(IN_FLIGHT - 1)));
             let is_near =
                 listed.iter().all(|page| page.len() < PAGE_OBJECTS) || self.counted.load(SeqCst) == from;
             if is_near && let Some(end) = self.probe(IN_FLIGHT + 2 * FIRST_PROBES, patience, trace).await? {
-                return Ok(end);
+                // A lost slot is no end, and a fence there would be in the way of putting it back.
+                if end.is_fenced || !self.is_vouched(end.slot, slots).await? {
+                    return Ok(end);
+                }
+                self.note_counted(end.slot + 1);
             }
         }
     }
