@@ -10,8 +10,9 @@
 //! | `format` | the bytes of every stored object. No I/O |
 //! | `store` | the object store with retries, hedging, caching and counting |
 //! | `cluster` | who is alive, who does what, and messages between nodes |
-//! | `lsm` | a partition's log and runs, and lookups by id or row |
-//! | `catalog` | trees, their lives, and fences |
+//! | `log` | the commit protocol: each node's log, and its fences |
+//! | `lsm` | a partition's pieces and runs, and lookups by id or row |
+//! | `catalog` | trees, their lives, and snapshots |
 //! | `project` | the rules and marks that a project's trees share |
 //! | `jobs` | background work: requests for it, claims and collection |
 //! | `levels` | the skiptree's stored levels: building and reading them |
@@ -20,6 +21,7 @@
 //! | `query` | paths, search, keys, common ancestors and descriptions |
 //! | `triage` | crashes grouped into bugs, and the table that keeps their counts |
 //! | `verify` | checking a whole tree |
+//! | `recover` | giving up appends that the store has lost |
 //! | `backup` | copying a snapshot of a tree to another bucket, and back |
 //! | `node` | one of each, behind the engine's public face |
 
@@ -32,10 +34,12 @@ mod format;
 mod ingest;
 mod jobs;
 mod levels;
+mod log;
 mod lsm;
 mod node;
 mod project;
 mod query;
+mod recover;
 mod skiptree;
 mod store;
 mod triage;
@@ -54,5 +58,6 @@ pub use ingest::Routed;
 pub use node::Node;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
+pub use recover::{GivenUp, Recovered, live_trees, recover};
 pub use store::{REWRITE_INTERVAL, Throttling, is_copy_of_slow_request, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

@@ -1,14 +1,10 @@
-"""A log has a gap, and the operator sets out to give up the two slots after it. The writes of `verify --repair` get 503, so it exits with 75. The operator
-then finds the lost slot and puts it back, `verify` says sound, and appends resume. Then a write of the repair lands, and cuts the log below an acknowledged node.
+"""A slot is lost, and `rootline recover` fails while its swap of the manifest is on its way. The operator puts the slot back instead.
+Appends resume, and then the swap lands.
 
-Promises: acknowledged nodes survive (B1); late writes at the store lose nothing (F10).
+Promise B1.
 
-Cause: `set_strays_aside` in lsm/holes.rs makes its void conditional on the slot's bytes alone, which stay the same when that slot joins the log again.
-
-Expected: the node that was acknowledged after the log was whole stays.
+Expected: a node that was acknowledged meanwhile can be read.
 --control drops the late write."""
-
-# Open: a failed repair's late write cuts a log whose lost slot has been put back.
 
 from rig_store import *
 
@@ -21,26 +17,20 @@ first = stream(url, "t")
 for n in range(3):
     append(url, "t", [node(first + n, None, ("log", "before"))])
 c.stop("ingest0")
-keys = sorted(objects(store, "trees/"))
-*_, lost, _, _ = slots_among(keys)
-kept = call(store, "GET", f"/rootline/{lost}")[1]
-for key in lost, log_end_among(keys):
-    call(store, "DELETE", f"/rootline/{key}")
+kept = lose(store, stored_slots(store)[-3])
 
 late = []
 
 
 def answer(method, path, headers):
-    if is_slot_write(method, path):
+    if method == "PUT" and path.endswith("/0/manifest"):
         late.append((method, path, headers.body, dict(headers)))
         return s3_error(503, "ServiceUnavailable", "The request has timed out.")
 
 
-code, said = run(
-    "verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", Proxy(store, answer).url
-)
+code, said = recover(Proxy(store, answer).url)
 assert code == 75, said
-call(store, "PUT", f"/rootline/{lost}", kept)
+put_back(store, kept)
 assert c.verify("t")[0] == 0
 
 c.start("ingest0")

@@ -7,7 +7,8 @@ still stalled".
 Cause: ingest/log.rs, Log::commit, takes a won slot for a commit however long ago it looked. Only the fence's presence can stop it.
 
 Expected: whatever is acknowledged can be read.
---control deletes nothing."""
+--control deletes nothing.
+All three keys of the fence are lost."""
 
 from rig_gateway import *
 
@@ -15,7 +16,7 @@ from rig_gateway import *
 def attempt():
     c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
     old, query, store, gateway = c.url("ingest0"), c.url("query0"), c.url("store0"), Gateway(c)
-    slots = lambda: set(stored_slots(store))
+    fences = lambda: {key for key, size in objects(store).items() if is_slot(key) and size == FENCE_BYTES}
     must(old, "PUT", "/v1/trees/t?partitions=8")
     firsts = [stream(old, "t") for _ in range(8)]
     for a in firsts:
@@ -35,15 +36,14 @@ def attempt():
     time.sleep(0.3)
     c.signal("ingest0", signal.SIGSTOP)
 
-    before, new = slots(), Node("ingest", "s3://rootline", store)
+    new = Node("ingest", "s3://rootline", store)
     for a in firsts:
         append(
             new.url, "t", [node(a, None, ("log", "root"))]
         )  # a resend, which makes it take the partition over
-    assert wait_for(lambda: len(slots()) == 16 and len(slots() - before) == 8, 90), (
-        "the logs were not collected down to their fences"
-    )
-    for key in [] if "--control" in sys.argv else slots() - before:
+    is_merged = lambda: must(new.url, "GET", "/v1/trees/t")["merge_lag_s"] == 0
+    assert fences() and wait_for(is_merged, 90), "the logs were not fenced and merged"
+    for key in [] if "--control" in sys.argv else fences():
         call(store, "DELETE", "/rootline/" + key)
     gateway.release()
     c.signal("ingest0", signal.SIGCONT)

@@ -21,14 +21,13 @@ def loses_nodes():
     append(ingest, "t", [node(a, None, ("log", "root"))])
     before = objects(store)
     append(ingest, "t", [node(a + 1, a, ("log", "acknowledged"))])
-    (slot,) = [key for key in objects(store) if is_slot(key) and key not in before]
+    slot = [key for key in stored_slots(store) if key not in before][-1]
     b = next(b for b in others if b >> 42 != a >> 42)
     append(ingest, "t", [node(b, a + 1, ("log", "its child"))])
     time.sleep(6 * ("--control" in sys.argv))
     for name in "ingest0", "query0":
         c.stop(name, signal.SIGTERM)
-    status, saved, _ = call(store, "GET", f"/rootline/{slot}")
-    assert status == 200 and call(store, "DELETE", f"/rootline/{slot}")[0] == 204
+    saved = lose(store, slot)
 
     code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", store)
     print(f"verify --repair exits {code}: {said[-900:]}")
@@ -39,16 +38,21 @@ def loses_nodes():
     print("the acknowledged node:", *call(query, "GET", f"/v1/trees/t/nodes/{a + 1}/path")[:2])
     other = {"nodes": [node(a + 1, a, ("log", "another"))]}
     print("another node under its id:", call(ingest, "POST", "/v1/trees/t/nodes", other)[0])
-    print("putting the slot back:", call(store, "PUT", f"/rootline/{slot}", saved, {"If-None-Match": "*"})[0])
+    for key, content in saved.items():
+        print("putting it back:", call(store, "PUT", f"/rootline/{key}", content, {"If-None-Match": "*"})[0])
     for name in "ingest0", "query0":
         c.stop(name)
         c.start(name)
     status, path, _ = call(query, "GET", f"/v1/trees/t/nodes/{b}/path")
     print("the child's path:", status, path[:600])
+    put_back(store, saved)
+    assert b"acknowledged" in call(query, "GET", f"/v1/trees/t/nodes/{b}/path")[1], (
+        "overwriting does not help"
+    )
     c.close()
     return b"acknowledged" not in path
 
 
 # The witness may happen to be raised in between.
 tries = 1 if "--control" in sys.argv else 4
-verdict(any(loses_nodes() for _ in range(tries)), "after the repair an acknowledged node is gone for good")
+verdict(any(loses_nodes() for _ in range(tries)), "a lost slot cannot be put back into its empty key")

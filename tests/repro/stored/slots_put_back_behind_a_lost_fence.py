@@ -1,14 +1,9 @@
-"""An owner takes a partition over and commits four slots in a fifth of a second, while the write of the log's end is slow. The store fails over to a
-replica from just before the takeover, and the records arrive there. The owner puts its four commits back, but not the fence before them. So the
-tree is `corrupt`, and the way out that the error and the manual give no longer works: `verify --repair` sets aside at most two slots.
+"""An owner takes a partition over and commits four slots, whose second copies are slow. The store fails over to a replica from just before
+the takeover, and those copies arrive there.
 
-Promises: "A failover by a fraction of a second no longer leaves a busy tree corrupt, unless its owner ends at that moment or a later append has
-lost its parent" (the changelog); "Deleting that record mends the tree" (docs/promises.md, "What is not promised").
+Promise R12: restarted nodes "serve what the copy holds".
 
-Cause: ingest/log.rs keeps only commits, and `put_back_if_lost` does not look whether the slot before the first lost one is there. A slot that it
-had no memory for leaves the same gap. lsm/holes.rs, `set_strays_aside`, then finds more than `MOST_STRAYS`.
-
-Expected: the tree answers, at the latest after the record is deleted and `verify --repair` has run.
+Expected: the tree answers, at the latest after `rootline recover`.
 --control makes the replica after the takeover."""
 
 from rig_gateway import *
@@ -29,10 +24,10 @@ def is_beyond_repair():
 
     def holds(method, path):
         """Copies that race the slow write are slower still."""
-        is_record = is_log_end_write(method, path) and not gateway.released.is_set()
-        if is_record and not first_write.acquire(False):
+        is_second = is_second_copy_write(method, path) and not gateway.released.is_set()
+        if is_second and not first_write.acquire(False):
             time.sleep(2)
-        return is_record
+        return is_second
 
     gateway.holds = holds
     pool, began = ThreadPoolExecutor(4), time.time()
@@ -47,9 +42,7 @@ def is_beyond_repair():
     status, said, _ = call(query, "GET", "/v1/trees/t/counts")
     print(status, said[:300].decode())
     if status != 200:
-        record = re.search(r"delete (\S+) and run", said.decode())[1]
-        assert call(gateway.store, "DELETE", f"/rootline/{record}")[0] == 204
-        print(run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", gateway.store))
+        print(recover(gateway.store))
         gateway.restart_nodes()
         status = call(query, "GET", "/v1/trees/t/counts")[0]
         print("after the repair:", status)
@@ -60,5 +53,5 @@ def is_beyond_repair():
 # The witness may happen to be raised in between.
 verdict(
     any(is_beyond_repair() for _ in range(3)),
-    "after a short failover the tree stays corrupt, although its record was deleted and verify --repair has run",
+    "after a short failover the tree stays corrupt, although `recover` has run",
 )

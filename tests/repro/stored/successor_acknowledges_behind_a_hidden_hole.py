@@ -1,13 +1,9 @@
-"""As in slots_put_back_behind_a_lost_fence, an owner puts four commits back behind a fence that a failover of a fraction of a second has lost.
-A second ingest node had read those slots. It finds the last three of them in the store, takes the partition over, and acknowledges new appends
-behind the hole, seconds after the failover. No node that starts later can read them, and no repair brings them back.
+"""As in slots_put_back_behind_a_lost_fence, copies of four slots reach a replica from before their owner's takeover. A second ingest node
+has read those slots, and gets an append seconds after the failover.
 
-Promises: B1 (acknowledged nodes survive any crash); docs/promises.md, "A store that loses writes": nothing is built on the lost appends, and
-a node stops if what it saw is gone.
+Promises B1 and R11.
 
-Cause: `confirm_view` (lsm/continuity.rs) looks at `MOST_STRAYS` + 1 slots. `put_back_if_lost` (ingest/log.rs) can leave more than that behind a gap.
-
-Expected: what is acknowledged after the failover can be read after a restart.
+Expected: that append is refused, or can be read after a restart of all nodes.
 --control makes the replica after the takeover."""
 
 from rig_gateway import *
@@ -32,10 +28,10 @@ def loses_an_acknowledged_node():
 
     def holds(method, path):
         """Copies that race the slow write are slower still."""
-        is_record = is_log_end_write(method, path) and not gateway.released.is_set()
-        if is_record and not first_write.acquire(False):
+        is_second = is_second_copy_write(method, path) and not gateway.released.is_set()
+        if is_second and not first_write.acquire(False):
             time.sleep(2)
-        return is_record
+        return is_second
 
     def slots():
         return [metric(c, name, "rootline_log_slots_total") for name in c.names("ingest")]
@@ -60,9 +56,7 @@ def loses_an_acknowledged_node():
     status, said, _ = call(query, "GET", f"/v1/trees/t/nodes/{b}/path")
     print("its path:", status, said[:150].decode())
     if saved and b'"corrupt"' in said:
-        record = re.search(r"delete (\S+) and run", said.decode())[1]
-        assert call(gateway.store, "DELETE", f"/rootline/{record}")[0] == 204
-        print(run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", gateway.store))
+        print(recover(gateway.store))
         status = call(query, "GET", f"/v1/trees/t/nodes/{b}/path")[0]
         print("after the repair:", status)
     c.close()

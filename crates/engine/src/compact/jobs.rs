@@ -23,7 +23,7 @@ use crate::lsm::table::{self, Files, Merge, Row, Table, Writer};
 use crate::lsm::{Partition, View};
 
 pub enum Output {
-    Merged(Merged),
+    Merged(Box<Merged>),
     Archived(Archived),
     Pointers(table::Merged<Pointer>),
     Rows(table::Merged<rows::Row>),
@@ -88,7 +88,7 @@ impl Root for Manifest {
 
     fn names(&self, file: FileName) -> bool {
         match file {
-            FileName::Slot(number) => number >= self.floor,
+            FileName::Slot(number) | FileName::Piece(number, _) => number >= self.floor,
             FileName::Data(name) => self.named_files().contains(&name),
         }
     }
@@ -105,6 +105,7 @@ impl Root for Manifest {
                 // guard fence-in-a-strays-place: `slot(number), 0` -> `slot(number), bytes`
                 return Ok(collect::is_fence(&files.storage, files.folder.slot(number), 0).await?);
             }
+            FileName::Piece(..) => return Ok(true),
             FileName::Data(name) => name,
         };
         // guard archived-files-stay: if $ && false
@@ -141,7 +142,7 @@ pub async fn run(
                 // guard owners-memory-is-confirmed: drop
                 partition.confirm_view(&Trace::default()).await?;
             }
-            Output::Merged(merge::merge(files, &budgets, &view, &tree, slots, job).await?)
+            Output::Merged(merge::merge(files, &budgets, &view, &tree, slots, job).await?.into())
         }
         Work::Archive(_) => {
             let run = manifest.runs[0].clone();

@@ -11,6 +11,7 @@ use crate::catalog::Tree;
 use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
+use crate::format::names::Place;
 use crate::format::tally::{KindCount, KindCounts, Tally, are_few};
 use crate::format::ties::{Ties, extended_to};
 use crate::lsm::kinds::count_in_slots;
@@ -34,8 +35,10 @@ pub struct LogSummary {
     /// The manifest's when the merge began. Rebuilt ones may join them meanwhile.
     earlier_ties: Ties,
     untied: Vec<u64>,
-    /// The slots that are no fences.
+    /// The slots in the partition's folder that are no fences.
     commits: Vec<u64>,
+    /// The last merged piece of each epoch, by its id.
+    anchors: BTreeMap<u64, Place>,
 }
 
 impl LogSummary {
@@ -47,11 +50,15 @@ impl LogSummary {
 
     pub async fn of(tree: &Tree, view: &View, slots: &[Arc<Slot>], writer: &Writer) -> Result<Self> {
         let (mut summary, mut counts) = (LogSummary::default(), KindCounts::first(usize::MAX));
-        for Slot { header, index, .. } in slots.iter().map(Arc::as_ref) {
+        for Slot { header, index, file, .. } in slots.iter().map(Arc::as_ref) {
             summary.nodes.add_nodes(&header.tally);
             summary.streams = summary.streams.max(header.streams);
             summary.epoch = header.epoch;
             summary.untied.extend(index.lacks_ties.then_some(header.number));
+            if let Some(place) = file.place() {
+                summary.anchors.insert(header.epoch.id, place);
+                continue;
+            }
             // guard fences-are-no-garbage: `== SlotKind::Commit` -> `!= SlotKind::Close`
             summary.commits.extend((header.kind == SlotKind::Commit).then_some(header.number));
         }
@@ -80,5 +87,7 @@ impl LogSummary {
         manifest.ties = self.ties.iter().chain(rebuilt).collect();
         manifest.untied = self.untied.iter().copied().fold(manifest.untied.clone(), extended_to);
         manifest.jobs.discard_slots(self.commits.iter().copied());
+        self.anchors.iter().for_each(|(&epoch, &place)| manifest.log.move_anchor(epoch, place));
+        manifest.log.forget_merged(manifest.floor);
     }
 }

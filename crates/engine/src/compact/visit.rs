@@ -26,7 +26,6 @@ use super::{Chore, Compactor, jobs, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::jobs::Claim;
-use crate::format::log_end::LogEnd;
 use crate::format::manifest::{Manifest, Work};
 use crate::jobs::{Driver, Pause, Planner, is_light, patience};
 use crate::levels;
@@ -249,12 +248,7 @@ impl<'a> Visit<'a> {
 
     /// A merge takes a hole for the log's `end`, and no nudge tells of a slot that is put back.
     async fn may_lack_slots(&self, end: u64) -> Result<bool> {
-        let (partition, trace) = (&self.partition, &Trace::default());
-        let record: LogEnd = partition.storage.store.load(&partition.key.log_end(), trace).await?;
-        if record.end <= end {
-            return Ok(false);
-        }
-        match partition.prove(trace).await {
+        match self.partition.prove(&Trace::default()).await {
             Err(error) if error.code == Code::Corrupt => Ok(true),
             view => Ok(view?.end() > end),
         }
@@ -327,7 +321,7 @@ impl<'a> Visit<'a> {
         };
         let start = |manifest: &Manifest, claim: Claim<Work>| {
             let counted = is_large(manifest, &claim.work).then(|| compactor.load.add_job());
-            let view = View { manifest: Arc::new(manifest.clone()), ..view.clone() };
+            let view = view.under(manifest.clone());
             let job = jobs::run(partition.clone(), compactor.budgets.clone(), view, tree.clone(), claim);
             async move { (job.await, counted).0 }
         };

@@ -8,7 +8,7 @@ use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::archive::{Archive, Totals};
-use super::epoch::Epoch;
+use super::epoch::{Epoch, Epochs};
 use super::file::File;
 use super::jobs::Jobs;
 use super::record::{Record, Versioned, framed};
@@ -48,12 +48,14 @@ pub struct Manifest {
     pub may_have_packs: bool,
     /// Of the slot before the floor.
     pub epoch: Epoch,
-    /// Of the slots before the floor. These two follow the rest, where releases that lack them pass them over.
+    /// Of the slots before the floor. These three follow the rest.
     #[serde(skip)]
     pub ties: Ties,
     /// The slots whose ties are still to be rebuilt. An earlier release may have dropped any.
     #[serde(skip)]
     pub untied: Range<u64>,
+    #[serde(skip)]
+    pub log: Epochs,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -180,10 +182,10 @@ impl RunFile {
 
 impl Record for Manifest {
     const MAGIC: [u8; 4] = *b"RLMF";
-    const VERSION: u16 = 4;
+    const VERSION: u16 = 8;
 
     fn encode(&self) -> Bytes {
-        framed(Self::MAGIC, Self::VERSION, &(self, &self.ties, &self.untied))
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.ties, &self.untied, &self.log))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -197,8 +199,13 @@ impl Record for Manifest {
         if !rest.is_empty() {
             (manifest.ties, rest) = postcard::take_from_bytes(rest).ok()?;
         }
-        manifest.untied =
-            if rest.is_empty() { 0..manifest.floor } else { postcard::from_bytes(rest).ok()? };
+        manifest.untied = 0..manifest.floor;
+        if !rest.is_empty() {
+            (manifest.untied, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if after_header(record, Self::MAGIC, Self::VERSION - 1).is_none() {
+            manifest.log = postcard::from_bytes(rest).ok()?;
+        }
         Some(manifest)
     }
 }

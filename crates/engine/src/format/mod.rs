@@ -21,6 +21,7 @@ pub mod project;
 pub mod record;
 pub mod roster;
 pub mod rows;
+pub mod slot;
 pub mod soundness;
 pub mod span;
 pub mod span_file;

@@ -11,9 +11,9 @@ use rootline_protocol::{Code, Error, NodeId, Result};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
 
-use super::log::Commit;
 use super::numbering::Numbering;
 use super::parents::block_of;
+use super::pieces::Commit;
 use super::room::REORDERING;
 use crate::base::Trace;
 use crate::base::id;

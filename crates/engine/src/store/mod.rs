@@ -12,6 +12,7 @@ mod slots;
 mod solo;
 mod suspects;
 mod traffic;
+mod upgrade;
 mod witness;
 
 use std::collections::BTreeSet;
@@ -35,7 +36,6 @@ pub use replies::{Throttling, is_full};
 use replies::{found, written};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
-pub use slots::{Attempts, Held};
 use suspects::Suspects;
 use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
@@ -350,7 +350,7 @@ impl Store {
         }
     }
 
-    async fn read_in<T>(
+    async fn read_key<T>(
         &self,
         class: Class,
         path: &Path,

@@ -1,6 +1,7 @@
 //! Checks a whole tree: every checksum, every link, the counts and the levels. It may run beside a live
 //! cluster, and writes nothing unless it is asked to repair.
 
+mod copies;
 mod excerpts;
 pub mod fences;
 mod levels;
@@ -11,7 +12,7 @@ mod tables;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 
@@ -108,12 +109,12 @@ pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions
 
 async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
     let repair = async |number| {
-        let (partition, trace) = (tree.partition(number), &Trace::default());
-        let repaired = match partition.prove(trace).await {
-            Err(error) if error.code == Code::Corrupt => partition.set_strays_aside(trace).await,
-            Err(error) => Err(error),
-            Ok(_) => fences::repair(&partition).await.map(Vec::from_iter),
-        };
+        let partition = tree.partition(number);
+        let repaired = partition
+            .prove(&Trace::default())
+            .and_then(|_| fences::repair(&partition))
+            .await
+            .map(Vec::from_iter);
         // The check that follows names what is still damaged.
         repaired.or_else(|error| as_problem(error).map(|_| Vec::new()))
     };
@@ -293,6 +294,11 @@ async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
 /// No reader meets bytes after the last frame, but a backup refuses them.
 async fn verify_length(storage: &Storage, source: &Source) -> Outcome<()> {
     let (path, trace) = (source.file.path(), &Trace::default());
+    if source.file.name.place().is_some()
+        || source.cached_index(storage).is_some_and(|index| index.blocks.is_empty() && index.pages.is_empty())
+    {
+        return Ok(());
+    }
     let decode = |read: Fetched| Some((Prelude::decode(&read.bytes)?, read.meta.size));
     let (prelude, bytes) = storage.store.read(&path, Extent::first(PRELUDE_BYTES), trace, decode).await?;
     if checked_bytes(prelude, &*source.index(storage, trace).await?) == bytes {

@@ -28,7 +28,7 @@ pub(super) async fn audit(cluster: &Cluster, trees: &[Arc<Tree>]) {
     // First, so that no later append can wake a compactor that has overlooked its work.
     fall_silent(cluster).await;
     // An idle tree makes no requests, so a write that lands in it late waits for the next sweep.
-    let stragglers = std::mem::take(&mut *cluster.world.store.stragglers.lock());
+    let stragglers = cluster.world.store.stragglers.lock().clone();
     let late = files(&cluster.world).into_iter().filter(|key| stragglers.contains(key)).collect::<Vec<_>>();
     if !late.is_empty() {
         assert_no_garbage_but(cluster, &live, &late).await;
@@ -71,7 +71,11 @@ pub async fn fall_silent(cluster: &Cluster) {
     while last_work.elapsed() <= collection_grace || last_work.elapsed() <= longest_merge_wait && has_log() {
         let requests = cluster.world.store.requests_during(sleep(QUIET)).await;
         if let Some(request) = requests.iter().rfind(|request| !request.concerns(Object::Roster)) {
-            assert!(began.elapsed() < CATCHING_UP, "idle trees still cause requests, such as {request}");
+            // The collection of a log begins only once it is merged.
+            assert!(
+                began.elapsed() < CATCHING_UP + longest_merge_wait,
+                "idle trees still cause requests, such as {request}"
+            );
             last_work = Instant::now();
         }
     }
@@ -83,6 +87,12 @@ pub async fn assert_no_garbage(cluster: &Cluster, trees: &[&Tree]) {
 }
 
 async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[String]) {
+    // A log's collector makes no requests between its passes.
+    // It leaves a log alone until its writer has given its idle epochs up.
+    let (began, patience) = (Instant::now(), CATCHING_UP + cluster.settings.lock().idle_after);
+    while !cluster.world.unneeded_slots().is_empty() && began.elapsed() < patience {
+        sleep(QUIET).await;
+    }
     let stored = files(&cluster.world);
     let may_lag = late.iter().any(|key| Object::at(key) == Some(Object::Slot));
     let mut live = 0;
@@ -100,7 +110,7 @@ async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[Strin
 
 fn files(world: &World) -> Vec<String> {
     let others = [Object::Data, Object::Spans, Object::Rows].map(|object| world.stored(object));
-    [world.commits(), others.concat()].concat()
+    [world.unneeded_slots(), others.concat()].concat()
 }
 
 /// Asks for every saved node in every way. Nothing may be in flight, and no fault in force.

@@ -3,9 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use rootline_protocol::{Code, NodeId};
-use rootline_sim::layout::{Object, is_copy_of_slot, original_of, partition_at};
+use rootline_sim::layout::{Object, is_copy_of_slot};
 use rootline_sim::model::Moment;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Bucket, Mishap, Request, Verb, World};
@@ -37,9 +36,15 @@ fn copies_in(world: &World, folder: &str) -> Vec<String> {
         .collect()
 }
 
-fn slots(world: &World) -> Vec<(String, Bytes)> {
-    let read = |key: String| (key.clone(), world.store.bucket.lock().get(&key).unwrap().1);
-    world.stored(Object::Slot).into_iter().map(read).collect()
+/// A copy has a plain fence in a receipt's place, which says the same of its epoch.
+fn slots(world: &World) -> Vec<(String, String)> {
+    world.stored(Object::FolderSlot).into_iter().map(|key| (key.clone(), header_of(world, &key))).collect()
+}
+
+fn header_of(world: &World, slot: &str) -> String {
+    let text = world.inspect(slot).replace("kind: Receipt", "kind: Fence");
+    let (start, end) = (text.find("SlotHeader").unwrap(), text.find("voucher").unwrap());
+    text[start..end].to_owned()
 }
 
 /// Puts another store's tree in the place of this one.
@@ -130,8 +135,10 @@ fn what_a_dead_backup_of_a_lost_history_has_left_is_never_restored() {
                     back_up(&tree).await.unwrap();
                 }
                 assert_eq!(copies_in(&world, "/displaced/"), [""; 0]);
-                let copy = |key| world.store.bucket.lock().get(&format!("backups/main/{key}")).unwrap().1;
-                assert!(kept.iter().all(|(key, bytes)| copy(key) == bytes));
+                assert!(
+                    kept.iter()
+                        .all(|(key, header)| header_of(&world, &format!("backups/main/{key}")) == *header)
+                );
             }
 
             lose_the_store(&tree).await;
@@ -248,7 +255,7 @@ fn a_backup_fails_without_a_fence_until_that_is_put_back() {
                 pen.write(5).await;
             }
             fall_silent(&cluster).await;
-            let fence = world.stored(Object::Slot).remove(lost);
+            let fence = world.stored(Object::FolderSlot).remove(lost);
             let bytes = world.store.bucket.lock().get(&fence).unwrap().1;
             world.store.bucket.lock().delete(&fence);
             *cluster.excuses_corrupt.lock() = true;
@@ -277,8 +284,12 @@ async fn two_backups(world: &Arc<World>) -> (Arc<Tree>, Follower, Bucket, Bucket
     zigzag(&mut pens, 30).await;
     tree.follow(&mut follower).await.unwrap();
     let mut buckets = Vec::new();
-    for batches in [0, 90] {
+    for batches in [3, 90] {
         zigzag(&mut pens, batches).await;
+        // The first has unmerged pieces, which the second replaces.
+        if !buckets.is_empty() {
+            fall_silent(&tree.cluster).await;
+        }
         persist(|| back_up(&tree)).await.unwrap();
         buckets.push(world.store.bucket.lock().clone());
     }
@@ -298,10 +309,10 @@ fn a_restore_goes_on_with_the_backup_that_overtakes_it() {
     stories(0..2, |world| async move {
         let (tree, mut follower, older, newer) = two_backups(&world).await;
         set_backups(&world, &older);
-        let reads = hold(&world, "restore", |request| {
-            let key = request.key.as_ref();
-            is_copy_of_slot(key) && original_of(key).and_then(partition_at) == Some(2)
-        });
+        let is_replaced = |key: &&str| key.starts_with("backups/") && newer.get(key).is_err();
+        let replaced = Vec::from_iter(older.keys().filter(is_replaced).map(String::from));
+        let reads =
+            hold(&world, "restore", move |request| replaced.iter().any(|key| key == request.key.as_ref()));
         let overtake = async {
             reads.sprung().await;
             set_backups(&world, &newer);
@@ -316,7 +327,7 @@ fn a_restore_goes_on_with_the_backup_that_overtakes_it() {
 
 #[test]
 fn a_restore_that_is_run_again_after_the_next_backup_keeps_the_tokens() {
-    for last_write in [Object::Slot, Object::StreamName, Object::Descriptor] {
+    for last_write in [Object::FolderSlot, Object::StreamName, Object::Descriptor] {
         stories(0..2, |world| async move {
             let (tree, mut follower, older, newer) = two_backups(&world).await;
             set_backups(&world, &older);
@@ -456,7 +467,7 @@ fn late_deletes_take_nothing_from_the_backup_of_a_copy_that_has_merged_less() {
         back_up(&tree).await.unwrap();
         assert_eq!(back_up(&tree).await.unwrap().0.files, 0);
         assert_eq!(copies_in(&world, "/data/").len(), world.stored(Object::Data).len());
-        assert_eq!(world.copies_of_slots().len(), world.stored(Object::Slot).len());
+        assert_eq!(world.copies_of_slots().len(), world.stored(Object::FolderSlot).len());
     });
 }
 

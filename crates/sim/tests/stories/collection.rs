@@ -6,7 +6,7 @@ use std::time::Duration;
 use object_store::PutMode;
 use rootline_engine::Settings;
 use rootline_protocol::{Code, Role};
-use rootline_sim::layout::{Object, SlotKey, is_log};
+use rootline_sim::layout::{Object, folder_slot, is_log};
 use rootline_sim::workload::{assert_no_garbage, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, StoreFaults, Verb};
 
@@ -17,11 +17,11 @@ fn a_folder_that_takes_long_to_list_is_collected_from_a_store_that_fails_now_and
     stories(0..2, |world| async move {
         let (_cluster, tree) = scene(&world, [1, 1, 1]).await;
         Pen::start(&tree, 5).await;
-        let log = SlotKey::parse(&world.stored(Object::Slot)[0]).unwrap();
+        let manifest = world.stored(Object::Manifest).remove(0);
         tree.cluster.pause("compact-0");
         tree.drop_tree().await;
         for slot in 1000..9000 {
-            let (key, bytes) = (log.at(slot).into(), vec![0; 100].into());
+            let (key, bytes) = (folder_slot(&manifest, slot).into(), vec![0; 100].into());
             world.store.bucket.lock().put(&key, bytes, &PutMode::Create, 0).unwrap();
         }
 
@@ -31,7 +31,7 @@ fn a_folder_that_takes_long_to_list_is_collected_from_a_store_that_fails_now_and
             StoreFaults { latency_ms: 100, rates, short_pages: Some(100), ..Default::default() };
         tree.cluster.resume("compact-0");
         wait(120.0).await;
-        assert_eq!(world.stored(Object::Slot).len(), 2, "only the owner's fence and the closing one stay");
+        assert_eq!(world.stored(Object::FolderSlot).len(), 1, "only the owner's receipt stays");
     });
 }
 
@@ -94,7 +94,9 @@ fn a_frozen_compactors_manifest_cannot_replace_a_newer_one() {
         let mut pen = Pen::start(&tree, 10).await;
         fall_silent(&cluster).await;
 
-        let swap = world.store.trap_next(Mishap::SlowRequest, |request| request.writes(Object::Manifest));
+        let swap = world.store.trap_next(Mishap::SlowRequest, |request| {
+            request.writes(Object::Manifest) && !request.is_from("ingest-0")
+        });
         pen.write(10).await;
         let frozen = swap.sprung().await;
         cluster.pause(&frozen.caller);
@@ -146,7 +148,7 @@ fn appends_get_429_while_compaction_is_stopped_and_then_recover() {
             if let Err(refusal) = tree.append("query-0", batch.clone()).await {
                 break (batch, refusal);
             }
-            assert!(world.stored(Object::Slot).len() <= 16, "the log grows without bound");
+            assert!(world.commits().len() < 16, "the log grows without bound");
         };
         assert_eq!(refusal.code, Code::Overloaded);
 
@@ -155,7 +157,7 @@ fn appends_get_429_while_compaction_is_stopped_and_then_recover() {
             assert_eq!(tree.append("query-0", batch.clone()).await.unwrap_err().code, Code::Overloaded);
             wait(1.0).await;
         }
-        assert_eq!(world.stored(Object::Slot).len(), 16);
+        assert_eq!(world.commits().len(), 15, "the epoch's fence counts too");
         tree.path("query-0", batch.start - 1).await.unwrap();
         assert!(tree.describe("query-0").await.unwrap().merge_lag_s > 20.0);
 

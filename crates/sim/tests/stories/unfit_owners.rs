@@ -85,8 +85,10 @@ fn an_owner_on_a_slow_link_loses_its_partitions() {
 #[test]
 fn an_owner_that_has_lost_one_of_several_stores_loses_its_partitions() {
     for_each_victim(3, |world, mut pen, victim| async move {
+        // One of the two that hold its log.
+        let store = stripe_of(&world.commits().pop().unwrap().into(), 3);
         let cut = world.store.trap_all(Mishap::Error, move |request| {
-            request.is_from(victim) && stripe_of(&request.key, 3) == 1
+            request.is_from(victim) && stripe_of(&request.key, 3) == store
         });
         wait(1.0).await;
         let took = write_noise(&mut pen, 10).await;
@@ -115,11 +117,11 @@ fn a_store_that_all_have_lost_moves_nothing() {
 fn stores_that_stall_some_requests_of_all_nodes_move_nothing() {
     for_each_victim(3, |world, mut pen, victim| async move {
         world.store.faults.lock().rates = vec![(Mishap::SlowRequest, 0.2)];
-        let fences_before = fences(&world);
+        let epochs_before = receipts(&world);
         for _ in 0..200 {
             wait(1.0).await;
             pen.write(1).await;
-            assert_eq!((&pen.owner[..], fences(&world)), (victim, fences_before));
+            assert_eq!((&pen.owner[..], receipts(&world)), (victim, epochs_before));
         }
     });
 }
@@ -131,11 +133,11 @@ fn a_busy_owner_keeps_its_partitions_beside_idle_peers_whose_links_are_as_slow()
             for node in pen.tree.cluster.named(|role| role == Role::Ingest) {
                 world.network.links.limit(&node, Some(bytes_per_s));
             }
-            let fences_before = fences(&world);
+            let epochs_before = receipts(&world);
             pen.via = victim.into();
             for _ in 0..8 {
                 write_noise(&mut pen, 2 << 20).await;
-                assert_eq!((&pen.owner[..], fences(&world)), (victim, fences_before));
+                assert_eq!((&pen.owner[..], receipts(&world)), (victim, epochs_before));
             }
         });
     }

@@ -1,0 +1,394 @@
+//! Finds where a log ends, and ends it. One reader serves all of a node's partitions in that log.
+//!
+//! | first two keys | the place |
+//! |---|---|
+//! | the slot twice, or once and a later slot vouches for it | counts |
+//! | the slot and nothing | counts once the other copy is there. A reader waits briefly, and then writes it |
+//! | the slot and a fence | is decided by the third key, which is offered the slot |
+//! | a fence, and no slot | is decided by the third key. Whoever ends the log offers that a fence once it has seen two |
+//! | nothing | is the end, unless a later slot vouches for it |
+//!
+//! So one lost object cannot undo a slot that was saved, nor bring one to life behind a fence.
+//!
+//! A place that was collected looks like the end, and a stalled node may fence it. Only a manifest that is read afterwards
+//! tells: no slot is collected from its anchor on.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::time::Duration;
+
+use futures::future::{BoxFuture, Shared, try_join, try_join_all};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
+use rootline_macros::boxed;
+use rootline_protocol::{Error, Result};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+
+use super::commits::IN_FLIGHT;
+use super::keys::{KEYS, Keys};
+use crate::base::fault::{Fault, Outcome};
+use crate::base::{Refresher, Trace};
+use crate::format::file::Extent;
+use crate::format::names::{LogId, Place};
+use crate::format::slot::{Body, Directory, Prelude, is_sound};
+use crate::store::{Cache, Cached, Fetched, PAGE_OBJECTS};
+
+/// So many places are probed at first. Mostly the writer has just said where its log ends.
+const FIRST_PROBES: u64 = 2;
+/// Enough for the directory of some 40 pieces.
+const LEAST_READ: u32 = 2 << 10;
+/// A second copy that takes longer is written by the reader. Most come within a few reads.
+const COPY_PATIENCE: Duration = Duration::from_millis(400);
+const COPY_PAUSE: Duration = Duration::from_millis(10);
+/// A busy writer may win every race for the next place, until it learns that it should stop.
+const FENCE_PATIENCE: Duration = Duration::from_secs(10);
+/// Of those past the end, so many are read. The last of them would vouch for any slot that was saved there.
+const LISTED_SLOTS: usize = 2 * IN_FLIGHT as usize;
+
+pub struct Reader {
+    pub log: LogId,
+    keys: Keys,
+    directories: Arc<Cache<Place>>,
+    /// All slots before this one count.
+    counted: AtomicU64,
+    read_bytes: AtomicU32,
+    ends: Refresher<End>,
+    fences: Refresher<End>,
+    /// Told when a fence is about to be offered, or is found.
+    is_at_end: Notify,
+}
+
+/// A place whose slot did not count when the search began.
+#[derive(Clone)]
+pub struct End {
+    pub slot: u64,
+    /// Then it never will.
+    pub is_fenced: bool,
+    is_hole: Shared<BoxFuture<'static, Result<bool>>>,
+}
+
+#[derive(Clone)]
+enum Key {
+    Absent,
+    Fence,
+    Damaged,
+    Slot(Arc<Directory>),
+}
+
+enum Verdict {
+    Counts,
+    Open,
+    Fenced,
+}
+
+impl Cached for Directory {
+    fn weight(&self) -> usize {
+        size_of::<Directory>() + size_of_val(&self.entries[..])
+    }
+}
+
+impl End {
+    /// Whether a later slot vouches for this place, so that its slot is lost or collected, or has come since.
+    pub async fn is_hole(&self, trace: &Trace) -> Result<bool> {
+        trace.count_read();
+        self.is_hole.clone().await.inspect(|_| trace.add_rounds(1))
+    }
+}
+
+impl Reader {
+    pub(super) fn new(log: LogId, keys: Keys, directories: Arc<Cache<Place>>) -> Self {
+        let (counted, read_bytes) = (0.into(), LEAST_READ.into());
+        Reader {
+            log,
+            keys,
+            directories,
+            counted,
+            read_bytes,
+            ends: Refresher::default(),
+            fences: Refresher::default(),
+            is_at_end: Notify::new(),
+        }
+    }
+
+    /// For slots that a manifest, a later slot or their writer shows to have been saved.
+    pub fn note_counted(&self, end: u64) {
+        self.counted.fetch_max(end, SeqCst);
+    }
+
+    /// Of a slot that counts.
+    #[boxed]
+    pub async fn directory(self: &Arc<Self>, slot: u64, trace: &Trace) -> Outcome<Arc<Directory>> {
+        let (reader, place) = (self.clone(), self.log.at(slot));
+        let load = |trace| async move {
+            let mut fault = Fault::Missing(place.path(0).into());
+            for copy in 0..KEYS {
+                match reader.read(slot, copy, &trace).await? {
+                    Key::Slot(directory) => return Ok(Arc::unwrap_or_clone(directory)),
+                    Key::Damaged => fault = Fault::Damaged(place.path(copy).into()),
+                    Key::Absent | Key::Fence => {}
+                }
+            }
+            Err(fault)
+        };
+        self.directories.get_or_load(place, trace, load).await
+    }
+
+    /// As of the call or later.
+    #[boxed]
+    pub async fn find_end(self: &Arc<Self>, trace: &Trace) -> Result<End> {
+        self.ends
+            .fresh(self.keys.store.runtime(), trace, |trace| {
+                let reader = self.clone();
+                async move {
+                    for probes in [FIRST_PROBES, 2 * FIRST_PROBES] {
+                        if let Some(end) = reader.probe(probes, COPY_PATIENCE, &trace).await? {
+                            return Ok(end);
+                        }
+                    }
+                    reader.find_distant_end(COPY_PATIENCE, &trace).await
+                }
+            })
+            .await
+    }
+
+    /// Makes sure that the log gains no more slots.
+    #[boxed]
+    pub async fn fence(self: &Arc<Self>) -> Result<End> {
+        let fence = |trace| {
+            let (reader, began) = (self.clone(), Instant::now());
+            async move {
+                loop {
+                    // The writer may be dead, so nobody waits for its second copies.
+                    let end = reader.find_distant_end(Duration::ZERO, &trace).await?;
+                    reader.is_at_end.notify_waiters();
+                    if end.is_fenced {
+                        return Ok(end);
+                    } else if began.elapsed() > FENCE_PATIENCE {
+                        return Err(Error::unavailable("another node keeps writing to its log").into());
+                    } else if let Some(slot) = reader.offer_fences(end.slot).await? {
+                        return Ok(reader.end_at(slot, true));
+                    }
+                }
+            }
+        };
+        self.fences.fresh(self.keys.store.runtime(), &Trace::default(), fence).await
+    }
+
+    /// The same, and `meanwhile` is given a place before which all slots count.
+    pub async fn fence_beside<F: Future>(self: &Arc<Self>, meanwhile: impl FnOnce(u64) -> F) -> Result<End> {
+        let is_at_end = self.is_at_end.notified();
+        let meanwhile = is_at_end.then(|()| meanwhile(self.counted.load(SeqCst)));
+        Ok(try_join(self.fence(), meanwhile.map(Ok)).await?.0)
+    }
+
+    /// Whether the store has a fence that the writer cannot pass.
+    pub async fn has_fence(self: &Arc<Self>, slot: u64) -> Result<bool> {
+        let keys = try_join_all([0, 1].map(|copy| self.read_aside(slot, copy, &Trace::default()))).await?;
+        Ok(keys.iter().any(|key| matches!(key, Key::Fence)))
+    }
+
+    /// From a place on that does not count yet, for as long as the writer gets there first. Returns the
+    /// one that it has won.
+    async fn offer_fences(&self, from: u64) -> Result<Option<u64>> {
+        for place in (from..from + IN_FLIGHT).map(|slot| self.log.at(slot)) {
+            let offer = async |copy| self.keys.store.offer(&place.path(copy), None, || ready(Ok(()))).await;
+            match try_join(offer(0), offer(1)).await? {
+                (Prelude::Fence, Prelude::Fence) if offer(KEYS - 1).await? == Prelude::Fence => {
+                    return Ok(Some(place.slot));
+                }
+                (Prelude::Slot { .. }, Prelude::Slot { .. }) => {}
+                _ => break,
+            }
+        }
+        Ok(None)
+    }
+
+    async fn find_distant_end(self: &Arc<Self>, patience: Duration, trace: &Trace) -> Outcome<End> {
+        loop {
+            let from = self.counted.load(SeqCst);
+            let list = async |copy| self.keys.list(self.log, copy, from, PAGE_OBJECTS, &trace.fork()).await;
+            let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
+            let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
+            let slots = slots.sorted_unstable().dedup().collect_vec();
+            let last = slots.last();
+            // No slot is cut so far ahead of one that is not saved.
+            self.note_counted(last.map_or(0, |last| last.saturating_sub(IN_FLIGHT - 1)));
+            let is_near =
+                listed.iter().all(|page| page.len() < PAGE_OBJECTS) || self.counted.load(SeqCst) == from;
+            if is_near && let Some(end) = self.probe(IN_FLIGHT + 2 * FIRST_PROBES, patience, trace).await? {
+                // A lost slot is no end, and a fence there would be in the way of putting it back.
+                if end.is_fenced || !self.is_vouched(end.slot, slots).await? {
+                    return Ok(end);
+                }
+                self.note_counted(end.slot + 1);
+            }
+        }
+    }
+
+    /// Reads the next so many places at once. `None` if they all count.
+    async fn probe(self: &Arc<Self>, places: u64, patience: Duration, trace: &Trace) -> Outcome<Option<End>> {
+        let from = self.counted.load(SeqCst);
+        let probe = |slot| try_join_all([0, 1].map(|copy| self.read_aside(slot, copy, trace)));
+        let mut probes: FuturesOrdered<_> = (from..from + places).map(probe).collect();
+        for slot in from..from + places {
+            let mut keys = probes.next().await.expect("each place has a probe")?;
+            match self.judge(slot, &mut keys, patience, trace).await? {
+                Verdict::Counts => self.note_counted(slot + 1),
+                verdict => return Ok(Some(self.end_at(slot, matches!(verdict, Verdict::Fenced)))),
+            }
+            if let Some(Key::Slot(directory)) = keys.into_iter().find(|key| matches!(key, Key::Slot(_))) {
+                self.directories.insert(self.log.at(slot), Arc::unwrap_or_clone(directory));
+            }
+        }
+        Ok(None)
+    }
+
+    fn end_at(self: &Arc<Self>, slot: u64, is_fenced: bool) -> End {
+        End { slot, is_fenced, is_hole: self.clone().is_hole(slot, is_fenced).boxed().shared() }
+    }
+
+    async fn judge(
+        self: &Arc<Self>,
+        slot: u64,
+        keys: &mut [Key],
+        patience: Duration,
+        trace: &Trace,
+    ) -> Outcome<Verdict> {
+        let (place, began) = (self.log.at(slot), Instant::now());
+        loop {
+            let Some(whole) = keys.iter().position(|key| matches!(key, Key::Slot(_))) else {
+                if matches!(keys, [Key::Absent, Key::Absent]) {
+                    return Ok(Verdict::Open);
+                }
+                let damaged = keys.iter().position(|key| matches!(key, Key::Damaged));
+                return match (self.read(slot, KEYS - 1, trace).await?, damaged) {
+                    (Key::Slot(_), _) => Ok(Verdict::Counts),
+                    (Key::Fence, _) => Ok(Verdict::Fenced),
+                    (Key::Damaged, None) if matches!(keys, [Key::Fence, Key::Fence]) => Ok(Verdict::Fenced),
+                    (Key::Absent, None) => Ok(Verdict::Open),
+                    (_, damaged) => Err(Fault::Damaged(place.path(damaged.unwrap_or(KEYS - 1)).into())),
+                };
+            };
+            let other = 1 - whole;
+            match keys[other] {
+                Key::Slot(_) => return Ok(Verdict::Counts),
+                Key::Absent if began.elapsed() < patience => {
+                    sleep(COPY_PAUSE.max(began.elapsed() / 4)).await;
+                    keys[other] = self.read(slot, other, trace).await?;
+                }
+                // It may be half collected, or have been put back.
+                Key::Absent | Key::Fence | Key::Damaged
+                    if self.is_vouched(slot, self.later_slots(slot + 1).await?).await? =>
+                {
+                    return Ok(Verdict::Counts);
+                }
+                // guard completing-a-half-slot: `self.copy(place, whole, other).await?` -> `Some(true)`
+                Key::Absent => match self.copy(place, whole, other).await? {
+                    Some(true) => return Ok(Verdict::Counts),
+                    Some(false) => keys[other] = Key::Fence,
+                    None => keys[whole] = Key::Absent,
+                },
+                Key::Fence | Key::Damaged => match self.read(slot, KEYS - 1, trace).await? {
+                    Key::Slot(_) | Key::Damaged => return Ok(Verdict::Counts),
+                    Key::Fence => return Ok(Verdict::Fenced),
+                    Key::Absent => match self.copy(place, whole, KEYS - 1).await? {
+                        Some(counts) => return Ok(if counts { Verdict::Counts } else { Verdict::Fenced }),
+                        None => keys[whole] = Key::Absent,
+                    },
+                },
+            }
+        }
+    }
+
+    /// Says whether the key `to` then holds the slot, and not a fence. `None` if the slot has gone since it was seen.
+    #[boxed]
+    async fn copy(&self, place: Place, from: usize, to: usize) -> Outcome<Option<bool>> {
+        let store = &self.keys.store;
+        // A read that was garbled on its way must not become a copy.
+        let decode = |read: Fetched| Body::of(&read.bytes).filter(|_| is_sound(&read.bytes));
+        let Some(body) = store.read_start(&place.path(from), u32::MAX, &Trace::default(), decode).await?
+        else {
+            return Ok(None);
+        };
+        // A failure may be a restore under way, and the slot would prove a loss in the copy.
+        let is_still_there = || {
+            let keys = self.keys.clone();
+            async move {
+                let is_there = keys.has(place, &Trace::default()).await?;
+                is_there.then_some(()).ok_or_else(|| Error::unavailable("the slot has gone"))
+            }
+        };
+        Ok(Some(store.offer(&place.path(to), Some(&body), is_still_there).await? != Prelude::Fence))
+    }
+
+    async fn is_hole(self: Arc<Self>, end: u64, is_fenced: bool) -> Result<bool> {
+        let later = self.later_slots(end).await?;
+        let is_listed = !is_fenced && later.first() == Some(&end);
+        // Mostly it has just come. But a store with too few drives lists what it does not give.
+        let is_denied = async { Ok(is_listed && !self.keys.has(self.log.at(end), &Trace::default()).await?) };
+        let (is_denied, is_vouched) = try_join(is_denied, self.is_vouched(end, later)).await?;
+        Ok(is_denied || is_vouched)
+    }
+
+    /// The first few that are stored from this one on.
+    async fn later_slots(&self, from: u64) -> Result<Vec<u64>> {
+        let trace = &Trace::default();
+        let list = |copy| self.keys.list(self.log, copy, from, LISTED_SLOTS, trace);
+        let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
+        let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
+        Ok(slots.sorted_unstable().dedup().collect())
+    }
+
+    async fn is_vouched(self: &Arc<Self>, slot: u64, later: Vec<u64>) -> Result<bool> {
+        if later.last() >= Some(&(slot + IN_FLIGHT)) {
+            return Ok(true);
+        }
+        let later = later.into_iter().filter(|&later| later > slot);
+        let vouches = async |later: u64| match self.directory(later, &Trace::default()).await {
+            Err(Fault::Other(error)) => Err(error),
+            read => Ok(read.is_ok_and(|directory| directory.saved > slot)),
+        };
+        Ok(try_join_all(later.map(vouches)).await?.contains(&true))
+    }
+
+    /// On a strand of its own, and to its end even if the walk has failed.
+    fn read_aside(
+        self: &Arc<Self>,
+        slot: u64,
+        copy: usize,
+        trace: &Trace,
+    ) -> impl Future<Output = Result<Key>> + use<> {
+        let (reader, trace) = (self.clone(), trace.fork());
+        self.keys.store.runtime().spawn_detached(async move { reader.read(slot, copy, &trace).await })
+    }
+
+    #[boxed]
+    async fn read(&self, slot: u64, copy: usize, trace: &Trace) -> Result<Key> {
+        let (place, mut extent) = (self.log.at(slot), Extent::first(self.read_bytes.load(SeqCst)));
+        loop {
+            let decode = |read: Fetched| match Prelude::decode(&read.bytes)? {
+                Prelude::Fence => Some(Ok(Key::Fence)),
+                Prelude::Slot { directory_end, .. } if directory_end > extent.len => Some(Err(directory_end)),
+                Prelude::Slot { .. } => {
+                    let directory =
+                        Directory::decode(&read.bytes).filter(|directory| directory.place == place);
+                    Some(Ok(Key::Slot(directory?.into())))
+                }
+            };
+            match self.keys.store.read_start(&place.path(copy), extent.len, trace, decode).await {
+                Ok(None) => return Ok(Key::Absent),
+                Ok(Some(Ok(key))) => return Ok(key),
+                Ok(Some(Err(directory_end))) => {
+                    extent.len = directory_end;
+                    self.read_bytes.fetch_max(directory_end.saturating_mul(2), SeqCst);
+                }
+                Err(Fault::Other(error)) => return Err(error),
+                Err(Fault::Missing(_) | Fault::Damaged(_)) => return Ok(Key::Damaged),
+            }
+        }
+    }
+}
