@@ -14,25 +14,44 @@ trait Model: Copy + Default + Eq + Hash {
     fn is_goal(&self) -> bool;
 }
 
-macro_rules! step { ($out:ident, $s:expr, $name:expr, $t:ident => $change:expr) => {{ let mut $t = *$s; $change; $out.push(($name, $t)); }} }
+macro_rules! step {
+    ($out:ident, $s:expr, $name:expr, $t:ident => $change:expr) => {{
+        let mut $t = *$s;
+        $change;
+        $out.push(($name, $t));
+    }};
+}
 
 const DATA: u8 = 1;
 const FENCE: u8 = 2;
 
 /// One place with its three keys. Two nodes judge it with no manifest between them, as for two partitions.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct Place { keys: [u8; 3], is_lost: bool, won: [bool; 2], offered: [[bool; 2]; 3], read: [[Option<u8>; 2]; 2], verdicts: [u8; 2] }
+struct Place {
+    keys: [u8; 3],
+    is_lost: bool,
+    won: [bool; 2],
+    offered: [[bool; 2]; 3],
+    read: [[Option<u8>; 2]; 2],
+    verdicts: [u8; 2],
+}
 
 impl Model for Place {
     fn steps(&self, without: &str, out: &mut Vec<(&'static str, Self)>) {
         for key in 0..3 {
             if self.keys[key] == 0 {
-                if key < 2 || self.offered[key][0] { step!(out, self, "data lands", t => t.keys[key] = DATA) }
-                if key < 2 || self.offered[key][1] { step!(out, self, "fence lands", t => t.keys[key] = FENCE) }
+                if key < 2 || self.offered[key][0] {
+                    step!(out, self, "data lands", t => t.keys[key] = DATA)
+                }
+                if key < 2 || self.offered[key][1] {
+                    step!(out, self, "fence lands", t => t.keys[key] = FENCE)
+                }
             } else if !self.is_lost {
                 step!(out, self, "LOSE", t => { t.keys[key] = 0; t.is_lost = true });
             }
-            if key < 2 && self.keys[key] == DATA { step!(out, self, "reply", t => t.won[key] = true) }
+            if key < 2 && self.keys[key] == DATA {
+                step!(out, self, "reply", t => t.won[key] = true)
+            }
         }
         for node in (0..2).filter(|&node| self.verdicts[node] == 0) {
             for key in (0..2).filter(|&key| self.keys[key] != 0) {
@@ -40,12 +59,17 @@ impl Model for Place {
             }
             let [Some(a), Some(b)] = self.read[node] else { continue };
             let offer = a.min(b);
-            if [a, b] == [DATA; 2] || without == "the third key" || without == "the third fence" && offer == FENCE {
+            if [a, b] == [DATA; 2]
+                || without == "the third key"
+                || without == "the third fence" && offer == FENCE
+            {
                 step!(out, self, "verdict", t => t.verdicts[node] = offer);
             } else {
                 let offer = if without == "data beats a fence" { FENCE } else { offer };
                 step!(out, self, "offer", t => t.offered[2][offer as usize - 1] = true);
-                if self.keys[2] != 0 { step!(out, self, "verdict", t => t.verdicts[node] = self.keys[2]) }
+                if self.keys[2] != 0 {
+                    step!(out, self, "verdict", t => t.verdicts[node] = self.keys[2])
+                }
             }
         }
     }
@@ -55,9 +79,14 @@ impl Model for Place {
             (self.won == [true; 2] && ends, "a saved slot is left out"),
             (counts && ends, "a slot counts for one partition and not for another"),
             (counts && !self.keys.contains(&DATA), "a slot that counts is gone"),
-        ].into_iter().find(|problem| problem.0).map(|problem| problem.1)
+        ]
+        .into_iter()
+        .find(|problem| problem.0)
+        .map(|problem| problem.1)
     }
-    fn is_goal(&self) -> bool { self.verdicts == [DATA; 2] && self.is_lost && self.keys.contains(&FENCE) }
+    fn is_goal(&self) -> bool {
+        self.verdicts == [DATA; 2] && self.is_lost && self.keys.contains(&FENCE)
+    }
 }
 
 const SLOTS: usize = 4;
@@ -65,37 +94,60 @@ const SLOTS: usize = 4;
 /// A writer with two slots in flight, whose look takes either copy. Another node checks the writer's mark for a parent.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct Look {
-    keys: [[u8; 2]; SLOTS], copy: Option<[[u8; 2]; SLOTS]>, is_back: bool, late_from: usize,
-    sent: usize, saved: usize, acked: usize, vouches: [u8; SLOTS], won: [[u8; 2]; SLOTS], looked: [bool; SLOTS],
+    keys: [[u8; 2]; SLOTS],
+    copy: Option<[[u8; 2]; SLOTS]>,
+    is_back: bool,
+    late_from: usize,
+    sent: usize,
+    saved: usize,
+    acked: usize,
+    vouches: [u8; SLOTS],
+    won: [[u8; 2]; SLOTS],
+    looked: [bool; SLOTS],
 }
 
 impl Look {
-    fn length(&self) -> usize { self.keys.iter().take_while(|keys| **keys != [0, 0]).count() }
+    fn length(&self) -> usize {
+        self.keys.iter().take_while(|keys| **keys != [0, 0]).count()
+    }
     /// The slots that stand for all before `end`.
     fn finds(&self, from: usize, end: usize) -> bool {
         (from..end).all(|n| (0..2).any(|key| self.keys[n][key] == self.won[n][key]))
     }
-    fn reach(&self, end: usize) -> usize { if end < 2 { 0 } else { self.vouches[end - 2] as usize } }
+    fn reach(&self, end: usize) -> usize {
+        if end < 2 { 0 } else { self.vouches[end - 2] as usize }
+    }
 }
 
 impl Model for Look {
     fn steps(&self, without: &str, out: &mut Vec<(&'static str, Self)>) {
         for (n, key) in (0..self.sent).flat_map(|n| [(n, 0), (n, 1)]) {
             let nonce = 1 + (self.is_back && without != "a nonce for each request") as u8;
-            if self.keys[n][key] == 0 { step!(out, self, "land", t => t.keys[n][key] = nonce) }
-            else if n >= self.saved && self.won[n][key] == 0 { step!(out, self, "reply", t => t.won[n][key] = self.keys[n][key]) }
+            if self.keys[n][key] == 0 {
+                step!(out, self, "land", t => t.keys[n][key] = nonce)
+            } else if n >= self.saved && self.won[n][key] == 0 {
+                step!(out, self, "reply", t => t.won[n][key] = self.keys[n][key])
+            }
         }
         match self.copy {
             None if !self.is_back => step!(out, self, "COPY", t => t.copy = Some(self.keys)),
-            Some(copy) => step!(out, self, "ROLLBACK", t => (t.keys, t.copy, t.is_back, t.late_from) = (copy, None, true, self.sent)),
+            Some(copy) => {
+                step!(out, self, "ROLLBACK", t => (t.keys, t.copy, t.is_back, t.late_from) = (copy, None, true, self.sent))
+            }
             None => {}
         }
-        if self.sent < SLOTS.min(self.saved + 2) { step!(out, self, "send", t => { t.vouches[self.sent] = self.saved as u8; t.sent += 1 }) }
-        if self.saved < self.sent && !self.won[self.saved].contains(&0) { step!(out, self, "saved", t => t.saved += 1) }
+        if self.sent < SLOTS.min(self.saved + 2) {
+            step!(out, self, "send", t => { t.vouches[self.sent] = self.saved as u8; t.sent += 1 })
+        }
+        if self.saved < self.sent && !self.won[self.saved].contains(&0) {
+            step!(out, self, "saved", t => t.saved += 1)
+        }
         for n in (self.acked..self.sent).filter(|&n| n <= self.saved && self.finds(self.reach(n), n)) {
             step!(out, self, "look", t => t.looked[n] = true);
         }
-        if self.acked < self.saved && self.looked[self.acked] { step!(out, self, "ACK", t => t.acked += 1) }
+        if self.acked < self.saved && self.looked[self.acked] {
+            step!(out, self, "ACK", t => t.acked += 1)
+        }
     }
     fn violation(&self, without: &str) -> Option<&'static str> {
         if self.is_back && self.acked > self.late_from && self.length() < self.acked {
@@ -106,19 +158,38 @@ impl Model for Look {
         let is_fooled = |end| (without == "the mark" || self.finds(from(end), end)) && self.length() < end;
         (1..=self.acked).any(is_fooled).then_some("a child is acknowledged on a lost parent")
     }
-    fn is_goal(&self) -> bool { self.is_back && self.late_from > 1 && self.acked == SLOTS }
+    fn is_goal(&self) -> bool {
+        self.is_back && self.late_from > 1 && self.acked == SLOTS
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct Manifest { seal: u8, a_ends: Option<u8> }
+struct Manifest {
+    seal: u8,
+    a_ends: Option<u8>,
+}
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct Stored { manifest: Manifest, a: u8, is_fenced: bool, receipt: Option<u8>, b: bool }
+struct Stored {
+    manifest: Manifest,
+    a: u8,
+    is_fenced: bool,
+    receipt: Option<u8>,
+    b: bool,
+}
 
 /// A writes pieces, and B takes the partition from it, by a fence or by asking. The store, or only the manifest, goes back.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct Handover {
-    store: Stored, copy: Option<Stored>, is_back: bool,
-    a_acked: u8, a_must_keep: u8, is_released: bool, b_step: u8, end: u8, seal: u8, b_must_keep: bool,
+    store: Stored,
+    copy: Option<Stored>,
+    is_back: bool,
+    a_acked: u8,
+    a_must_keep: u8,
+    is_released: bool,
+    b_step: u8,
+    end: u8,
+    seal: u8,
+    b_must_keep: bool,
 }
 
 impl Model for Handover {
@@ -129,7 +200,9 @@ impl Model for Handover {
             Some(copy) => {
                 step!(out, self, "ROLLBACK", t => (t.store, t.copy, t.is_back, t.a_must_keep, t.b_must_keep) = (copy, None, true, 0, false));
                 // A manifest from before the takeover is only noticed once B has acknowledged something.
-                if self.b_step == 7 { step!(out, self, "MANIFEST GOES BACK", t => (t.store.manifest, t.copy, t.is_back) = (copy.manifest, None, true)) }
+                if self.b_step == 7 {
+                    step!(out, self, "MANIFEST GOES BACK", t => (t.store.manifest, t.copy, t.is_back) = (copy.manifest, None, true))
+                }
             }
             None => {}
         }
@@ -142,15 +215,29 @@ impl Model for Handover {
             0 => {
                 step!(out, self, "fence", t => { t.store.is_fenced = true; t.b_step = 1 });
                 step!(out, self, "release", t => { t.is_released = true; t.b_step = 1 });
-                if no("waiting for the release") { step!(out, self, "ask", t => t.b_step = 2) }
+                if no("waiting for the release") {
+                    step!(out, self, "ask", t => t.b_step = 2)
+                }
             }
             1 if is_final => step!(out, self, "walk", t => { t.end = store.a; t.b_step = 2 }),
             2 if no("the seal") => step!(out, self, "no seal", t => t.b_step = 3),
-            2 => step!(out, self, "seal", t => { t.seal = 1 + self.is_back as u8; t.store.manifest.seal = t.seal; t.b_step = 3 }),
-            3 if no("the second walk") || (is_final || no("waiting for the release")) && store.a == self.end => step!(out, self, "walk again", t => t.b_step = 4),
-            4 if store.manifest.seal == self.seal => step!(out, self, "swap", t => { t.store.manifest.a_ends = Some(self.end); t.b_step = 5 }),
-            5 => step!(out, self, "receipt", t => { t.store.receipt = Some(self.end).filter(|_| !no("the receipt")); t.b_step = 6 }),
-            6 if store.manifest.a_ends.is_some() || no("the look at a new epoch") => step!(out, self, "B commits", t => { t.store.b = true; t.b_must_keep = true; t.b_step = 7 }),
+            2 => {
+                step!(out, self, "seal", t => { t.seal = 1 + self.is_back as u8; t.store.manifest.seal = t.seal; t.b_step = 3 })
+            }
+            3 if no("the second walk")
+                || (is_final || no("waiting for the release")) && store.a == self.end =>
+            {
+                step!(out, self, "walk again", t => t.b_step = 4)
+            }
+            4 if store.manifest.seal == self.seal => {
+                step!(out, self, "swap", t => { t.store.manifest.a_ends = Some(self.end); t.b_step = 5 })
+            }
+            5 => {
+                step!(out, self, "receipt", t => { t.store.receipt = Some(self.end).filter(|_| !no("the receipt")); t.b_step = 6 })
+            }
+            6 if store.manifest.a_ends.is_some() || no("the look at a new epoch") => {
+                step!(out, self, "B commits", t => { t.store.b = true; t.b_must_keep = true; t.b_step = 7 })
+            }
             _ => {}
         }
     }
@@ -159,11 +246,19 @@ impl Model for Handover {
         let is_corrupt = manifest.a_ends.map_or(receipt == Some(a), |end| a < end);
         [
             (!is_corrupt && manifest.a_ends.unwrap_or(a) < self.a_must_keep, "A's piece is silently lost"),
-            (!is_corrupt && self.b_must_keep && !(b && manifest.a_ends.is_some()), "B's piece is silently lost"),
+            (
+                !is_corrupt && self.b_must_keep && !(b && manifest.a_ends.is_some()),
+                "B's piece is silently lost",
+            ),
             (is_corrupt && !self.is_back, "a loss is reported where there is none"),
-        ].into_iter().find(|problem| problem.0).map(|problem| problem.1)
+        ]
+        .into_iter()
+        .find(|problem| problem.0)
+        .map(|problem| problem.1)
     }
-    fn is_goal(&self) -> bool { self.b_step == 7 && self.is_back && self.a_acked == 2 }
+    fn is_goal(&self) -> bool {
+        self.b_step == 7 && self.is_back && self.a_acked == 2
+    }
 }
 
 fn explore<M: Model>(name: &str, without: &str) -> bool {
@@ -181,7 +276,10 @@ fn explore<M: Model>(name: &str, without: &str) -> bool {
         has_goal |= state.is_goal();
         state.steps(without, &mut out);
         for (step, next) in out.drain(..) {
-            came_from.entry(next).or_insert_with(|| { queue.push_back(next); Some((step, state)) });
+            came_from.entry(next).or_insert_with(|| {
+                queue.push_back(next);
+                Some((step, state))
+            });
         }
     }
     println!("safe in {} states", came_from.len());
@@ -197,5 +295,8 @@ fn check<M: Model>(name: &str, rules: &[&str]) {
 fn main() {
     check::<Place>("place", &["the third key", "the third fence", "data beats a fence"]);
     check::<Look>("look", &["a nonce for each request", "the mark", "the mark's reach"]);
-    check::<Handover>("hand-over", &["waiting for the release", "the seal", "the second walk", "the receipt", "the look at a new epoch"]);
+    check::<Handover>(
+        "hand-over",
+        &["waiting for the release", "the seal", "the second walk", "the receipt", "the look at a new epoch"],
+    );
 }
