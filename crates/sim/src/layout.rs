@@ -22,7 +22,6 @@ pub enum Object {
     Watermark,
     /// A key of a node's log. It may hold a fence.
     Slot,
-    LogMarker,
     /// In a partition's folder: an epoch's receipt, a restored piece, or a slot of an earlier format.
     FolderSlot,
     /// A slot that a repair has taken out of its log.
@@ -63,7 +62,6 @@ impl Object {
             ["trees", _, _, "manifest"] => Some(Object::Manifest),
             ["trees", _, _, "watermark"] => Some(Object::Watermark),
             ["log-a" | "log-b" | "log-c", _, _] => Some(Object::Slot),
-            ["logs", _] => Some(Object::LogMarker),
             ["trees", _, _, "log", _] => Some(Object::FolderSlot),
             ["trees", _, _, "data", ..] => Some(Object::Data),
             _ => None,
@@ -191,14 +189,7 @@ impl World {
             let writer = u64::from_str_radix(&key["log-a/".len()..][..16], 16).expect("a log's id");
             manifests.iter().any(|manifest| manifest.contains(&format!("writer: {writer},")))
         };
-        // Nothing leads to a write that has landed after its whole log was collected.
-        let is_late = |key: &str| {
-            let marker = format!("logs/{}", SlotKey::parse(key).expect("a key of a log").log);
-            let has_marker = self.store.bucket.lock().get(&marker).is_ok();
-            let stragglers = self.store.stragglers.lock();
-            stragglers.contains(key) && (!has_marker || stragglers.contains(&marker))
-        };
-        let in_logs = self.stored(Object::Slot).into_iter().filter(|key| !is_named(key) && !is_late(key));
+        let in_logs = self.stored(Object::Slot).into_iter().filter(|key| !is_named(key));
         let slots = in_logs.chain(self.stored(Object::FolderSlot));
         slots
             .filter(|key| ["slot ", "kind: Commit"].iter().any(|text| self.inspect(key).contains(text)))

@@ -149,14 +149,8 @@ impl Collector<'_> {
     async fn pass(&mut self, writer: Option<&Writer>) -> Result<bool> {
         if self.deleted == [ALL; KEYS] {
             // A write that was sent twice, or a reader's second copy, may have landed after its slot was collected.
-            let is_empty = try_join_all((0..KEYS).map(|copy| self.delete(copy, 0..ALL)))
-                .await?
-                .iter()
-                .all(|&count| count == 0);
-            if is_empty {
-                self.storage.store.delete(&[self.log.marker()]).await?;
-            }
-            return Ok(is_empty);
+            let counts = try_join_all((0..KEYS).map(|copy| self.delete(copy, 0..ALL))).await?;
+            return Ok(counts.iter().all(|&count| count == 0));
         }
         let (written, needed_by_looks) = writer.map(Writer::review).unwrap_or_default();
         written.into_iter().for_each(|(key, written)| self.track(key, written.slots, written.is_open));

@@ -333,8 +333,7 @@ impl Compactor {
 
     /// Each tree is a chore of its own, so that one failure does not start the sweep again. Another change of members does.
     async fn sweep_trees(self: &Arc<Self>, requests: &Requests) -> Result<()> {
-        let markers = self.storage.store.list(&names::LOGS.into()).await?;
-        let logs = markers.iter().filter_map(|marker| LogId::of_marker(&marker.location));
+        let logs = self.storage.logs.keys.logs_with_slots().await?.into_iter();
         logs.filter(|&log| self.collects(log)).for_each(|log| self.request(Chore::Log(log)));
         for tree in self.catalog.names().await? {
             if requests.are_waiting() {

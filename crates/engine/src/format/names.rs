@@ -23,8 +23,6 @@ pub const ROSTER: &str = "members/roster";
 pub const TREES: &str = "trees";
 pub const PROBES: &str = "probes";
 pub const WITNESSES: &str = "witnesses";
-/// It has a marker for each log that is not collected yet.
-pub const LOGS: &str = "logs";
 /// The folders of a place's keys.
 const COPIES: [&str; 3] = ["log-a/", "log-b/", "log-c/"];
 
@@ -40,6 +38,11 @@ pub fn stripe_of(key: &Path, stripes: usize) -> usize {
 pub fn other_copies(key: &Path) -> impl Iterator<Item = Path> {
     let place = key.as_ref().strip_prefix(COPIES[0]);
     COPIES[1..].iter().filter_map(move |folder| Some(format!("{folder}{}", place?).into()))
+}
+
+/// It holds one key of each place of all logs.
+pub fn logs(copy: usize) -> Path {
+    COPIES[copy].into()
 }
 
 /// One log of one life of a node.
@@ -65,16 +68,6 @@ impl LogId {
     pub fn folder(self, copy: usize) -> Path {
         format!("{}{self}", COPIES[copy]).into()
     }
-
-    pub fn marker(self) -> Path {
-        format!("{LOGS}/{self}").into()
-    }
-
-    pub fn of_marker(path: &Path) -> Option<LogId> {
-        let (writer, serial) = path.filename()?.split_once('-')?;
-        let (writer, serial) = (u64::from_str_radix(writer, 16).ok()?, u32::from_str_radix(serial, 16).ok()?);
-        Some(LogId { writer, serial }).filter(|log| log.marker() == *path)
-    }
 }
 
 impl std::fmt::Display for LogId {
@@ -84,6 +77,16 @@ impl std::fmt::Display for LogId {
 }
 
 impl Place {
+    /// The place that a listed key belongs to.
+    pub fn of_key(key: &Path) -> Option<Place> {
+        let [_, log, slot] = key.as_ref().split('/').collect_array()?;
+        let (writer, serial) = log.split_once('-')?;
+        let [writer, serial, slot] =
+            [writer, serial, slot].map(|digits| u64::from_str_radix(digits, 16).ok());
+        let place = LogId { writer: writer?, serial: serial?.try_into().ok()? }.at(slot?);
+        (0..COPIES.len()).any(|copy| place.path(copy) == *key).then_some(place)
+    }
+
     pub fn path(self, copy: usize) -> Path {
         format!("{}{}/{:016x}", COPIES[copy], self.log, self.slot).into()
     }

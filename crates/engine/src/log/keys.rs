@@ -8,8 +8,8 @@ use rootline_protocol::{Error, Result};
 
 use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::format::names::{LogId, Place};
-use crate::format::slot::{Mark, PRELUDE_BYTES, Prelude, is_fence};
+use crate::format::names::Place;
+use crate::format::slot::{Mark, PRELUDE_BYTES, Prelude};
 use crate::store::{Fetched, Store, Witness};
 
 /// A place has two keys for its slot, and a third that decides when those differ.
@@ -19,12 +19,6 @@ pub const KEYS: usize = 3;
 pub struct Keys {
     pub store: Store,
     pub(super) witness: Arc<Witness>,
-}
-
-#[derive(Clone, Copy)]
-pub struct Listed {
-    pub slot: u64,
-    pub is_fence: bool,
 }
 
 impl Keys {
@@ -37,28 +31,6 @@ impl Keys {
             }
         }
         Ok(false)
-    }
-
-    /// The first of a log's keys of one `copy`, from a slot on.
-    #[boxed]
-    pub async fn list(
-        &self,
-        log: LogId,
-        copy: usize,
-        from: u64,
-        most: usize,
-        trace: &Trace,
-    ) -> Result<Vec<Listed>> {
-        let folder = log.folder(copy);
-        let after = from.checked_sub(1).map_or(folder.clone(), |slot| log.at(slot).path(copy));
-        trace.count_read();
-        let page = self.store.list_page(&folder, &after, most).await?;
-        trace.add_rounds(1);
-        let listed = page.iter().filter_map(|object| {
-            let slot = u64::from_str_radix(object.location.filename()?, 16).ok()?;
-            Some(Listed { slot, is_fence: is_fence(object.size) })
-        });
-        Ok(listed.collect())
     }
 
     /// A slot of the mark of which the store has neither copy as it was written.

@@ -15,6 +15,7 @@
 
 mod commits;
 mod keys;
+mod listing;
 mod pace;
 mod reader;
 mod writer;

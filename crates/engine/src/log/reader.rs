@@ -19,7 +19,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared, try_join, try_join_all};
+use futures::future::{BoxFuture, Shared, select, try_join, try_join_all};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
@@ -175,14 +175,18 @@ impl Reader {
                 }
             }
         };
-        self.fences.fresh(self.keys.store.runtime(), &Trace::default(), fence).await
+        self.fences.any(self.keys.store.runtime(), &Trace::default(), fence).await
     }
 
     /// The same, and `meanwhile` is given a place before which all slots count.
     pub async fn fence_beside<F: Future>(self: &Arc<Self>, meanwhile: impl FnOnce(u64) -> F) -> Result<End> {
-        let is_at_end = self.is_at_end.notified();
-        let meanwhile = is_at_end.then(|()| meanwhile(self.counted.load(SeqCst)));
-        Ok(try_join(self.fence(), meanwhile.map(Ok)).await?.0)
+        let fence = self.fence().shared();
+        let is_at_end = select(self.is_at_end.notified().boxed(), fence.clone());
+        let meanwhile = async {
+            is_at_end.await;
+            meanwhile(self.counted.load(SeqCst)).await
+        };
+        Ok(try_join(fence, meanwhile.map(Ok)).await?.0)
     }
 
     /// Whether the store has a fence that the writer cannot pass.
@@ -217,6 +221,16 @@ impl Reader {
             let last = slots.last();
             // No slot is cut so far ahead of one that is not saved.
             self.note_counted(last.map_or(0, |last| last.saturating_sub(IN_FLIGHT - 1)));
+            // The usual end of a dead writer's log needs no reads: both copies of each slot, and nothing after them.
+            let rest = listed[0].iter().skip_while(|listed| listed.slot < self.counted.load(SeqCst));
+            let mut rest = rest.zip(self.counted.load(SeqCst)..);
+            if listed[0] == listed[1]
+                && listed[0].len() < PAGE_OBJECTS
+                && rest.all(|(listed, slot)| listed.slot == slot && !listed.is_fence)
+            {
+                self.note_counted(last.map_or(0, |last| last + 1));
+                return Ok(self.end_at(self.counted.load(SeqCst), false));
+            }
             let is_near =
                 listed.iter().all(|page| page.len() < PAGE_OBJECTS) || self.counted.load(SeqCst) == from;
             if is_near && let Some(end) = self.probe(IN_FLIGHT + 2 * FIRST_PROBES, patience, trace).await? {

@@ -24,7 +24,6 @@ use crate::base::sync::Mutex;
 use crate::base::{Settings, Trace};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
-use crate::format::record::{Beat, Record};
 use crate::format::slot::{Directory, Entry, EpochKey, Mark};
 
 /// After this long without a slot, the store may have lost much else and no slot, so a look also reads the witness.
@@ -392,10 +391,8 @@ impl Writer {
         };
         let beside = async {
             let witnessed = OptionFuture::from(follows_silence.then(|| keys.confirm_witness(place)));
-            let (marker, content) = (self.id.marker(), Beat(0).encode());
-            let marked = OptionFuture::from((slot == 0).then(|| keys.store.create(&marker, content)));
             // guard witness-after-a-silence: `witnessed.map(Option::transpose)` -> `std::future::ready(Ok(witnessed))`
-            try_join(witnessed.map(Option::transpose), marked.map(Option::transpose)).await.map(drop)
+            witnessed.map(Option::transpose).await.map(drop)
         };
         let find_marks = join_all(marks.values().map(|mark| keys.lacks(mark))).map(Ok);
         let ((directory, nonces, took), (), lacking) = try_join3(write, beside, find_marks).await?;

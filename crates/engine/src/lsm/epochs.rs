@@ -18,6 +18,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
+use tokio::time::Instant;
 
 use super::follow::Reached;
 use super::{Partition, View};
@@ -28,6 +29,7 @@ use crate::format::manifest::{Manifest, Work};
 use crate::format::roster::Member;
 use crate::format::slot::EpochKey;
 use crate::log::Writer;
+use crate::store::Held;
 
 /// A writer that is well needs a commit or two. One that is not is soon suspended.
 const RELEASE_PATIENCE: Duration = Duration::from_secs(2);
@@ -53,6 +55,14 @@ impl Tenure {
     }
 }
 
+/// A partition to whose view no writer can add a piece.
+struct Stopped {
+    view: Arc<View>,
+    reached: Reached,
+    /// Read beside the proof of that, so that the seal waits for no read.
+    manifest: Held<Manifest>,
+}
+
 /// What a write waits for.
 trait Gate: Future<Output = Result<()>> + Clone + Send + Sync + 'static {}
 
@@ -69,7 +79,9 @@ impl Partition {
         is_wanted: impl Fn() -> F,
     ) -> Result<Option<Tenure>> {
         let (trace, _turn) = (&Trace::default(), self.storage.logs.turn_at_epochs(self.key).await);
-        let ((view, reached), (), ()) = try_join3(
+        // The first appends will need the newest nodes.
+        *self.node_sought.lock() = Some(Instant::now());
+        let (Stopped { view, reached, manifest }, (), ()) = try_join3(
             self.stop_writer(None),
             is_wanted(),
             self.storage.witness.confirm(Duration::ZERO, trace),
@@ -78,7 +90,7 @@ impl Partition {
         if view.is_closed() {
             return Ok(None);
         }
-        let id = self.seal(&view, &reached).await?;
+        let id = self.seal(&view, &reached, manifest).await?;
         let (key, epoch) =
             (EpochKey { partition: self.key, id }, Epoch { id, start: view.end(), follows: view.epoch().id });
         let ((writer, seat), opened_ms) = (self.storage.logs.open(key), self.storage.runtime.unix_ms());
@@ -103,11 +115,11 @@ impl Partition {
     #[boxed]
     pub async fn end_epoch(self: &Arc<Self>, id: u64) -> Result<()> {
         let _turn = self.storage.logs.turn_at_epochs(self.key).await;
-        let (view, reached) = self.stop_writer(Some(id)).await?;
+        let Stopped { view, reached, manifest } = self.stop_writer(Some(id)).await?;
         if view.is_closed() || view.manifest.log.open().is_none_or(|open| open.epoch.id != id) {
             return Ok(());
         }
-        let seal = self.seal(&view, &reached).await?;
+        let seal = self.seal(&view, &reached, manifest).await?;
         self.confirm_stop(&view, &reached).await?;
         self.swap_epochs(&view, seal, None, ready(Ok(()))).await
     }
@@ -167,9 +179,9 @@ impl Partition {
         Ok(())
     }
 
-    /// Returns a view after which no piece can follow. With `only`, it stops the writer of no other epoch.
+    /// With `only`, it stops the writer of no other epoch.
     #[boxed]
-    async fn stop_writer(self: &Arc<Self>, only: Option<u64>) -> Result<(Arc<View>, Reached)> {
+    async fn stop_writer(self: &Arc<Self>, only: Option<u64>) -> Result<Stopped> {
         let (trace, mut own_fence) = (&Trace::default(), None);
         let is_meant = |open: &&LoggedEpoch| only.is_none_or(|only| only == open.epoch.id);
         self.reload_manifest(trace).await?;
@@ -187,19 +199,22 @@ impl Partition {
                 };
                 self.cursor(open, |cursor| (cursor.released, cursor.fence) = (released, fence));
             }
-            let (view, reached) = self.prove_end(trace).await?;
-            match reached.home {
-                _ if view.is_closed() => return Ok((view, reached)),
-                _ if only.is_some() && view.manifest.log.open().filter(is_meant).is_none() => {
-                    return Ok((view, reached));
+            let ((view, reached), manifest) =
+                try_join(self.prove_end(trace), self.storage.store.hold(&self.key.manifest())).await?;
+            let is_stopped = match reached.home {
+                _ if view.is_closed() => true,
+                _ if only.is_some() && view.manifest.log.open().filter(is_meant).is_none() => true,
+                _ if view.end() != reached.end => false,
+                _ if reached.is_over() => true,
+                Home::Log(_) | Home::Nowhere => false,
+                Home::Folder { .. } if view.end() == 0 || own_fence == Some(view.epoch().id) => true,
+                Home::Folder { .. } => {
+                    own_fence = Some(self.fence_old_log(&view).await?);
+                    false
                 }
-                _ if view.end() != reached.end => {}
-                _ if reached.is_over() => return Ok((view, reached)),
-                Home::Log(_) | Home::Nowhere => {}
-                Home::Folder { .. } if view.end() == 0 || own_fence == Some(view.epoch().id) => {
-                    return Ok((view, reached));
-                }
-                Home::Folder { .. } => own_fence = Some(self.fence_old_log(&view).await?),
+            };
+            if is_stopped {
+                return Ok(Stopped { view, reached, manifest });
             }
             self.storage.runtime.unless_stopped()?;
         }
@@ -232,7 +247,7 @@ impl Partition {
     }
 
     #[boxed]
-    async fn seal(self: &Arc<Self>, view: &View, reached: &Reached) -> Result<u64> {
+    async fn seal(self: &Arc<Self>, view: &View, reached: &Reached, held: Held<Manifest>) -> Result<u64> {
         self.storage.runtime.unless_stopped()?;
         let offered = Mutex::new(Vec::new());
         let seal = |manifest: &mut Manifest| {
@@ -248,7 +263,8 @@ impl Partition {
             offered.lock().push(manifest.log.seal);
             Ok(())
         };
-        let sealed = self.storage.store.swap_anew(&self.key.manifest(), seal).await;
+        let held = Some(held).filter(|held| held.record == *view.manifest);
+        let sealed = self.storage.store.swap_anew_from(&self.key.manifest(), held, seal).await;
         let sealed = self.unless_moved_on(sealed).await?;
         let seal = sealed.log.seal;
         self.adopt_manifest(sealed, view, &Trace::default()).await?;

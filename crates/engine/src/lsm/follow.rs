@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join};
+use futures::future::{join, join_all, try_join};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
@@ -291,7 +291,9 @@ impl Partition {
         let read_ahead = |until| async move {
             let view = self.known();
             if view.manifest.log.home_of(view.end()) == Home::Log(*open) {
-                self.read_pieces(open, until, &Trace::default()).await;
+                let trace = &Trace::default();
+                let _or_by_the_next_reading =
+                    join(self.check_last_slot(trace), self.read_pieces(open, until, trace)).await;
             }
         };
         self.cursor(open, |_| {}).reader.fence_beside(read_ahead).await

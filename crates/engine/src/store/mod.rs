@@ -31,7 +31,7 @@ use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};
 use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
-pub use replace::Examined;
+pub use replace::{Examined, Held};
 pub use replies::{Throttling, is_full};
 use replies::{found, written};
 use rootline_macros::boxed;
@@ -221,8 +221,21 @@ impl Store {
         path: &Path,
         change: impl Fn(&mut T) -> Result<()> + Sync,
     ) -> Result<T> {
+        self.swap_anew_from(path, None, change).await
+    }
+
+    /// The same, but its first attempt needs no read if the record is `held`.
+    pub async fn swap_anew_from<T: Versioned + Send + 'static>(
+        &self,
+        path: &Path,
+        mut held: Option<Held<T>>,
+        change: impl Fn(&mut T) -> Result<()> + Sync,
+    ) -> Result<T> {
         for _ in 0..SWAP_ATTEMPTS {
-            let (before, mode) = self.load_with_mode::<T>(Class::Record, path, &Trace::default()).await?;
+            let (before, mode) = match held.take() {
+                Some(Held { record, unchanged }) => (record, unchanged),
+                None => self.load_with_mode::<T>(Class::Record, path, &Trace::default()).await?,
+            };
             let changed = || {
                 let mut after = before.clone();
                 change(&mut after).map(|()| after)

@@ -25,7 +25,7 @@ pub struct Examined<T> {
 /// A record as this node has read it.
 pub struct Held<T> {
     pub record: T,
-    unchanged: PutMode,
+    pub(super) unchanged: PutMode,
 }
 
 impl Store {

@@ -453,7 +453,7 @@ fn what_the_store_lists_and_then_denies_is_not_taken_for_absent() {
         [Object::Descriptor, Object::UsedName],
         [Object::StreamName, Object::StreamNameCopy],
         [Object::Slot, Object::FolderSlot],
-        [Object::Slot, Object::LogMarker],
+        [Object::Slot, Object::Slot],
         [Object::Manifest, Object::FolderSlot],
     ];
     for denied in kinds {

@@ -26,6 +26,9 @@ pub fn stories<F: Future<Output = ()>>(seeds: Range<u64>, tell: impl Fn(Arc<Worl
             tell(world)
         })
     };
+    // So that a trace has one telling only.
+    let only = std::env::var("SEED").ok().map(|seed| seed.parse::<u64>().expect("SEED is a number"));
+    let seeds = only.map_or(seeds, |seed| seed..seed + 1);
     std::thread::scope(|scope| {
         for telling in Vec::from_iter(seeds.map(|seed| scope.spawn(move || tell_seed(seed)))) {
             telling.join().unwrap().unwrap_or_else(|failure| panic!("{failure}"));

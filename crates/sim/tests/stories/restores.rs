@@ -8,7 +8,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::{
     ChildrenQuery, Code, ExportQuery, Format, NodeId, PathQuery, Result, Role, SearchQuery,
 };
-use rootline_sim::layout::{Object, SlotKey, partition_folder};
+use rootline_sim::layout::{Object, partition_folder};
 use rootline_sim::model::Model;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Bucket, Mishap, Verb, World};
@@ -49,13 +49,6 @@ pub async fn recover(tree: &Tree) -> bool {
     let cluster = &tree.cluster;
     cluster.kill_all();
     wait(1.0).await;
-    // No collector finds a slot that has reached a copy without its log's marker.
-    let world = tree.world();
-    let markers = world.stored(Object::LogMarker);
-    let is_unmarked =
-        |key: &String| !markers.iter().any(|it| it.ends_with(&SlotKey::parse(key).unwrap().log));
-    let unmarked = Vec::from_iter(world.stored(Object::Slot).into_iter().filter(is_unmarked));
-    world.store.stragglers.lock().extend(unmarked);
     let was_excused = std::mem::replace(&mut *cluster.excuses_corrupt.lock(), true);
     cluster.restart("query-0").await;
     let describe = |node: Node| async move { node.describe_tree("main").await };

@@ -1,0 +1,66 @@
+//! What listings say of logs. A key's size tells a slot from a fence.
+
+use std::collections::BTreeSet;
+
+use futures::future::try_join_all;
+use object_store::ObjectMeta;
+use rootline_macros::boxed;
+use rootline_protocol::Result;
+
+use super::keys::{KEYS, Keys};
+use crate::base::Trace;
+use crate::format::names::{self, LogId, Place};
+use crate::format::slot::is_fence;
+use crate::store::PAGE_OBJECTS;
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Listed {
+    log: LogId,
+    pub slot: u64,
+    pub is_fence: bool,
+}
+
+impl Listed {
+    fn of(object: &ObjectMeta) -> Option<Listed> {
+        let Place { log, slot } = Place::of_key(&object.location)?;
+        Some(Listed { log, slot, is_fence: is_fence(object.size) })
+    }
+}
+
+impl Keys {
+    /// The first of a log's keys of one `copy`, from a slot on.
+    #[boxed]
+    pub async fn list(
+        &self,
+        log: LogId,
+        copy: usize,
+        from: u64,
+        most: usize,
+        trace: &Trace,
+    ) -> Result<Vec<Listed>> {
+        let folder = log.folder(copy);
+        let after = from.checked_sub(1).map_or(folder.clone(), |slot| log.at(slot).path(copy));
+        trace.count_read();
+        let page = self.store.list_page(&folder, &after, most).await?;
+        trace.add_rounds(1);
+        Ok(page.iter().filter_map(Listed::of).collect())
+    }
+
+    /// All logs of which any key holds a slot. It lists one page of each, however long it is.
+    #[boxed]
+    pub async fn logs_with_slots(&self) -> Result<BTreeSet<LogId>> {
+        let in_copy = async |copy| {
+            let (mut logs, mut after) = (BTreeSet::new(), names::logs(copy));
+            loop {
+                let page = self.store.list_page(&names::logs(copy), &after, PAGE_OBJECTS).await?;
+                logs.extend(
+                    page.iter().filter_map(Listed::of).filter(|key| !key.is_fence).map(|key| key.log),
+                );
+                let Some(last) = page.get(PAGE_OBJECTS - 1) else { return Result::<_>::Ok(logs) };
+                let known = Listed::of(last).filter(|last| logs.contains(&last.log));
+                after = known.map_or(last.location.clone(), |last| last.log.at(u64::MAX).path(copy));
+            }
+        };
+        Ok(try_join_all((0..KEYS).map(in_copy)).await?.into_iter().flatten().collect())
+    }
+}
