@@ -68,6 +68,12 @@ pub struct Args {
     /// Restart all writers together this often, with new connections and streams
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..), help_heading = TRAFFIC)]
     pub(crate) restart_every: Option<u32>,
+    /// The trees among which the phase fleet divides the writers, very unevenly
+    #[arg(long, default_value = "1000", value_parser = count, help_heading = TRAFFIC)]
+    pub(crate) trees: u64,
+    /// How long each of those is written, before its writers go on to a new one
+    #[arg(long, default_value_t = 3600, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..1 << 32), help_heading = TRAFFIC)]
+    pub(crate) tree_life: u64,
     /// How many times --rate the phase surge offers
     #[arg(long, default_value_t = 10.0, value_name = "TIMES", help_heading = TRAFFIC)]
     pub(crate) surge: f64,
@@ -160,6 +166,8 @@ pub struct Shard {
 }
 
 impl Shard {
+    pub const ALONE: Shard = Shard { index: 0, count: 1 };
+
     /// Whether this generator writes that stream of the history.
     pub fn writes(self, stream: usize) -> bool {
         stream as u64 % self.count == self.index
@@ -184,12 +192,14 @@ impl Args {
 
     /// What the options ask for, where those left out are as in `loaded`.
     pub(crate) fn spec(&self, loaded: Option<Spec>) -> Spec {
-        let depth = self.depth.or(loaded.map(|spec| spec.depth)).unwrap_or(400_000);
+        // A fleet makes its own trees.
+        let (nodes, depth) = if self.phases == [Phase::Fleet] { (1, 100) } else { (30_000_000, 400_000) };
+        let depth = self.depth.or(loaded.map(|spec| spec.depth)).unwrap_or(depth);
         let writer_changes = self.writer_changes.or(loaded.map(|spec| spec.writer_changes));
         Spec {
             shape: self.shape,
             seed: self.seed.or(loaded.map(|spec| spec.seed)).unwrap_or(1),
-            nodes: self.nodes.or(loaded.map(|spec| spec.nodes)).unwrap_or(30_000_000),
+            nodes: self.nodes.or(loaded.map(|spec| spec.nodes)).unwrap_or(nodes),
             depth,
             writer_changes: writer_changes.unwrap_or(depth.div_ceil(100)),
             crash_every: self.crash_every.or(loaded.map(|spec| spec.crash_every)).unwrap_or(100_003),
@@ -215,6 +225,17 @@ impl Args {
                 self.rate == 0 || (1.0..=limits::BATCH_NODES as f64).contains(&batch_nodes),
                 "--rate and --writers make batches of {batch_nodes:.1} nodes; a batch has 1 to {}",
                 limits::BATCH_NODES
+            );
+        }
+        if self.phases.contains(&Phase::Fleet) {
+            let (fewest, most) = (self.shard.count, self.writers);
+            ensure!(
+                (fewest..=most).contains(&self.trees),
+                "--trees must be from {fewest} to the {most} --writers"
+            );
+            ensure!(
+                !self.uneven && self.restart_every.is_none() && self.python.is_none(),
+                "fleet takes none of --uneven, --restart-every and --python"
             );
         }
         if self.phases.contains(&Phase::Surge) {

@@ -30,6 +30,16 @@ impl Board {
         Ok(Board { client, name, shard, next_id: Mutex::new(None) })
     }
 
+    /// For work that this generator shares with no other.
+    pub fn alone(&self) -> Board {
+        Board {
+            client: self.client.clone(),
+            name: self.name.clone(),
+            shard: Shard::ALONE,
+            next_id: Mutex::new(None),
+        }
+    }
+
     pub fn generators(&self) -> u64 {
         self.shard.count
     }

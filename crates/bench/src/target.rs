@@ -78,6 +78,28 @@ impl Target {
         })
     }
 
+    /// The same cluster, for another tree that only this generator writes.
+    pub fn for_tree(&self, tree: &str) -> Target {
+        Target {
+            tree: tree.into(),
+            ingest: self.ingest.clone(),
+            watcher: self.watcher.clone(),
+            compress: self.compress,
+            ingest_urls: self.ingest_urls.clone(),
+            query_urls: self.query_urls.clone(),
+            stores: self.stores.clone(),
+            board: self.board.alone(),
+            local: None,
+            options: self.options.clone(),
+        }
+    }
+
+    pub async fn ingest_and_compact_urls(&self) -> Result<Vec<String>> {
+        let members = self.watcher.cluster_status().await?.members.into_iter();
+        let writers = members.filter(|member| member.role != rootline_protocol::Role::Query);
+        Ok(writers.map(|member| member.url).collect())
+    }
+
     /// This machine's address on the network that the ingest nodes are on.
     pub async fn own_address(&self) -> Result<IpAddr> {
         let url = reqwest::Url::parse(&self.ingest_urls[0])?;

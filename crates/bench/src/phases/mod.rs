@@ -3,6 +3,7 @@
 mod cold;
 mod faults;
 mod features;
+mod fleet;
 mod live;
 mod load;
 mod steady;
@@ -60,6 +61,8 @@ pub enum Phase {
     BurstRare,
     /// The same for all events
     BurstAll,
+    /// As mixed, in --trees uneven trees that come and go, with the price of their requests
+    Fleet,
     /// Single queries that nothing is cached for
     Cold,
     /// Writers, and after --seconds such queries for leaves that they have added
@@ -95,7 +98,8 @@ impl Phase {
                 "{self} needs a local cluster; with --url, run mixed and end a node yourself"
             ),
             None => ensure!(
-                !matches!(self, Phase::Ingest | Phase::Surge | Phase::ColdLive) || args.rate() > 0,
+                !matches!(self, Phase::Ingest | Phase::Surge | Phase::ColdLive | Phase::Fleet)
+                    || args.rate() > 0,
                 "{self} needs a --rate above 0"
             ),
         }
@@ -182,6 +186,7 @@ impl Bench<'_> {
             Phase::BurstMixed => self.burst(self.mix(Format::Arrow)).await,
             Phase::BurstRare => self.burst(self.only(Kinds::Rare, Format::Compact)).await,
             Phase::BurstAll => self.burst(self.only(Kinds::All, Format::Arrow)).await,
+            Phase::Fleet => self.fleet().await,
             Phase::Cold => self.cold().await,
             Phase::ColdLive => self.cold_live().await,
             Phase::Features => self.features().await,

@@ -1,6 +1,7 @@
 //! What a run found: for each phase, named rows of named numbers, printed as a table or as JSON.
 
 mod appends;
+mod bill;
 mod monitor;
 mod parents;
 mod queries;

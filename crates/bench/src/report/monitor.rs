@@ -14,7 +14,7 @@ use crate::target::{StoreStats, Target};
 use crate::tree::Shape;
 
 /// S3's price for one write or listing.
-const PUT_DOLLARS: f64 = 5e-6;
+pub(super) const PUT_DOLLARS: f64 = 5e-6;
 const GENERATOR: &str = "generator";
 const PROCESS_INTERVAL: Duration = Duration::from_millis(250);
 const TREE_INTERVAL: Duration = Duration::from_secs(2);
@@ -33,9 +33,7 @@ impl Monitor<'_> {
     /// Runs a phase, and adds what was seen meanwhile to its report.
     pub async fn watch(self, phase: impl Future<Output = Result<PhaseReport>>) -> Result<PhaseReport> {
         let (start, before) = (Instant::now(), self.target.stores.stats().await?);
-        let members = self.target.watcher.cluster_status().await?.members.into_iter();
-        let writers = members.filter(|member| member.role != rootline_protocol::Role::Query);
-        let urls: Vec<_> = writers.map(|member| member.url).collect();
+        let urls = self.target.ingest_and_compact_urls().await?;
         let counted = self.target.metrics_of(&urls).await;
         let (mut timeline, mut processes) = (vec![self.moment(start).await?], Processes::default());
         let dir = self.target.local.as_ref().map(|local| local.dir.as_path());

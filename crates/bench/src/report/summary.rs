@@ -6,7 +6,7 @@ const QUARTERS: &[&str] = &["first", "second", "third", "fourth"];
 const TYPICAL_AND_WORST: &[&str] = &["p50", "p99"];
 
 /// A label, and the row and the figures that follow it.
-const ITEMS: [(&str, &str, &[&str]); 18] = [
+const ITEMS: [(&str, &str, &[&str]); 19] = [
     ("nodes/s", "appends", &["nodes_per_s"]),
     ("ack99", "ack_ms", &["p99"]),
     ("query99", "query_ms", &["p99"]),
@@ -17,6 +17,7 @@ const ITEMS: [(&str, &str, &[&str]); 18] = [
     ("drained", "backlog", &["drained_s"]),
     ("us/node", "compaction", &["cpu_us_per_node"]),
     ("gets/s", "store_requests", &["gets_per_s"]),
+    ("$/month", "bill", &["dollars_a_month"]),
     ("stored", "tree", &["per_body_byte"]),
     ("reads", "running_rare_reads", TYPICAL_AND_WORST),
     ("rounds", "running_rare_rounds", TYPICAL_AND_WORST),

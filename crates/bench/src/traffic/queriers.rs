@@ -74,17 +74,28 @@ impl Queriers {
             let (this, leaves, tally, stop) = (self.clone(), leaves.clone(), tally.clone(), stop.clone());
             async move {
                 while !stop.is_cancelled() {
-                    let (class, leaf) = leaves.pick();
-                    let answer = this.ask(&client, readers.as_deref(), leaf, start).await?;
-                    let waiting = Instant::now();
-                    this.checker.backlog.room().await?;
-                    let held_s = waiting.elapsed().as_secs_f64();
-                    tally.lock().add(&Answer { class, held_s, ..answer });
+                    let answer = this.ask_once(&client, readers.as_deref(), &leaves, start).await?;
+                    tally.lock().add(&answer);
                 }
                 Ok(())
             }
         });
         run_all(queriers).await.map(drop)
+    }
+
+    /// Asks for one of the `leaves`, and waits until the checker has room for the next answer.
+    pub async fn ask_once(
+        &self,
+        client: &Client,
+        readers: Option<&Readers>,
+        leaves: &Leaves,
+        start: Instant,
+    ) -> Result<Answer> {
+        let (class, leaf) = leaves.pick();
+        let answer = self.ask(client, readers, leaf, start).await?;
+        let waiting = Instant::now();
+        self.checker.backlog.room().await?;
+        Ok(Answer { class, held_s: waiting.elapsed().as_secs_f64(), ..answer })
     }
 
     /// Each client asks for its leaf at the same moment.

@@ -100,6 +100,12 @@ impl Writers {
         AbortOnDropHandle::new(THREADS.spawn(run_all(writers.collect::<Vec<_>>()))).await?.map(drop)
     }
 
+    /// Those of the history, and all that this crew has had acknowledged.
+    pub fn saved_nodes(&self) -> u64 {
+        let live = (0..self.streams.count()).map(|stream| self.streams.acknowledged(stream));
+        self.tree().loaded_nodes() + live.sum::<u64>()
+    }
+
     /// A random acknowledged node; `None` if the writer that was drawn has none.
     pub fn any_acknowledged(&self, rng: &mut impl Rng) -> Option<Node> {
         let stream = rng.random_range(0..self.streams.count());
