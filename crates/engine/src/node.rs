@@ -474,6 +474,10 @@ impl Node {
                 self.0.compactor.accept_offer(nudge, load);
                 Ok(Reply::Done)
             }
+            Request::Runs { tree, partition } => {
+                self.0.compactor.accept_runs(tree, partition);
+                Ok(Reply::Done)
+            }
             Request::Liveness(message) => self.0.membership.answer(message),
             Request::Trial { bytes } => self.0.membership.stand_trial(bytes).await,
             Request::CallBack => self.0.membership.call_back(address.from).await,
@@ -520,7 +524,7 @@ impl Node {
             }
             catalog.forget_idle();
             ingest.forget_idle();
-            ingest.owned().iter().for_each(|(tree, number)| compactor.look_at_own_log(tree, *number));
+            compactor.look_at_own_logs(&ingest.owned());
             compactor.collect_own_logs();
             compactor.report_lag();
             sleep(storage.settings.housekeeping_interval).await;

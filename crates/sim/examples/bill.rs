@@ -21,6 +21,9 @@ struct Args {
     /// The writers are spread over them very unevenly.
     #[arg(long, default_value_t = 1)]
     trees: usize,
+    /// Ingest nodes, and as many compact nodes.
+    #[arg(long, default_value_t = 2)]
+    nodes: usize,
     #[arg(long, default_value_t = 4000)]
     writers: usize,
     /// The time between two batches of one writer.
@@ -64,7 +67,7 @@ fn main() {
     settings.replica_lag = Duration::from_secs(args.replica_lag);
     let run = simulate(args.seed, |world| async move {
         world.network.faults.lock().latency_ms = 1;
-        Bill::of(&Cluster::start(&world, settings, [2, 2, 2]).await, load).await
+        Bill::of(&Cluster::start(&world, settings, [args.nodes, 2, args.nodes]).await, load).await
     });
     println!("{}", run.unwrap_or_else(|failure| panic!("{failure}")).value);
 }

@@ -61,6 +61,11 @@ pub enum Request {
         nudge: Nudge,
         load: usize,
     },
+    /// From an owner that merges its own log, to the keeper.
+    Runs {
+        tree: String,
+        partition: PartitionKey,
+    },
     /// From an owner whose commit has stalled, to a peer: how long do so many bytes take you?
     Trial {
         bytes: usize,

@@ -3,12 +3,14 @@
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
 //! It hears of work from the partition's owner, and slowly sweeps all trees when members change, in case a node
 //! died before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
-//! `merge` runs or `archive` them. `logs` collects the slots that all their partitions have merged.
+//! `merge` runs or `archive` them. `own_logs` says when an owner merges.
+//! `logs` collects the slots that all their partitions have merged.
 
 mod archive;
 mod jobs;
 mod logs;
 mod merge;
+mod own_logs;
 mod policy;
 mod stamina;
 mod summary;
@@ -22,6 +24,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 pub use jobs::is_archived;
 use merge::Budgets;
+use own_logs::OwnLogs;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -55,6 +58,9 @@ pub struct Compactor {
     budgets: Arc<Budgets>,
     /// While a sweep is under way, the trees that it has come to.
     swept: Mutex<Option<BTreeSet<String>>>,
+    own_logs: Mutex<OwnLogs>,
+    /// The partitions in work whose owners have last said that they merge the log themselves.
+    left_to_owners: Mutex<BTreeSet<PartitionKey>>,
     load: Arc<Load>,
     levels: Builder,
     /// Of each partition in work, when the oldest slot that it has not taken in was written.
@@ -118,6 +124,8 @@ impl Compactor {
             chores: Chores::new(storage.store.clone()),
             budgets: Arc::new(Budgets::new(shares.merges)),
             swept: Mutex::default(),
+            own_logs: Mutex::default(),
+            left_to_owners: Mutex::default(),
             levels: Builder::new(membership.clone(), outbox.clone(), load.clone(), shares.levels),
             load,
             storage,
@@ -185,6 +193,12 @@ impl Compactor {
         Ok(())
     }
 
+    /// Sees to the runs that a partition's owner has made, and leaves the log to it.
+    pub fn accept_runs(self: &Arc<Self>, tree: String, key: PartitionKey) {
+        self.left_to_owners.lock().insert(key);
+        self.start(Chore::Partition { tree, id: key.tree, number: key.number });
+    }
+
     /// Looks for the job that a busier compact node has offered.
     pub fn accept_offer(
         self: &Arc<Self>,
@@ -204,15 +218,6 @@ impl Compactor {
                     self.chores.hurry(&chore);
                 }
             }
-        }
-    }
-
-    pub fn look_at_own_log(self: &Arc<Self>, tree: &Tree, number: u16) {
-        let partition = tree.partition(number);
-        if policy::needs_its_owner(&partition.known(), &self.storage.settings) {
-            // Its tree may have been dropped.
-            partition.renew_manifest(&Trace::default());
-            self.request(Chore::partition(tree, number));
         }
     }
 
@@ -246,6 +251,13 @@ impl Compactor {
     }
 
     fn request(self: &Arc<Self>, chore: Chore) {
+        if let Chore::Partition { id, number, .. } = chore {
+            self.left_to_owners.lock().remove(&PartitionKey { tree: id, number });
+        }
+        self.start(chore);
+    }
+
+    fn start(self: &Arc<Self>, chore: Chore) {
         let (compactor, interrupted) = (self.clone(), Arc::default());
         self.chores.request(chore, move |chore, requests| {
             let (compactor, interrupted) = (compactor.clone(), Arc::clone(&interrupted));
@@ -274,6 +286,7 @@ impl Compactor {
                 let result = driver.run(&mut Visit::new(self, &tree, *number), interrupted).await;
                 let key = PartitionKey { tree: tree.id, number: *number };
                 self.note_waiting(&tree, key, None);
+                self.left_to_owners.lock().remove(&key);
                 if !tree.is_still_live().await? {
                     self.request(Chore::RetireAgain { tree: tree.name.clone(), key });
                 } else if was_keeper && !self.keeps(&tree, *number).await? {
@@ -283,10 +296,7 @@ impl Compactor {
                 result
             }
             Chore::Levels { tree, id } => {
-                let tree = match self.catalog.open(tree, &Trace::default()).await? {
-                    known if known.id == *id => known,
-                    _ => self.open(tree, *id).await?,
-                };
+                let tree = self.open_recent(tree, *id).await?;
                 let driver = Driver::new(tree.clone(), None, self.outbox.clone(), requests);
                 let result = self.levels.build(&tree, driver, interrupted).await;
                 if !tree.is_still_live().await? {
@@ -322,6 +332,14 @@ impl Compactor {
     async fn open(&self, name: &str, id: u64) -> Result<Arc<Tree>> {
         let tree = self.catalog.reopen(name, &Trace::default()).await?;
         if tree.id == id { Ok(tree) } else { Err(unknown_tree(name)) }
+    }
+
+    /// The same as of a few seconds ago.
+    async fn open_recent(&self, name: &str, id: u64) -> Result<Arc<Tree>> {
+        match self.catalog.open(name, &Trace::default()).await? {
+            known if known.id == id => Ok(known),
+            _ => self.open(name, id).await,
+        }
     }
 
     /// Whether the partition falls to this node. The tree is opened again, because it may have grown.

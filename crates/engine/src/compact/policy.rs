@@ -99,6 +99,19 @@ pub fn is_filling(view: &View, settings: &Settings) -> bool {
     !view.is_closed() && (view.tail_bytes() >= settings.full_run_bytes || view.tail.len() >= MOST_SLOTS)
 }
 
+/// Whether the log is due, however young it is.
+pub fn is_full(view: &View, settings: &Settings) -> bool {
+    view.tail_bytes() >= settings.log_bytes || view.tail.len() >= MOST_SLOTS.min(settings.backlog_slots / 2)
+}
+
+/// Whether the log has been growing fast enough to make full runs.
+pub fn is_fast(view: &View, settings: &Settings) -> bool {
+    let Some((first, last)) = view.unmerged_since_ms().zip(view.tail.last()) else { return false };
+    let time = Duration::from_millis(last.header.written_ms.saturating_sub(first));
+    let intervals = time.max(settings.merge_interval / 2).div_duration_f64(settings.light_merge_interval);
+    view.tail_bytes() as f64 >= settings.full_run_bytes as f64 * intervals
+}
+
 /// Whether the log has made a full run, and is still growing as far as the manifest shows.
 pub fn is_busy(manifest: &Manifest, runtime: &Runtime, settings: &Settings) -> bool {
     since_full_run(manifest, runtime, settings)
@@ -155,9 +168,7 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
 /// The slots at the start of the log that are due to become a run.
 pub fn log_merge(view: &View, has_waited: bool, room: u64, settings: &Settings) -> Option<Range<u64>> {
     let floor = view.manifest.floor;
-    let is_due = has_waited
-        || view.tail_bytes() >= settings.log_bytes
-        || view.tail.len() >= MOST_SLOTS.min(settings.backlog_slots / 2);
+    let is_due = has_waited || is_full(view, settings);
     if view.tail.is_empty() || !is_due || view.manifest.is_claimed(&(floor..u64::MAX)) {
         return None;
     }

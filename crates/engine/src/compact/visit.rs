@@ -2,7 +2,7 @@
 //!
 //! | duty | takes | stays |
 //! |---|---|---|
-//! | the owner | a busy log's merge, from its memory, unless that is small. All else only if its appends would soon wait for that | while the log is busy |
+//! | the owner | the log's merge, from its memory, unless that is small. All else only if its appends would soon wait for that | while the log is due or busy |
 //! | the keeper | all that is left. It also collects garbage | until the partition has settled |
 //! | a helper | a large job that the keeper has offered, being busier | until that is published |
 //!
@@ -10,7 +10,7 @@
 //! any job that is overdue and holds up appends, and the keeper any such job of an owner's. With a merge of the log it takes
 //! all the slots that wait, and claims each next merge in the swap that publishes the last. Otherwise the other would slip in.
 //!
-//! The keeper does not follow a light log. Its owner says when that is worth a merge.
+//! The keeper reads the log only when its owner asks for a merge, or may have died. Otherwise the owner tells it of new runs.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -63,6 +63,8 @@ pub struct Visit<'a> {
     has_news: bool,
     /// Whether it has been requested since it last claimed a merge of the log.
     is_asked: bool,
+    /// When it was last requested. The owner will tell of any later slot.
+    asked_ms: u64,
     /// Whether the levels may have work of which it has not told them.
     owes_levels: bool,
     /// Whether it has made the last run itself.
@@ -86,11 +88,6 @@ impl Planner<Manifest> for Visit<'_> {
         let is_merged_elsewhere = !self.has_merged
             && policy::is_on_time(&known.manifest, &storage.runtime, settings)
             && !known.manifest.jobs.claims.iter().any(is_overdue);
-        let follows_log = match duty {
-            Duty::Owner => false,
-            Duty::Keeper => !is_merged_elsewhere,
-            Duty::Helper => self.may_take_large_job,
-        };
         if duty == Duty::Owner {
             // It has the log in memory, so a request only ends its rest.
             driver.take_requests();
@@ -98,8 +95,14 @@ impl Planner<Manifest> for Visit<'_> {
         if !self.is_nudged {
             (self.has_news, self.is_asked) = (duty != Duty::Owner, true);
         } else if driver.take_requests() {
-            (self.has_news, self.is_asked) = (true, true);
+            (self.has_news, self.is_asked, self.asked_ms) = (true, true, storage.runtime.unix_ms());
         }
+        let is_left_to_owner = compactor.left_to_owners.lock().contains(&partition.key);
+        let follows_log = match duty {
+            Duty::Owner => false,
+            Duty::Keeper => !is_merged_elsewhere && !is_left_to_owner,
+            Duty::Helper => self.may_take_large_job,
+        };
         let me = compactor.membership.me.id;
         let view = if duty == Duty::Owner {
             // It reminds others of their claims, which may stand only in an old manifest.
@@ -120,6 +123,7 @@ impl Planner<Manifest> for Visit<'_> {
             view
         } else if self.has_news || known.manifest.jobs.claims.iter().any(|claim| claim.holder != me) {
             partition.reload_manifest(trace).await?;
+            self.has_news &= !is_left_to_owner;
             partition.view(trace).await?
         } else {
             known
@@ -141,9 +145,16 @@ impl Planner<Manifest> for Visit<'_> {
         }
         let is_alone = compactor.membership.roster().count(Role::Compact) == 0 || self.stamina.stands_in();
         let is_small_owner = duty == Duty::Owner && storage.whole_slots.is_none();
+        // Its pieces are so small that reading them would cost more than the whole merge.
+        let is_slow_own_log =
+            duty == Duty::Owner && !is_small_owner && !is_alone && !policy::is_fast(&view, settings);
         let takes_log = follows_log
+            || is_slow_own_log
             || duty == Duty::Owner
                 && (!self.stamina.watch_cpu(storage).is_resting() && !is_small_owner || is_alone);
+        if duty == Duty::Owner && !is_small_owner && !takes_log {
+            compactor.outbox.nudge(tree, Some(number));
+        }
         let room = if is_small_owner { compactor.budgets.log_input_bytes() } else { u64::MAX };
         let is_stuck = |claim: &Claim<Work>| {
             policy::is_log_merge(&view.manifest, &claim.work)
@@ -154,7 +165,10 @@ impl Planner<Manifest> for Visit<'_> {
             // guard draining-after-a-takeover: `.end()` -> `.manifest.floor + 1`
             self.taken_over_to = view.end();
         }
-        let has_waited = self.last_merged().elapsed() >= interval && self.left_until(&view).is_none();
+        let has_waited = compactor.own_logs.lock().is_due(view.key, view.manifest.floor)
+            || !is_slow_own_log
+                && self.last_merged().elapsed() >= interval
+                && self.left_until(&view).is_none();
         let due = policy::log_merge(&view, has_waited, room, settings);
         let (due, taken_over_to) = (due.filter(|_| takes_log).map(Work::Merge), self.taken_over_to);
         let log_merge = |manifest: &Manifest| {
@@ -172,9 +186,14 @@ impl Planner<Manifest> for Visit<'_> {
         let has_light_log = !known.tail.is_empty() && is_light(&known.tail, settings);
         // The levels would have to look again once that is merged.
         let merges_soon = duty == Duty::Keeper && follows_log && has_light_log && !self.has_merged;
-        if duty != Duty::Owner && !merges_soon && std::mem::take(&mut self.owes_levels) {
-            compactor.request(Chore::Levels { tree: tree.name.clone(), id: tree.id });
+        if !merges_soon && std::mem::take(&mut self.owes_levels) {
+            if duty != Duty::Owner {
+                compactor.request(Chore::Levels { tree: tree.name.clone(), id: tree.id });
+            } else if self.has_merged && !is_small_owner && !is_alone && self.is_worth_telling(manifest) {
+                compactor.outbox.tell_of_runs(tree, number);
+            }
         }
+        let has_no_log = known.tail.is_empty() || is_left_to_owner;
         let has_no_jobs = !self.has_news && policy::has_no_jobs(manifest, settings);
         let is_over = match duty {
             Duty::Helper => driver.is_idle(),
@@ -192,10 +211,10 @@ impl Planner<Manifest> for Visit<'_> {
                 if !manifest.untied.is_empty() {
                     compactor.request(Chore::Ties { tree: tree.name.clone(), key: partition.key });
                 }
-                driver.settle(manifest, has_no_jobs && known.tail.is_empty())
+                driver.settle(manifest, has_no_jobs && has_no_log)
             }
         };
-        if is_over && duty == Duty::Keeper && self.may_lack_slots(known.end()).await? {
+        if is_over && duty == Duty::Keeper && !is_left_to_owner && self.may_lack_slots(known.end()).await? {
             self.has_news = true;
             return Ok(Some(Pause::of(settings.light_merge_interval)));
         }
@@ -207,7 +226,7 @@ impl Planner<Manifest> for Visit<'_> {
         let until_due = interval.saturating_sub(self.last_merged().elapsed());
         let length = if until_due.is_zero() { longest } else { until_due.min(longest) };
         let wake_at = self.left_until(&known);
-        let may_rest = has_no_jobs && (known.tail.is_empty() || wake_at.is_some());
+        let may_rest = has_no_jobs && (has_no_log || wake_at.is_some());
         if may_rest {
             compactor.note_waiting(tree, known.key, None);
         }
@@ -232,11 +251,20 @@ impl<'a> Visit<'a> {
             is_nudged: is_keeper,
             has_news: true,
             is_asked: true,
+            asked_ms: tree.storage.runtime.unix_ms(),
             owes_levels: false,
             has_merged: false,
             may_take_large_job: !is_keeper,
             stamina: Stamina::new(&tree.storage),
         }
+    }
+
+    /// Whether the owner's runs are worth a visit of the keeper and the levels, which costs as much as several merges.
+    fn is_worth_telling(&self, manifest: &Manifest) -> bool {
+        let settings = &self.tree.storage.settings;
+        self.compactor.own_logs.lock().are_few()
+            || manifest.runs.last().is_some_and(|run| run.is_full(settings))
+            || policy::upkeep(manifest, u64::MAX, settings).is_some()
     }
 
     /// Until when a light log is left for its owner to ask about. The owner may have died.
@@ -250,7 +278,9 @@ impl<'a> Visit<'a> {
     async fn may_lack_slots(&self, end: u64) -> Result<bool> {
         match self.partition.prove(&Trace::default()).await {
             Err(error) if error.code == Code::Corrupt => Ok(true),
-            view => Ok(view?.end() > end),
+            view => {
+                view.map(|view| view.slot(end).is_some_and(|next| next.header.written_ms <= self.asked_ms))
+            }
         }
     }
 

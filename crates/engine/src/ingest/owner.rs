@@ -424,7 +424,7 @@ impl Owner {
                 "appends come faster than this node's link to the store carries them",
             ));
         }
-        let (view, storage) = (self.partition.view(&Trace::default()).await?, &self.tree.storage);
+        let (view, storage) = (self.partition.known(), &self.tree.storage);
         let settings = &storage.settings;
         if view.tail.len() < settings.backlog_slots
             && view.tail_bytes() < settings.backlog_bytes

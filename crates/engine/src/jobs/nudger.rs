@@ -1,7 +1,7 @@
 //! Tells compact nodes where there is work.
 //!
-//! A merge costs about ten writes, however little it merges. So an owner keeps the news of its commits back while
-//! they are **light**: until there are more, or its writers seem to have stopped, or a minute has passed.
+//! An owner that merges its own logs keeps the news of its commits back until their writers seem to have stopped. One
+//! with too little memory for that also tells of them once a minute, or when they are no longer **light**.
 //!
 //! All of a node's news goes through one outbox, with one message in flight for each compact node. So however
 //! many trees there are, a compact node that is slow to answer gets less to do and not more.
@@ -16,7 +16,7 @@ use rootline_protocol::{Result, Role};
 use tokio::time::{Instant, sleep_until};
 
 use crate::base::sync::Mutex;
-use crate::base::{Backoff, Peers, Runtime, Settings};
+use crate::base::{Backoff, Peers, Runtime, Settings, Trace};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Nudge, Reply, Request, Roster, ask_from_outside};
 use crate::format::roster::{Member, MemberId, StoredRoster};
@@ -26,6 +26,9 @@ const INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(500), Duration::from_secs(2));
 /// A reader that the owner does not answer has to read each slot, and asks for this many at once.
 const LIGHT_SLOTS: usize = 256;
+/// For each log with news, an owner waits this much longer before it takes a pause for the end. So the cost of its
+/// mistakes does not grow with their number.
+const SILENCE_FOR_A_LOG: Duration = Duration::from_millis(100);
 /// The receiver reads the descriptor of each tree that a message names.
 const NUDGES_IN_A_MESSAGE: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -76,25 +79,34 @@ impl Nudger {
     pub fn nudge(&self) {
         let (settings, view) = (&self.tree.storage.settings, self.tree.partition(self.partition).known());
         let (now, silence) = (Instant::now(), self.expected_silence());
+        let merges_itself = self.tree.storage.whole_slots.is_some();
+        if !merges_itself {
+            self.tree.partition(self.partition).renew_manifest(&Trace::default());
+        }
         self.outbox.update(&self.tree, Some(self.partition), |news, is_new| {
             if is_new {
                 news.kept = Some((now, view.end().saturating_sub(1)));
             }
             let Some((since, first)) = news.kept else { return };
             let untold = &view.tail[view.tail.partition_point(|slot| slot.header.number < first)..];
-            match is_light(untold, settings) {
-                true => news.due = (now + silence).min(since + settings.longest_merge_wait),
-                false => news.release(),
+            if merges_itself {
+                news.due = now + silence.max(settings.merge_interval / 4);
+            } else if is_light(untold, settings) {
+                news.due = (now + silence).min(since + settings.longest_merge_wait);
+            } else {
+                news.release();
             }
         });
     }
 
     /// Twice the longest of the last dozen pauses or so.
     fn expected_silence(&self) -> Duration {
+        let others = self.outbox.news.lock().as_ref().map_or(0, BTreeMap::len).saturating_sub(1);
         let (last, silence) = &mut *self.rhythm.lock();
         let pause = std::mem::replace(last, Instant::now()).elapsed();
-        *silence = (*silence * 15 / 16).max(2 * pause).min(self.tree.storage.settings.longest_merge_wait);
-        *silence
+        let longest = self.tree.storage.settings.longest_merge_wait;
+        *silence = (*silence * 15 / 16).max(2 * pause).min(longest);
+        (SILENCE_FOR_A_LOG * others as u32).clamp(*silence, longest)
     }
 }
 
@@ -143,6 +155,16 @@ impl Outbox {
         }
     }
 
+    /// Tells the keeper that this owner merges the log itself, and has made runs. A nudge follows when the log falls silent.
+    pub fn tell_of_runs(&self, tree: &Tree, number: u16) {
+        if let Some(keeper) = tree.keeper(&self.membership.roster(), Role::Compact, number) {
+            self.send_once(
+                keeper.clone(),
+                Request::Runs { tree: tree.name.clone(), partition: tree.key(number) },
+            );
+        }
+    }
+
     /// Offers these members a job in the levels.
     pub fn wake(&self, tree: &Tree, members: Vec<MemberId>) {
         self.tell(&members, tree, None, 0);
@@ -161,10 +183,13 @@ impl Outbox {
     }
 
     fn send_offer(&self, member: Member, tree: &Tree, partition: Option<u16>, load: usize) {
-        let (nudge, membership) =
-            (Nudge { tree: tree.name.clone(), incarnation: tree.id, partition }, self.membership.clone());
-        let offer = Request::Offer { nudge, load };
-        self.runtime.spawn(async move { membership.messenger.ask(&member, offer, INTERVAL).await });
+        let nudge = Nudge { tree: tree.name.clone(), incarnation: tree.id, partition };
+        self.send_once(member, Request::Offer { nudge, load });
+    }
+
+    fn send_once(&self, member: Member, request: Request) {
+        let membership = self.membership.clone();
+        self.runtime.spawn(async move { membership.messenger.ask(&member, request, INTERVAL).await });
     }
 
     async fn send_news(self: Arc<Self>) {

@@ -10,7 +10,7 @@ use rootline_engine::{Node, Settings};
 use rootline_sim::bill::{Bill, Load};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
-use rootline_sim::world::World;
+use rootline_sim::world::{World, simulate};
 use rootline_sim::{Cluster, Tree, persist};
 
 use crate::kit::*;
@@ -44,8 +44,32 @@ fn an_append_to_a_light_tree_costs_compact_nodes_few_requests() {
             bill.requests_for_each_append("compact"),
             bill.requests_for_each_append("")
         );
-        assert!(bill.requests_for_each_append("compact") < 6.0, "{bill}");
+        assert!(bill.requests_for_each_append("compact") < 3.0, "{bill}");
     });
+}
+
+#[test]
+fn a_light_tree_among_many_adds_a_few_dollars_a_month() {
+    let dollars = |trees| {
+        let load = Load {
+            trees,
+            partitions: None,
+            writers: 80,
+            batch_nodes: 5,
+            batch_interval: Duration::from_secs(1),
+            forks: 0.2,
+            warmup: Duration::from_secs(30),
+            measured: Duration::from_secs(1000),
+        };
+        let bill =
+            simulate(0, |world| async move { Bill::of(&cluster_of(&world, [1, 1, 2]).await, load).await });
+        let bill = bill.unwrap_or_else(|failure| panic!("{failure}")).value;
+        println!("{bill}");
+        assert!(bill.acknowledgement(0.99) < Duration::from_millis(300));
+        bill.dollars_a_month()
+    };
+    let each = (dollars(40) - dollars(1)) / 40.0;
+    assert!(each < 3.0, "${each} for each tree");
 }
 
 #[test]

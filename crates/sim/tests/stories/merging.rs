@@ -197,7 +197,6 @@ fn an_owner_whose_cpu_is_full_leaves_its_log_to_the_compact_nodes() {
 
 /// The owner's swaps are a little slow, and its CPU is full for a while.
 #[test]
-#[should_panic(expected = "the keeper still has the log")] // A known issue.
 fn a_keeper_gives_a_busy_log_back_to_its_owner() {
     stories(0..2, |world| async move {
         let (cluster, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
