@@ -14,7 +14,8 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 use commands::{
-    bugs, causes, compare, copy, counts, demo, export, find, inspect, outcomes, path, status, trees, up,
+    bugs, causes, compare, copy, counts, demo, export, find, inspect, outcomes, path, retention, status,
+    trees, up,
 };
 use connection::{Connected, Leading};
 
@@ -70,6 +71,8 @@ enum Command {
     Trees(Connected<trees::ListArgs>),
     /// Show a tree's size and its kinds of events
     Describe(Connected<trees::DescribeArgs>),
+    /// End a tree's appends for good; it can still be read
+    Close(Connected<retention::CloseArgs>),
     /// Drop a tree for good
     Drop(Connected<trees::DropArgs>),
     /// Show the cluster's nodes, the partitions' owners and the lag
@@ -119,6 +122,7 @@ impl Command {
             Command::Diff(command) => command.run(leading, compare::diff).await,
             Command::Trees(command) => command.run(leading, trees::list).await,
             Command::Describe(command) => command.run(leading, trees::describe).await,
+            Command::Close(command) => command.run(leading, retention::close).await,
             Command::Drop(command) => command.run(leading, trees::drop).await,
             Command::Status(command) => command.run(leading, status::run).await,
             Command::Completions { shell } => print_completions(shell),

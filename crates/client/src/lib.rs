@@ -30,6 +30,7 @@ mod held;
 mod names;
 mod options;
 mod path;
+mod retention;
 mod streams;
 mod transport;
 mod writer;

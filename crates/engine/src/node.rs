@@ -38,6 +38,7 @@ use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
 use crate::store::{Cache, is_full};
 use crate::triage::Triage;
 
+mod retention;
 mod triage;
 
 /// A cheap handle. Every call is safe to cancel, and ends by itself.

@@ -22,6 +22,7 @@ pub enum Code {
     Overloaded,
     Unavailable,
     ParentPending,
+    Closed,
 }
 
 impl Code {
@@ -31,7 +32,7 @@ impl Code {
             Code::Unauthorized => 401,
             Code::Forbidden => 403,
             Code::UnknownTree | Code::UnknownNode => 404,
-            Code::Conflict | Code::SequenceGap | Code::ParentPending => 409,
+            Code::Conflict | Code::SequenceGap | Code::ParentPending | Code::Closed => 409,
             Code::TooLarge => 413,
             Code::UnknownParent => 422,
             Code::Overloaded => 429,

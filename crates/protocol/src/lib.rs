@@ -18,6 +18,7 @@ mod query;
 pub mod query_string;
 pub mod reply;
 mod reports;
+mod retention;
 mod rules;
 mod scope;
 mod signature;
@@ -40,6 +41,7 @@ pub use reports::{
     ClusterStatus, CommonAncestor, LevelStatus, MemberStatus, PartitionStatus, PathSummary, Role,
 };
 pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
+pub use retention::TreeState;
 pub use rules::{copies_target, copies_tree, parse_id, validate_node, validate_tree_name};
 pub use scope::Trees;
 pub use signature::{Rule, Rules, Signature};

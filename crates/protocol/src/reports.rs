@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{NodeId, Rows};
+use crate::{NodeId, Rows, TreeState};
 
 /// What a query cost at the object store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,6 +57,11 @@ pub struct TreeDescription {
     /// Live files: runs, levels and the log that is not merged yet.
     pub files: u64,
     pub bytes: u64,
+    #[serde(default)]
+    pub state: TreeState,
+    /// In milliseconds since 1970. Null for a tree that was created by 0.7.0 or earlier.
+    #[serde(default)]
+    pub created_ms: Option<u64>,
     /// When a writer last opened, appended to or sealed a stream, in milliseconds since 1970. Null if none has.
     #[serde(default)]
     pub last_write_ms: Option<u64>,

@@ -15,6 +15,7 @@ from rootline.errors import (
     AmbiguousKey,
     BadRequest,
     CallbackFailed,
+    Closed,
     Conflict,
     Corrupt,
     FinalError,
@@ -59,11 +60,11 @@ from rootline.writer import Writer
 
 __all__ = [
     "FOREST_SCHEMA", "NODE_SCHEMA", "AmbiguousKey", "BadRequest", "Bug", "Bugs", "CallbackFailed", "Cause",
-    "CauseEvent", "Causes", "Client", "CommonAncestor", "Conflict", "Corrupt", "Counts", "Diff", "Durable",
-    "Event", "EventLike", "FinalError", "Follower", "Forbidden", "Fork", "Group", "IncompleteReply",
-    "LevelStatus", "Mark", "MemberStatus", "Outcomes", "Overloaded", "ParentPending", "PartitionStatus",
-    "PathSummary", "Project", "RetryableError", "RootlineError", "SearchPage", "SequenceGap", "TlsError",
-    "TooLarge", "Tree", "TreeDescription", "TreeStatus", "TurningPoint", "Unauthorized", "Unavailable",
-    "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent", "UnknownTree", "Writer",
-    "events", "since", "summary",
+    "CauseEvent", "Causes", "Client", "Closed", "CommonAncestor", "Conflict", "Corrupt", "Counts", "Diff",
+    "Durable", "Event", "EventLike", "FinalError", "Follower", "Forbidden", "Fork", "Group",
+    "IncompleteReply", "LevelStatus", "Mark", "MemberStatus", "Outcomes", "Overloaded", "ParentPending",
+    "PartitionStatus", "PathSummary", "Project", "RetryableError", "RootlineError", "SearchPage",
+    "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription", "TreeStatus", "TurningPoint",
+    "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning", "UnknownNode", "UnknownParent",
+    "UnknownTree", "Writer", "events", "since", "summary",
 ]  # fmt: skip

@@ -66,8 +66,7 @@ class Client:
 
     def drop_tree(self, name: str) -> None:
         """Deletes the tree that has this name now. However late a request arrives, it drops no later one."""
-        path = f"/v1/trees/{self.tree(name).name}"
-        incarnation = self._transport.json("GET", f"{path}/incarnation")["incarnation"]
+        path, incarnation = self._identify(name)
         setbacks: list[RetryableError] = []
         request = Request("DELETE", path, {"incarnation": incarnation})
         try:
@@ -75,6 +74,11 @@ class Client:
         except UnknownTree:
             if not setbacks:  # Otherwise an earlier attempt may have dropped it and lost its reply.
                 raise
+
+    def close_tree(self, name: str) -> None:
+        """Ends the tree's appends for good. It keeps what was acknowledged, and new nodes raise `Closed`."""
+        path, incarnation = self._identify(name)
+        self._transport.json("POST", f"{path}/close", incarnation=incarnation)
 
     def trees(self) -> list[str]:
         return list(self._transport.json("GET", "/v1/trees")["trees"])
@@ -87,6 +91,11 @@ class Client:
     def close(self) -> None:
         """Closes idle connections."""
         self._transport.close()
+
+    def _identify(self, name: str) -> tuple[str, str]:
+        """The tree's path, and the incarnation that keeps a late request from a later tree of its name."""
+        path = f"/v1/trees/{self.tree(name).name}"
+        return path, self._transport.json("GET", f"{path}/incarnation")["incarnation"]
 
     def __enter__(self) -> Self:
         return self

@@ -99,6 +99,12 @@ class Conflict(FinalError):
     code = "conflict"
 
 
+class Closed(FinalError):
+    """The tree takes no more nodes."""
+
+    code = "closed"
+
+
 class Corrupt(FinalError):
     code = "corrupt"
 

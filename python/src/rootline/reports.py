@@ -33,6 +33,9 @@ class TreeDescription:
     pack_lag_s: float
     #: When a writer last wrote to it, in milliseconds since 1970.
     last_write_ms: int | None = None
+    #: `None` for a tree that was created by 0.7.0 or earlier.
+    created_ms: int | None = None
+    state: Literal["open", "closing", "closed"] = "open"
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,7 @@ pub mod import;
 pub mod inspect;
 pub mod outcomes;
 pub mod path;
+pub mod retention;
 pub mod status;
 pub mod trees;
 pub mod up;

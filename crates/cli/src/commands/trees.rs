@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use indicatif::{HumanBytes, HumanCount};
 use rootline_client::Client;
 use rootline_protocol::json::TreeList;
-use rootline_protocol::{Code, TreeDescription};
+use rootline_protocol::{Code, TreeDescription, TreeState};
 
 use crate::output::{ReportFormat, note, print, print_headed, print_json, print_table, seconds};
 
@@ -17,7 +17,7 @@ const DESCRIPTIONS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct ListArgs {
-    /// Also show each tree's size, and when it was last written to
+    /// Also show each tree's size, creation, last write and state
     #[arg(short, long)]
     long: bool,
     #[arg(short, long, default_value = "text")]
@@ -42,8 +42,8 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
     let (mut listed, mut failure) = (Vec::new(), None);
     while let Some((description, name)) = descriptions.next().await {
         match description {
-            Ok(TreeDescription { nodes, bytes, last_write_ms, .. }) => {
-                listed.push(Listed { name, nodes, bytes, last_write_ms })
+            Ok(TreeDescription { nodes, bytes, created_ms, last_write_ms, state, .. }) => {
+                listed.push(Listed { name, nodes, bytes, created_ms, last_write_ms, state })
             }
             Err(error) if error.code == Code::UnknownTree => {}
             Err(error) if error.is_retryable() => return Err(error.at(name).into()),
@@ -54,15 +54,27 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
         }
     }
     let row = |tree: &Listed| {
-        let time = tree.last_write_ms.and_then(|ms| DateTime::from_timestamp_secs((ms / 1000) as i64));
-        let time = time.map_or("-".to_owned(), |time| format!("{time:?}"));
-        [tree.name.clone(), HumanCount(tree.nodes).to_string(), HumanBytes(tree.bytes).to_string(), time]
+        let (nodes, size) = (HumanCount(tree.nodes).to_string(), HumanBytes(tree.bytes).to_string());
+        [
+            tree.name.clone(),
+            nodes,
+            size,
+            time(tree.created_ms),
+            time(tree.last_write_ms),
+            tree.state.name().into(),
+        ]
     };
+    let titles = ["tree", "nodes", "size", "created", "last write", "state"];
     match format {
-        ReportFormat::Text => print_headed(["tree", "nodes", "size", "last write"], listed.iter().map(row))?,
+        ReportFormat::Text => print_headed(titles, listed.iter().map(row))?,
         ReportFormat::Json => print_json(&serde_json::json!({"trees": listed}))?,
     }
     failure.map_or(Ok(()), |error| Err(error.into()))
+}
+
+fn time(unix_ms: Option<u64>) -> String {
+    let time = unix_ms.and_then(|ms| DateTime::from_timestamp_secs((ms / 1000) as i64));
+    time.map_or("-".to_owned(), |time| format!("{time:?}"))
 }
 
 #[derive(serde::Serialize)]
@@ -70,7 +82,9 @@ struct Listed {
     name: String,
     nodes: u64,
     bytes: u64,
+    created_ms: Option<u64>,
     last_write_ms: Option<u64>,
+    state: TreeState,
 }
 
 #[derive(clap::Args)]
@@ -93,6 +107,8 @@ pub async fn describe(client: Client, DescribeArgs { tree, format }: DescribeArg
         ("partitions", description.partitions.to_string()),
         ("files", HumanCount(description.files).to_string()),
         ("size", HumanBytes(description.bytes).to_string()),
+        ("created", time(description.created_ms)),
+        ("state", description.state.name().into()),
         ("merge lag", seconds(description.merge_lag_s)),
         ("pack lag", seconds(description.pack_lag_s)),
     ];

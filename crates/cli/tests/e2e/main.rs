@@ -22,5 +22,6 @@ mod outputs;
 mod processes;
 mod reads;
 mod real_trees;
+mod retention;
 mod support;
 mod trees;

@@ -110,9 +110,11 @@ async fn a_long_listing_has_each_trees_size_and_last_write() {
     program.ok(&["import", "full", "t.csv"]).await;
     let list = async || program.json(&["trees", "--long"]).await["trees"].take();
     let before = list().await;
+    let created_ms = before[0]["created_ms"].as_u64().unwrap();
     assert_eq!(
         before[0],
-        serde_json::json!({"name": "empty", "nodes": 0, "bytes": 0, "last_write_ms": null})
+        json!({"name": "empty", "nodes": 0, "bytes": 0, "last_write_ms": null, "created_ms": created_ms,
+               "state": "open"})
     );
     assert!(before[1]["nodes"] == 2 && before[1]["bytes"].as_u64() > Some(0), "{before}");
 

@@ -1,43 +1,88 @@
-//! Stops every writer of a dropped tree's partition, however damaged that is.
+//! Ends a tree's appends for good. Anyone may finish a close that was interrupted.
+//!
+//! 1. The descriptor says `Closing`. A takeover reads it after it has sealed its manifest, and then gives up.
+//! 2. In each partition the open epoch is ended, and the seal of any takeover that read the descriptor too early is broken.
+//! 3. The descriptor says `Closed`.
 
 use std::sync::Arc;
 
-use rootline_protocol::{Code, Result};
+use futures::future::try_join_all;
+use itertools::Itertools;
+use rootline_macros::boxed;
+use rootline_protocol::{Code, Error, Result};
 
 use super::Tree;
 use crate::base::Trace;
-use crate::format::manifest::Manifest;
-use crate::format::record::Record;
-use crate::lsm::Partition;
+use crate::format::life::Appends;
 
-/// Returns how many streams formats 1 and 2 have counted in it.
-pub async fn close(tree: &Arc<Tree>, number: u16) -> Result<u32> {
-    let (partition, is_dropped) = (tree.partition(number), || tree.clone().confirm_dropped());
-    let is_damage = |outcome: Result<()>| match outcome {
-        Err(error) if error.code == Code::Corrupt => Ok(true),
-        outcome => outcome.map(|()| false),
-    };
-    let mut is_damaged = is_damage(partition.prove_even_if_closed(&Trace::default()).await.map(drop))?;
-    let streams = partition.known().streams();
-    is_dropped().await?;
-    if is_damage(partition.close(is_dropped).await)? {
-        close_manifest(tree, &partition).await?;
-        is_damaged = true;
+impl Tree {
+    /// Also if that has only begun. It goes by what this node has heard.
+    pub fn is_closed(&self) -> bool {
+        self.life().appends != Appends::Open
     }
-    partition.stop_writers(is_damaged).await.map(|()| streams)
+
+    pub fn closed(&self) -> Error {
+        closed(&self.name)
+    }
+
+    /// As [`Self::confirm`], and the tree must take appends.
+    pub async fn confirm_open(self: Arc<Self>) -> Result<()> {
+        self.clone().confirm().await?;
+        // guard takeovers-of-closed-trees: if $ && false
+        if self.is_closed() { Err(self.closed()) } else { Ok(()) }
+    }
+
+    #[boxed]
+    pub async fn begin_close(&self) -> Result<()> {
+        self.change(|descriptor| {
+            descriptor.life.appends = descriptor.life.appends.max(Appends::Closing);
+            Ok(())
+        })
+        .await
+    }
+
+    /// Steps 2 and 3. Every writer of the tree may ask for this at once, so a node's callers take turns.
+    #[boxed]
+    pub async fn finish_close(&self) -> Result<()> {
+        let _turn = self.closing.lock().await;
+        match self.life().appends {
+            Appends::Open => {
+                return Err(Error::unavailable("the store has gone back to before the tree was closed"));
+            }
+            Appends::Closing => self.end_epochs().await?,
+            Appends::Closed => return Ok(()),
+        }
+        self.change(|descriptor| {
+            if descriptor.life.appends == Appends::Open {
+                return Err(self.has_gone_back());
+            }
+            descriptor.life.appends = Appends::Closed;
+            Ok(())
+        })
+        .await
+    }
+
+    /// Step 2.
+    pub async fn end_epochs(&self) -> Result<()> {
+        assert!(self.is_closed(), "only then can no epoch follow");
+        let end = async |number| {
+            let partition = self.partition(number);
+            partition.reload_manifest(&Trace::default()).await?;
+            let log = &partition.known().manifest.log.clone();
+            // Ending an epoch replaces the seal too.
+            // guard seals-of-closed-trees: if $ && false
+            if log.open().is_none() {
+                partition.break_seal(log.seal).await?;
+            }
+            while let Some(open) = partition.known().manifest.log.open().copied() {
+                partition.end_epoch(open.epoch.id).await?;
+            }
+            Ok(())
+        };
+        try_join_all((0..self.partition_count()).map(end).collect_vec()).await.map(drop)
+    }
 }
 
-/// For one that is damaged, lost or has gone back. Versions rise more slowly than the clock, so nodes that have
-/// seen any other take this one.
-async fn close_manifest(tree: &Arc<Tree>, partition: &Partition) -> Result<()> {
-    let (storage, path) = (&partition.storage, partition.key.manifest());
-    loop {
-        let found = storage.store.examine(&path, |bytes| Manifest::decode(&bytes)).await?;
-        let manifest = found.content.clone().unwrap_or_default();
-        let closed = Manifest { version: storage.runtime.unix_ms(), closed: true, ..manifest };
-        tree.clone().confirm_dropped().await?;
-        if manifest.closed || storage.store.replace(&path, found, closed.encode()).await? {
-            return Ok(());
-        }
-    }
+pub fn closed(name: &str) -> Error {
+    Code::Closed.error(format!("the tree {name} is closed, and takes no more nodes"))
 }

@@ -89,7 +89,7 @@ impl Catalog {
             .await
     }
 
-    /// Runs `operation`, and again if the tree turns out to have been replaced or to have grown.
+    /// Runs `operation`, and again if the tree turns out to have been replaced, or its descriptor to have changed.
     pub async fn with_tree<T, F: Future<Output = Result<T>>>(
         self: &Arc<Self>,
         name: &str,
@@ -99,7 +99,7 @@ impl Catalog {
     ) -> Result<T> {
         let mut tree = self.open(name, trace).await?;
         loop {
-            let banks = tree.bank_count();
+            let seen = (tree.id, tree.bank_count(), tree.life());
             let (result, mut newest) = match freshness {
                 Freshness::Refusals => (operation(tree.clone()).await, None),
                 Freshness::All => {
@@ -113,7 +113,7 @@ impl Catalog {
                 newest = Some(self.reopen(name, trace).await?);
             }
             match newest {
-                Some(newest) if newest.id != tree.id || newest.bank_count() != banks => tree = newest,
+                Some(newest) if (newest.id, newest.bank_count(), newest.life()) != seen => tree = newest,
                 _ => return self.storage.runtime.unless_stopped().and(result),
             }
         }

@@ -12,14 +12,16 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use rootline_protocol::{Code, Error, Result, copies_tree, limits};
 
-use super::closing::close;
+use super::closing::closed;
 use super::damaged::give_up_if_damaged;
+use super::dropping::close;
 use super::used_names::load_descriptor;
 use super::{Tree, note_name, unknown_tree};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::BANKS;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
+use crate::format::life::{Appends, Life};
 use crate::format::names;
 use crate::lsm::Storage;
 
@@ -47,12 +49,14 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>) -> 
                 descriptor.current = Incarnation { id: storage.runtime.random(), partitions: 0 };
                 descriptor.salt = descriptor.current.id;
                 descriptor.restores.clear();
+                descriptor.life = Life { created_ms: Some(storage.runtime.unix_ms()), ..Life::default() };
                 descriptor.banks = descriptor.banks.successor();
                 if descriptor.version == 0 {
                     descriptor.banks.first = storage.runtime.random() as u16 % BANKS;
                 }
                 descriptor.grow_to(wanted.unwrap_or(1));
-            } else if descriptor.state == State::Live {
+            } else if descriptor.state == State::Live && Some(descriptor.current.partitions) < wanted {
+                unless_closed(descriptor, name)?;
                 descriptor.grow_to(wanted.unwrap_or(0));
             }
             Ok(())
@@ -73,7 +77,7 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>) -> 
 
 /// Gives a tree `wanted` partitions, or as many as there are banks for.
 pub async fn grow(tree: &Tree, wanted: u16) -> Result<()> {
-    change_live(tree, |descriptor| descriptor.grow_to(wanted)).await
+    change_open(tree, |descriptor| descriptor.grow_to(wanted)).await
 }
 
 /// Makes sure that the partition has a newer bank than the `full` one.
@@ -83,7 +87,7 @@ pub async fn add_bank(tree: &Tree, partition: u16, full: u16) -> Result<()> {
             banks.partitions.push(partition);
         }
     };
-    change_live(tree, add).await?;
+    change_open(tree, add).await?;
     if tree.newest_bank(partition) == full {
         return Err(Code::TooLarge.error("the tree has used all its streams; go on in another tree"));
     }
@@ -94,18 +98,28 @@ fn lost_descriptor(name: &str) -> Error {
     Fault::Missing(names::descriptor(name).into()).into()
 }
 
-async fn change_live(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()> {
-    let change = |descriptor: &mut Descriptor| {
-        if descriptor.version == 0 {
-            return Err(lost_descriptor(&tree.name));
-        } else if descriptor.state != State::Live || descriptor.current.id != tree.id {
-            return Err(unknown_tree(&tree.name));
-        }
-        change(descriptor);
+fn unless_closed(descriptor: &Descriptor, name: &str) -> Result<()> {
+    if descriptor.life.appends == Appends::Open { Ok(()) } else { Err(closed(name)) }
+}
+
+async fn change_open(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()> {
+    tree.change(|descriptor| unless_closed(descriptor, &tree.name).map(|()| change(descriptor))).await
+}
+
+impl Tree {
+    /// Swaps the descriptor, if it has this incarnation.
+    pub async fn change(&self, change: impl Fn(&mut Descriptor) -> Result<()>) -> Result<()> {
+        let change = |descriptor: &mut Descriptor| {
+            if descriptor.version == 0 {
+                return Err(lost_descriptor(&self.name));
+            } else if descriptor.state != State::Live || descriptor.current.id != self.id {
+                return Err(unknown_tree(&self.name));
+            }
+            change(descriptor)
+        };
+        self.learn(&self.storage.store.swap(&names::descriptor(&self.name), change).await?);
         Ok(())
-    };
-    tree.learn(&tree.storage.store.swap(&names::descriptor(&tree.name), change).await?);
-    Ok(())
+    }
 }
 
 /// Step 1. Returns the descriptor for [`finish_drop`]. With `only`, any other incarnation is as good as absent.
@@ -118,13 +132,13 @@ pub async fn begin_drop(storage: &Storage, name: &str, only: Option<u64>) -> Res
         },
         found => found?,
     };
-    if found.state == State::Absent || only.is_some_and(|only| only != found.current.id) {
+    if found.state == State::Absent || only.is_some_and(|only| !found.is_or_was(only)) {
         return Err(unknown_tree(name));
     }
     let change = |descriptor: &mut Descriptor| {
         if descriptor.version == 0 {
             return Err(lost_descriptor(name));
-        } else if descriptor.state == State::Live && descriptor.current.id == found.current.id {
+        } else if descriptor.state == State::Live && descriptor.is_or_was(found.current.id) {
             descriptor.state = State::Dropping;
         }
         Ok(())

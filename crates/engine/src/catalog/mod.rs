@@ -1,11 +1,12 @@
-//! Trees: the `directory` leads from a name to its `tree`, `lifecycle` creates and drops one, and `closing`
-//! stops a dropped one's writers. A `snapshot` is a whole tree at one moment,
-//! and `ties` show if that lacks a parent.
+//! Trees: the `directory` leads from a name to its `tree`, `lifecycle` creates and drops one, and `dropping`
+//! stops a dropped one's writers. `closing` ends the appends of one that stays. A `snapshot` is a whole tree at one
+//! moment, and `ties` show if that lacks a parent.
 
 mod bulk;
 mod closing;
 mod damaged;
 mod directory;
+mod dropping;
 mod latest;
 pub mod lifecycle;
 mod snapshot;

@@ -25,6 +25,7 @@ use crate::format::block::Head;
 use crate::format::descriptor::{Banks, Descriptor, State};
 use crate::format::file::BlockEntry;
 use crate::format::levels::LevelsManifest;
+use crate::format::life::Life;
 use crate::format::names::{self, Folder, PartitionKey};
 use crate::format::roster::Member;
 use crate::lsm::{Partition, Storage, View};
@@ -45,6 +46,9 @@ pub struct Tree {
     restores: Vec<Vec<u64>>,
     pub levels_manifest: Arc<Latest<LevelsManifest>>,
     size: RwLock<Size>,
+    /// With the version of the descriptor that it is from.
+    life: RwLock<(u64, Arc<Life>)>,
+    pub(super) closing: tokio::sync::Mutex<()>,
     pub(super) spread: Spread,
     doubt: Mutex<Doubt>,
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
@@ -89,6 +93,8 @@ impl Tree {
             first_stream: descriptor.first_stream,
             restores: descriptor.restores.clone(),
             size: Size::of(descriptor).into(),
+            life: RwLock::new((descriptor.version, descriptor.life.clone().into())),
+            closing: Default::default(),
             spread: Spread::default(),
             doubt: Mutex::default(),
             partitions: RwLock::default(),
@@ -142,7 +148,16 @@ impl Tree {
         if is_live && descriptor.banks.partitions.len() > size.banks.partitions.len() {
             *size = Size::of(descriptor);
         }
+        let mut life = self.life.write();
+        if is_live && descriptor.version > life.0 {
+            *life = (descriptor.version, descriptor.life.clone().into());
+        }
         is_live
+    }
+
+    /// As of the newest descriptor that this node has seen.
+    pub fn life(&self) -> Arc<Life> {
+        self.life.read().1.clone()
     }
 
     /// Rereads the descriptor to learn of growth, and says whether this incarnation is still live.

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::life::Life;
 use super::record::{Record, Versioned, framed};
 use super::{after_header, upgrade};
 use crate::base::id::{self, BANKS};
@@ -21,9 +22,11 @@ pub struct Descriptor {
     pub banks: Banks,
     /// Of the levels and the index rows. It is the id of the current incarnation, or of the one that it was restored from.
     pub salt: u64,
-    /// Where each partition's log ended, at each restore that the tree has come through. They follow the rest if there are any.
+    /// Where each partition's log ended, at each restore that the tree has come through. These two follow the rest.
     #[serde(skip)]
     pub restores: Vec<Vec<u64>>,
+    #[serde(skip)]
+    pub life: Life,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,6 +81,11 @@ impl Banks {
 }
 
 impl Descriptor {
+    /// Whether this is the current incarnation, or one that it was pruned from.
+    pub fn is_or_was(&self, id: u64) -> bool {
+        self.current.id == id || self.life.pruned.iter().any(|pruned| pruned.replaced == id)
+    }
+
     /// Adds partitions, each with a bank, until there are `wanted` or no bank is left.
     pub fn grow_to(&mut self, wanted: u16) {
         let added = self.current.partitions..wanted.min(self.current.partitions + self.banks.unused());
@@ -88,13 +96,10 @@ impl Descriptor {
 
 impl Record for Descriptor {
     const MAGIC: [u8; 4] = *b"RLTR";
-    const VERSION: u16 = 4;
+    const VERSION: u16 = 8;
 
     fn encode(&self) -> Bytes {
-        match self.restores.is_empty() {
-            true => self.encode_as(Self::VERSION),
-            false => framed(Self::MAGIC, Self::VERSION, &(self, &self.restores)),
-        }
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.restores, &self.life))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -107,8 +112,13 @@ impl Record for Descriptor {
         }
         if is_before(4) {
             descriptor.salt = descriptor.current.id;
-        } else if let (_, restores @ [_, ..]) = postcard::take_from_bytes::<Descriptor>(fields).ok()? {
-            descriptor.restores = postcard::from_bytes(restores).ok()?;
+            return Some(descriptor);
+        }
+        let (_, rest) = postcard::take_from_bytes::<Descriptor>(fields).ok()?;
+        if !is_before(8) {
+            (descriptor.restores, descriptor.life) = postcard::from_bytes(rest).ok()?;
+        } else if !rest.is_empty() {
+            descriptor.restores = postcard::from_bytes(rest).ok()?;
         }
         Some(descriptor)
     }
@@ -123,16 +133,47 @@ impl Versioned for Descriptor {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format::life::{Appends, Idle, KeptKinds, Policy, Pruned, Pruning, Sizes, Step};
 
     #[test]
     fn restores_follow_the_fields_of_format_6() {
         let plain = Descriptor { version: 3, state: State::Live, salt: 7, ..Descriptor::default() };
         let restored = Descriptor { restores: vec![vec![5], vec![9, 300]], ..plain.clone() };
-        let (earlier, later) = (plain.encode(), restored.encode());
-        assert_eq!(
-            unframe(&later).unwrap(),
-            [unframe(&earlier).unwrap(), &[2, 1, 5, 2, 9, 0xac, 2]].concat()
-        );
+        let earlier = plain.encode_as(4);
+        let later = framed(Descriptor::MAGIC, 4, &(&plain, [2u8, 1, 5, 2, 9, 0xac, 2]));
         assert_eq!([Descriptor::decode(&earlier), Descriptor::decode(&later)], [Some(plain), Some(restored)]);
+    }
+
+    #[test]
+    fn the_bytes_of_format_8_stay_as_they_are() {
+        let keep = KeptKinds([("a".to_owned(), 9)].into());
+        let sizes = Sizes { nodes_before: 11, nodes_kept: 12, bytes_before: 13, bytes_kept: 14 };
+        let steps: [(Step, &[u8]); 5] = [
+            (Step::Requested, &[0]),
+            (Step::Copying { leader: 21, staged: 22 }, &[1, 21, 22]),
+            (Step::Copied { staged: 22, sizes, seal: 23 }, &[2, 22, 11, 12, 13, 14, 23]),
+            (Step::Counted(sizes), &[3, 11, 12, 13, 14]),
+            (Step::Failed { is_damage: true, message: "x".into() }, &[4, 1, 1, b'x']),
+        ];
+        for (step, of_step) in steps {
+            let life = Life {
+                created_ms: Some(5),
+                appends: Appends::Closed,
+                policy: Some(Policy { after_ms: 6, keep: None, idle: Idle { nodes: 7, ms: 8 } }),
+                pruning: Some(Pruning { keep: keep.clone(), is_dry_run: false, step }),
+                pruned: vec![Pruned { replaced: 10, keep: keep.clone(), sizes, unix_ms: 15 }],
+            };
+            let descriptor =
+                Descriptor { version: 3, restores: vec![vec![4]], life, ..Descriptor::default() };
+            let parts: [&[u8]; 5] = [
+                b"RLTR\x08\0",
+                &[3, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 4],
+                &[1, 5, 2, 1, 6, 0, 7, 8, 1, 1, 1, b'a', 9, 0],
+                of_step,
+                &[1, 10, 1, 1, b'a', 9, 11, 12, 13, 14, 15],
+            ];
+            assert_eq!(unframe(&descriptor.encode()).unwrap(), parts.concat());
+            assert_eq!(Descriptor::decode(&descriptor.encode()), Some(descriptor));
+        }
     }
 }

@@ -13,6 +13,7 @@ pub mod inspect;
 pub mod jobs;
 pub mod keys;
 pub mod levels;
+pub mod life;
 pub mod log_end;
 pub mod manifest;
 pub mod names;

@@ -5,6 +5,7 @@
 //! its request. `numbering` opens streams, and `growth` adds partitions.
 
 mod build;
+mod closed;
 mod growth;
 mod hand_over;
 mod named;
@@ -14,6 +15,7 @@ mod parents;
 mod pieces;
 #[cfg(test)]
 mod races;
+mod resend;
 mod room;
 mod route;
 mod slow;

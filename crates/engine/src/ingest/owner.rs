@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, join, try_join, try_join_all, try_join3};
+use futures::future::{BoxFuture, join, try_join_all, try_join3};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
@@ -22,6 +22,7 @@ use super::growth::Growth;
 use super::numbering::Numbering;
 use super::parents::{Ancestries, Parents, outside_parents};
 use super::pieces::{Entry, Pieces};
+use super::resend;
 use super::room::Room;
 use super::slow::{Change, SlowChanges};
 use super::stream::{Stream, Turn, Waited};
@@ -35,8 +36,6 @@ use crate::lsm::Partition;
 
 /// A partition that knows more streams than one for each of these bytes of memory forgets them much sooner.
 const MEMORY_PER_STREAM: u64 = 64 << 10;
-/// A resend is compared with up to this many saved blocks at once.
-const COMPARISONS_IN_FLIGHT: usize = 32;
 
 pub struct Owner {
     pub tree: Arc<Tree>,
@@ -65,7 +64,7 @@ impl Owner {
         let take_over = async {
             loop {
                 let tenure = partition
-                    .take_over(|| tree.clone().confirm())
+                    .take_over(|| tree.clone().confirm_open())
                     .await?
                     .ok_or_else(|| unknown_tree(&tree.name))?;
                 // Epochs fill a partition that was cut back to before a restore, or its next pieces would count as restored.
@@ -374,48 +373,11 @@ impl Owner {
     /// Succeeds if these `ids` of the batch, which are saved or queued, are saved with the same content.
     async fn compare_with_saved(&self, batch: &Batch, ids: Range<NodeId>) -> Result<()> {
         self.pieces.barrier().await?;
-        self.compare_in_parts(batch, ids, COMPARISONS_IN_FLIGHT).await
-    }
-
-    /// Only a block tells where the next begins. So what is left is halved for as long as it seems to hold several.
-    fn compare_in_parts<'a>(
-        &'a self,
-        batch: &'a Batch,
-        mut ids: Range<NodeId>,
-        parts: usize,
-    ) -> BoxFuture<'a, Result<()>> {
-        Box::pin(async move {
-            while !ids.is_empty() {
-                let block = self.compare_with_block(batch, ids.clone()).await?;
-                ids.start = block.end.min(ids.end);
-                if parts > 1 && ids.end - ids.start > block.end - block.start {
-                    let middle = ids.start.midpoint(ids.end);
-                    let [first, second] = [ids.start..middle, middle..ids.end]
-                        .map(|half| self.compare_in_parts(batch, half, parts / 2));
-                    return try_join(first, second).await.map(drop);
-                }
-            }
-            Ok(())
-        })
-    }
-
-    /// Compares as many of `ids` as the block of the first holds, and returns that block's ids.
-    async fn compare_with_block(&self, batch: &Batch, ids: Range<NodeId>) -> Result<Range<NodeId>> {
-        let (first, trace) = (ids.start, &Trace::default());
-        let Some(head) = self.partition.head(first, trace).await? else {
+        match resend::is_saved(&self.partition, batch, ids.clone()).await? {
+            true => Ok(()),
             // Ids before a stream's first are not its own.
-            return self.first_id_of(first).await.and(Err(broken_links(first)));
-        };
-        let parents = head.topology.parents().ok_or_else(|| broken_links(first))?;
-        let saved = self.partition.payloads(first, &head, trace).await?;
-        for (id, position) in (first..).zip(saved.positions(first..ids.end.min(head.ids().end))) {
-            let sent = (id - batch.first_id) as usize;
-            let same_parent = parents[(id - head.ids().start) as usize] == batch.parents[sent];
-            if !same_parent || saved.payloads.get(position) != batch.payloads.get(sent) {
-                return Err(Code::Conflict.error(format!("node {id} is already saved with other content")));
-            }
+            false => self.first_id_of(ids.start).await.and(Err(broken_links(ids.start))),
         }
-        Ok(head.ids().start..head.ids().end.min(saved.ids.end))
     }
 
     async fn check_backlog(&self) -> Result<()> {

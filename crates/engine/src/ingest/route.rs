@@ -24,7 +24,14 @@ const COMMAND_WORK: usize = 32 << 10;
 
 impl Ingest {
     pub async fn route(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<Routed<NodeId>> {
-        in_time(self.follow_owner(tree, command)).await
+        if !tree.is_closed() {
+            match in_time(self.follow_owner(tree.clone(), command.clone())).await {
+                // The owner has heard of it first.
+                Err(error) if error.code == Code::Closed => tree.clone().confirm().await?,
+                outcome => return outcome,
+            }
+        }
+        in_time(self.answer_if_saved(&tree, &command)).await
     }
 
     async fn follow_owner(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<Routed<NodeId>> {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootline_protocol::{LevelStatus, PartitionStatus, Result, Role, TreeDescription, TreeStatus};
+use rootline_protocol::{LevelStatus, PartitionStatus, Result, Role, TreeDescription, TreeState, TreeStatus};
 
 use super::{Queries, kinds};
 use crate::base::Trace;
@@ -12,12 +12,15 @@ use crate::cluster::Roster;
 use crate::format::file::SlotKind;
 use crate::format::jobs::Claim;
 use crate::format::levels::{Level, LevelsManifest, Work};
+use crate::format::life::Appends;
 use crate::format::tally::Tally;
 use crate::levels;
 use crate::lsm::View;
 
 pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription> {
     let admission = queries.plain.scans.admission();
+    // First, so that the counts of a closed tree are final.
+    let life = tree.life();
     let (views, levels) = prove_with_levels(&tree, trace).await?;
     tree.check_ties(&views, &Cut::of(&views), trace).await?;
     let (views, kinds) = kinds::count(&queries.plain, &admission, &tree, &views, trace).await?;
@@ -30,6 +33,12 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         partitions: tree.partition_count(),
         files: levels.files() + views.iter().map(|view| stored(view).0).sum::<u64>(),
         bytes: levels.bytes() + views.iter().map(|view| stored(view).1).sum::<u64>(),
+        state: match life.appends {
+            Appends::Open => TreeState::Open,
+            Appends::Closing => TreeState::Closing,
+            Appends::Closed => TreeState::Closed,
+        },
+        created_ms: life.created_ms,
         last_write_ms: views.iter().map(|view| last_write_ms(view)).max().filter(|&ms| ms > 0),
         merge_lag_s,
         pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),

@@ -14,6 +14,7 @@ mod proofs;
 mod queries;
 mod refusal;
 mod repeats;
+mod retention;
 mod trees;
 mod unread;
 mod web;
@@ -51,6 +52,7 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(trees::create_tree, trees::describe_tree, trees::drop_tree))
         .routes(routes!(trees::tree_status))
         .routes(routes!(trees::incarnation))
+        .routes(routes!(retention::close))
         .routes(routes!(proofs::prove))
         .routes(routes!(proofs::vouch))
         .routes(routes!(queries::path))

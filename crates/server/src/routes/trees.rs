@@ -11,6 +11,7 @@ use serde::Serialize;
 use super::call::Call;
 use super::openapi::TreeName;
 use super::refusal::Reply;
+use super::retention::Only;
 use crate::tokens::Right;
 
 /// The reply of a call that has nothing to say: `{}`.
@@ -89,13 +90,13 @@ pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
 /// Needs the admin right. Appends stop at once, reads within 10 s, and the name can be used again.
 #[utoipa::path(
     delete, path = "/v1/trees/{tree}", tag = "trees",
-    params(TreeName, ("incarnation" = Option<Incarnation>, Query, description = "Any other is left alone, and gives 404")),
+    params(TreeName, Only),
     responses((status = 200, body = Done))
 )]
 pub async fn drop_tree(call: Call) -> Reply<Json<Done>> {
     let node = call.node(Right::Admin)?;
-    let only = query_string::parse_incarnation(call.query())?;
-    call.audited("drop", node.drop_tree(call.tree()?, only.map(|Incarnation(number)| number))).await?;
+    let Only { incarnation } = Only::of(&call)?;
+    call.audited("drop", node.drop_tree(call.tree()?, incarnation)).await?;
     Ok(Json(Done {}))
 }
 

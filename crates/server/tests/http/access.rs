@@ -56,6 +56,7 @@ async fn each_route_takes_exactly_the_tokens_that_it_should() {
         (Method::GET, "/v1/status", readers),
         (Method::GET, "/metrics", readers),
         (Method::GET, "/openapi.json", readers),
+        (Method::POST, "/v1/trees/t/close", admins),
         (Method::DELETE, "/v1/trees/t", admins),
         (Method::POST, "/v1/peer", &[]),
         (Method::POST, "/v1/peer/proof/t", &[]),

@@ -6,6 +6,7 @@
 mod across;
 mod bugs;
 mod reads;
+mod retention;
 mod writes;
 
 use std::fmt::Debug;
@@ -142,9 +143,10 @@ impl Tree {
         &self.cluster.world.dice
     }
 
-    async fn administer<F>(&self, what: &str, request: impl Fn(Node) -> F) -> Result<()>
+    async fn administer<T, F>(&self, what: &str, request: impl Fn(Node) -> F) -> Result<T>
     where
-        F: Future<Output = Result<()>> + Send + 'static,
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
     {
         persist(|| async {
             self.request(&self.cluster.any(), what, &request)

@@ -10,7 +10,7 @@ impl Tree {
     pub async fn open_stream(&self, via: &str) -> Result<NodeId> {
         let name = self.name;
         let (_, reply) = self.request(via, "open", |node| async move { node.open_stream(name).await }).await;
-        let first_id = reply.map_err(|error| self.excuse(error, false, "open"))?.value;
+        let first_id = reply.map_err(|error| self.excuse_if_closed(error, "open"))?.value;
         if !self.is_live() {
             return Err(Code::UnknownTree.error("the stream may belong to the name's next tree"));
         }
@@ -44,6 +44,10 @@ impl Tree {
                 let deserved = !model.was_saved(ids.end - 1, began.moment)
                     && match error.code {
                         Code::Conflict => model.stream_of(ids.start).seal_requested,
+                        Code::Closed => {
+                            model.stream_of(ids.start).refused.insert(ids.end - 1);
+                            model.close_requested && !model.was_saved(ids.end - 1, model.now())
+                        }
                         // An earlier node of the same stream is a good parent even while it is in flight.
                         Code::UnknownParent => error.parent.is_some_and(|parent| {
                             ids.clone().any(|id| model[id].parent == Some(parent))
@@ -64,7 +68,7 @@ impl Tree {
         match self.send(via, batch).await.1 {
             Ok(_) => panic!("{ids:?} was acknowledged, but deserves {expected:?}"),
             Err(error) if error.code == expected => Ok(error),
-            Err(error) => Err(self.excuse(error, false, ("append", ids, expected))),
+            Err(error) => Err(self.excuse_if_closed(error, ("append", ids, expected))),
         }
     }
 
@@ -85,6 +89,11 @@ impl Tree {
             model.learn_saved(next_id - 1);
         }
         Ok(next_id)
+    }
+
+    fn excuse_if_closed(&self, error: Error, what: impl std::fmt::Debug) -> Error {
+        let is_closed = error.code == Code::Closed && self.model.lock().close_requested;
+        self.excuse(error, is_closed, what)
     }
 
     async fn send(&self, via: &str, batch: Batch) -> (Began, Result<String>) {

@@ -37,6 +37,8 @@ pub struct Stream {
     pub batch_ends: BTreeSet<NodeId>,
     pub seal_requested: bool,
     pub sealed_at: Option<NodeId>,
+    /// The last node of each batch that a closed tree has refused.
+    pub refused: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -44,6 +46,7 @@ pub struct Model {
     streams: BTreeMap<NodeId, Stream>,
     saved: Vec<NodeId>,
     deepest: Option<(u32, NodeId)>,
+    pub close_requested: bool,
 }
 
 impl Model {
@@ -115,6 +118,7 @@ impl Model {
     /// Puts in doubt all that was learned since it was the `earlier` one.
     pub fn doubt_since(&mut self, earlier: &Model) {
         for (first, stream) in &mut self.streams {
+            stream.refused.clear();
             stream.sealed_at = earlier.streams.get(first).and_then(|stream| stream.sealed_at);
             stream
                 .nodes
@@ -157,6 +161,10 @@ impl Model {
             let end = stream.batch_ends.range(id + 1..).next();
             let end = *end.unwrap_or_else(|| panic!("a reply holds node {id}, which is not sent yet"));
             assert!(stream.sealed_at.is_none_or(|seal| end <= seal), "node {id} is saved past the seal");
+            assert!(
+                stream.refused.range(..end).next().is_none(),
+                "node {id} is saved, though it got `closed`"
+            );
             let nodes = &mut stream.nodes[..(end - first) as usize];
             let known = nodes.partition_point(|node| node.saved_as.is_some());
             for (id, node) in (first..).zip(nodes).skip(known) {

@@ -10,6 +10,7 @@ mod backup_mishaps;
 mod backups;
 mod bugs;
 mod causes;
+mod closing;
 mod collection;
 mod columns;
 mod commits;

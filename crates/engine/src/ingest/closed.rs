@@ -1,0 +1,52 @@
+//! Answers the writers of a closed tree. It has no owners, so any node does that from what is stored.
+
+use std::sync::Arc;
+
+use rootline_macros::boxed;
+use rootline_protocol::{NodeId, Result};
+
+use super::numbering::Numbering;
+use super::owner::unopened;
+use super::{Ingest, Routed, partition_of, resend};
+use crate::base::{Trace, id};
+use crate::catalog::Tree;
+use crate::cluster::Command;
+
+impl Ingest {
+    /// A writer whose reply was lost must still learn what is saved, so `closed` always means that a batch is not.
+    #[boxed]
+    pub(super) async fn answer_if_saved(
+        &self,
+        tree: &Arc<Tree>,
+        command: &Command,
+    ) -> Result<Routed<NodeId>> {
+        tree.finish_close().await?;
+        let (partition, trace) = (tree.partition(partition_of(tree, command)?), &Trace::default());
+        let value = match *command {
+            Command::Append(ref batch) => {
+                // guard resends-to-closed-trees: if true || $
+                if !resend::is_saved(&partition, batch, batch.first_id..batch.end_id()).await? {
+                    return Err(tree.closed());
+                }
+                // It may have landed beside a failed check of its parents, and a snapshot checks those.
+                tree.snapshot(trace).await?;
+                batch.end_id()
+            }
+            Command::Seal { first_id } => {
+                let view = partition.prove(trace).await?;
+                let numbering = Numbering::new(tree.clone(), partition.clone(), view.streams());
+                if numbering.first_id(first_id).await? != Some(first_id) {
+                    return Err(unopened(first_id));
+                }
+                let last = || async {
+                    partition.entry_up_to(&partition.known(), id::stream_end(first_id), trace).await
+                };
+                partition.despite_compaction(trace, last).await?.map_or(first_id, |last| last.entry.ids().end)
+            }
+            // Nothing more will come, and the append that follows gets the answer.
+            Command::AwaitTurn { .. } | Command::AwaitSaved { .. } => 0,
+            Command::Open { .. } => return Err(tree.closed()),
+        };
+        Ok(Routed { value, owner: self.membership.me.url.clone(), tree: tree.id })
+    }
+}
