@@ -52,6 +52,8 @@ tests:
         values: 900x20
       - series: 'rootline_panics_total{instance="n"}'
         values: 0x20
+      - series: 'rootline_tree_recovered_timestamp_seconds{instance="n", tree="t"}'
+        values: -2500x20
     promql_expr_test:
       - expr: count by (alertname, instance, role) (ALERTS{alertstate="firing"})
         eval_time: 20m
@@ -108,6 +110,8 @@ tests:
         values: 1100x20
       - series: 'rootline_panics_total{instance="n"}'
         values: 0x15 1x4
+      - series: 'rootline_tree_recovered_timestamp_seconds{instance="n", tree="t"}'
+        values: 0x20
       - series: 'rootline_stalled_listings_total{instance="n"}'
         values: 0+1x20
     promql_expr_test:
@@ -126,6 +130,7 @@ tests:
           - { labels: '{alertname="RootlineSecretsUnusable", instance="n"}', value: 1 }
           - { labels: '{alertname="RootlineMemoryOverBudget", instance="n"}', value: 1 }
           - { labels: '{alertname="RootlinePanicked", instance="n"}', value: 1 }
+          - { labels: '{alertname="RootlineAppendsGivenUp"}', value: 1 }
           - { labels: '{alertname="RootlineAppendsSlow"}', value: 1 }
           - { labels: '{alertname="RootlinePathsSlow"}', value: 1 }
 

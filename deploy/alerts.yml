@@ -34,6 +34,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} met an object that is damaged on every reread. Its log names it."
 
+      - alert: RootlineAppendsGivenUp
+        expr: time() - max by (tree) (rootline_tree_recovered_timestamp_seconds) < 3600
+        labels: { severity: critical }
+        annotations:
+          summary: "A recovery has given up appends to {{ $labels.tree }}. `rootline status` says which."
+
       - alert: RootlineRequestsFailing
         expr: |
           sum by (instance) (rate(rootline_http_requests_total{route=~"/v1/.*", status=~"5.."}[5m]))

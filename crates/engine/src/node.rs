@@ -75,8 +75,12 @@ impl Node {
         storage.store.shut_earlier_releases_out().await?;
         storage.witness.start().await?;
         storage.runtime.spawn(storage.store.clone().keep_time());
-        let membership = Membership::join(storage.witness.clone(), environment.peers, role, url).await?;
+        let membership =
+            Membership::join(storage.witness.clone(), environment.peers.clone(), role, url).await?;
         storage.membership.get_or_init(|| Arc::downgrade(&membership));
+        if storage.settings.auto_recover {
+            storage.runtime.spawn(crate::recover::keep_recovering(storage.clone(), environment));
+        }
         let (catalog, outbox) =
             (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
         let queries = Queries::new(&storage, &shares);

@@ -9,10 +9,12 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
+use tokio::time::sleep;
 
 use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, Cut, Tree};
 use crate::format::descriptor::Descriptor;
+use crate::format::epoch::Recovery;
 use crate::format::names;
 use crate::format::ties::Tie;
 use crate::jobs::nudge_from_outside;
@@ -52,12 +54,17 @@ struct Ending {
 
 /// With `dry_run`, it only says what it would give up.
 #[boxed]
-pub async fn recover(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
+pub async fn recover(mut environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
     let mut done = Recovered::default();
     for _ in 0..MOST_ROUNDS {
         // Afresh, since a node that remembers what it has given up takes that for a loss.
         let storage = Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest);
+        environment.seed = storage.runtime.random();
         let tree = Catalog::new(storage).open(name, &Trace::default()).await?;
+        for partition in (0..tree.partition_count()).filter(|_| !dry_run).map(|number| tree.partition(number))
+        {
+            partition.rebuild_manifest(name).await?;
+        }
         let endings = plan(&tree).await?;
         let cuts = endings.iter().filter(|ending| ending.cause.is_some()).collect_vec();
         if dry_run {
@@ -78,6 +85,22 @@ pub async fn recover(environment: Environment, name: &str, dry_run: bool) -> Res
         }
     }
     Err(Error::unavailable("the tree keeps changing; stop the ingest nodes, and run this again"))
+}
+
+/// Recovers each tree in which this node finds a loss.
+pub async fn keep_recovering(storage: Arc<Storage>, environment: Environment) {
+    while storage.runtime.unless_stopped().is_ok() {
+        for tree in storage.logs.take_losses() {
+            let environment = Environment { seed: storage.runtime.random(), ..environment.clone() };
+            match recover(environment, &tree, false).await {
+                Ok(Recovered { given_up, problems, .. }) => {
+                    tracing::warn!(tree, ?given_up, ?problems, "ran a recovery")
+                }
+                Err(error) => tracing::warn!(tree, %error, "a recovery has failed"),
+            }
+        }
+        sleep(storage.settings.store_deadline).await;
+    }
 }
 
 #[boxed]
@@ -173,13 +196,8 @@ async fn finish(
 
 impl Ending {
     fn given_up(&self) -> GivenUp {
-        let (kept, gone) = self.view.tail.split_at((self.end - self.view.manifest.floor) as usize);
-        let last_ms = kept.last().map_or(self.view.manifest.floor_ms(), |last| last.header.written_ms);
-        GivenUp {
-            partition: self.view.key.number,
-            after_ms: Some(last_ms).filter(|_| self.end > 0),
-            readable_nodes: gone.iter().map(|piece| piece.header.tally.nodes()).sum(),
-            cause: self.cause.clone().unwrap_or_default(),
-        }
+        let Recovery { kept_until_ms: after_ms, readable_nodes, .. } = self.view.recovery_from(self.end, 0);
+        let (partition, cause) = (self.view.key.number, self.cause.clone().unwrap_or_default());
+        GivenUp { partition, after_ms, readable_nodes, cause }
     }
 }

@@ -38,7 +38,8 @@ pub use payloads::{Event, Payload, Payloads, RawEvent};
 pub use query::{ChildrenQuery, CountsQuery, EventFilter, ExportQuery, Format, GroupBy, Keys, Leaves};
 pub use query::{OutcomesQuery, PathQuery, PathsQuery, Precedence, SearchQuery, Selection};
 pub use reports::{
-    ClusterStatus, CommonAncestor, LevelStatus, MemberStatus, PartitionStatus, PathSummary, Role,
+    ClusterStatus, CommonAncestor, LevelStatus, MemberStatus, PartitionStatus, PathSummary, RecoveryStatus,
+    Role,
 };
 pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
 pub use retention::TreeState;

@@ -99,6 +99,31 @@ pub struct TreeStatus {
     /// The compact node that has the oldest job in the levels, or that would take one. All compact nodes build.
     pub packer: Option<String>,
     pub pack_lag_s: f64,
+    /// The last one of each partition that has lost appends.
+    #[serde(default)]
+    pub recoveries: Vec<RecoveryStatus>,
+}
+
+/// What `rootline recover` has given up in one partition. Times are in milliseconds since 1970.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct RecoveryStatus {
+    pub partition: u16,
+    pub at_ms: u64,
+    /// The partition lacks the appends from then until the recovery. Null if it kept none.
+    pub kept_until_ms: Option<u64>,
+    /// How many of their nodes could still be read. How many more were lost is not known.
+    pub readable_nodes: u64,
+}
+
+impl std::fmt::Display for RecoveryStatus {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let time = |ms| chrono::DateTime::from_timestamp_millis(ms as i64).unwrap_or_default();
+        let RecoveryStatus { partition, at_ms, kept_until_ms, readable_nodes } = *self;
+        let appends =
+            kept_until_ms.map_or("all appends".into(), |ms| format!("the appends after {}", time(ms)));
+        write!(formatter, "a recovery at {} gave up {appends} in partition {partition}", time(at_ms))?;
+        write!(formatter, ", of which {readable_nodes} nodes were readable")
+    }
 }
 
 /// One stored level of the skiptree.

@@ -69,6 +69,10 @@ pub struct Args {
     #[arg(default_value_t = Settings::DEFAULT_REPLICA_LAG_S, value_parser = clap::value_parser!(u64).range(..=1800))]
     replica_lag: u64,
 
+    /// Run `rootline recover` on any tree that has lost appends. That also gives up those which could have been put back
+    #[arg(long, env = "ROOTLINE_AUTO_RECOVER")]
+    auto_recover: bool,
+
     #[command(flatten, next_help_heading = "Access")]
     tokens: TokenArgs,
 
@@ -101,6 +105,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         one_write_a_second: args.store.limits_rewrites(),
         commit_interval: Duration::from_millis(args.commit_interval),
         replica_lag: Duration::from_secs(args.replica_lag),
+        auto_recover: args.auto_recover,
         ..Settings::for_memory(for_the_engine)
     };
     let server = Server::listen(config)?;

@@ -182,15 +182,9 @@ impl World {
         exists && self.inspect(&manifest).contains("closed: true")
     }
 
-    /// The keys that hold slots of logs which no manifest names, and commits in partitions' folders.
-    pub fn unneeded_slots(&self) -> Vec<String> {
-        let manifests = Vec::from_iter(self.stored(Object::Manifest).iter().map(|key| self.inspect(key)));
-        let is_named = |key: &str| {
-            let writer = u64::from_str_radix(&key["log-a/".len()..][..16], 16).expect("a log's id");
-            manifests.iter().any(|manifest| manifest.contains(&format!("writer: {writer},")))
-        };
-        let in_logs = self.stored(Object::Slot).into_iter().filter(|key| !is_named(key));
-        let slots = in_logs.chain(self.stored(Object::FolderSlot));
+    /// The keys that hold slots of logs, and commits in partitions' folders.
+    pub fn uncollected_slots(&self) -> Vec<String> {
+        let slots = self.stored(Object::Slot).into_iter().chain(self.stored(Object::FolderSlot));
         slots
             .filter(|key| ["slot ", "kind: Commit"].iter().any(|text| self.inspect(key).contains(text)))
             .collect()
@@ -229,6 +223,15 @@ impl World {
         let holds_slot = |key: &String| !self.is_fence(key);
         let keys = self.stored(Object::Slot).into_iter().filter(holds_slot);
         keys.unique_by(|key| SlotKey::parse(key)).collect()
+    }
+
+    /// Whether a later slot of its log says that this one was saved.
+    pub fn is_vouched(&self, slot: &SlotKey) -> bool {
+        let is_in_log = |key: &&String| SlotKey::parse(key).is_some_and(|other| other.log == slot.log);
+        self.slots()
+            .iter()
+            .filter(is_in_log)
+            .any(|key| number_after(&self.inspect(key), "before ") > slot.number)
     }
 
     /// Of a key in a node's log.

@@ -68,11 +68,23 @@ class LevelStatus:
 
 
 @dataclass(frozen=True)
+class RecoveryStatus:
+    """What `rootline recover` last gave up in a partition. Times are in milliseconds since 1970."""
+
+    partition: int
+    at_ms: int
+    #: The partition lacks the appends from then until the recovery.
+    kept_until_ms: int | None
+    readable_nodes: int
+
+
+@dataclass(frozen=True)
 class TreeStatus:
     partitions: list[PartitionStatus]
     levels: list[LevelStatus]
     packer: str | None
     pack_lag_s: float
+    recoveries: list[RecoveryStatus]
 
 
 @dataclass(frozen=True)

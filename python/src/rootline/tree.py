@@ -31,6 +31,7 @@ from rootline.reports import (
     LevelStatus,
     Outcomes,
     PartitionStatus,
+    RecoveryStatus,
     SearchPage,
     TreeDescription,
     TreeStatus,
@@ -400,7 +401,9 @@ class Tree:
         status = self._transport.json("GET", f"{self._path}/status")
         partitions = [from_json(PartitionStatus, partition) for partition in status["partitions"]]
         levels = [from_json(LevelStatus, level) for level in status["levels"]]
-        return from_json(TreeStatus, {**status, "partitions": partitions, "levels": levels})
+        recoveries = [from_json(RecoveryStatus, recovery) for recovery in status.get("recoveries", [])]
+        parts = {"partitions": partitions, "levels": levels, "recoveries": recoveries}
+        return from_json(TreeStatus, {**status, **parts})
 
     def _search(self, kinds: Kinds, where: Selection, since: str | None) -> Pages:
         return Pages(self._transport, f"{self._path}/events", of_selection(kinds, where, self.node), since)

@@ -36,6 +36,9 @@ pub async fn run(client: Client, Args { tree, format }: Args) -> Result<()> {
             Some(tree) => print_partitions(&trees[&tree])?,
             None => print_trees(&trees)?,
         }
+        for (name, tree) in &trees {
+            tree.recoveries.iter().try_for_each(|recovery| print(format!("{name}: {recovery}")))?;
+        }
     }
     if damage.is_empty() { Ok(()) } else { Err(Code::Corrupt.error(damage.join("; ")).into()) }
 }

@@ -63,6 +63,7 @@ metrics! {
     tree_merge_lag_milliseconds: By<String, Gauge> = "The same, for each tree that has such an append",
     tree_pack_lag_milliseconds: By<String, Gauge> = "The same for the levels of each tree that this compact node works on",
     pack_lag_milliseconds: Gauge = "Age of the oldest append that is not in the levels, among this compact node's trees",
+    tree_recovered_timestamp_seconds: By<String, Gauge> = "When a recovery last gave up appends, for each such tree that this node has read",
     live_members: Gauge = "Nodes that serve, by the roster that this node has",
 }
 

@@ -74,6 +74,9 @@ pub struct Settings {
     /// How much older a copy may be that the store fails over to. A delete on its way lands in that copy, so a
     /// partition's garbage stays for this long too. Zero says that there is none. The server sets it.
     pub replica_lag: Duration,
+    /// Gives up lost appends unasked, so that trees serve again seconds after a failover. It is off because it also gives
+    /// up objects that could have been put back. Turn it on where failovers are unattended. See journal/log-recovery.md.
+    pub auto_recover: bool,
     /// So often, a busy partition's next so many objects are listed in search of orphans.
     pub orphan_search_interval: Duration,
     pub orphan_search_objects: usize,
@@ -222,6 +225,7 @@ impl Settings {
             backlog_files: 768,
             collection_grace: Duration::from_secs(12),
             replica_lag: Duration::ZERO,
+            auto_recover: false,
             orphan_search_interval: Duration::from_secs(60),
             orphan_search_objects: 2000,
             anchor_spacing: 64,

@@ -10,14 +10,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Result};
+use rootline_protocol::{Code, Error, Result};
 use rustc_hash::FxHashMap;
+use tokio::time::timeout;
 
 use super::{Cut, Tree, load_descriptor, unknown_tree};
 use crate::base::{Trace, id};
 use crate::format::names;
 use crate::format::ties::{Tie, Ties};
-use crate::lsm::View;
+use crate::lsm::{Partition, Slot, View};
 
 pub(super) const LOOKUPS_IN_FLIGHT: usize = 128;
 
@@ -41,7 +42,7 @@ impl Tree {
         let check = async |tie: Tie, trace: Trace| match self.has_parent(tie, &trace).await {
             Ok(true) => Ok(Some(tie)),
             // guard ties: `Ok(false)` -> `$ if false`
-            Ok(false) => Err(Code::Corrupt.error(self.broken(tie))),
+            Ok(false) => Err(self.broken(tie)),
             // A damaged file is no absence, and fails only the questions that need it.
             Err(error) if error.code == Code::Corrupt => Ok(None),
             Err(error) => Err(error),
@@ -52,7 +53,37 @@ impl Tree {
         Ok(())
     }
 
-    /// The same, with one for all of a bank's that hold. Any other stays, so that no later parent hides a lost one.
+    /// Succeeds unless one of these `pieces` has a child of a lost node. `rootline recover` can give that up only until it is merged.
+    #[boxed]
+    pub async fn rule_out_orphans(&self, partition: &Arc<Partition>, pieces: &[Arc<Slot>]) -> Result<()> {
+        let trace = &Trace::default();
+        if pieces.iter().all(|piece| piece.header.ties.as_slice().is_empty()) {
+            return Ok(());
+        }
+        // An owner has looked for the parents of all that it has acknowledged.
+        let acknowledged = partition.acknowledged_by_owner(trace).await?;
+        let doubtful = pieces.iter().filter(|piece| !acknowledged.contains(&piece.header.number));
+        let check = async |tie: Tie| match self.has_parent(tie, trace).await {
+            Ok(false) => Err(self.broken(tie)),
+            // A damaged file is no absence, but a gap in the parent's log may be.
+            Err(error) if error.code == Code::Corrupt => {
+                self.partition_of(tie.parent, trace).await?.prove(trace).await.map(drop)
+            }
+            found => found.map(drop),
+        };
+        let checks = Ties::from_iter(doubtful.flat_map(|piece| piece.header.ties.iter()))
+            .iter()
+            .map(check)
+            .collect_vec();
+        let checks = stream::iter(checks).buffer_unordered(LOOKUPS_IN_FLIGHT).try_collect::<()>();
+        match timeout(self.storage.settings.store_deadline, checks).await {
+            Ok(Err(loss)) if loss.code == Code::Corrupt => Err(loss),
+            // A partition that cannot be read must not stop the others' appends.
+            _ => Ok(()),
+        }
+    }
+
+    /// The same ties, with one for all of a bank's that hold. Any other stays, so that no later parent hides a lost one.
     pub async fn fewer_ties(&self, ties: &Ties) -> Ties {
         let of_bank = async |ties: &[Tie]| {
             let (mut held, mut others) = (Vec::new(), Vec::new());
@@ -105,11 +136,12 @@ impl Tree {
         }
     }
 
-    fn broken(&self, tie: Tie) -> String {
+    fn broken(&self, tie: Tie) -> Error {
+        self.storage.logs.note_loss(&self.name);
         let (parent, holder) = (tie.parent, self.holder_of(tie));
-        format!(
+        Code::Corrupt.error(format!(
             "node {parent} is lost, and other partitions still have its children: {holder} has gone back without \
              them. Put its newest objects back, or run `rootline recover`"
-        )
+        ))
     }
 }

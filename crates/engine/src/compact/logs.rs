@@ -10,15 +10,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
-use super::Compactor;
-use crate::base::fault::Fault;
+use super::{Compactor, SWEEP_PACE};
 use crate::base::{Stage, Trace};
+use crate::format::manifest::Manifest;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::slot::EpochKey;
 use crate::jobs::note_manifest;
@@ -55,6 +55,18 @@ struct Tracked {
     has_watermark: bool,
 }
 
+impl Tracked {
+    /// As of now. One that has gone back only needs more, or lacks the epoch, so its watermark is not read.
+    async fn read_manifest(&self) -> Result<Arc<Manifest>> {
+        let (partition, seen, trace) = (&self.partition, self.partition.known(), &Trace::default());
+        match partition.storage.store.load(&partition.key.manifest(), trace).await? {
+            Manifest { version: 0, .. } => partition.reload_manifest(trace).await?,
+            manifest => partition.adopt_manifest(manifest, &seen, trace).await?,
+        }
+        Ok(partition.known().manifest.clone())
+    }
+}
+
 impl Compactor {
     /// Whether this node is to collect the log.
     pub(super) fn collects(&self, log: LogId) -> bool {
@@ -79,6 +91,7 @@ impl Compactor {
             let pass = async {
                 if writer.is_none() && !is_read {
                     collector.read_log().await?;
+                    collector.end_abandoned_epochs().await;
                     is_read = true;
                 }
                 collector.pass(writer.as_deref()).await
@@ -117,19 +130,10 @@ impl Collector<'_> {
         let (reader, trace) = (&self.storage.logs.reader(self.log), &Trace::default());
         let (mut read, mut was_fenced) = (BTreeSet::new(), false);
         loop {
-            let listed = try_join_all(
-                (0..KEYS).map(|copy| self.storage.logs.keys.list(self.log, copy, 0, usize::MAX, trace)),
-            )
-            .await?;
-            let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
-            let directory = async |slot| match reader.directory(slot, trace).await {
-                Err(Fault::Missing(_)) => Ok(None),
-                directory => directory.map(Some),
-            };
-            let new = slots.filter(|&slot| read.insert(slot)).map(directory).collect_vec();
-            let directories: Vec<_> =
-                stream::iter(new).buffer_unordered(READS_IN_FLIGHT).try_collect().await?;
-            for directory in directories.into_iter().flatten() {
+            let slots = self.storage.logs.keys.slots_of(self.log).await?;
+            let mut directories =
+                reader.directories(slots.into_iter().filter(|&slot| read.insert(slot)).collect());
+            while let Some(directory) = directories.try_next().await? {
                 reader.note_counted(directory.saved);
                 directory
                     .entries
@@ -140,8 +144,41 @@ impl Collector<'_> {
             if read.is_empty() || was_fenced && reader.find_end(trace).await?.is_fenced {
                 return Ok(());
             }
+            if !was_fenced {
+                // guard fences-spare-ended-epochs: `self.end_by_manifests().await?` -> `$ * 0`
+                reader.note_counted(self.end_by_manifests().await?);
+            }
             reader.fence().await?;
             was_fenced = true;
+        }
+    }
+
+    /// The log has come at least so far. If its last slots are lost, a fence in their place would keep them from being put back.
+    async fn end_by_manifests(&self) -> Result<u64> {
+        let end = async |(key, tracked): (&EpochKey, &Tracked)| match tracked.read_manifest().await {
+            Err(error) if error.code == Code::Corrupt => Ok(0),
+            manifest => Ok(manifest?
+                .log
+                .find(key.id)
+                .map_or(0, |logged| logged.end.map_or(logged.anchor + 1, |end| end.slot))),
+        };
+        let ends = stream::iter(self.epochs.iter().map(end).collect_vec()).buffer_unordered(READS_IN_FLIGHT);
+        ends.try_fold(0, async |last, end| Ok(end.max(last))).await
+    }
+
+    /// Ends those that a writer which is gone has left open, and nobody has taken over. Nothing waits for that, so it goes
+    /// at the pace of a sweep.
+    async fn end_abandoned_epochs(&self) {
+        let is_open =
+            |(key, tracked): &(&EpochKey, &Tracked)| tracked.partition.known().manifest.log.is_open(key.id);
+        let open = self.epochs.iter().filter(is_open).collect_vec();
+        for (turn, of_tree) in
+            open.chunk_by(|a, b| a.0.partition.tree == b.0.partition.tree).enumerate().collect_vec()
+        {
+            sleep(SWEEP_PACE * u32::from(turn > 0)).await;
+            let endings =
+                of_tree.iter().map(|(key, tracked)| tracked.partition.end_epoch(key.id)).collect_vec();
+            let _or_in_a_pass = join_all(endings).await;
         }
     }
 
@@ -239,10 +276,7 @@ impl Collector<'_> {
     /// The first slot that the epoch needs, as of now.
     async fn needs(&self, key: EpochKey, tracked: &Tracked, writer: Option<&Writer>) -> Result<u64> {
         let (partition, trace) = (&tracked.partition, &Trace::default());
-        partition.reload_manifest(trace).await?;
-        if !tracked.is_open
-            && partition.known().manifest.log.open().is_some_and(|open| open.epoch.id == key.id)
-        {
+        if tracked.read_manifest().await?.log.is_open(key.id) && !tracked.is_open {
             partition.end_epoch(key.id).await?;
         }
         let manifest = partition.known().manifest.clone();

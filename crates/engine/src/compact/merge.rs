@@ -6,7 +6,7 @@ use std::collections::BinaryHeap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rootline_protocol::{Code, NodeId, Result};
@@ -115,9 +115,10 @@ pub async fn merge(
     let read_slots = try_join_all(slots.iter().map(|slot| view.whole_slot_source(&storage, slot)));
     let (partition, epochs) = (tree.partition(view.key.number), view.manifest.log.unmerged.iter());
     let begun = epochs.filter(|logged| runs.is_empty() && claimed.contains(&logged.epoch.start));
-    let (read_slots, _) =
-        try_join(read_slots.err_into(), try_join_all(begun.map(|logged| partition.ensure_receipt(logged))))
-            .await?;
+    let receipts = try_join_all(begun.map(|logged| partition.ensure_receipt(logged)));
+    // guard merges-wait-for-ties: `&slots` -> `&slots[..0]`
+    let parents = tree.rule_out_orphans(&partition, &slots);
+    let (read_slots, ..) = futures::try_join!(read_slots.err_into(), receipts, parents)?;
     let from_slots = slots.iter().zip(read_slots);
     let from_slots = from_slots.map(|(slot, read)| (vec![read], slot.index.sum, [slot.header.written_ms; 2]));
     let (inputs, sums, times): (Vec<_>, Vec<Sum>, Vec<[u64; 2]>) = from_runs.chain(from_slots).collect();

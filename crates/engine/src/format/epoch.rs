@@ -53,6 +53,10 @@ pub struct Epochs {
 pub struct Recovery {
     pub unix_ms: u64,
     pub first_piece: u64,
+    /// When the piece before that was written.
+    pub kept_until_ms: Option<u64>,
+    /// How many of the nodes could still be read.
+    pub readable_nodes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +102,10 @@ impl Epochs {
         self.unmerged.last().filter(|last| last.end.is_none())
     }
 
+    pub fn is_open(&self, id: u64) -> bool {
+        self.open().is_some_and(|open| open.epoch.id == id)
+    }
+
     /// Ends the folder's slots or the open epoch before this `piece`. The one before that lies in the `last` place.
     pub fn end_at(&mut self, piece: u64, last: Option<Place>) {
         self.folder_end.get_or_insert(piece);
@@ -140,5 +148,12 @@ impl LoggedEpoch {
         let header =
             SlotHeader { voucher, ..SlotHeader::fence(self.epoch, SlotKind::Receipt, self.opened_ms) };
         FileWriter::default().finish(Some(header), self.epoch.id)
+    }
+}
+
+impl SlotHeader {
+    pub fn log_of_receipt(&self) -> Option<LogId> {
+        let Voucher { witness, count } = self.voucher.filter(|_| self.kind == SlotKind::Receipt)?;
+        Some(LogId { writer: witness, serial: count.try_into().ok()? })
     }
 }

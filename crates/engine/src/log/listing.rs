@@ -1,17 +1,24 @@
 //! What listings say of logs. A key's size tells a slot from a fence.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::StreamExt;
+use futures::future::{ready, try_join_all};
+use futures::stream::{self, BoxStream};
 use object_store::ObjectMeta;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
 
+use super::Reader;
 use super::keys::{KEYS, Keys};
 use crate::base::Trace;
+use crate::base::fault::Fault;
 use crate::format::names::{self, LogId, Place};
-use crate::format::slot::is_fence;
+use crate::format::slot::{Directory, is_fence};
 use crate::store::PAGE_OBJECTS;
+
+const READS_IN_FLIGHT: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Listed {
@@ -46,6 +53,13 @@ impl Keys {
         Ok(page.iter().filter_map(Listed::of).collect())
     }
 
+    /// The places of a log in which any key holds a slot.
+    pub async fn slots_of(&self, log: LogId) -> Result<BTreeSet<u64>> {
+        let trace = &Trace::default();
+        let listed = try_join_all((0..KEYS).map(|copy| self.list(log, copy, 0, usize::MAX, trace))).await?;
+        Ok(listed.iter().flatten().filter(|key| !key.is_fence).map(|key| key.slot).collect())
+    }
+
     /// All logs of which any key holds a slot. It lists one page of each, however long it is.
     #[boxed]
     pub async fn logs_with_slots(&self) -> Result<BTreeSet<LogId>> {
@@ -62,5 +76,22 @@ impl Keys {
             }
         };
         Ok(try_join_all((0..KEYS).map(in_copy)).await?.into_iter().flatten().collect())
+    }
+}
+
+impl Reader {
+    /// Of those of these slots that are still stored, whether or not they count.
+    pub fn directories(self: &Arc<Self>, slots: Vec<u64>) -> BoxStream<'static, Result<Arc<Directory>>> {
+        let reader = self.clone();
+        let read = move |slot| {
+            let reader = reader.clone();
+            async move {
+                match reader.directory(slot, &Trace::default()).await {
+                    Err(Fault::Missing(_)) => None,
+                    read => Some(read.map_err(Into::into)),
+                }
+            }
+        };
+        stream::iter(slots).map(read).buffered(READS_IN_FLIGHT).filter_map(ready).boxed()
     }
 }

@@ -20,7 +20,7 @@ mod pace;
 mod reader;
 mod writer;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 pub use commits::IN_FLIGHT;
@@ -46,6 +46,8 @@ pub struct Logs {
     readers: Mutex<BTreeMap<LogId, Weak<Reader>>>,
     directories: Arc<Cache<Place>>,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
+    /// The trees in which this node has found appends to be lost.
+    losses: Mutex<BTreeSet<String>>,
 }
 
 #[derive(Default)]
@@ -65,7 +67,16 @@ impl Logs {
             own: Mutex::default(),
             readers: Mutex::default(),
             turns: Mutex::default(),
+            losses: Mutex::default(),
         }
+    }
+
+    pub fn note_loss(&self, tree: &str) {
+        self.losses.lock().insert(tree.to_owned());
+    }
+
+    pub fn take_losses(&self) -> BTreeSet<String> {
+        std::mem::take(&mut self.losses.lock())
     }
 
     /// Held while this node ends or opens one of the partition's epochs, so that it breaks no seal of its own.

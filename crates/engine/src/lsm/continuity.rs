@@ -129,7 +129,13 @@ impl Partition {
             let copy = Partition::with_view(partition.storage.clone(), partition.known());
             copy.continuity.is_watched.store(true, SeqCst);
             let (view, trace) = (copy.known(), &Trace::default());
+            let is_late = |piece: &Arc<Slot>| {
+                piece.header.number >= end
+                    && copy.storage.runtime.age(piece.header.written_ms) < WITNESSED_AFTER / 2
+            };
             let confirmed = match view.end_of_commits() > view.manifest.floor {
+                // The look beside a later commit has done that.
+                _ if partition.is_written_here() && view.tail.last().is_some_and(is_late) => Ok(()),
                 true => copy.confirm_last_commit(0, trace).await,
                 false => copy.reload_manifest(trace).await,
             };

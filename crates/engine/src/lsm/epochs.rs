@@ -116,7 +116,7 @@ impl Partition {
     pub async fn end_epoch(self: &Arc<Self>, id: u64) -> Result<()> {
         let _turn = self.storage.logs.turn_at_epochs(self.key).await;
         let Stopped { view, reached, manifest } = self.stop_writer(Some(id)).await?;
-        if view.is_closed() || view.manifest.log.open().is_none_or(|open| open.epoch.id != id) {
+        if view.is_closed() || !view.manifest.log.is_open(id) {
             return Ok(());
         }
         let seal = self.seal(&view, &reached, manifest).await?;

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use futures::stream::FuturesOrdered;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
@@ -127,6 +127,7 @@ impl Partition {
                 };
                 let is_next = number == view.end() && slot.header.follows() == view.epoch().id;
                 if slot.header.kind == SlotKind::Receipt {
+                    self.unwritten.note_receipt();
                     return Ok(Some(self.lacks_epoch(number)));
                 // guard strays-are-no-holes: `&& !self.is_stray(view, &slot.header, trace).await?` -> ``
                 } else if !is_next
@@ -159,9 +160,20 @@ impl Partition {
         Ok(epoch.id)
     }
 
-    /// For an epoch that the manifest has. Whatever else has the key is of a history that was lost.
+    /// For an epoch that the manifest has. A reader looks for a receipt only where its manifest ends, so earlier epochs
+    /// that never came to a commit get theirs too.
     #[boxed]
     pub async fn write_receipt(self: &Arc<Self>, logged: &LoggedEpoch) -> Result<()> {
+        let manifest = self.known().manifest.clone();
+        // guard earlier-receipts: `earlier.epoch.start < logged.epoch.start` -> `$ && false`
+        let earlier = manifest.log.unmerged.iter().filter(|earlier| earlier.epoch.start < logged.epoch.start);
+        let earlier = try_join_all(earlier.map(|earlier| self.ensure_receipt(earlier)));
+        try_join(self.store_receipt(logged), earlier).await.map(drop)
+    }
+
+    /// Whatever else has the key is of a history that was lost.
+    #[boxed]
+    async fn store_receipt(self: &Arc<Self>, logged: &LoggedEpoch) -> Result<()> {
         let (store, path, receipt) =
             (&self.storage.store, self.key.slot(logged.epoch.start).path(), logged.receipt().bytes);
         let mut is_written = store.create(&path, receipt.clone()).await?;
@@ -189,7 +201,7 @@ impl Partition {
         {
             Ok(Some(nonce)) if nonce == logged.epoch.id => Ok(()),
             Err(error) if error.code != Code::Corrupt => Err(error),
-            _ => self.write_receipt(logged).await,
+            _ => self.store_receipt(logged).await,
         }
     }
 
@@ -224,6 +236,10 @@ impl Partition {
     /// before the drop, and closes nothing.
     async fn is_live(&self, trace: &Trace) -> Result<bool> {
         let Some(name) = self.tree_name.get() else { return Ok(false) };
+        self.is_live_as(name, trace).await
+    }
+
+    pub(super) async fn is_live_as(&self, name: &str, trace: &Trace) -> Result<bool> {
         let descriptor: Descriptor = self.storage.store.load(&names::descriptor(name), trace).await?;
         Ok(descriptor.state == State::Live && descriptor.current.id == self.key.tree)
     }

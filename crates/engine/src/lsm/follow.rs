@@ -4,6 +4,7 @@
 //! reading a manifest that still leads there. No slot is collected from its anchor on, and it names any later epoch.
 //! Beside that read, a listing shows a slot that is lost, and a receipt a manifest that has gone back.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -123,6 +124,12 @@ impl Partition {
         unless_closed(self.prove_up_to_a_hole(trace).await?)
     }
 
+    /// The pieces that a running owner has committed.
+    pub async fn acknowledged_by_owner(self: &Arc<Self>, trace: &Trace) -> Result<Range<u64>> {
+        let Some(OwnersWord { epoch, end, .. }) = self.ask_owner(trace).await? else { return Ok(0..0) };
+        Ok(self.known().manifest.log.find(epoch).map_or(0..0, |logged| logged.epoch.start..end))
+    }
+
     /// Takes a loss for the end.
     #[boxed]
     pub async fn prove_up_to_a_hole(self: &Arc<Self>, trace: &Trace) -> Result<Arc<View>> {
@@ -152,6 +159,7 @@ impl Partition {
                 // Only a reading and a manifest that come after the evidence can fail to explain it.
                 // This node stops if it has seen more.
                 Some(loss) if suspected == Some(stop) => {
+                    self.tree_name.get().inspect(|name| self.storage.logs.note_loss(name));
                     return self.confirm_view(trace).await.and(Err(loss));
                 }
                 Some(_) => suspected = Some(stop),

@@ -7,17 +7,33 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::{Error, RecoveryStatus, Result};
 
 use super::{Partition, View};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::epoch::{Epoch, Recovery};
-use crate::format::file::{File, Index, SlotKind, Voucher};
+use crate::format::file::{File, Index, SlotKind};
 use crate::format::manifest::{Manifest, Work};
 use crate::format::names::LogId;
 use crate::log::KEYS;
 use crate::store::Examined;
+
+impl View {
+    /// The record of giving up the pieces from this one on.
+    pub fn recovery_from(&self, first_piece: u64, unix_ms: u64) -> Recovery {
+        let (kept, gone) = self.tail.split_at((first_piece - self.manifest.floor) as usize);
+        let last_ms = kept.last().map_or(self.manifest.floor_ms(), |last| last.header.written_ms);
+        let readable_nodes = gone.iter().map(|piece| piece.header.tally.nodes()).sum();
+        Recovery { unix_ms, first_piece, kept_until_ms: (first_piece > 0).then_some(last_ms), readable_nodes }
+    }
+
+    pub fn last_recovery(&self) -> Option<RecoveryStatus> {
+        let Recovery { unix_ms: at_ms, kept_until_ms, readable_nodes, .. } =
+            self.manifest.log.last_recovery?;
+        Some(RecoveryStatus { partition: self.key.number, at_ms, kept_until_ms, readable_nodes })
+    }
+}
 
 impl Partition {
     /// Gives up the pieces from `end` on, which is not below the view's floor.
@@ -27,15 +43,13 @@ impl Partition {
         for number in self.list_slots_from(end, usize::MAX, &Trace::default()).await? {
             let path = self.key.slot(number).path();
             let found = self.storage.store.examine(&path, |bytes| Index::decode(&bytes)?.slot).await?;
-            let receipt = found.content.ok().filter(|header| header.kind == SlotKind::Receipt);
-            let log = |Voucher { witness, count }| LogId { writer: witness, serial: count as u32 };
-            logs.extend(receipt.and_then(|receipt| receipt.voucher).map(log));
+            logs.extend(found.content.ok().and_then(|header| header.log_of_receipt()));
         }
         try_join_all(logs.into_iter().map(|log| self.fence_past_the_last_slot(log))).await?;
 
         let runtime = &self.storage.runtime;
         let (seal, last) = (runtime.random(), end.checked_sub(1).and_then(|last| view.slot(last)));
-        let recovery = Recovery { unix_ms: runtime.unix_ms(), first_piece: end };
+        let recovery = view.recovery_from(end, runtime.unix_ms());
         let cut = |manifest: &mut Manifest| {
             if manifest.log.seal == seal {
                 return Ok(());

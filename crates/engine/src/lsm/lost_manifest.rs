@@ -8,6 +8,9 @@
 //! *then* no manifest says the same. Unless nothing was collected: a store that has gone back to before the
 //! first merge may get a file that was on its way.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
 use futures::future::try_join;
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -24,8 +27,20 @@ use crate::format::names::{self, FileName};
 use crate::format::watermark::Watermark;
 use crate::store::PAGE_OBJECTS;
 
-/// The manifest as of now.
+/// The manifest as of now. A node writes a lost one again if it can.
 pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
+    let seen = partition.known().manifest.clone();
+    let manifest = load_stored(partition, trace).await?;
+    let is_lost = manifest.version == 0 && (seen.version > 0 || partition.unwritten.has_receipt.load(SeqCst));
+    let name = partition.tree_name.get().unwrap_or(&seen.log.tree);
+    // guard rebuilding-a-manifest: `is_lost` -> `false && $`
+    if is_lost && partition.storage.membership.get().is_some() && partition.rebuild_manifest(name).await? {
+        return load_stored(partition, trace).await;
+    }
+    Ok(manifest)
+}
+
+async fn load_stored(partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
     let (storage, key) = (&partition.storage, partition.key);
     let (path, watermark) = (key.manifest(), key.watermark());
     // A watermark lags the manifest by the grace period, so it is not above a version that was seen since.
@@ -54,9 +69,15 @@ pub(super) struct Unwritten {
     /// When a listing began that found no data file. For the grace period from then on no slot is collected, and
     /// so the log alone holds every node.
     listed: Mutex<Option<Instant>>,
+    /// A reading has found a receipt that the manifest does not account for.
+    has_receipt: AtomicBool,
 }
 
 impl Unwritten {
+    pub fn note_receipt(&self) {
+        self.has_receipt.store(true, SeqCst);
+    }
+
     /// For a manifest that was just found absent. Gives the empty one, or one that has been written since.
     #[boxed]
     pub async fn confirm(&self, partition: &Partition, trace: &Trace) -> Outcome<Manifest> {

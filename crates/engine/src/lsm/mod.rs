@@ -19,6 +19,7 @@ mod lost_manifest;
 mod partition;
 #[cfg(test)]
 mod races;
+mod rebuild;
 mod region;
 mod rows;
 pub mod run_writer;

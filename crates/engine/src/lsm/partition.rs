@@ -15,6 +15,7 @@ use super::lost_manifest::{self, Unwritten};
 use super::tail::Follower;
 use super::{Slot, View};
 use crate::base::fault::{Fault, Outcome};
+use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Refresher, Trace};
 use crate::format::block::Head;
@@ -34,7 +35,7 @@ pub struct Partition {
     /// Told of each new slot.
     pub(super) extended: Notify,
     manifest_reads: Refresher<()>,
-    unwritten: Unwritten,
+    pub(super) unwritten: Unwritten,
     pub(super) log_reads: Refresher<Reached>,
     pub(super) cursor: Mutex<Option<Cursor>>,
     pub(super) continuity: Continuity,
@@ -139,6 +140,11 @@ impl Partition {
     }
 
     fn install_manifest(self: &Arc<Self>, manifest: Manifest) {
+        if let Some((recovery, name)) = manifest.log.last_recovery.zip(self.tree_name.get()) {
+            let gauge =
+                self.storage.metrics.tree_recovered_timestamp_seconds.get_or_create(&tree_label(name));
+            gauge.set(gauge.get().max(recovery.unix_ms as i64 / 1000));
+        }
         let mut state = self.state.lock();
         // guard race-in-renewal: `state.manifest_read = Some(Instant::now())`
         //   -> `(state.manifest_read, state.renewing) = (Some(Instant::now()), false)`

@@ -73,6 +73,7 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
     let packer = levels.jobs.claims.iter().find_map(holder).or(tree.keeper(roster, Role::Compact, 0));
     Ok(TreeStatus {
         partitions,
+        recoveries: views.iter().filter_map(|view| view.last_recovery()).collect(),
         levels: levels.levels.iter().enumerate().map(level_status).collect(),
         packer: packer.map(|member| member.url.clone()),
         pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),

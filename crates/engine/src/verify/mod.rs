@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, Result, Role};
+use rootline_protocol::{Code, Error, RecoveryStatus, Result, Role};
 
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
@@ -55,6 +55,8 @@ pub struct Verification {
     pub repairs: Vec<String>,
     /// Repairs have left work to the compact nodes, and those could not be told.
     pub waits_for_cluster: bool,
+    /// The last of each partition that has had one.
+    pub recoveries: Vec<RecoveryStatus>,
 }
 
 #[derive(Clone)]
@@ -110,6 +112,12 @@ pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions
 async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
     let repair = async |number| {
         let partition = tree.partition(number);
+        if partition.rebuild_manifest(&tree.name).await.or_else(|error| as_problem(error).map(|_| false))? {
+            return Ok(vec![format!(
+                "the lost manifest {} has been written again",
+                partition.key.manifest()
+            )]);
+        }
         let repaired = partition
             .prove(&Trace::default())
             .and_then(|_| fences::repair(&partition))
@@ -135,6 +143,7 @@ async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
         total.problems.extend(checked.problems);
     }
     let views = Vec::from_iter((0..tree.partition_count()).map(|number| tree.partition(number).known()));
+    total.recoveries = views.iter().filter_map(|view| view.last_recovery()).collect();
     if let Err(error) = tree.check_ties(&views, &Cut::of(&views), &Trace::default()).await {
         total.problems.push(as_problem(error)?);
     }

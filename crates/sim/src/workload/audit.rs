@@ -90,7 +90,7 @@ async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[Strin
     // A log's collector makes no requests between its passes.
     // It leaves a log alone until its writer has given its idle epochs up.
     let (began, patience) = (Instant::now(), CATCHING_UP + cluster.settings.lock().idle_after);
-    while !cluster.world.unneeded_slots().is_empty() && began.elapsed() < patience {
+    while !cluster.world.uncollected_slots().is_empty() && began.elapsed() < patience {
         sleep(QUIET).await;
     }
     let stored = files(&cluster.world);
@@ -110,7 +110,7 @@ async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[Strin
 
 fn files(world: &World) -> Vec<String> {
     let others = [Object::Data, Object::Spans, Object::Rows].map(|object| world.stored(object));
-    [world.unneeded_slots(), others.concat()].concat()
+    [world.uncollected_slots(), others.concat()].concat()
 }
 
 /// Asks for every saved node in every way. Nothing may be in flight, and no fault in force.

@@ -5,11 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootline_engine::Node;
+use rootline_engine::{Node, Recovered};
 use rootline_protocol::{Code, NodeId};
 use tokio::time::{sleep, sleep_until};
 
 use super::{Stage, inputs, play};
+use crate::layout::Object;
 use crate::world::Mishap;
 use crate::{Tree, persist};
 
@@ -40,6 +41,7 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
     cluster.goes_back.store(true, Relaxed);
     *cluster.excuses_corrupt.lock() = true;
     *world.store.bucket.lock() = copy;
+    let files = world.stored(Object::Data);
     let tree = lost.gone_back_to(&copied);
     outage.inspect(|outage| outage.release());
 
@@ -51,13 +53,21 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
     cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
     sleep(Duration::from_secs(1)).await;
     world.store.all_writes_landed().await;
-    cluster.excuses_stops.store(false, Relaxed);
     cluster.goes_back.store(false, Relaxed);
 
-    // A slot that has landed in the copy may prove the loss, and a delete may have taken a copy of one.
-    persist(|| cluster.recover(tree.name)).await.map_or_else(|error| assert!(overtakes, "{error}"), drop);
+    // The copy is older than the replica's lag, so a delete may have taken one of its files.
+    let has_lost_a_file = overtakes && files.iter().any(|file| world.store.bucket.lock().get(file).is_err());
+    recover(&tree, has_lost_a_file).await;
     cluster.restart_all().await;
-    if overtakes && !persist(|| cluster.repair(tree.name)).await.expect("repairing").problems.is_empty() {
+    cluster.excuses_stops.store(false, Relaxed);
+    // It may also have taken one copy of a slot.
+    let problems = if overtakes {
+        persist(|| cluster.repair(tree.name)).await.expect("repairing").problems
+    } else {
+        vec![]
+    };
+    if !problems.is_empty() {
+        assert!(has_lost_a_file, "a recovery and a repair leave {problems:?}");
         let saved = tree.model.lock().saved().to_vec();
         let _right_or_corrupt = persist(|| async { tree.describe(&cluster.any()).await }).await;
         for leaf in saved {
@@ -74,6 +84,24 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
     model.go_back_to(now);
     drop(model);
     Some(tree)
+}
+
+/// A write that has landed in the copy may prove the loss. Until the operator comes, the nodes may run again.
+async fn recover(tree: &Tree, has_lost_a_file: bool) {
+    let (cluster, name) = (&tree.cluster, tree.name);
+    let mut is_corrupt = None;
+    if tree.dice().chance(0.5) {
+        cluster.restart_all().await;
+        sleep(tree.dice().delay(20_000)).await;
+        let describe = move |node: Node| async move { node.describe_tree(name).await };
+        is_corrupt = Some(persist(|| async { cluster.call(&cluster.any(), describe).await }).await.is_err());
+    }
+    let done = persist(|| cluster.recover(name)).await;
+    if !has_lost_a_file {
+        let Recovered { given_up, problems, .. } = done.expect("recovering");
+        assert_eq!(problems, [""; 0], "a recovery leaves damage");
+        assert!(is_corrupt != Some(given_up.is_empty()), "corrupt: {is_corrupt:?}, given up: {given_up:?}");
+    }
 }
 
 /// What is acknowledged after the restore must last, with its ancestors. Any refusal may be right.

@@ -1,5 +1,5 @@
 //! The store loses one object for a while. Calls may get `corrupt` and nodes may stop, but no answer is wrong, and all
-//! is well once the object is put back.
+//! is well once the object is put back. A slot may lose both copies, if a later slot vouches for it.
 
 use object_store::PutMode;
 use rootline_engine::Node;
@@ -7,7 +7,7 @@ use rootline_protocol::{NodeId, Result};
 
 use super::Stage;
 use crate::Cluster;
-use crate::layout::Object;
+use crate::layout::{Object, SlotKey};
 use crate::world::Request;
 
 /// The files of the levels have an incident of their own.
@@ -35,25 +35,31 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     // The loss of an object together with its second record need not show.
     let Ok(_only_loss) = stage.loss.try_lock() else { return };
     let named = open_named(cluster).await;
-    let stored = world.stored(world.dice.pick(&KINDS));
+    let stored =
+        world.stored(if stage.plan.loses_only_copies { Object::Slot } else { world.dice.pick(&KINDS) });
     if stored.is_empty() {
         return;
     }
     let key = world.dice.pick(&stored);
-    world.note(format_args!("== {key} is lost"));
-    let (_, bytes) = world.store.bucket.lock().get(&key).expect("it was just listed");
-    world.store.bucket.lock().delete(&key);
+    let may_lose_both =
+        !stage.plan.loses_only_copies && SlotKey::parse(&key).is_some_and(|slot| world.is_vouched(&slot));
+    let keys =
+        if may_lose_both && world.dice.chance(0.5) { world.copies_of(&key) } else { vec![key.clone()] };
+    world.note(format_args!("== {keys:?} are lost"));
+    let sound = world.store.bucket.lock().clone();
+    keys.iter().for_each(|key| world.store.bucket.lock().delete(key));
     let earlier_requests = world.store.history.lock().len();
     let put_back = async {
         over.await;
         // Levels that are begun afresh take the old files for orphans.
-        if Object::at(&key) != Some(Object::LevelsManifest) {
+        for key in keys.iter().filter(|key| Object::at(key) != Some(Object::LevelsManifest)) {
             world.note(format_args!("== {key} is put back"));
             // A request from before the loss may have landed in its place. What nodes have written since must stay.
             let writes_it = |request: &Request| request.is_write() && request.key.as_ref() == key;
             let is_rewritten = world.store.history.lock()[earlier_requests..].iter().any(writes_it);
             let mode = if is_rewritten { PutMode::Create } else { PutMode::Overwrite };
-            let mut bucket = world.store.bucket.lock();
+            let (mut bucket, (_, bytes)) =
+                (world.store.bucket.lock(), sound.get(key).expect("it was listed"));
             let _or_written_again = bucket.put(&key.as_str().into(), bytes, &mode, world.unix_ms());
             // It may have become garbage meanwhile.
             world.store.stragglers.lock().insert(key.clone());

@@ -126,6 +126,7 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
     if has_losses {
         plan.incidents.extend(vec![Incident::Loss; plan.incidents.len()]);
         plan.incident_gap_ms = 3000;
+        plan.loses_only_copies = seed % 4 == 3;
     }
     plan.has_operator &= !goes_back;
     let settings = random_settings(&world.dice);
@@ -145,9 +146,10 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
         // A builder may have published files that the copy lacks.
         *stage.has_damaged_levels.lock() = true;
     }
-    cluster.excuses_stops.store(has_losses, Relaxed);
-    cluster.loses_objects.store(has_losses, Relaxed);
-    *cluster.excuses_corrupt.lock() = has_losses;
+    let is_harmed = has_losses && !plan.loses_only_copies;
+    cluster.excuses_stops.store(is_harmed, Relaxed);
+    cluster.loses_objects.store(is_harmed, Relaxed);
+    *cluster.excuses_corrupt.lock() = is_harmed;
     let (incidents, answered_reads) = play(stage.clone()).await;
     *cluster.excuses_corrupt.lock() = false;
 

@@ -17,6 +17,8 @@ pub struct Plan {
     pub readers: usize,
     pub has_operator: bool,
     pub has_triager: bool,
+    /// Its only losses are single keys of logs, which must cost nothing.
+    pub loses_only_copies: bool,
     pub length: Duration,
     /// The longest rest between a client's actions.
     pub think_ms: u64,
@@ -44,6 +46,7 @@ impl Plan {
             readers: dice.roll(1..=3),
             has_operator: dice.chance(0.3),
             has_triager: false,
+            loses_only_copies: false,
             length: Duration::from_millis(length_ms),
             think_ms: length_ms / dice.roll(1..6),
             batch_nodes: dice.pick(&[2, 4, 8, 24]),

@@ -237,11 +237,7 @@ fn a_manifest_that_is_begun_again_gives_no_files_name_again() {
         ["ingest-0", "compact-0"].iter().for_each(|name| cluster.kill(name));
         let manifest = world.stored(Object::Manifest).remove(0);
         world.store.bucket.lock().delete(&manifest);
-        *cluster.excuses_corrupt.lock() = true;
         cluster.restart("query-0").await;
-        assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
-        cluster.recover("main").await.unwrap();
-        *tree.model.lock() = Default::default();
         cluster.restart("ingest-0").await;
         Pen::start(&tree, 5).await;
         cluster.restart("compact-0").await;

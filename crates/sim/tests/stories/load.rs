@@ -76,7 +76,7 @@ fn many_small_trees_wait_for_a_compact_node_quietly_and_then_settle() {
         let all = world.store.requests_during(settle).await;
         // What it costs that no delete trusts a manifest that has gone back.
         let watermarks = all.iter().filter(|request| request.key.filename() == Some("watermark")).count();
-        assert!(watermarks < 13 * TREES, "{watermarks} requests for watermarks");
+        assert!(watermarks < 8 * TREES, "{watermarks} requests for watermarks");
         let requests = all.len() - watermarks;
         println!("{requests} requests until {:?}", world.now());
         assert!(requests < 77 * TREES && world.commits().is_empty(), "{requests} requests");

@@ -123,8 +123,6 @@ fn what_a_restart_costs_does_not_grow_with_the_idle_trees() {
                 Pen::start(&Tree::create(&cluster, format!("idle-{number}").leak(), 1).await, 3).await;
             };
             stream::iter(0..500).map(write).buffer_unordered(100).count().await;
-            // Their epochs end by then.
-            wait(130.0).await;
             fall_silent(&cluster).await;
 
             cluster.restart(node).await;

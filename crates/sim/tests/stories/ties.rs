@@ -135,6 +135,8 @@ fn no_later_parent_hides_a_lost_one() {
         parents.write(1).await;
         let (copy, lost) = (copy_of(&world), parents.write(1).await);
         fork(&mut children, lost).await;
+        // No merge takes a child whose parent is lost already. Once merged, its idle epoch needs no log.
+        wait(30.0).await;
         put_in_place(&tree, &copy).await;
         for _ in 0..2 {
             let mut parents = pen_in(&tree, 1).await;

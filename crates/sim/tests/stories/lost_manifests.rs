@@ -1,0 +1,125 @@
+//! A partition loses its manifest while its logs still hold every piece.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_engine::Settings;
+use rootline_protocol::{Code, Role};
+use rootline_sim::Tree;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::{assert_verified, read_back};
+use rootline_sim::world::{Mishap, World};
+
+use crate::kit::*;
+
+fn lose_the_manifest(world: &World) -> String {
+    world.stored(Object::Manifest).pop().inspect(|key| world.lose(key)).unwrap()
+}
+
+/// Its owner dies before it has written the receipt, or any piece.
+async fn add_an_empty_epoch(tree: &Arc<Tree>) {
+    let (world, cluster, tree) = (tree.world(), &tree.cluster, tree.clone());
+    cluster.restart("ingest-0").await;
+    let receipt = world.store.trap_all(Mishap::Error, |request| request.writes(Object::FolderSlot));
+    world.spawn(async move { tree.open_stream("ingest-0").await });
+    receipt.sprung().await;
+    cluster.restart("ingest-0").await;
+    receipt.release();
+}
+
+#[test]
+fn a_manifest_that_is_lost_before_its_first_merge_costs_nothing_and_stops_nobody() {
+    for (has_epochs, is_restarted) in [(false, false), (false, true), (true, false), (true, true)] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            if has_epochs {
+                add_an_empty_epoch(&tree).await;
+                pen.write(5).await;
+                wait(15.0).await;
+                pen.write(5).await;
+            }
+            tree.describe("query-0").await.unwrap();
+            lose_the_manifest(&world);
+            if is_restarted {
+                cluster.restart_all().await;
+            }
+            read_back(&tree).await;
+            pen.write_slowly(3).await;
+            cluster.add(Role::Compact).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_manifest_that_is_lost_before_anything_is_collected_is_written_again_by_nodes_and_commands() {
+    for mender in ["nodes", "repair", "recover"] {
+        story(|world| async move {
+            let settings = Settings { replica_lag: Duration::from_secs(900), ..Settings::tiny() };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+            Pen::start(&tree, 5).await.write_slowly(4).await;
+            assert!(!world.stored(Object::Data).is_empty());
+            cluster.kill_all();
+            wait(1.0).await;
+            lose_the_manifest(&world);
+            match mender {
+                "repair" => assert_eq!(cluster.repair("main").await.unwrap().problems, [""; 0]),
+                "recover" => assert!(cluster.recover("main").await.unwrap().given_up.is_empty()),
+                _ => {}
+            }
+            *cluster.settings.lock() = Settings::tiny();
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_dropped_trees_lost_manifest_is_not_written_again() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 2, 1]).await;
+        Pen::start(&tree, 5).await;
+        tree.describe("query-1").await.unwrap();
+        // It keeps the log from being collected.
+        let _deletes = world.store.trap_all(Mishap::Error, |request| {
+            request.concerns(Object::Slot) && request.is_write() && !request.writes(Object::Slot)
+        });
+        let read = hold(&world, "query-1", |request| request.reads(Object::Manifest));
+        let asked = cluster.clone();
+        world.spawn(async move {
+            asked.call("query-1", |node| async move { node.describe_tree("main").await }).await
+        });
+        read.sprung().await;
+        cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
+        tree.drop_tree().await;
+        wait(3.0).await;
+        world.stored(Object::Watermark).iter().for_each(|key| world.lose(key));
+        let key = lose_the_manifest(&world);
+        read.release();
+        wait(5.0).await;
+        assert!(!exists(&world, &key) || world.inspect(&key).contains("closed: true"));
+    });
+}
+
+#[test]
+fn a_manifest_that_goes_back_to_before_an_empty_epoch_hides_no_later_one() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let key = world.stored(Object::Manifest).remove(0);
+        let stored = || world.store.bucket.lock().get(&key).unwrap().1;
+        let put = |bytes| world.store.bucket.lock().put(&key.as_str().into(), bytes, &Default::default(), 0);
+        let older = stored();
+        add_an_empty_epoch(&tree).await;
+        pen.write(5).await;
+        cluster.kill_all();
+        let newer = stored();
+        put(older).unwrap();
+
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart("query-0").await;
+        assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+        put(newer).unwrap();
+        assert_verified(&tree).await;
+    });
+}
