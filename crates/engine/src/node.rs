@@ -515,7 +515,7 @@ impl Node {
         let mut swept_for = None;
         loop {
             let epoch = membership.roster().epoch;
-            if self.0.role == Role::Compact && swept_for.replace(epoch) != Some(epoch) {
+            if swept_for.replace(epoch) != Some(epoch) {
                 compactor.sweep();
             }
 

@@ -71,7 +71,7 @@ impl Compactor {
     /// Whether this node is to collect the log.
     pub(super) fn collects(&self, log: LogId) -> bool {
         let roster = self.membership.roster();
-        self.storage.logs.writer(log).is_some()
+        log.writer == self.membership.me.id
             || !roster.serves(log.writer)
                 && self.membership.is_me(roster.member_for(Role::Compact, log.writer, 0, 1))
     }

@@ -70,6 +70,8 @@ pub struct Compactor {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Chore {
     Sweep,
+    /// A write may have landed after its log was collected.
+    SweepOwnLogs,
     SweepTree {
         tree: String,
     },
@@ -136,10 +138,15 @@ impl Compactor {
         })
     }
 
+    /// For a change of members.
     pub fn sweep(self: &Arc<Self>) {
-        let mut swept = self.swept.lock();
-        *swept = Some(BTreeSet::new());
-        self.request(Chore::Sweep);
+        if self.membership.me.role == Role::Compact {
+            let mut swept = self.swept.lock();
+            *swept = Some(BTreeSet::new());
+            self.request(Chore::Sweep);
+        } else if self.storage.logs.has_forgotten_any() {
+            self.request(Chore::SweepOwnLogs);
+        }
     }
 
     /// Says of each nudge whether it was taken on. The sender repeats the others.
@@ -273,6 +280,7 @@ impl Compactor {
     ) -> Result<()> {
         match chore {
             Chore::Sweep => self.sweep_trees(&requests).await,
+            Chore::SweepOwnLogs => self.sweep_logs(Some(self.membership.me.id)).await,
             Chore::SweepTree { tree: name } => {
                 let (descriptor, tree) = self.catalog.read(name, &Trace::default()).await?;
                 self.sweep_tree(name, &descriptor, tree.as_ref());
@@ -351,8 +359,7 @@ impl Compactor {
 
     /// Each tree is a chore of its own, so that one failure does not start the sweep again. Another change of members does.
     async fn sweep_trees(self: &Arc<Self>, requests: &Requests) -> Result<()> {
-        let logs = self.storage.logs.keys.logs_with_slots().await?.into_iter();
-        logs.filter(|&log| self.collects(log)).for_each(|log| self.request(Chore::Log(log)));
+        self.sweep_logs(None).await?;
         for tree in self.catalog.names().await? {
             if requests.are_waiting() {
                 break;
@@ -362,6 +369,12 @@ impl Compactor {
             }
         }
         self.swept.lock().take_if(|_| !requests.are_waiting());
+        Ok(())
+    }
+
+    async fn sweep_logs(self: &Arc<Self>, writer: Option<u64>) -> Result<()> {
+        let logs = self.storage.logs.keys.logs_with_slots(writer).await?.into_iter();
+        logs.filter(|&log| self.collects(log)).for_each(|log| self.request(Chore::Log(log)));
         Ok(())
     }
 

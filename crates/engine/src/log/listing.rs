@@ -60,13 +60,17 @@ impl Keys {
         Ok(listed.iter().flatten().filter(|key| !key.is_fence).map(|key| key.slot).collect())
     }
 
-    /// All logs of which any key holds a slot. It lists one page of each, however long it is.
+    /// The logs of which any key holds a slot, of one `writer` or of all. It lists one page of each, however long it is.
     #[boxed]
-    pub async fn logs_with_slots(&self) -> Result<BTreeSet<LogId>> {
+    pub async fn logs_with_slots(&self, writer: Option<u64>) -> Result<BTreeSet<LogId>> {
         let in_copy = async |copy| {
-            let (mut logs, mut after) = (BTreeSet::new(), names::logs(copy));
+            let (folder, mut logs) = (names::logs(copy), BTreeSet::new());
+            let mut after = writer.map_or(folder.clone(), |writer| LogId { writer, serial: 0 }.folder(copy));
             loop {
-                let page = self.store.list_page(&names::logs(copy), &after, PAGE_OBJECTS).await?;
+                let mut page = self.store.list_page(&folder, &after, PAGE_OBJECTS).await?;
+                page.retain(|object| {
+                    writer.is_none() || Listed::of(object).map(|key| key.log.writer) == writer
+                });
                 logs.extend(
                     page.iter().filter_map(Listed::of).filter(|key| !key.is_fence).map(|key| key.log),
                 );

@@ -17,6 +17,7 @@ mod commits;
 mod keys;
 mod listing;
 mod pace;
+mod pieces;
 mod reader;
 mod writer;
 
@@ -35,7 +36,7 @@ use crate::format::names::{LogId, PartitionKey, Place};
 use crate::format::slot::EpochKey;
 use crate::store::{Cache, Witness};
 
-/// Directories get one part in this many of the memory.
+/// Directories get one part in this many of the memory, and small slots twice as much.
 const DIRECTORIES_SHARE: u64 = 200;
 
 /// A node's own logs, and its readers of any.
@@ -45,6 +46,7 @@ pub struct Logs {
     own: Mutex<Own>,
     readers: Mutex<BTreeMap<LogId, Weak<Reader>>>,
     directories: Arc<Cache<Place>>,
+    small_slots: Cache<Place>,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
     /// The trees in which this node has found appends to be lost.
     losses: Mutex<BTreeSet<String>>,
@@ -62,6 +64,7 @@ impl Logs {
         let bytes = (settings.memory_bytes / DIRECTORIES_SHARE).min(settings.most_cache_bytes);
         Logs {
             directories: Arc::new(Cache::new(bytes, witness.store.runtime().clone())),
+            small_slots: Cache::new(2 * bytes, witness.store.runtime().clone()),
             keys: Keys { store: witness.store.clone(), witness },
             settings: settings.clone(),
             own: Mutex::default(),
@@ -122,6 +125,11 @@ impl Logs {
     /// For one that is collected.
     pub fn forget(&self, log: LogId) {
         self.own.lock().writers.remove(&log);
+    }
+
+    pub fn has_forgotten_any(&self) -> bool {
+        let own = self.own.lock();
+        own.writers.len() < own.begun as usize
     }
 
     pub fn reader(&self, log: LogId) -> Arc<Reader> {

@@ -25,7 +25,6 @@ use crate::format::manifest::Manifest;
 use crate::format::names::{FileName, Place};
 use crate::format::slot::Entry;
 use crate::log::{End, Reader};
-use crate::store::Fetched;
 
 const SLOTS_AT_ONCE: usize = 256;
 /// On a busy log, a slow listing always shows slots past the end. After so many that a reading has then passed, none is made.
@@ -354,9 +353,9 @@ impl Partition {
         let Some(entry) = directory.piece_of(logged.epoch.id).filter(is_wanted) else { return Ok(None) };
         let (place, len) =
             (logged.log.at(slot), if self.follows_heads() { entry.heads_end } else { entry.index_end });
-        let decode = |read: Fetched| Some((Slot::in_log(&read.bytes, place, entry.extent)?, read.bytes));
+        let decode = |start: Bytes| Some((Slot::in_log(&start, place, entry.extent)?, start));
         let start = Extent { len, ..entry.extent };
-        let (piece, start) = self.storage.store.read(&place.path(0), start, &trace, decode).await?;
+        let (piece, start) = self.storage.logs.read_in_slot(&directory, start, &trace, decode).await?;
         Ok(Some((Arc::new(piece), start)))
     }
 }

@@ -90,7 +90,9 @@ async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[Strin
     // A log's collector makes no requests between its passes.
     // It leaves a log alone until its writer has given its idle epochs up.
     let (began, patience) = (Instant::now(), CATCHING_UP + cluster.settings.lock().idle_after);
-    while !cluster.world.uncollected_slots().is_empty() && began.elapsed() < patience {
+    while cluster.world.uncollected_slots().iter().any(|key| !late.contains(key))
+        && began.elapsed() < patience
+    {
         sleep(QUIET).await;
     }
     let stored = files(&cluster.world);

@@ -59,6 +59,7 @@ mod slow_links;
 mod strangers;
 mod streaming;
 mod tails;
+mod takeovers;
 mod ties;
 mod unfit_owners;
 
