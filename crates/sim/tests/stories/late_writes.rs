@@ -101,14 +101,17 @@ fn a_write_that_its_copy_has_overtaken_is_collected_again() {
 fn a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected() {
     story(|world| async move {
         let (cluster, tree) = scene_with(&world, [1, 1, 1], patient()).await;
-        let mut pen = Pen::start(&tree, 5).await;
+        // The first two runs are of one size, so they are merged.
+        let mut pen = Pen::open(&tree, "query-0").await;
+        pen.write_alike(5, None, b"first").await;
         fall_silent(&cluster).await;
         let first = world.store.trap_next(Mishap::SlowRequest, |request| request.writes(Object::Data));
         let listing = world.store.trap_all(Mishap::SlowReply, |request| {
             request.verb == Verb::List && request.key.filename() == Some("0")
         });
-        pen.write_slowly(12).await;
+        pen.write_alike(5, None, b"second").await;
         let file = first.sprung().await.key;
+        pen.write_slowly(12).await;
         listing.sprung().await;
         wait(2.0).await;
         assert!(!exists(&world, &file));
