@@ -6,6 +6,7 @@
 //! | folder | job |
 //! |---|---|
 //! | `base` | ids, errors, settings, the runtime, budgets and counters |
+//! | `admission` | the memory that queries share, and the fair queue for it |
 //! | `skiptree` | the index: levels, towers, trails, and the plan of a descent. No I/O |
 //! | `format` | the bytes of every stored object. No I/O |
 //! | `store` | the object store with retries, hedging, caching and counting |
@@ -25,6 +26,7 @@
 //! | `backup` | copying a snapshot of a tree to another bucket, and back |
 //! | `node` | one of each, behind the engine's public face |
 
+mod admission;
 mod backup;
 mod base;
 mod catalog;
@@ -45,6 +47,7 @@ mod store;
 mod triage;
 mod verify;
 
+pub use admission::{PATIENCE, Permit, Queue};
 pub use backup::{Copied, Records, back_up, back_up_with_records, restore, restore_with_records};
 pub use backup::{back_up_project, list_backups, list_trees, restore_project};
 pub use base::{

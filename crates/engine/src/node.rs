@@ -94,7 +94,7 @@ impl Node {
             triage: Triage::new(
                 queries.clone(),
                 outbox.clone(),
-                Cache::new(shares.surveys / 8, storage.runtime.clone()),
+                Cache::new(shares.queries / 20, storage.runtime.clone()),
             ),
             queries,
             role,

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use reqwest::Url;
-use rootline_engine::{Node, Settings};
+use rootline_engine::{Node, Queue, Settings};
 use rootline_protocol::{Error, Role};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -24,7 +24,6 @@ use crate::telemetry::process;
 use crate::telemetry::requests::Requests;
 use crate::tokens::TokenArgs;
 use crate::transport::connections::{Connections, listen};
-use crate::transport::download::Queue;
 use crate::transport::is_exposed;
 use crate::transport::peers::HttpPeers;
 use crate::{TlsArgs, Tokens, host, routes};
@@ -91,7 +90,9 @@ pub(crate) struct App {
     pub requests: Arc<Pool>,
     pub bodies: Bodies,
     pub queries: Arc<Pool>,
-    pub downloads: Arc<Queue>,
+    pub downloads: Queue,
+    /// Turns at compiling regular expressions, which can take seconds and cannot be interrupted.
+    pub patterns: Queue,
     pub prover: routes::Prover,
     pub registry: RwLock<Registry>,
     pub health: Arc<Health>,
@@ -137,7 +138,7 @@ impl Server {
         let health = Health::new(process::role_label(role), &mut registry);
         let (node, registry, prover) = (OnceLock::new(), registry.into(), routes::Prover::new(peers.clone()));
         // With only one for each thread, threads idle while a turn is passed on.
-        let downloads = Queue::new(2 * tokio::runtime::Handle::current().metrics().num_workers());
+        let downloads = Queue::of_turns(2 * tokio::runtime::Handle::current().metrics().num_workers());
         let app = Arc::new(App {
             role,
             url,
@@ -147,6 +148,7 @@ impl Server {
             bodies,
             queries,
             downloads,
+            patterns: Queue::of_turns((crate::host::cores() / 2).max(1)),
             prover,
             registry,
             health,

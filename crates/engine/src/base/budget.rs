@@ -26,11 +26,6 @@ impl Budget {
         u64::from(self.units) * UNIT
     }
 
-    /// Nothing is free while anyone waits.
-    pub fn free_bytes(&self) -> u64 {
-        self.free.available_permits() as u64 * UNIT
-    }
-
     /// Gives back all of a reservation but `bytes`.
     pub fn shrink(reservation: &mut Reservation, bytes: u64) {
         drop(reservation.split(reservation.num_permits().saturating_sub(bytes.div_ceil(UNIT) as usize)));
@@ -38,11 +33,6 @@ impl Budget {
 
     pub fn try_reserve(&self, bytes: u64) -> Option<Reservation> {
         self.free.clone().try_acquire_many_owned(self.units_for(bytes)).ok()
-    }
-
-    /// For what is only an economy: it leaves half of the budget to those that need it.
-    pub fn try_reserve_spare(&self, bytes: u64) -> Option<Reservation> {
-        (self.free_bytes() >= self.bytes() / 2 + bytes).then(|| self.try_reserve(bytes))?
     }
 
     /// Waits its turn.

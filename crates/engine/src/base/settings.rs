@@ -163,8 +163,7 @@ pub(crate) struct Shares {
     pub bodies: u64,
     pub spans: u64,
     pub parts: u64,
-    pub replies: u64,
-    pub surveys: u64,
+    pub queries: u64,
     pub appends: u64,
     /// Slots that their owner keeps for their merge.
     pub logs: u64,
@@ -302,35 +301,22 @@ impl Settings {
     }
 
     pub(crate) fn shares(&self, role: Role) -> Shares {
-        let percents: [u64; 12] = match role {
+        let percents: [u64; 11] = match role {
             // Less would not hold the logs of a few partitions, so a small node merges only when no compact node does.
             Role::Ingest if self.memory_bytes >= 100 * self.full_run_bytes => {
-                [3, 22, 4, 2, 1, 2, 5, 3, 23, 9, 17, 0]
+                [3, 22, 4, 2, 1, 2, 8, 23, 9, 17, 0]
             }
-            Role::Ingest => [8, 20, 5, 2, 1, 4, 15, 4, 23, 0, 12, 0],
-            Role::Query => [12, 0, 5, 4, 3, 37, 22, 10, 5, 0, 0, 0],
-            Role::Compact => [2, 0, 8, 1, 1, 1, 3, 2, 1, 0, 24, 56],
+            Role::Ingest => [8, 20, 5, 2, 1, 4, 19, 23, 0, 12, 0],
+            Role::Query => [12, 0, 5, 4, 3, 37, 26, 5, 0, 0, 0],
+            Role::Compact => [2, 0, 8, 1, 1, 1, 5, 1, 0, 24, 56],
         };
         // A parent that is not in memory costs a read, and an owner's other needs do not grow with its tree.
         let spare = if role == Role::Ingest { self.memory_bytes.saturating_sub(3072 * MIB) / 2 } else { 0 };
-        let [heads, parents, indexes, bodies, spans, parts, replies, surveys, appends, logs, merges, levels] =
+        let [heads, parents, indexes, bodies, spans, parts, queries, appends, logs, merges, levels] =
             percents.map(|p| (self.memory_bytes - spare) / 100 * p);
         let [heads, parents, indexes, bodies, spans, parts] =
             [heads, parents + spare, indexes, bodies, spans, parts]
                 .map(|bytes| bytes.min(self.most_cache_bytes));
-        Shares {
-            heads,
-            parents,
-            indexes,
-            bodies,
-            spans,
-            parts,
-            replies,
-            surveys,
-            appends,
-            logs,
-            merges,
-            levels,
-        }
+        Shares { heads, parents, indexes, bodies, spans, parts, queries, appends, logs, merges, levels }
     }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rootline_protocol::{Code, Result};
 
-use super::admission::Admission;
 use super::piece::Piece;
+use crate::admission::Admission;
 
 /// What a depth takes at worst, which is when each node is in another block.
 const DEPTH_BYTES: usize = 2 * size_of::<Piece>();
@@ -36,7 +36,7 @@ impl Allowance {
     /// one. Several paths at once get `too_large` for more than one each.
     pub async fn room_for_heads(&self, heads: usize) -> Result<usize> {
         let Some(admission) = &self.admission else { return Ok(usize::MAX) };
-        admission.hold(usize::MAX).await;
+        admission.enter().await;
         match self.paths > 1 && heads > 1 {
             true => Err(Code::TooLarge.error("too many large heads at once")),
             false => Ok(admission.most_bytes()),

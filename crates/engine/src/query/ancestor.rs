@@ -8,10 +8,10 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Code, CommonAncestor, NodeId, Result, limits};
 
 use super::Queries;
-use super::admission::Admission;
 use super::allowance::Allowance;
 use super::piece::id_at;
 use super::resolve::{Found, Path, find};
+use crate::admission::{Admission, Class};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
@@ -29,7 +29,7 @@ pub async fn common_ancestor(
     if ids.len() > limits::COMMON_ANCESTOR_IDS {
         return Err(Code::TooLarge.error(format!("ids: at most {} nodes", limits::COMMON_ANCESTOR_IDS)));
     }
-    let (tree, admission) = (&tree, Arc::new(queries.plain.long_paths.admission()));
+    let (tree, admission) = (&tree, Arc::new(queries.limits.admission(Class::Path)));
     tree.renew_manifests(trace);
     levels::read_ahead(tree, trace);
     let leaves = try_join_all(

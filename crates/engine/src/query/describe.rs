@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rootline_protocol::{LevelStatus, PartitionStatus, Result, Role, TreeDescription, TreeState, TreeStatus};
 
 use super::{Queries, kinds};
+use crate::admission::Class;
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::{Cut, Tree};
@@ -18,12 +19,12 @@ use crate::levels;
 use crate::lsm::View;
 
 pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription> {
-    let admission = queries.plain.scans.admission();
+    let admission = queries.limits.admission(Class::Scan);
     // First, so that the counts of a closed tree are final.
     let life = tree.life();
     let (views, levels) = prove_with_levels(&tree, trace).await?;
     tree.check_ties(&views, &Cut::of(&views), trace).await?;
-    let (views, kinds) = kinds::count(&queries.plain, &admission, &tree, &views, trace).await?;
+    let (views, kinds) = kinds::count(&admission, &tree, &views, trace).await?;
     let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
     let tally = total(&views);
     Ok(TreeDescription {

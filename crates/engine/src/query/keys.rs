@@ -11,8 +11,8 @@ use rootline_protocol::{Code, EventFilter, Keys, NodeId, Result, limits};
 
 use super::Queries;
 use super::across::Survey;
-use super::admission::Admission;
 use super::block::{StoredBlock, Wants};
+use crate::admission::Admission;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::rows::{Row, Term};
@@ -55,7 +55,7 @@ pub async fn find_key(
 pub async fn find_keys(queries: &Arc<Queries>, tree: Arc<Tree>, keys: &[String]) -> Result<Vec<Vec<NodeId>>> {
     let (survey, most) = (Survey::new(queries, tree.clone(), &EventFilter::default()), limits::KEY_MATCHES);
     // Each key may take a read of its own, and one may name very many nodes.
-    survey.admission.hold(usize::MAX).await;
+    survey.admission.enter().await;
     tree.prove_all(&Trace::default()).await?;
     let found = nodes_with_each(&tree, keys, most).await?;
     found.ok_or_else(|| Code::TooLarge.error(format!("over {most} nodes have these keys")))

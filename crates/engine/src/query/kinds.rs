@@ -9,8 +9,7 @@ use itertools::Itertools;
 use rootline_protocol::{Code, Error, Result, limits};
 
 use super::Queries;
-use super::admission::Admission;
-use super::pools::Pools;
+use crate::admission::{Admission, Class, Need};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::rows::Term;
@@ -38,13 +37,12 @@ pub async fn unknown_kinds(
     kinds: &BTreeSet<String>,
     trace: &Trace,
 ) -> Result<BTreeMap<String, Vec<String>>> {
-    let admission = queries.plain.scans.admission();
-    unknown_in(queries, &queries.plain, &admission, &tree, &tree.prove_all(trace).await?, kinds, trace).await
+    let admission = queries.limits.admission(Class::Scan);
+    unknown_in(queries, &admission, &tree, &tree.prove_all(trace).await?, kinds, trace).await
 }
 
 pub(super) async fn unknown_in(
     queries: &Queries,
-    pools: &Pools,
     admission: &Admission,
     tree: &Tree,
     views: &[Arc<View>],
@@ -78,13 +76,12 @@ pub(super) async fn unknown_in(
     if unknown.is_empty() {
         return Ok(BTreeMap::new());
     }
-    let (_, known) = count(pools, admission, tree, views, trace).await?;
+    let (_, known) = count(admission, tree, views, trace).await?;
     suggest(queries, admission, unknown, known.events.into_keys().collect()).await
 }
 
 /// The kinds of these views or of later ones, with the views that were counted.
 pub(super) async fn count(
-    pools: &Pools,
     admission: &Admission,
     tree: &Tree,
     views: &[Arc<View>],
@@ -97,8 +94,8 @@ pub(super) async fn count(
         let list_bytes = most.min(limits::LISTED_KINDS as u64) * LISTED_KIND_BYTES;
         let bytes = (COUNTS_IN_FLIGHT as u64 + 1) * list_bytes;
         if bytes > admission.most_bytes() as u64 {
-            _memory = Some(pools.decoding.reserve(bytes).await);
-            in_flight = if bytes > pools.decoding.bytes() { 1 } else { COUNTS_IN_FLIGHT };
+            _memory = admission.take(Need::Decode, bytes as usize).await;
+            in_flight = if admission.queue(Need::Decode).has_plenty(0) { COUNTS_IN_FLIGHT } else { 1 };
         }
     }
     let in_partition = async |number, trace: Trace| {

@@ -9,17 +9,13 @@ use rootline_protocol::{Format, Result};
 use super::block::{StoredBlock, Wants};
 use super::part::{Encoded, Part};
 use super::path::Question;
-use super::pools::Pools;
-use super::read_ahead::{ReadAhead, Room};
 use super::recipe::{Read, Recipe};
 use super::step::{Source, Stay, Step};
+use crate::admission::{Need, Permit, ReadAhead, Room};
+use crate::base::Trace;
 use crate::base::fault::broken_links;
-use crate::base::{Budget, Reservation, Trace};
 use crate::levels;
 use crate::store::Cached;
-
-/// Less memory than this is not reserved, so that a small query never queues behind large ones.
-const FREE_BYTES: usize = 256 << 10;
 
 pub enum Loaded {
     Ready(Part),
@@ -80,8 +76,10 @@ async fn load(question: Arc<Question>, mut recipe: Recipe, mut room: Room, trace
     }
     // A compressed part is about as large as what it is made from. So while memory is plenty, it is made at once.
     let is_bounded = question.format != Format::Json && question.selector.filter.regex.is_none();
+    let (admission, bytes) = (&question.admission, recipe.encoding_bytes());
     if is_bounded
-        && let Some(memory) = question.pools().encoding.try_reserve_spare(recipe.encoding_bytes() as u64)
+        && admission.queue(Need::Encode).has_plenty(bytes as u64)
+        && let Some(memory) = admission.try_take(Need::Encode, bytes)
     {
         let encoded = encode(&question, recipe, read, Some(memory)).await?;
         return Ok(encoded.map_or(Loaded::Unusable, |encoded| ready(encoded, room)));
@@ -94,32 +92,30 @@ async fn load(question: Arc<Question>, mut recipe: Recipe, mut room: Room, trace
 
 /// `None` if the step's span cannot be used.
 pub async fn finish(question: Arc<Question>, loaded: Loaded) -> Result<Option<Part>> {
-    let Pools { loading, encoding, .. } = question.pools();
-    let reserve =
-        async |bytes| if bytes > FREE_BYTES { Some(encoding.reserve(bytes as u64).await) } else { None };
+    let admission = &question.admission;
     let (encoded, mut memory) = match loaded {
         Loaded::Ready(part) => return Ok(Some(part)),
         Loaded::Unusable => return Ok(None),
         Loaded::ToEncode(both, _room) => {
-            let memory = reserve(both.0.encoding_bytes()).await;
+            let memory = admission.take(Need::Encode, both.0.encoding_bytes()).await;
             (Box::pin(encode(&question, both.0, both.1, None)).await?, memory)
         }
         Loaded::InCache(step) => {
             let recipe = Recipe::new(&question, &step);
             let bytes = recipe.loading_bytes() + recipe.encoding_bytes();
-            match recipe.part().and_then(|encoded| Some((encoded, loading.try_reserve(bytes as u64)?))) {
+            match recipe.part().and_then(|encoded| Some((encoded, admission.try_take(Need::Read, bytes)?))) {
                 Some((encoded, memory)) => (Some(encoded), Some(memory)),
                 // Later steps may hold room for loading, so this must not wait for that.
                 None => {
                     drop(recipe);
-                    let memory = reserve(bytes).await;
+                    let memory = admission.take(Need::Encode, bytes).await;
                     (Box::pin(make(&question, &step)).await?, memory)
                 }
             }
         }
     };
     Ok(encoded.map(|encoded| {
-        memory.iter_mut().for_each(|memory| Budget::shrink(memory, encoded.weight() as u64));
+        memory.iter_mut().for_each(|memory| memory.shrink(encoded.weight() as u64));
         Part { encoded, _memory: (None, memory) }
     }))
 }
@@ -137,7 +133,7 @@ async fn encode(
     question: &Question,
     recipe: Recipe,
     read: Read,
-    memory: Option<Reservation>,
+    memory: Option<Permit>,
 ) -> Result<Option<Encoded>> {
     Ok(match (recipe.part(), &read) {
         (Some(encoded), _) => Some(encoded),

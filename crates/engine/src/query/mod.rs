@@ -7,29 +7,23 @@
 //!
 //! The questions `across` a tree scan a snapshot of it.
 //!
-//! Heavy queries of every sort pass `admission` to one of two sets of `pools`, and take the memory for their reads through `read_ahead`.
-//! On a slow link scans take `link_turns`. A query's `standing` says when it is refused.
+//! Queries of every sort get their memory from [`crate::admission`].
 
 pub mod across;
-mod admission;
 mod allowance;
 pub mod ancestor;
 mod block;
 pub mod describe;
 pub mod keys;
 pub mod kinds;
-mod link_turns;
 mod load;
 mod matcher;
 mod part;
 pub mod path;
 mod piece;
 mod pipeline;
-mod places;
 mod plan;
-mod pools;
 mod prefetch;
-mod read_ahead;
 mod recall;
 mod recipe;
 mod reply;
@@ -37,7 +31,6 @@ mod resolve;
 mod segments;
 mod select;
 mod span;
-mod standing;
 mod step;
 
 use std::sync::Arc;
@@ -48,15 +41,11 @@ pub use path::{Fold, PathReply};
 use rootline_protocol::{Code, Error, EventFilter, Result};
 pub use select::Selector;
 
-use self::link_turns::LinkTurns;
 use self::part::{Encoded, PartKey};
-use self::pools::Pools;
-use crate::base::{Budget, Flights, Overdue, Runtime, Shares};
+use crate::admission::{Admission, Class, Limits, in_time};
+use crate::base::{Flights, Overdue, Runtime, Shares};
 use crate::lsm::Storage;
 use crate::store::Cache;
-
-/// Of the memory that queries wait for, those with a regular expression get this much.
-const PATTERNS_PERCENT: u64 = 20;
 
 type Spans = crate::levels::Spans<PartKey>;
 
@@ -67,16 +56,9 @@ pub struct Queries {
     /// What replies are made of, as it is stored or as it was encoded.
     parts: Arc<Cache<PartKey>>,
     encodings: Flights<PartKey, Encoded>,
-    plain: Arc<Pools>,
-    with_patterns: Arc<Pools>,
-    /// For parts that clients hold, and for scans that have no place yet. Nobody waits for it.
-    lent: Arc<Budget>,
-    /// For what is prefetched into the caches, which must keep it until it is used. Nobody waits for it.
-    prefetched: Budget,
-    /// How much of one reply may be in segments, which it holds outside the budgets.
+    limits: Limits,
+    /// How much of one reply may be in segments, which it holds without a permit.
     segment_bytes: usize,
-    surveys: across::Surveys,
-    link_turns: LinkTurns,
     deadline: Duration,
 }
 
@@ -88,20 +70,15 @@ impl Queries {
             spans: Spans::new(shares.spans, parts.clone(), &storage.runtime),
             parts,
             encodings: Flights::default(),
-            plain: Pools::new(shares, 100 - PATTERNS_PERCENT),
-            with_patterns: Pools::new(shares, PATTERNS_PERCENT),
-            lent: Arc::new(Budget::new(shares.replies * 20 / 100)),
-            prefetched: Budget::new(shares.bodies.min(shares.parts)),
-            segment_bytes: shares.replies as usize / 256,
-            surveys: across::Surveys::new(shares.surveys),
-            link_turns: LinkTurns::new(storage.store.clone()),
+            limits: Limits::new(shares.queries, storage.runtime.cores()),
+            segment_bytes: shares.queries as usize / 300,
             deadline: storage.settings.query_deadline,
         })
     }
 
     /// Every query runs through this, which refuses it if there is no room or no more time for it.
     pub(crate) async fn run<'a, T>(&self, query: impl Fn() -> BoxFuture<'a, Result<T>>) -> Result<T> {
-        let answer = standing::in_time(query);
+        let answer = in_time(query);
         self.runtime.within(self.deadline, answer).await.map_err(|overdue| match overdue {
             Overdue::HeldUp => Error::overloaded("the query is taking too long"),
             Overdue::ByItself => Code::TooLarge.error(format!(
@@ -111,7 +88,7 @@ impl Queries {
         })?
     }
 
-    fn pools(&self, filter: &EventFilter) -> &Arc<Pools> {
-        if filter.regex.is_some() { &self.with_patterns } else { &self.plain }
+    fn admission(&self, class: Class, filter: &EventFilter) -> Admission {
+        self.limits.admission(if filter.regex.is_some() { Class::Pattern } else { class })
     }
 }

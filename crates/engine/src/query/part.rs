@@ -6,9 +6,8 @@ use bytes::Bytes;
 use rootline_protocol::reply::{Columns, Group};
 use rootline_protocol::{Format, Keys, NodeId};
 
-use super::read_ahead::Room;
 use super::select::Fingerprint;
-use crate::base::Reservation;
+use crate::admission::{Permit, Room};
 use crate::levels::FrameName;
 use crate::store::Cached;
 
@@ -97,8 +96,8 @@ impl Cached for Columns {
     }
 }
 
-/// Holds its memory in one of the node's budgets.
+/// With the permits for its memory.
 pub struct Part {
     pub encoded: Encoded,
-    pub _memory: (Option<Room>, Option<Reservation>),
+    pub _memory: (Option<Room>, Option<Permit>),
 }

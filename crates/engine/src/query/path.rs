@@ -12,16 +12,15 @@ use futures::stream::BoxStream;
 use rootline_protocol::reply::decode_arrow_part;
 use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result, Rows, StoreCost};
 
-use super::admission::{Admission, Lane};
 use super::allowance::Allowance;
 use super::part::Shape;
 use super::pipeline::Pipeline;
 use super::plan::{Plan, plan};
-use super::pools::Pools;
 use super::resolve::{Found, Path, find_for};
 use super::select::Selector;
 use super::step::Step;
 use super::{Queries, reply, segments};
+use crate::admission::{Admission, Class};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::levels;
@@ -53,10 +52,6 @@ pub(super) struct Question {
 }
 
 impl Question {
-    pub fn pools(&self) -> &Pools {
-        self.queries.pools(&self.selector.filter)
-    }
-
     pub fn shape(&self) -> Shape {
         let Selector { matching_only, keys, .. } = self.selector;
         Shape { format: self.format, filter: self.selector.fingerprint(), matching_only, keys }
@@ -82,8 +77,7 @@ pub async fn path(
     format: Format,
     trace: &Trace,
 ) -> Result<PathReply> {
-    let lane = &queries.pools(&query.filter).long_paths;
-    let (question, plan) = prove(queries, lane, tree, leaf, query, format, trace).await?;
+    let (question, plan) = prove(queries, Class::Path, tree, leaf, query, format, trace).await?;
     let link = question.leaf.link;
     let mut pipeline = Pipeline::new(&question, plan.steps);
     let is_loaded = pipeline.preload(PRELOAD).await?;
@@ -119,8 +113,7 @@ pub async fn fold(
     start: StartFold<'_>,
     trace: &Trace,
 ) -> Result<Box<dyn Fold>> {
-    let lane = &queries.pools(&query.filter).scans;
-    let (question, plan) = prove(queries, lane, tree, leaf, query, Format::Arrow, trace).await?;
+    let (question, plan) = prove(queries, Class::Scan, tree, leaf, query, Format::Arrow, trace).await?;
     question.admission.work(plan.steps.iter().map(Step::decoded_bytes).sum()).await;
     let (mut pipeline, mut folded) =
         (Pipeline::new(&question, plan.steps), start(question.leaf.link.depth + 1));
@@ -138,14 +131,14 @@ pub async fn fold(
 
 async fn prove(
     queries: &Arc<Queries>,
-    lane: &Arc<Lane>,
+    class: Class,
     tree: Arc<Tree>,
     leaf: NodeId,
     query: &PathQuery,
     format: Format,
     trace: &Trace,
 ) -> Result<(Arc<Question>, Plan)> {
-    let admission = Arc::new(lane.admission());
+    let admission = Arc::new(queries.admission(class, &query.filter));
     let is_cold = tree.levels_manifest.is_stale();
     tree.renew_manifests(trace);
     levels::read_ahead(&tree, trace);

@@ -16,8 +16,8 @@ use super::allowance::Allowance;
 use super::load::{self, Loaded};
 use super::part::Part;
 use super::path::Question;
-use super::read_ahead::ReadAhead;
 use super::step::{Source, Step};
+use crate::admission::{Need, ReadAhead};
 
 /// Memory is the real bound on loads.
 const LOADS_AHEAD: usize = 512;
@@ -33,7 +33,7 @@ pub struct Pipeline {
 
 impl Pipeline {
     pub fn new(question: &Arc<Question>, steps: Vec<Step>) -> Self {
-        let read_ahead = ReadAhead::new(&question.pools().loading);
+        let read_ahead = question.admission.read_ahead(Need::Read);
         Pipeline { question: question.clone(), steps: steps.into(), read_ahead, parts: None }
     }
 
@@ -151,7 +151,7 @@ impl Pipeline {
             .enumerate()
             .then(move |(at, step)| load::prepare(question.clone(), read_ahead.clone(), step, at == 0))
             .boxed();
-        let first = self.question.admission.wait_for("replies", reads.next()).await;
+        let first = self.question.admission.admit_after(reads.next()).await;
         stream::iter(first).chain(reads).buffered(LOADS_AHEAD).boxed()
     }
 

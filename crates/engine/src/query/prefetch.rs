@@ -13,7 +13,8 @@ use rootline_protocol::NodeId;
 use super::path::Question;
 use super::recipe::Recipe;
 use super::step::{Source, Step};
-use crate::base::{Reservation, Trace};
+use crate::admission::{Need, Permit};
+use crate::base::Trace;
 use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::SpanCopy;
@@ -27,7 +28,7 @@ pub struct Prefetch {
     question: Arc<Question>,
     /// What the last block needed beside its head, if that was its events. The next ones probably need the same.
     guess: Mutex<Option<BodyPart>>,
-    reads: Mutex<Vec<(RemoteHandle<()>, Reservation)>>,
+    reads: Mutex<Vec<(RemoteHandle<()>, Permit)>>,
 }
 
 impl Prefetch {
@@ -89,7 +90,7 @@ impl Prefetch {
 
     fn start(&self, bytes: usize, read: impl Future + Send + 'static) -> bool {
         let queries = &self.question.queries;
-        let memory = queries.prefetched.try_reserve_spare(bytes as u64);
+        let memory = self.question.admission.try_take(Need::Prefetch, bytes);
         let read = memory.map(|memory| (queries.runtime.spawn_child(read.map(drop)), memory));
         read.map(|read| self.reads.lock().push(read)).is_some()
     }

@@ -5,11 +5,13 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use itertools::Itertools;
 use rootline_protocol::{Keys, NodeId, Result};
 
 use super::Spans;
-use crate::base::{Budget, Reservation, Trace};
+use crate::admission::{Admission, Need, Permit};
+use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::file::BlockEntry;
@@ -20,25 +22,26 @@ use crate::skiptree::SpanKey;
 use crate::store::{Cache, Cached};
 
 /// In all. Heads get a half, spans and their rows a quarter, and the rest is [`Recall::SPARE_BYTES`].
-pub const RECALL_BYTES: u64 = 3 << 20;
+const RECALL_BYTES: u64 = 3 << 20;
 
 pub struct Recall {
     heads: BlockCache<Arc<Head>>,
     /// Also those that were not found. Blocks stand in for a span, so that is never wrong.
     rows: Cache<NodeId>,
     spans: Cache<SpanName>,
-    _memory: Reservation,
+    _memory: Permit,
 }
 
 impl Recall {
     /// For what the question works out from its lookups.
     pub const SPARE_BYTES: usize = RECALL_BYTES as usize / 4;
 
-    /// `None` if the budget is used up.
-    pub fn new(budget: &Budget, tree: &Tree) -> Option<Recall> {
+    /// `None` if other questions hold the memory for it.
+    pub fn new(admission: &Admission, tree: &Tree) -> Option<Recall> {
         let runtime = &tree.storage.runtime;
-        // guard recall: `.try_reserve(RECALL_BYTES)` -> `$.filter(|_| false)`
-        budget.try_reserve(RECALL_BYTES).map(|memory| Recall {
+        let memory = admission.queue(Need::Recall).take(admission.standing.caller, RECALL_BYTES);
+        // guard recall: `.now_or_never()` -> `$.filter(|_| false)`
+        memory.now_or_never().map(|memory| Recall {
             heads: BlockCache::new(RECALL_BYTES / 2),
             rows: Cache::new(RECALL_BYTES / 12, runtime.clone()),
             spans: Cache::new(RECALL_BYTES / 6, runtime.clone()),

@@ -16,8 +16,9 @@ use super::part::{Encoded, PartKey, PathRange, Shape};
 use super::path::Question;
 use super::span::{SpanFrames, SpanNeeds};
 use super::step::{Source, Stay, Step};
+use crate::admission::Permit;
+use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
-use crate::base::{Reservation, Trace};
 use crate::format::span_row::Place;
 use crate::levels::{FrameName, Span};
 
@@ -162,7 +163,7 @@ impl Recipe {
 
     /// Encodes and caches what it lacks. Queries that want the same part at once share the work.
     /// `memory` is freed when the work is done, whether or not this is polled.
-    pub async fn encode(self, read: Read, memory: Option<Reservation>) -> Outcome<Encoded> {
+    pub async fn encode(self, read: Read, memory: Option<Permit>) -> Outcome<Encoded> {
         let (question, key, bytes) = (self.question.clone(), self.key(), self.encoding_bytes() / COPIES);
         let (queries, has_regex) = (question.queries.clone(), question.selector.filter.regex.is_some());
         let work = move || (self.complete(read), memory).0;

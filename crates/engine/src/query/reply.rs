@@ -1,7 +1,7 @@
 //! Hands a path's parts to the client as fast as it takes them.
 //!
-//! What has been handed over cannot be taken back, so it is small copies, or whole parts only while a budget
-//! for that has room. Everything else can be made again. A client that falls behind therefore gives it all up
+//! What has been handed over cannot be taken back, so it is small copies, or whole parts only while there
+//! is spare memory. Everything else can be made again. A client that falls behind therefore gives it all up
 //! as soon as memory is short, and holds nothing that another query needs.
 
 use std::sync::Arc;
@@ -22,7 +22,8 @@ use super::part::{Encoded, Part};
 use super::path::Question;
 use super::pipeline::Pipeline;
 use super::segments::Recorder;
-use crate::base::{Budget, Reservation, contained};
+use crate::admission::{Need, Permit};
+use crate::base::contained;
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// A client has fallen behind once it is this much later than one that reads at `PACE` bytes a second.
@@ -95,7 +96,7 @@ enum Current {
     Dropped(u128),
 }
 
-struct Lent(Bytes, #[expect(dead_code, reason = "held for its drop")] Reservation);
+struct Lent(Bytes, #[expect(dead_code, reason = "held for its drop")] Permit);
 
 impl AsRef<[u8]> for Lent {
     fn as_ref(&self) -> &[u8] {
@@ -139,8 +140,8 @@ impl Sender {
 
     async fn send_part(&mut self, part: Part) -> Result<()> {
         let (length, mut sent) = (part.encoded.byte_len(), 0);
-        if (CHUNK_BYTES..=self.question.queries.lent.bytes() as usize).contains(&length)
-            && let Some(memory) = self.question.queries.lent.try_reserve(length as u64)
+        if length >= CHUNK_BYTES
+            && let Some(memory) = self.question.admission.try_take(Need::Spare, length)
         {
             let mut chunks = part.encoded.chunks.clone();
             drop((part, self.pipeline.pop()));
@@ -215,9 +216,9 @@ impl Sender {
     async fn give_way(&mut self) {
         self.slack = SLACK / 2;
         self.pipeline.read_ahead.set_paused(true);
-        let (pools, had_place) = (self.question.pools(), self.question.admission.leave().await);
-        let is_short = |budget: &Budget| budget.free_bytes() < budget.bytes().div_ceil(2);
-        if had_place || is_short(&pools.loading) || is_short(&pools.encoding) {
+        let admission = &self.question.admission;
+        let is_short = |need| !admission.queue(need).has_plenty(0);
+        if admission.leave() || is_short(Need::Read) || is_short(Need::Encode) {
             self.pipeline.forget_later_steps();
             self.recorder = None;
             if let Some(Current::Held(part)) = &self.part {

@@ -5,14 +5,12 @@ mod arrival;
 mod bodies;
 mod door;
 pub mod forwarded;
-mod patterns;
 mod pool;
 
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
 pub use bodies::{Bodies, receive_question};
-pub use patterns::PATTERN_TURNS;
 pub use pool::{PEERS, Permit, Pool, PoolMetrics};
 pub use rootline_engine::Caller;
 use xxhash_rust::xxh3::Xxh3Default;

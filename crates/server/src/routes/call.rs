@@ -6,14 +6,14 @@ use axum::extract::{FromRequestParts, RawPathParams};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, Version};
-use rootline_engine::Node;
+use rootline_engine::{Node, PATIENCE};
 use rootline_protocol::{
     Code, Error, Format, NodeId, Result, headers, parse_id, query_string, validate_tree_name,
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::{Refusal, origin};
-use crate::admission::{Caller, PATTERN_TURNS, Permit, caller};
+use crate::admission::{Caller, Permit, caller};
 use crate::server::App;
 use crate::tokens::{Right, Trees, bearer};
 use crate::transport::connections::{ClientAddress, Place};
@@ -137,7 +137,9 @@ impl Call {
         if !query_string::has_pattern(query) {
             return Ok((parse(query)?, permit));
         }
-        let (turn, query) = (PATTERN_TURNS.take(self.caller()).await?, query.to_owned());
+        let refusal = |_| Error::overloaded("this node is busy compiling other regular expressions");
+        let turn = timeout(PATIENCE, self.app.patterns.take(self.caller(), 0)).await.map_err(refusal)?;
+        let query = query.to_owned();
         let compile = move || {
             let _turn = turn;
             parse(&query)

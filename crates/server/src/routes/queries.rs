@@ -50,8 +50,12 @@ pub async fn path(call: Call) -> Reply<impl IntoResponse> {
     let (format, held) = (call.streamed_format()?, headers::held_leaves(&call.headers)?);
     let answer = |query| node.rest_of_path(tree, leaf, &held, query, format);
     let (reply, permit) = call.ask(PathQuery::parse, answer).await?;
-    let ticket =
-        Ticket { queue: call.app.downloads.clone(), since: call.since, is_queued: reply.is_queued.clone() };
+    let ticket = Ticket {
+        queue: call.app.downloads.clone(),
+        caller: call.caller(),
+        since: call.since,
+        is_queued: reply.is_queued.clone(),
+    };
     Ok(stream(reply, format, permit, Some(ticket)))
 }
 

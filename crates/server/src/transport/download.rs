@@ -7,7 +7,6 @@
 //! alike, each would be as slow as the last, and the largest several times slower.
 
 use std::cell::Cell;
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,9 +14,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use futures::stream::try_unfold;
 use futures::{Stream, TryStreamExt};
-use parking_lot::Mutex;
+use rootline_engine::{Caller, Permit, Queue};
 use rootline_protocol::Result;
-use tokio::sync::oneshot;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
@@ -28,56 +26,16 @@ const TURNS_IN_A_ROW: usize = 128;
 
 thread_local! {
     /// Of the connection that is being polled.
-    static HELD: Cell<Option<Turn>> = const { Cell::new(None) };
+    static HELD: Cell<Option<Permit>> = const { Cell::new(None) };
 }
-
-pub struct Queue(Mutex<Waiting>);
-
-#[derive(Default)]
-struct Waiting {
-    free_turns: usize,
-    /// By their age, and then in the order of their coming.
-    replies: BTreeMap<(Instant, u64), oneshot::Sender<Turn>>,
-    came: u64,
-}
-
-struct Turn(Arc<Queue>);
 
 /// A reply's place in the queue.
 pub struct Ticket {
-    pub queue: Arc<Queue>,
+    pub queue: Queue,
+    pub caller: Caller,
     pub since: Instant,
     /// Set while it waits for the node, and not for its client.
     pub is_queued: Arc<AtomicBool>,
-}
-
-impl Queue {
-    /// So many replies are written at once.
-    pub fn new(turns: usize) -> Arc<Self> {
-        Arc::new(Queue(Mutex::new(Waiting { free_turns: turns, ..Waiting::default() })))
-    }
-
-    fn join(self: &Arc<Self>, since: Instant) -> oneshot::Receiver<Turn> {
-        let ((sender, turn), mut waiting) = (oneshot::channel(), self.0.lock());
-        waiting.came += 1;
-        let (place, free) = ((since, waiting.came), waiting.free_turns.checked_sub(1));
-        waiting.replies.insert(place, sender);
-        waiting.free_turns = free.unwrap_or(0);
-        drop(waiting);
-        drop(free.map(|_| Turn(self.clone())));
-        turn
-    }
-}
-
-impl Drop for Turn {
-    /// Passes it on.
-    fn drop(&mut self) {
-        let mut waiting = self.0.0.lock();
-        let next = std::iter::from_fn(|| waiting.replies.pop_first()).find(|(_, reply)| !reply.is_closed());
-        waiting.free_turns += usize::from(next.is_none());
-        drop(waiting);
-        drop(next.map(|(_, reply)| reply.send(Turn(self.0.clone()))));
-    }
 }
 
 /// To be called after each poll of a connection. So no turn is held while a client or a part is awaited.
@@ -114,10 +72,10 @@ impl Ticket {
         }
         self.is_queued.store(true, Relaxed);
         // It joins before its last turn ends, so that it gets the next unless an older reply waits.
-        let turn = self.queue.join(self.since);
+        let turn = self.queue.take_since(self.since, self.caller, 0);
         end_turn();
         yield_now().await;
-        HELD.set(turn.await.ok());
+        HELD.set(Some(turn.await));
         self.is_queued.store(false, Relaxed);
     }
 }
@@ -131,6 +89,7 @@ mod tests {
     use futures::future::join_all;
     use futures::stream::iter;
     use futures::{FutureExt, StreamExt};
+    use parking_lot::Mutex;
 
     use super::*;
 
@@ -154,10 +113,11 @@ mod tests {
     /// Reads replies of so many turns side by side, the oldest first, and gives the order in which they end. The
     /// client of a `stalled` one stops after two turns.
     async fn order_of_ends(turns: &[usize], stalled: Option<usize>) -> Vec<usize> {
-        let (queue, began, ends) = (Queue::new(1), Instant::now(), &Mutex::new(Vec::new()));
+        let (queue, began, ends) = (Queue::of_turns(1), Instant::now(), &Mutex::new(Vec::new()));
         let read = |(number, &turns): (usize, &usize)| {
             let since = began - Duration::from_secs(100 - number as u64);
-            let ticket = Ticket { queue: queue.clone(), since, is_queued: Arc::default() };
+            let ticket =
+                Ticket { queue: queue.clone(), caller: Caller::default(), since, is_queued: Arc::default() };
             let mut read = Box::pin(async move {
                 let chunks = iter(vec![Bytes::from(vec![0; TURN_BYTES]); turns]).map(Ok);
                 let mut body = pin!(in_turns(chunks, Some(ticket)));

@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
-use rootline_engine::{Node, Settings};
+use rootline_engine::{Caller, Node, Settings};
 use rootline_protocol::{Code, Event, EventFilter, Format, NodeId, PathQuery, Payloads, Result, SearchQuery};
+use rootline_protocol::{Leaves, PathsQuery, reply};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
+use tokio::time::Instant;
 
 use crate::kit::*;
 
@@ -148,5 +150,31 @@ fn scans_that_wait_for_a_place_hold_nothing_that_those_with_one_need() {
         let (pages, ()) =
             tokio::join!(biased; join_all((0..12).map(|_| cluster.call("query-0", search))), release);
         pages.into_iter().for_each(|page| assert!(page.unwrap().rows.is_empty()));
+    });
+}
+
+#[test]
+fn large_unions_that_wait_for_their_clients_let_others_have_their_turn() {
+    stories(0..1, |world| async move {
+        let settings = Settings { block_nodes: 1, slot_bytes: 1 << 20, ..Settings::for_memory(256 << 20) };
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], settings).await;
+        let leaf = Pen::start(&tree, 1).await.write_alike(36_000, None, b"").await;
+
+        // Each takes nearly the largest answer, and is not read until all have begun.
+        let (query, mut bodies) =
+            (PathsQuery { leaves: Leaves::Ids(vec![leaf]), path: PathQuery::default() }, Vec::new());
+        for origin in 0..4 {
+            let (query, caller) = (query.clone(), Caller { origin, name: origin });
+            let ask = move |node: Node| async move {
+                caller.asks(Instant::now(), node.paths("main", query, Format::Arrow)).await
+            };
+            bodies.push(cluster.call("query-0", ask).await.unwrap());
+        }
+        let expected = tree.model.lock().path(leaf, &PathQuery::default());
+        for body in bodies {
+            let rows =
+                reply::decode_chunks(Format::Arrow, body.try_collect::<Vec<_>>().await.unwrap()).unwrap();
+            assert!(rows.ids == expected.ids && rows.payloads == expected.payloads);
+        }
     });
 }

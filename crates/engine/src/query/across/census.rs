@@ -4,8 +4,8 @@
 //! if such an event lies at one of its depths, and under the tower link above the range.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 
 use futures::TryStreamExt;
 use itertools::Itertools;
@@ -15,6 +15,7 @@ use super::hits::Hits;
 use super::scan::{Scan, Wanted};
 use super::sources::blocks_with;
 use super::survey::Survey;
+use crate::admission::{Need, Permit};
 use crate::catalog::Snapshot;
 use crate::query::select::Selector;
 use crate::skiptree::{Link, StoredLevels};
@@ -41,15 +42,16 @@ pub struct Census {
     pub ids: Vec<NodeId>,
     /// Each node's depth, under each of its shared links.
     below: Vec<(NodeId, u32)>,
+    memory: Vec<Permit>,
 }
 
 impl Census {
-    /// It is not there if there are too many, and goes once the question needs its memory.
+    /// It is not there if there are too many, or memory is short.
     pub async fn take(
         survey: &Arc<Survey>,
         snapshot: &Snapshot,
         filter: &EventFilter,
-    ) -> Result<Weak<Census>> {
+    ) -> Result<Option<Census>> {
         let scan = Scan::new(survey, Selector::new(filter.clone(), true).with_keys(Keys::None), Wanted::All);
         let (sources, stored) =
             (blocks_with(survey, snapshot, filter.kinds.as_ref(), None), survey.tree.stored_levels());
@@ -60,13 +62,12 @@ impl Census {
             let list = move || are_few.then(|| Census::of(&hits, stored)).transpose();
             runtime.start_computing(if are_few { nodes * NODE_WORK_BYTES } else { 0 }, list)
         };
-        let (mut parts, mut all, mut memory) =
-            (scan.run(sources, 128, list_if_few), Census::default(), Vec::new());
+        let (mut parts, mut all) = (scan.run(sources, 128, list_if_few), Census::default());
         while let Some(part) = parts.try_next().await? {
-            let Some(part) = part else { return Ok(Weak::new()) };
+            let Some(part) = part else { return Ok(None) };
             let bytes = size_of_val(&part.ids[..]) + size_of_val(&part.below[..]);
-            let Some(more) = survey.spare_memory(bytes) else { return Ok(Weak::new()) };
-            memory.push(more);
+            let Some(more) = survey.admission.try_take(Need::Spare, bytes) else { return Ok(None) };
+            all.memory.push(more);
             all.ids.extend(part.ids);
             all.below.extend(part.below);
         }
@@ -75,7 +76,7 @@ impl Census {
             all.below.sort_unstable();
             all
         });
-        Ok(survey.keep_while_there_is_room(sort.await, memory))
+        Ok(Some(sort.await))
     }
 
     fn of(found: &[Hits], stored: StoredLevels) -> Result<Census> {

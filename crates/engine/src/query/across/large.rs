@@ -5,7 +5,6 @@
 //! rest, and otherwise when another stream needs it. Then the part is made again once the client has taken those.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -17,13 +16,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::reply::Chunks;
 use super::survey::Survey;
-use crate::base::Budget;
+use crate::admission::Need;
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// The most of one part that a stream keeps in its own place.
 pub const OWN_BYTES: usize = 8 << 20;
-/// How often the holder of shared memory looks whether another stream needs it.
-const GLANCE: Duration = Duration::from_millis(20);
 
 pub struct LargePart {
     pub survey: Arc<Survey>,
@@ -43,26 +40,22 @@ impl LargePart {
     }
 
     async fn send(self, client: mpsc::Sender<Bytes>) -> Result<()> {
-        let (pools, runtime) = (&self.survey.pools, &self.survey.queries.runtime);
+        let (admission, runtime) = (&self.survey.admission, &self.survey.queries.runtime);
         let (mut sent, mut first_hash) = (0, None);
         while client.reserve().await.is_ok() {
-            let waiting = pools.waiting_to_send.clone();
-            let (mut memory, began) = (pools.sending.reserve(self.bytes as u64).await, Instant::now());
-            drop(waiting);
+            let (mut memory, began) = (admission.take(Need::LargePart, self.bytes).await, Instant::now());
             let part = (self.make)().await?;
             let (hash, part) = runtime.compute(part.len(), move || (xxh3_128(&part), part)).await;
             if *first_hash.get_or_insert(hash) != hash {
                 return Err(Error::unavailable("the reply's files changed while its client was not reading"));
             }
-            Budget::shrink(&mut memory, part.len() as u64);
+            memory.iter_mut().for_each(|memory| memory.shrink(part.len() as u64));
             let length = part.len();
             if length - sent > OWN_BYTES {
                 let turn = async {
                     // Two fast clients would otherwise make their parts again for every few MiB.
                     sleep(began.elapsed()).await;
-                    while Arc::strong_count(&pools.waiting_to_send) == 1 {
-                        sleep(GLANCE).await;
-                    }
+                    admission.queue(Need::LargePart).wanted().await;
                 };
                 tokio::select! {
                     biased;

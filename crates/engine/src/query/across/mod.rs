@@ -41,6 +41,7 @@ mod survey;
 mod token;
 mod turning_point;
 mod union;
+mod unsent;
 
 pub use children::children;
 pub use counts::counts;
@@ -52,5 +53,5 @@ pub use reply::Chunks;
 pub use scan::{Scan, Wanted};
 pub use search::search;
 pub use sources::{all_blocks, events_of};
-pub use survey::{Survey, Surveys};
+pub use survey::Survey;
 pub use union::union;

@@ -7,6 +7,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, Payloads, Result, Rows};
 
 use super::survey::Survey;
+use crate::admission::Need;
 use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
 use crate::levels::{self, Span};
@@ -17,9 +18,6 @@ use crate::query::resolve::{Found, Path, find};
 use crate::query::select::Selector;
 use crate::query::span::SpanNeeds;
 use crate::skiptree::IdRuns;
-
-/// Less than this is not reserved.
-const FREE_BYTES: usize = 256 << 10;
 
 pub fn ids_of(piece: &Piece) -> Result<IdRuns> {
     let within = |first| piece.depths.start - first..piece.depths.end - first;
@@ -97,8 +95,7 @@ impl Survey {
     ) -> Outcome<Rows> {
         let bytes = span.head.decoded_bytes(&selector.filter, selector.keys);
         self.admission.work(bytes).await;
-        let _memory =
-            if bytes > FREE_BYTES { Some(self.reserve(&self.pools.encoding, 2 * bytes).await) } else { None };
+        let _memory = self.admission.take(Need::Encode, 2 * bytes).await;
         let frames = SpanNeeds::of(span, selector).read(&self.queries, &self.tree, &Trace::default()).await?;
         let (span, for_job) = (span.clone(), selector.clone());
         let select = move || {
@@ -136,11 +133,7 @@ impl Survey {
             let head = self.head(id).await?;
             let bytes = StoredBlock::decoded_bytes(&head, wants);
             self.admission.work(bytes).await;
-            let _memory = if bytes > FREE_BYTES {
-                Some(self.reserve(&self.pools.encoding, 2 * bytes).await)
-            } else {
-                None
-            };
+            let _memory = self.admission.take(Need::Encode, 2 * bytes).await;
             let block = StoredBlock::read(&self.tree, id, Some(head), wants, &Trace::default()).await?;
             let rest = ids.slice(payloads.len() as u32..count);
             let copy = move || {

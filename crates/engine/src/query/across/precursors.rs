@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -38,7 +38,7 @@ pub struct Precursors {
     /// The kinds of both.
     kinds: Option<BTreeSet<String>>,
     pub within: Option<u32>,
-    pub census: Weak<Census>,
+    pub census: Option<Census>,
     /// The deepest in a range, by its last node and its first depth.
     ranges: Memo<(NodeId, u32), Option<u32>>,
     spans: Matches,
@@ -71,7 +71,7 @@ impl Precursors {
             kinds: subjects.kinds.as_ref().zip(selector.filter.kinds.as_ref()).map(|(a, b)| a | b),
             subjects: Arc::new(Selector::new(subjects.clone(), true)),
             within,
-            census: Weak::new(),
+            census: None,
             ranges: Memo::new(memo_bytes, |_| 0),
             spans: Matches::new(survey, &selector, memo_bytes),
             blocks: Memo::new(memo_bytes, |block| size_of::<InBlock>() + size_of_val(&block.found[..])),
@@ -137,10 +137,10 @@ impl Precursors {
 
     /// Whether there is one among the ancestors of `entry` from the depth `first` on. `node` is below them.
     async fn is_above(&self, node: Link, entry: Ancestry, first: u32) -> Result<bool> {
-        let is_listed = |census: Arc<Census>| {
+        let is_listed = |census: &Census| {
             entry.links().any(|link| link.depth >= first && census.ids.binary_search(&link.id).is_ok())
         };
-        if self.census.upgrade().is_some_and(is_listed) {
+        if self.census.as_ref().is_some_and(is_listed) {
             return Ok(true);
         }
         let (tower, stored) = (self.whole(entry).await?.tower, self.survey.tree.stored_levels());
@@ -151,8 +151,8 @@ impl Precursors {
         let (mut above, mut ranges) = (None::<Link>, Vec::new());
         for end in ends {
             let start = above.map_or(0, |above| above.depth + 1);
-            let may_have = |census: Arc<Census>| census.may_be_at(above, &(start.max(first)..end.depth + 1));
-            if end.depth >= first && self.census.upgrade().is_none_or(may_have) {
+            let may_have = |census: &Census| census.may_be_at(above, &(start.max(first)..end.depth + 1));
+            if end.depth >= first && self.census.as_ref().is_none_or(may_have) {
                 ranges.push((above.is_some(), stored.highest(end.id), end, start.max(top)));
             }
             above = Some(end);
@@ -210,7 +210,7 @@ impl Precursors {
 
     /// The positions of the first and the last node that has one.
     async fn in_stay(&self, stay: &IdRuns, last_block: &LastBlock) -> Result<Option<(u32, u32)>> {
-        let (census, mut position, mut found) = (self.census.upgrade(), 0, None::<(u32, u32)>);
+        let (census, mut position, mut found) = (self.census.as_ref(), 0, None::<(u32, u32)>);
         for mut ids in stay.0.iter().cloned() {
             while !ids.is_empty() {
                 let block;

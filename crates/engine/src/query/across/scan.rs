@@ -15,13 +15,13 @@ use rootline_protocol::{NodeId, Result, Rows};
 use super::hits::Hits;
 use super::line::Line;
 use super::survey::Survey;
+use crate::admission::Room;
 use crate::base::fault::{Fault, broken_links};
-use crate::base::{Budget, Runtime, Trace, chunks};
+use crate::base::{Runtime, Trace, chunks};
 use crate::format::excerpt::Excerpt;
 use crate::format::file::Extent;
 use crate::lsm::{Body, FileBlocks, StampedHead};
 use crate::query::block::StoredBlock;
-use crate::query::read_ahead::Room;
 use crate::query::select::Selector;
 
 /// The heads that one request reads: about 1 MiB.
@@ -246,7 +246,7 @@ impl Scan {
         let (blocks, _room) = (group.blocks.clone(), group.room.clone());
         let hits = self.hits(group, read_first).await?;
         let held = hits.iter().map(|hits| 2 * hits.rows.memory_bytes() as u64).sum();
-        memory.iter_mut().for_each(|memory| Budget::shrink(memory, held));
+        memory.iter_mut().for_each(|memory| memory.shrink(held));
         if self.caches_heads.load(Relaxed) {
             self.cache_heads(&blocks, &hits).await?;
         }

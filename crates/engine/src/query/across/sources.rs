@@ -13,11 +13,11 @@ use rootline_protocol::{NodeId, Result};
 use tokio::sync::Semaphore;
 
 use super::survey::Survey;
+use crate::admission::Admission;
 use crate::base::Trace;
 use crate::catalog::{Cut, Snapshot, Tree};
 use crate::format::rows::Term;
 use crate::lsm::{FileBlocks, Region, View};
-use crate::query::admission::Admission;
 
 pub type Sources = BoxStream<'static, Result<FileBlocks>>;
 

@@ -21,6 +21,7 @@ use super::matches::Matches;
 use super::pieces::ids_of;
 use super::reply::{Chunks, chunks};
 use super::survey::Survey;
+use super::unsent::{Planned, Unsent};
 use crate::base::fault::broken_links;
 use crate::base::{Trace, chunks};
 use crate::catalog::Tree;
@@ -71,7 +72,8 @@ pub async fn union(
     });
     let resolve = |leaf| queries.runtime.spawn_child(gathering.clone().add_path(leaf));
     stream::iter(leaves).map(resolve).buffer_unordered(PATHS_IN_FLIGHT).try_collect::<()>().await?;
-    let distinct = std::mem::take(&mut *gathering.distinct.lock()).into_pieces();
+    let distinct = std::mem::take(&mut *gathering.distinct.lock());
+    let (bytes, distinct) = (distinct.bytes, distinct.into_pieces());
     let work = distinct.iter().map(|piece| piece.depths.len()).sum();
     let pieces = queries.runtime.compute(work, move || disjoint(distinct)).await?;
 
@@ -82,13 +84,15 @@ pub async fn union(
         .map(<[_]>::to_vec)
         .collect_vec();
     let (runtime, ahead) = (queries.runtime.clone(), survey.parts_ahead(format));
-    let begin = move |pieces: Vec<Piece>| {
+    let parts = Unsent::new(&survey, parts, bytes);
+    let begin = move |part: Planned| {
         let (survey, selector, kept_parents) = (survey.clone(), selector.clone(), kept_parents.clone());
-        let bytes = pieces.iter().map(|piece| weight(piece, &selector)).sum();
-        let (for_part, pieces) = (survey.clone(), Arc::new(pieces));
-        let make =
-            move || encode(for_part.clone(), pieces.clone(), selector.clone(), kept_parents.clone(), format);
         runtime.spawn_child(async move {
+            let (for_part, pieces) = (survey.clone(), Arc::new(part.pieces(&survey).await?));
+            let bytes = pieces.iter().map(|piece| weight(piece, &selector)).sum();
+            let make = move || {
+                encode(for_part.clone(), pieces.clone(), selector.clone(), kept_parents.clone(), format)
+            };
             let now = async {
                 let _memory = survey.room_to_decode(2 * bytes).await;
                 make().await
@@ -150,6 +154,7 @@ struct Distinct {
     stays: BTreeMap<(u32, u32, Option<NodeId>), Piece>,
     /// By their first depth and last node, each with the depths that are wanted.
     spans: BTreeMap<(u32, NodeId), (Arc<Span>, RangeSet<u32>)>,
+    bytes: usize,
 }
 
 impl Gathering {
@@ -189,6 +194,12 @@ impl Gathering {
 impl Distinct {
     /// Returns how much more memory it takes.
     fn add(&mut self, piece: Piece, selector: &Selector) -> usize {
+        let bytes = self.insert(piece, selector);
+        self.bytes += bytes;
+        bytes
+    }
+
+    fn insert(&mut self, piece: Piece, selector: &Selector) -> usize {
         let Nodes::Span(span) = &piece.nodes else {
             let key = (piece.depths.start, piece.depths.end, piece.id_at(piece.depths.end - 1));
             return if self.stays.insert(key, piece).is_none() { PIECE_BYTES } else { 0 };

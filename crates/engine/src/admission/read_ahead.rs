@@ -1,7 +1,7 @@
 //! How far one query may read ahead of what it has used.
 //!
 //! A query that holds nothing waits its turn for one read's memory. It gets more only while it holds less
-//! than is free. So a query alone reads everything in one round, many share the budget about evenly, and
+//! than is free. So a query alone reads everything in one round, many share the queue about evenly, and
 //! since nobody waits for others while holding any, all of them finish.
 
 use std::pin::pin;
@@ -11,15 +11,16 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use tokio::sync::{Notify, SetOnce};
 
-use crate::base::{Budget, Reservation};
+use super::{Permit, Queue, limits};
+use crate::base::Caller;
 
-/// This much is outside the budget, so that a small query never queues behind large ones.
-const FREE_BYTES: u64 = 128 << 10;
+const FREE_BYTES: u64 = limits::FREE_BYTES as u64;
 /// Enough to keep a fast network busy.
 const MOST_BYTES: u64 = 64 << 20;
 
 pub struct ReadAhead {
-    budget: Arc<Budget>,
+    queue: Queue,
+    caller: Caller,
     held: AtomicU64,
     is_paused: AtomicBool,
     released: Notify,
@@ -31,13 +32,14 @@ pub struct ReadAhead {
 pub struct Room {
     owner: Arc<ReadAhead>,
     bytes: u64,
-    reservation: Option<Reservation>,
+    permit: Option<Permit>,
 }
 
 impl ReadAhead {
-    pub fn new(budget: &Arc<Budget>) -> Arc<Self> {
+    pub(super) fn new(queue: &Queue, caller: Caller) -> Arc<Self> {
         Arc::new(ReadAhead {
-            budget: budget.clone(),
+            queue: queue.clone(),
+            caller,
             held: 0.into(),
             is_paused: false.into(),
             released: Notify::new(),
@@ -53,41 +55,40 @@ impl ReadAhead {
     /// For what need not be held, and so is only while memory is plenty.
     pub fn spare_room(self: &Arc<Self>, bytes: usize) -> Option<Room> {
         let (bytes, held) = (bytes as u64, self.held.load(SeqCst));
-        let is_plenty = self.budget.free_bytes() >= self.budget.bytes() / 4 * 3 + bytes;
-        let reservation = match held + bytes {
+        let permit = match held + bytes {
             ..=FREE_BYTES => None,
-            ..=MOST_BYTES if is_plenty && !self.is_paused.load(SeqCst) => {
-                Some(self.budget.try_reserve(bytes)?)
+            ..=MOST_BYTES if self.queue.has_plenty(bytes) && !self.is_paused.load(SeqCst) => {
+                Some(self.queue.try_take(self.caller, bytes)?)
             }
             _ => return None,
         };
         self.held.fetch_add(bytes, SeqCst);
-        Some(Room { owner: self.clone(), bytes, reservation })
+        Some(Room { owner: self.clone(), bytes, permit })
     }
 
     /// Rooms must be asked for one at a time, in the order in which they are used.
     pub async fn room(self: &Arc<Self>, bytes: usize) -> Room {
         let bytes = bytes as u64;
-        let reservation = loop {
+        let permit = loop {
             let released = pin!(self.released.notified());
             let held = self.held.load(SeqCst);
             if held + bytes <= FREE_BYTES {
                 break None;
             }
             if held == 0 {
-                break Some(self.budget.reserve(bytes).await);
+                break Some(self.queue.take(self.caller, bytes).await);
             }
             if !self.is_paused.load(SeqCst)
-                && held + bytes <= self.budget.free_bytes().min(MOST_BYTES)
-                && let Some(reservation) = self.budget.try_reserve(bytes)
+                && held + bytes <= self.queue.free_bytes().min(MOST_BYTES)
+                && let Some(permit) = self.queue.try_take(self.caller, bytes)
             {
-                break Some(reservation);
+                break Some(permit);
             }
             let _set_before = self.filled.set(());
             released.await;
         };
         self.held.fetch_add(bytes, SeqCst);
-        Room { owner: self.clone(), bytes, reservation }
+        Room { owner: self.clone(), bytes, permit }
     }
 }
 
@@ -96,8 +97,8 @@ impl Room {
     pub fn shrink(&mut self, bytes: usize) {
         let spare = self.bytes.saturating_sub(bytes as u64);
         self.bytes -= spare;
-        if let Some(reservation) = &mut self.reservation {
-            Budget::shrink(reservation, self.bytes);
+        if let Some(permit) = &mut self.permit {
+            permit.shrink(self.bytes);
         }
         self.owner.held.fetch_sub(spare, SeqCst);
         self.owner.released.notify_waiters();
@@ -115,6 +116,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+    use crate::admission::{Pool, Share};
 
     fn fill(reader: &Arc<ReadAhead>) -> Vec<Room> {
         std::iter::from_fn(|| reader.room(1 << 20).now_or_never()).collect()
@@ -122,12 +124,12 @@ mod tests {
 
     #[test]
     fn each_reader_leaves_room_for_the_next_and_a_small_one_needs_none() {
-        let budget = Arc::new(Budget::new(32 << 20));
-        let rooms: Vec<_> = (0..7).map(|_| fill(&ReadAhead::new(&budget))).collect();
+        let queue = Pool::new(32 << 20).queue(Share::Percent(100));
+        let rooms: Vec<_> = (0..7).map(|_| fill(&ReadAhead::new(&queue, Caller::default()))).collect();
         assert_eq!(rooms.iter().map(Vec::len).collect::<Vec<_>>(), [16, 8, 4, 2, 1, 1, 0]);
-        assert!(ReadAhead::new(&budget).room(FREE_BYTES as usize).now_or_never().is_some());
+        assert!(ReadAhead::new(&queue, Caller::default()).room(FREE_BYTES as usize).now_or_never().is_some());
         drop(rooms);
-        assert_eq!(budget.free_bytes(), 32 << 20);
-        assert!(ReadAhead::new(&budget).room(1 << 40).now_or_never().is_some());
+        assert_eq!(queue.free_bytes(), 32 << 20);
+        assert!(ReadAhead::new(&queue, Caller::default()).room(1 << 40).now_or_never().is_some());
     }
 }
