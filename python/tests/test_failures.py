@@ -291,6 +291,13 @@ def test_writers_and_readers_carry_on_while_nodes_are_killed_and_frozen(tmp_path
         assert tree.describe().nodes == 6 * 16_000
 
 
+def test_a_question_leaves_a_frozen_node_for_one_that_answers_before_its_timeout(cluster: Cluster) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as frozen, ThreadPoolExecutor(1) as thread:
+        urls = [f"http://127.0.0.1:{frozen.getsockname()[1]}", *cluster.urls("query")]
+        transport, question = Transport(urls, {}, None, 3600), Request("GET", "/v1/trees", silence_s=60)
+        assert thread.submit(transport.call, question, lambda reply: reply.url).result(30) == urls[1]
+
+
 def test_an_upload_that_times_out_stops_taking_the_link() -> None:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         pool = Pool(f"http://127.0.0.1:{listener.getsockname()[1]}", ssl.create_default_context)

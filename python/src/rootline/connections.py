@@ -6,11 +6,12 @@ from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import nullcontext, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 from urllib.parse import quote, urlsplit
 
 from rootline import forks
-from rootline.host import http, socket, ssl
+from rootline.host import http, socket, ssl, time
 
 T = TypeVar("T")
 
@@ -18,6 +19,8 @@ IDLE_CONNECTIONS = 64
 #: A thread gives up Python's lock at every read of a socket, and must win it back from the others.
 READ_BUFFER_BYTES = 1 << 20
 ANSWER_BYTES = 1024
+#: The least silence after which a reply's node is suspected, and the least that it gets to answer a probe.
+BRIEF_S = 0.1
 #: What an exchange raises when the node or the network fails.
 FAILURES = (OSError, http.HTTPException)
 
@@ -34,10 +37,40 @@ class Proof:
     answer: str
 
 
+class _Watched(io.RawIOBase):
+    """Reads a socket, and asks whether its node is frozen whenever that is silent. An older reply waits longer."""
+
+    def __init__(self, sock: socket.socket, file: Any, is_frozen: Callable[[float], bool]) -> None:
+        self._sock, self._file, self._is_frozen = sock, file, is_frozen
+        self._silence_s, self._began = sock.gettimeout() or 0.0, time.monotonic()
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        give_up_at = time.monotonic() + self._silence_s
+        while True:
+            now = time.monotonic()
+            patience_s = max(BRIEF_S, (now - self._began) / 4)
+            self._sock.settimeout(max(0.001, min(patience_s, give_up_at - now)))
+            try:
+                return self._sock.recv_into(buffer)
+            except TimeoutError:
+                if time.monotonic() >= give_up_at:
+                    raise
+            if self._is_frozen(patience_s):
+                give_up_at = now  # After one more look, since the reply may have come meanwhile.
+
+    def close(self) -> None:
+        self._file.close()
+        super().close()
+
+
 class _Response(http.HTTPResponse):
-    def __init__(self, sock: socket.socket, *arguments: Any, **named: Any) -> None:
-        super().__init__(sock, *arguments, **named)
-        self.fp = io.BufferedReader(self.fp.detach(), READ_BUFFER_BYTES)
+    def __init__(self, sock: socket.socket, is_frozen: Callable[[float], bool] | None, **named: Any) -> None:
+        super().__init__(sock, **named)
+        file = self.fp.detach()
+        self.fp = io.BufferedReader(_Watched(sock, file, is_frozen) if is_frozen else file, READ_BUFFER_BYTES)
 
 
 class Pool:
@@ -63,8 +96,11 @@ class Pool:
         body: bytes | None,
         silence_s: float,
         read: Callable[[http.HTTPResponse], T],
+        is_frozen: Callable[[float], bool] | None = None,
     ) -> T:
-        connection, response = self._take_idle(silence_s) or self._connect(silence_s), None
+        """While the node is silent, `is_frozen` is given so many seconds to say whether to give up early."""
+        connection: Any = self._take_idle(silence_s) or self._connect(silence_s)
+        connection.response_class, response = partial(_Response, is_frozen=is_frozen), None
         try:
             # A proxy may refuse a body and hang up before all of it is sent. Its reply says why.
             with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
@@ -102,7 +138,6 @@ class Pool:
                 connection: Any = http.HTTPSConnection(address, timeout=silence_s, context=self._tls())
             else:
                 connection = http.HTTPConnection(address, timeout=silence_s)
-            connection.response_class = _Response
             connection.auto_open = False  # Such a connection would not be proven.
             try:
                 connection.connect()

@@ -91,17 +91,24 @@ class Reply:
             raise errors.UnexpectedReply(f"{self.url} is not a Rootline node: {body[:80]!r}") from None
 
 
-def _ask_health(pool: Pool) -> int:
+def _ask_health(pool: Pool, timeout_s: float = CHALLENGE_TIMEOUT_S) -> int:
     def status(response: http.HTTPResponse) -> int:
         response.read()
         return response.status
 
-    return pool.exchange("GET", "/healthz", {}, None, CHALLENGE_TIMEOUT_S, status)
+    return pool.exchange("GET", "/healthz", {}, None, timeout_s, status)
 
 
 def _is_alive(pool: Pool) -> bool:
     try:
         return _ask_health(pool) == 200
+    except FAILURES:
+        return False
+
+
+def _answers_within(pool: Pool, seconds: float) -> bool:
+    try:
+        return bool(_ask_health(pool, min(seconds, CHALLENGE_TIMEOUT_S)))
     except FAILURES:
         return False
 
@@ -221,6 +228,18 @@ class Transport:
         forgiven = time.monotonic() - SHUN_S
         return min(candidates, key=lambda node: max(self._failed_at.get(node[0], forgiven), forgiven))
 
+    def _is_frozen(self, url: str, pool: Pool, seconds: float) -> bool:
+        """Whether it fails a probe that the next node answers much sooner. An overload slows both alike."""
+        forgiven, given = time.monotonic() - SHUN_S, self._connections().given
+        others = [
+            other for other in given if other != url and self._failed_at.get(other, forgiven) <= forgiven
+        ]
+        return (
+            bool(others)
+            and not _answers_within(pool, seconds)
+            and _answers_within(given[others[0]], seconds / 4)
+        )
+
     def _connections(self) -> _Connections:
         if not (connections := self._by_process.get(os.getpid())):
             connections = _Connections({url: Pool(url, self._tls) for url in self._urls}, Hints())
@@ -245,9 +264,11 @@ class Transport:
         # Not looked up earlier: a spawned worker gets its settings only after its arguments are unpickled.
         if token := tokens.named(self._token_name) if self._is_unpickled else self._token:
             headers["Authorization"] = f"Bearer {token}"
+        may_move = request.is_question and len(self._urls) > 1 and self.retry_for >= silence_s
+        is_frozen = partial(self._is_frozen, url, pool) if may_move else None
         try:
             return pool.exchange(
-                request.method, request.target(), headers, request.body, silence_s, check_and_read
+                request.method, request.target(), headers, request.body, silence_s, check_and_read, is_frozen
             )
         except CannotConnect as cause:
             raise errors.Unavailable(f"cannot connect to {url}: {cause}") from None

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use self::connections::Pool;
 use self::hang_up::ask;
-use self::node::Node;
+use self::node::{Node, Rival};
 use self::proof::{Challenge, ProvingConnector, Standing};
 use self::reply::Haste;
 pub(crate) use self::reply::Reply;
@@ -261,13 +261,15 @@ impl Transport {
         };
         let (began, timeout) =
             (Instant::now(), if request.is_query { self.query_timeout } else { self.timeout });
-        let response = reply::wait(node, timeout.saturating_add(upload), response).await?;
+        let rival = self.may_ask_twice(request).then(|| self.router.next_after(node)).flatten();
+        let rival = rival.map(|node| Rival { node, since: began });
+        let response = reply::wait(node, rival.as_ref(), timeout.saturating_add(upload), response).await?;
         // Refusals are quick however busy the node is.
         if response.status() == StatusCode::OK {
             node.replied_in(began.elapsed());
         }
         let (head, body) = response.into_parts();
-        let reply = Reply { head, body, node: node.clone(), timeout, haste: None };
+        let reply = Reply { head, body, node: node.clone(), rival, timeout, haste: None };
         if reply.head.status == StatusCode::OK { Ok(reply) } else { Err(reply.into_error().await) }
     }
 }

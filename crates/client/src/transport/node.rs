@@ -4,6 +4,9 @@
 //! call that waits asks another question: has this node said anything, to any call, lately?
 //! If not, one probe of `/healthz` decides for all who wait. Both waits grow with the time that the node's
 //! replies take, so a node that is busy or far away is not left, and sent everything twice, for being so.
+//!
+//! A query that another node could answer need not wait that long. It moves as soon as that [`Rival`] answers a probe and its
+//! own node does not. An overload that slows both alike moves nothing.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,11 +14,13 @@ use std::time::Duration;
 use http::Uri;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::connections::Pool;
 use super::proof::{Challenge, ProvingConnector, Standing};
 
+/// The least silence before a query probes its node, and then before it probes a rival.
+const BRIEF: Duration = Duration::from_millis(100);
 const QUIET: Duration = Duration::from_secs(1);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(1500);
 /// A node whose replies take this long gets all of both. A quick one gets less, down to `LEAST_PATIENCE`.
@@ -35,6 +40,12 @@ pub(super) struct Node {
     pub standing: Mutex<Standing>,
     /// Connections that have answered `/healthz` first, and until when questions take them.
     checked: Mutex<Option<(Pool<ProvingConnector>, Instant)>>,
+}
+
+/// Another node for a query that was sent `since` then.
+pub(super) struct Rival {
+    pub node: Arc<Node>,
+    pub since: Instant,
 }
 
 struct Health {
@@ -141,22 +152,44 @@ impl Node {
         let mut quiet_since = Instant::now();
         loop {
             sleep_until(quiet_since + self.patience(QUIET)).await;
-            let _one_probe_at_a_time = self.probing.lock().await;
-            let (last_heard, last_failed_probe) = {
-                let health = self.health.lock();
-                (health.last_heard, health.last_failed_probe)
-            };
-            if last_heard <= quiet_since {
-                if last_failed_probe <= Some(quiet_since) {
-                    self.probe().await;
-                }
-                // A reply to another call during the probe counts too.
-                if self.health.lock().last_heard <= quiet_since {
-                    return;
-                }
+            if !self.is_heard_after(quiet_since).await {
+                return;
             }
             quiet_since = self.health.lock().last_heard;
         }
+    }
+
+    /// Returns once the node has left a probe unanswered for several times as long as the rival took. An older query
+    /// has more to lose, and waits longer.
+    pub async fn found_behind(&self, rival: &Rival) {
+        loop {
+            let (quiet_since, patience) = (Instant::now(), BRIEF.max(rival.since.elapsed() / 4));
+            sleep(patience).await;
+            let rival_answers = async {
+                sleep(patience).await;
+                let asked = Instant::now();
+                let is_heard = rival.node.is_heard_after(asked).await;
+                sleep(3 * asked.elapsed()).await;
+                is_heard
+            };
+            tokio::select! {
+                biased;
+                true = self.is_heard_after(quiet_since) => {}
+                true = rival_answers => if self.health.lock().last_heard <= quiet_since { return },
+                else => {}
+            }
+        }
+    }
+
+    /// Probes it, unless it has been heard or has failed a probe since then.
+    async fn is_heard_after(&self, then: Instant) -> bool {
+        let _one_probe_at_a_time = self.probing.lock().await;
+        let Health { last_heard, last_failed_probe, .. } = *self.health.lock();
+        if last_heard <= then && last_failed_probe <= Some(then) {
+            self.probe().await;
+        }
+        // A reply to another call during the probe counts too.
+        self.health.lock().last_heard > then
     }
 
     /// Any status shows that the process runs.

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
+use futures::future::OptionFuture;
 use http::HeaderValue;
 use http::header::RETRY_AFTER;
 use http::response::Parts;
@@ -15,12 +16,13 @@ use hyper::body::Incoming;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 
-use super::node::Node;
+use super::node::{Node, Rival};
 
 pub(crate) struct Reply {
     pub head: Parts,
     pub(super) body: Incoming,
     pub(super) node: Arc<Node>,
+    pub(super) rival: Option<Rival>,
     pub(super) timeout: Duration,
     pub(super) haste: Option<Arc<Haste>>,
 }
@@ -52,7 +54,7 @@ impl Reply {
         let next = async { self.body.frame().await.transpose() };
         let (began, timeout) =
             (Instant::now(), self.haste.as_ref().map_or(self.timeout, |haste| haste.timeout));
-        let frame = wait(&self.node, timeout, next).await.inspect_err(|_| {
+        let frame = wait(&self.node, self.rival.as_ref(), timeout, next).await.inspect_err(|_| {
             self.haste.iter().for_each(|haste| haste.has_cut_off.store(began.elapsed() >= timeout, Relaxed));
         });
         let Some(frame) = frame? else { return Ok(None) };
@@ -102,6 +104,7 @@ fn milliseconds_to_wait(retry_after: &HeaderValue) -> Option<u64> {
 /// Waits for a node's next bytes, as long as it is alive and `timeout` has not passed.
 pub(super) async fn wait<T, E: StdError + 'static>(
     node: &Node,
+    rival: Option<&Rival>,
     timeout: Duration,
     next: impl Future<Output = Result<T, E>>,
 ) -> Result<T> {
@@ -115,6 +118,9 @@ pub(super) async fn wait<T, E: StdError + 'static>(
             Err(cause) => transport_error(&cause),
         },
         () = node.found_dead() => Code::Unavailable.error("the node does not answer"),
+        Some(()) = OptionFuture::from(rival.map(|rival| node.found_behind(rival))) => {
+            Code::Unavailable.error("the node does not answer, while another does")
+        }
         () = tokio::time::sleep(timeout) => Code::Unavailable.error(format!("no reply for {timeout:.1?}")),
     };
     node.failed();

@@ -99,6 +99,13 @@ impl Router {
         (0..given.len()).map(in_turn).find(|node| node.is_up()).unwrap_or(in_turn(0)).clone()
     }
 
+    /// The node that a query would go to if it left this one.
+    pub fn next_after(&self, node: &Arc<Node>) -> Option<Arc<Node>> {
+        let given = &self.cluster.given;
+        let position = given.iter().position(|given| Arc::ptr_eq(given, node))?;
+        given[position + 1..].iter().chain(&given[..position]).find(|other| other.is_up()).cloned()
+    }
+
     /// Takes a reply's `Rootline-Route`, unless it would change between `http` and `https`.
     /// Returns the hinted node if it is time to try to prove it.
     pub fn follow(&self, hint: &str, sender: &Node) -> Option<Arc<Node>> {

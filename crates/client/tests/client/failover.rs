@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::response::IntoResponse;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use http::StatusCode;
 use rootline_client::protocol::{Code, Error, Format};
 use rootline_client::{Client, EncodedBatch, Options};
@@ -87,6 +87,21 @@ async fn dead_frozen_and_unavailable_nodes_each_cost_one_attempt() {
     assert_eq!(append(&client).await, Ok(0));
     // The fork would start at the frozen node, but knows better.
     assert_eq!(append(&client.fork()).await, Ok(1));
+}
+
+#[tokio::test]
+async fn a_query_moves_from_a_frozen_node_to_one_that_answers_and_stays_at_a_slow_one() {
+    let slow = Mock::start(|_| tokio::time::sleep(Duration::from_secs(1)).map(|()| saved(BATCH))).await;
+    let (other, causes) = (Mock::agreeable().await, Arc::new(parking_lot::Mutex::new(Vec::new())));
+    let noted = causes.clone();
+    let client = Client::new(&format!("{},{}", slow.url, other.url)).unwrap();
+    let client = client.on_retry(move |error, _| noted.lock().push(error.message.clone()));
+    client.list_trees().await.unwrap();
+    assert_eq!([slow.calls().len(), other.calls().len()], [1, 0]);
+
+    slow.freeze(true);
+    client.list_trees().await.unwrap();
+    assert!(matches!(&causes.lock()[..], [cause] if cause.contains("while another does")), "{causes:?}");
 }
 
 #[tokio::test]
