@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -44,8 +45,11 @@ struct QueueState {
     bytes: u64,
     /// In the unit of the share.
     holdings: Holdings,
-    waiting: BTreeMap<(Instant, u64), Request>,
+    waiting: BTreeMap<Order, Request>,
 }
+
+/// A request's origin, when it came, and its number.
+type Order = (u64, Option<Instant>, u64);
 
 struct Request {
     caller: Caller,
@@ -67,7 +71,7 @@ pub struct Permit {
 }
 
 /// Takes a request out of its queue when nobody waits for it any more.
-struct Waiting(Queue, (Instant, u64));
+struct Waiting(Queue, Order);
 
 impl Pool {
     pub fn new(bytes: u64) -> Self {
@@ -102,7 +106,7 @@ impl Queue {
     ) -> impl Future<Output = Permit> + use<> {
         let ((reply, permit), mut state) = (oneshot::channel(), self.pool.state.lock());
         state.requests += 1;
-        let order = (since, state.requests);
+        let order = (caller.origin, Some(since), state.requests);
         state.queues[self.index].waiting.insert(order, Request { caller, bytes, reply });
         self.serve(state);
         let waiting = permit.is_empty().then(|| {
@@ -208,10 +212,28 @@ impl QueueState {
         matches!(self.share, Share::Percent(_)) || self.holdings.has_room(caller, 0, 1)
     }
 
-    /// The oldest request of those callers that hold the least.
-    fn first(&self) -> Option<(&(Instant, u64), &Request)> {
-        let admitted = self.waiting.iter().filter(|(_, request)| self.admits(request.caller));
-        admitted.min_by_key(|(_, request)| self.holdings.held(request.caller))
+    /// The oldest request of those callers that hold the least. A busy node asks this for every turn at a socket, so it
+    /// looks at few requests.
+    fn first(&self) -> Option<(&Order, &Request)> {
+        let mut origin = self.waiting.first_key_value().map(|(order, _)| order.0);
+        origin.take_if(|_| matches!(self.share, Share::Permits(_)) && self.holdings.is_full());
+        let mut best = None;
+        while let Some((&start, _)) = origin.and_then(|origin| self.waiting.range((origin, None, 0)..).next())
+        {
+            let of_origin = self.waiting.range(start..).take_while(|(order, _)| order.0 == start.0);
+            for (order, request) in of_origin.dedup_by(|a, b| a.1.caller == b.1.caller) {
+                let held @ (_, by_name) = self.holdings.held(request.caller);
+                let rank = (held, order.1, order.2);
+                if best.is_none_or(|(least, _)| rank < least) && self.admits(request.caller) {
+                    best = Some((rank, (order, request)));
+                }
+                if by_name == 0 {
+                    break;
+                }
+            }
+            origin = start.0.checked_add(1);
+        }
+        best.map(|(_, first)| first)
     }
 }
 

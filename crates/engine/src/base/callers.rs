@@ -88,8 +88,8 @@ impl Holdings {
     pub fn has_room(&self, caller: Caller, from: u64, to: u64) -> bool {
         let (by_origin, by_name) = self.held(caller);
         let (by_origin, by_name) = (by_origin - from, by_name - from);
-        let for_origin = self.share + self.share.div_ceil(HELD_PER_FREE);
-        let free = (for_origin + self.share.div_ceil(2 * HELD_PER_FREE)).saturating_sub(self.total - from);
+        let [for_origin, for_all] = self.limits();
+        let free = for_all.saturating_sub(self.total - from);
         let free_for_origin = for_origin.saturating_sub(by_origin);
         // The last of a few places is for one that has none.
         let leaves = |held: u64, free: u64, per_free: u64| held == 0 || (free > 1 && held < per_free * free);
@@ -98,6 +98,16 @@ impl Holdings {
             && leaves(by_name, free_for_origin, HELD_PER_FREE)
             && leaves(by_name, free, 2 * HELD_PER_FREE)
             && leaves(by_origin, free, 2 * HELD_PER_FREE + 2)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.total >= self.limits()[1]
+    }
+
+    /// For one origin, and for all.
+    fn limits(&self) -> [u64; 2] {
+        let for_origin = self.share + self.share.div_ceil(HELD_PER_FREE);
+        [for_origin, for_origin + self.share.div_ceil(2 * HELD_PER_FREE)]
     }
 
     /// Notes that a request which held `from` now holds `to`.
