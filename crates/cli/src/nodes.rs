@@ -1,12 +1,15 @@
 //! Nodes as the user names them: by id or by key.
 
 use anyhow::{Context, Result, bail, ensure};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
 use rootline_protocol::{Code, EventFilter, Keys, NodeId, PathQuery, Rows};
 
 const IDS_LISTED: usize = 100;
-const LOOKUPS_IN_FLIGHT: usize = 32;
+const LOOKUPS_IN_FLIGHT: usize = 8;
+/// So many of the longest keys fit in a body, however JSON spells them.
+const KEYS_A_CALL: usize = 512;
 
 /// What a name that is a number stands for. Any other name is a key.
 #[derive(Clone, Copy)]
@@ -77,35 +80,51 @@ pub async fn with_ids<T>(
     numbers: Numbers,
     query: impl AsyncFnOnce(&[NodeId]) -> Result<T>,
 ) -> Result<T> {
-    let as_id =
-        |name| rootline_protocol::parse_id("id", name).ok().filter(|_| !matches!(numbers, Numbers::Keys));
-    let resolve = async |name| match as_id(name) {
+    let as_id = |name: &String| {
+        rootline_protocol::parse_id("id", name).ok().filter(|_| !matches!(numbers, Numbers::Keys))
+    };
+    let (numerals, keys): (Vec<_>, Vec<_>) = names.iter().cloned().partition(|name| as_id(name).is_some());
+    let mut found = find_keys(client, tree, &keys).await?.into_iter();
+    let resolve = |name| match as_id(name) {
         Some(id) => Ok(id),
-        None => only_one_with_key(client, tree, name).await,
+        None => only_one(tree, name, found.next().unwrap_or_default()),
     };
-    let names = || stream::iter(names.iter().map(String::as_str));
-    let ids: Vec<_> = names().map(resolve).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
-    let check = async |name| {
-        let (Some(id), Numbers::Unsaid { for_id, for_key }) = (as_id(name), numbers) else { return Ok(()) };
-        let Some(other) = client.find_key(tree, name).await?.into_iter().find(|&other| other != id) else {
-            return Ok(());
-        };
-        ensure!(
-            exists(client, tree, id).await?,
-            "no node has the id {name}, but it is a key; say so with {for_key}"
-        );
-        bail!(
-            "{name} is one node's id and the key of another, whose id is {other}; say which with {for_id} or {for_key}"
-        )
+    let ids = names.iter().map(resolve).collect::<Result<Vec<_>>>()?;
+    let checks = async {
+        let Numbers::Unsaid { for_id, for_key } = numbers else { return Ok(()) };
+        for (name, others) in numerals.iter().zip(find_keys(client, tree, &numerals).await?) {
+            let other = others.into_iter().find(|&other| Some(other) != as_id(name));
+            let Some((id, other)) = as_id(name).zip(other) else { continue };
+            ensure!(
+                exists(client, tree, id).await?,
+                "no node has the id {name}, but it is a key; say so with {for_key}"
+            );
+            bail!(
+                "{name} is one node's id and the key of another, whose id is {other}; say which with {for_id} or {for_key}"
+            )
+        }
+        Ok(())
     };
-    let checks = names().map(check).buffered(LOOKUPS_IN_FLIGHT).try_collect();
     // A failed check explains more than the query's `unknown_node`.
     let ((), answer) = tokio::try_join!(checks, async { Ok(query(&ids).await) })?;
     answer
 }
 
-async fn only_one_with_key(client: &Client, tree: &str, key: &str) -> Result<NodeId> {
-    match with_key(client, tree, key).await?[..] {
+/// A few are looked up one by one, which a busy node lets pass.
+async fn find_keys(
+    client: &Client,
+    tree: &str,
+    keys: &[String],
+) -> rootline_protocol::Result<Vec<Vec<NodeId>>> {
+    if keys.len() <= LOOKUPS_IN_FLIGHT {
+        return try_join_all(keys.iter().map(|key| client.find_key(tree, key))).await;
+    }
+    let calls = stream::iter(keys.chunks(KEYS_A_CALL)).map(|keys| client.find_keys(tree, keys.to_vec()));
+    calls.buffered(LOOKUPS_IN_FLIGHT).try_concat().await
+}
+
+fn only_one(tree: &str, key: &str, ids: Vec<NodeId>) -> Result<NodeId> {
+    match at_least_one(tree, key, ids)?[..] {
         [id] => Ok(id),
         ref ids => {
             let mut listed: Vec<_> = ids.iter().take(IDS_LISTED).map(NodeId::to_string).collect();
@@ -119,7 +138,10 @@ async fn only_one_with_key(client: &Client, tree: &str, key: &str) -> Result<Nod
 
 /// Fails if there is none.
 pub async fn with_key(client: &Client, tree: &str, key: &str) -> Result<Vec<NodeId>> {
-    let ids = client.find_key(tree, key).await?;
+    at_least_one(tree, key, client.find_key(tree, key).await?)
+}
+
+fn at_least_one(tree: &str, key: &str, ids: Vec<NodeId>) -> Result<Vec<NodeId>> {
     if ids.is_empty() {
         bail!(
             "no node of {tree} has the key {key:?}; keys match exactly, and `rootline search` finds events"
