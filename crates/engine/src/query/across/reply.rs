@@ -10,6 +10,7 @@ use rootline_protocol::{Format, Result, Rows, reply};
 
 use super::large::{LargePart, OWN_BYTES};
 use super::survey::Survey;
+use crate::admission::Need;
 use crate::query::reply::unpacked;
 
 /// A reply's bytes. Nothing follows an error, so a reply that fails never looks whole.
@@ -17,6 +18,7 @@ pub type Chunks = BoxStream<'static, Result<Bytes>>;
 
 /// About what a part takes while it waits for its client.
 const PART_BYTES: usize = 1 << 20;
+const MOST_PARTS_AHEAD: usize = 16;
 /// A part is large if its nodes take more than this, or it comes to twice as much.
 const LARGE_BYTES: usize = OWN_BYTES / 2;
 
@@ -44,9 +46,16 @@ impl Survey {
         Ok(Part::Large(LargePart { survey: self.clone(), bytes, make: Box::new(move || again().boxed()) }))
     }
 
-    /// How many parts fit in the place.
+    /// How many parts fit in the place, or in spare memory if there is plenty.
     pub fn parts_ahead(&self, format: Format) -> usize {
-        (self.admission.most_bytes() / PART_BYTES / if format == Format::Json { 4 } else { 1 }).clamp(2, 16)
+        let (admission, part_bytes) =
+            (&self.admission, PART_BYTES * if format == Format::Json { 4 } else { 1 });
+        let (bytes, spare) = (MOST_PARTS_AHEAD * (part_bytes + PART_BYTES), admission.queue(Need::Spare));
+        let is_plenty = spare.has_plenty(bytes as u64);
+        match self.parts_memory.get_or_init(|| is_plenty.then(|| admission.try_take(Need::Spare, bytes))?) {
+            Some(_) => MOST_PARTS_AHEAD,
+            None => (admission.most_bytes() / part_bytes).clamp(2, MOST_PARTS_AHEAD),
+        }
     }
 
     /// Empty if there are no rows.

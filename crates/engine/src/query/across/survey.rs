@@ -40,6 +40,7 @@ pub struct Survey {
     /// For a path that takes the whole place.
     pub long_path_turn: Semaphore,
     head_turns: Semaphore,
+    pub parts_memory: OnceLock<Option<Permit>>,
     recall: OnceLock<Option<Recall>>,
     kept: Mutex<(usize, Vec<Permit>)>,
 }
@@ -87,6 +88,7 @@ impl Survey {
             path_turns: Semaphore::new(paths_at_once),
             long_path_turn: Semaphore::new(1),
             head_turns: Semaphore::new(HEADS_IN_FLIGHT),
+            parts_memory: OnceLock::new(),
             recall: OnceLock::new(),
             kept: Mutex::default(),
         })
