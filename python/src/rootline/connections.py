@@ -38,7 +38,7 @@ class Proof:
 
 
 class _Watched(io.RawIOBase):
-    """Reads a socket, and asks whether its node is frozen whenever that is silent. An older reply waits longer."""
+    """Reads a socket, and asks in each silence whether its node is frozen. An older reply waits longer."""
 
     def __init__(self, sock: socket.socket, file: Any, is_frozen: Callable[[float], bool]) -> None:
         self._sock, self._file, self._is_frozen = sock, file, is_frozen
