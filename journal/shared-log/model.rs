@@ -25,22 +25,30 @@ macro_rules! step {
 const DATA: u8 = 1;
 const FENCE: u8 = 2;
 
-/// One place with its three keys. Two nodes judge it with no manifest between them, as for two partitions.
+/// One place with its three keys. The writer offers the third its slot once it has won another. Two nodes judge it with no manifest between them, as for two partitions.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 struct Place {
     keys: [u8; 3],
     is_lost: bool,
-    won: [bool; 2],
+    won: [bool; 3],
     offered: [[bool; 2]; 3],
     read: [[Option<u8>; 2]; 2],
     verdicts: [u8; 2],
+    found_empty: usize,
+}
+
+impl Place {
+    fn is_saved(&self) -> bool {
+        self.won.iter().filter(|&&won| won).count() >= 2
+    }
 }
 
 impl Model for Place {
     fn steps(&self, without: &str, out: &mut Vec<(&'static str, Self)>) {
         for key in 0..3 {
             if self.keys[key] == 0 {
-                if key < 2 || self.offered[key][0] {
+                let stands_in = self.won.contains(&true) || without == "a copy before the third";
+                if key < 2 || self.offered[key][0] || stands_in {
                     step!(out, self, "data lands", t => t.keys[key] = DATA)
                 }
                 if key < 2 || self.offered[key][1] {
@@ -49,11 +57,18 @@ impl Model for Place {
             } else if !self.is_lost {
                 step!(out, self, "LOSE", t => { t.keys[key] = 0; t.is_lost = true });
             }
-            if key < 2 && self.keys[key] == DATA {
+            if self.keys[key] == DATA {
                 step!(out, self, "reply", t => t.won[key] = true)
             }
         }
+        // A query that begins after the acknowledgement.
+        if self.is_saved() && self.keys.get(self.found_empty) == Some(&0) {
+            step!(out, self, "probe", t => t.found_empty += 1)
+        }
         for node in (0..2).filter(|&node| self.verdicts[node] == 0) {
+            if self.keys[2] == DATA {
+                step!(out, self, "verdict", t => t.verdicts[node] = DATA)
+            }
             for key in (0..2).filter(|&key| self.keys[key] != 0) {
                 step!(out, self, "read", t => t.read[node][key] = Some(self.keys[key]));
             }
@@ -73,10 +88,14 @@ impl Model for Place {
             }
         }
     }
-    fn violation(&self, _: &str) -> Option<&'static str> {
+    fn violation(&self, without: &str) -> Option<&'static str> {
         let [counts, ends] = [DATA, FENCE].map(|verdict| self.verdicts.contains(&verdict));
         [
-            (self.won == [true; 2] && ends, "a saved slot is left out"),
+            (self.is_saved() && ends, "a saved slot is left out"),
+            (
+                self.found_empty == 3 - (without == "probing the third key") as usize,
+                "a query misses a saved slot",
+            ),
             (counts && ends, "a slot counts for one partition and not for another"),
             (counts && !self.keys.contains(&DATA), "a slot that counts is gone"),
         ]
@@ -89,43 +108,48 @@ impl Model for Place {
     }
 }
 
-const SLOTS: usize = 4;
-
-/// A writer with two slots in flight, whose look takes either copy. Another node checks the writer's mark for a parent.
+/// A writer with any number of its `SLOTS` in flight, as `log/commits.rs` decides. Another node checks its mark for a parent.
+///
+/// The keys of a place are alike here, so 0 is the one whose reply comes first. Only the reads that begin after the rollback can fail,
+/// and only slots that are cut after it must be kept. So an earlier slot's look is taken to pass, and a later one's reads need no time.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
-struct Look {
-    keys: [[u8; 2]; SLOTS],
-    copy: Option<[[u8; 2]; SLOTS]>,
+struct Look<const SLOTS: usize> {
+    keys: [[u8; 2]; 5],
+    copy: Option<[[u8; 2]; 5]>,
     is_back: bool,
-    late_from: usize,
-    sent: usize,
-    saved: usize,
-    acked: usize,
-    vouches: [u8; SLOTS],
-    won: [[u8; 2]; SLOTS],
-    looked: [bool; SLOTS],
+    late_from: u8,
+    sent: u8,
+    acked: u8,
+    won: [[u8; 2]; 5],
+    landed_before: [u8; 5],
+    next_reach: [u8; 5],
 }
 
-impl Look {
+impl<const SLOTS: usize> Look<SLOTS> {
     fn length(&self) -> usize {
         self.keys.iter().take_while(|keys| **keys != [0, 0]).count()
     }
-    /// The slots that stand for all before `end`.
+    /// The first slot with no reply from this key.
+    fn end(&self, key: usize) -> usize {
+        self.won.iter().take_while(|won| won[key] != 0).count()
+    }
     fn finds(&self, from: usize, end: usize) -> bool {
         (from..end).all(|n| (0..2).any(|key| self.keys[n][key] == self.won[n][key]))
     }
     fn reach(&self, end: usize) -> usize {
-        if end < 2 { 0 } else { self.vouches[end - 2] as usize }
+        if end == 0 { 0 } else { self.next_reach[end - 1] as usize }
     }
 }
 
-impl Model for Look {
+impl<const SLOTS: usize> Model for Look<SLOTS> {
     fn steps(&self, without: &str, out: &mut Vec<(&'static str, Self)>) {
-        for (n, key) in (0..self.sent).flat_map(|n| [(n, 0), (n, 1)]) {
+        let (sent, acked, landed, saved) =
+            (self.sent as usize, self.acked as usize, self.end(0), self.end(1));
+        for (n, key) in (0..sent).flat_map(|n| [(n, 0), (n, 1)]) {
             let nonce = 1 + (self.is_back && without != "a nonce for each request") as u8;
             if self.keys[n][key] == 0 {
                 step!(out, self, "land", t => t.keys[n][key] = nonce)
-            } else if n >= self.saved && self.won[n][key] == 0 {
+            } else if self.won[n][key] == 0 && (key == 0 || self.won[n][0] != 0) {
                 step!(out, self, "reply", t => t.won[n][key] = self.keys[n][key])
             }
         }
@@ -136,30 +160,32 @@ impl Model for Look {
             }
             None => {}
         }
-        if self.sent < SLOTS.min(self.saved + 2) {
-            step!(out, self, "send", t => { t.vouches[self.sent] = self.saved as u8; t.sent += 1 })
+        let reach = match without {
+            _ if saved == 0 => 0,
+            "the last saved slot" => saved as u8,
+            "what had not landed before it" => saved as u8 - 1,
+            "both copies of that slot" => self.landed_before[landed - 1],
+            _ => self.landed_before[saved - 1],
+        };
+        if sent < SLOTS {
+            step!(out, self, "cut", t => { (t.landed_before[sent], t.next_reach[sent]) = (landed as u8, reach); t.sent += 1 })
         }
-        if self.saved < self.sent && !self.won[self.saved].contains(&0) {
-            step!(out, self, "saved", t => t.saved += 1)
-        }
-        for n in (self.acked..self.sent).filter(|&n| n <= self.saved && self.finds(self.reach(n), n)) {
-            step!(out, self, "look", t => t.looked[n] = true);
-        }
-        if self.acked < self.saved && self.looked[self.acked] {
+        let is_late = self.is_back && self.acked >= self.late_from && without != "the look";
+        if acked < saved && (!is_late || self.finds(self.reach(acked), acked)) {
             step!(out, self, "ACK", t => t.acked += 1)
         }
     }
     fn violation(&self, without: &str) -> Option<&'static str> {
-        if self.is_back && self.acked > self.late_from && self.length() < self.acked {
+        if self.is_back && self.acked > self.late_from && self.length() < self.acked as usize {
             return Some("an append that came after the rollback is lost");
         }
         // The mark may have been given at any earlier acknowledgement.
-        let from = |end: usize| if without == "the mark's reach" { end - 1 } else { self.reach(end) };
-        let is_fooled = |end| (without == "the mark" || self.finds(from(end), end)) && self.length() < end;
-        (1..=self.acked).any(is_fooled).then_some("a child is acknowledged on a lost parent")
+        let is_fooled =
+            |end| (without == "the mark" || self.finds(self.reach(end), end)) && self.length() < end;
+        (1..=self.acked as usize).any(is_fooled).then_some("a child is acknowledged on a lost parent")
     }
     fn is_goal(&self) -> bool {
-        self.is_back && self.late_from > 1 && self.acked == SLOTS
+        self.is_back && self.late_from > 1 && self.acked as usize == SLOTS
     }
 }
 
@@ -293,8 +319,25 @@ fn check<M: Model>(name: &str, rules: &[&str]) {
 }
 
 fn main() {
-    check::<Place>("place", &["the third key", "the third fence", "data beats a fence"]);
-    check::<Look>("look", &["a nonce for each request", "the mark", "the mark's reach"]);
+    check::<Place>(
+        "place",
+        &[
+            "the third key",
+            "the third fence",
+            "data beats a fence",
+            "a copy before the third",
+            "probing the third key",
+        ],
+    );
+    let rules = [
+        "the look",
+        "a nonce for each request",
+        "the mark",
+        "the last saved slot",
+        "what had not landed before it",
+        "both copies of that slot",
+    ];
+    check::<Look<4>>("look", &rules);
     check::<Handover>(
         "hand-over",
         &["waiting for the release", "the seal", "the second walk", "the receipt", "the look at a new epoch"],

@@ -59,7 +59,7 @@ pub struct Args {
     #[arg(default_value_t = Limits::DEFAULT_CPU_WAIT_MS, value_parser = clap::value_parser!(u64).range(100..))]
     max_cpu_wait: u64,
 
-    /// Milliseconds between two writes of a busy ingest node's log. More costs less, and delays acknowledgements by as much
+    /// Milliseconds between two writes of an ingest node's log, or a third of it under load. More costs less, and delays acknowledgements by as much
     #[arg(long, env = "ROOTLINE_COMMIT_INTERVAL", value_name = "MS")]
     #[arg(default_value_t = Settings::DEFAULT_COMMIT_INTERVAL_MS, value_parser = clap::value_parser!(u64).range(..=900))]
     commit_interval: u64,

@@ -50,6 +50,7 @@ metrics! {
     parents_from_owners: Counter = "Parents of appended nodes that another ingest node had in memory",
     parents_from_store: Counter = "Parents of appended nodes that were sought in the object store",
     log_slots: Counter = "Log objects committed by this node",
+    log_slot_microseconds: By<&'static str, Counter> = "Time that those have spent in each stage of their commit",
     takeovers: Counter = "Partitions that this node took over",
     backlog_refusals: Counter = "Appends refused because compaction is behind",
     merges: Counter = "Merges finished",

@@ -38,7 +38,7 @@ pub struct Settings {
     pub excerpt_bytes: usize,
     pub table: TableSettings,
 
-    /// The time between two slots of a busy log. Requests fall and acknowledgements slow down as it grows.
+    /// The time between two slots of a light log. A busy one waits a third of it. Requests fall and acknowledgements slow down as it grows.
     pub commit_interval: Duration,
     /// Batches join a slot until it is this big.
     pub slot_bytes: usize,
@@ -172,8 +172,8 @@ pub(crate) struct Shares {
 }
 
 impl Settings {
-    /// About the longest that keeps the p99 of acknowledgements under 0.25 s on S3.
-    pub const DEFAULT_COMMIT_INTERVAL_MS: u64 = 70;
+    /// A third of it keeps the p99 of a busy log's acknowledgements under 0.25 s on S3.
+    pub const DEFAULT_COMMIT_INTERVAL_MS: u64 = 140;
     /// What S3's Replication Time Control and Google's turbo replication aim at.
     pub const DEFAULT_REPLICA_LAG_S: u64 = 900;
 

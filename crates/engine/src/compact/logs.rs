@@ -241,9 +241,7 @@ impl Collector<'_> {
             self.storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
             // guard copies-are-deleted-apart: `self.deleted[0]` -> `due.max($)`
             let second = self.deleted[0].min(unneeded);
-            for (copy, end) in
-                [due.min(unneeded), second, if second == ALL { ALL } else { 0 }].into_iter().enumerate()
-            {
+            for (copy, end) in [due.min(unneeded), second, second].into_iter().enumerate() {
                 self.storage
                     .runtime
                     .in_stage(Stage::Collection, self.delete(copy, self.deleted[copy]..end))

@@ -61,7 +61,7 @@ fn describe_slot(slot: &Bytes) -> Option<String> {
     if slot::Prelude::decode(slot)? == slot::Prelude::Fence {
         return Some("the fence of a log\n".to_owned());
     }
-    let Directory { place, saved, entries } = Directory::decode(slot)?;
+    let Directory { place, saved, entries, .. } = Directory::decode(slot)?;
     let mut text =
         format!("slot {} of the log {}, which vouches for those before {saved}\n", place.slot, place.log);
     for Entry { epoch: EpochKey { partition, id }, number, extent, .. } in entries {

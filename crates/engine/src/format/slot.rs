@@ -63,6 +63,8 @@ pub struct Directory {
     pub place: Place,
     /// It **vouches** for the slots before this one, which were saved when it was cut.
     pub saved: u64,
+    /// A store that has the slots from here to this one has not gone back to before an earlier one.
+    pub reach: u64,
     pub entries: Vec<Entry>,
 }
 
@@ -105,15 +107,15 @@ impl Body {
 }
 
 impl Directory {
-    /// Lays the pieces out, and fills in their extents.
-    pub fn assemble(place: Place, saved: u64, pieces: Vec<(Entry, Bytes)>) -> (Directory, Body) {
+    /// Lays the pieces out, and gives each an entry with its extent.
+    pub fn assemble(self, pieces: Vec<(Entry, Bytes)>) -> (Directory, Body) {
         let (mut entries, mut parts): (Vec<Entry>, Vec<Bytes>) = pieces.into_iter().unzip();
         let mut start = 0;
         for (entry, bytes) in entries.iter_mut().zip(&parts) {
             entry.extent = Extent { start, len: bytes.len() as u32 };
             start = entry.extent.end();
         }
-        let directory = Directory { place, saved, entries };
+        let directory = Directory { entries, ..self };
         let encoded = frame(postcard::to_stdvec(&directory).expect("a directory is plain data"));
         let directory_end = PRELUDE_BYTES + encoded.len() as u32;
         parts.insert(0, encoded.into());
@@ -140,18 +142,26 @@ impl Directory {
     }
 }
 
-/// The last few saved slots of a log, with the nonces of their copies. A store that has one of these copies of each has
+/// The last few acknowledged slots of a log, with their copies. A store that has one of these copies of each has
 /// not gone back to before any earlier slot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Mark {
     pub log: LogId,
     pub first: u64,
-    pub nonces: Vec<[u64; 2]>,
+    pub replicas: Vec<[Replica; 2]>,
+}
+
+/// One copy of a slot, as its writer has seen it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replica {
+    /// Which of its place's keys holds it.
+    pub key: u8,
+    pub nonce: u64,
 }
 
 impl Mark {
     pub fn end(&self) -> u64 {
-        self.first + self.nonces.len() as u64
+        self.first + self.replicas.len() as u64
     }
 }
 

@@ -28,7 +28,7 @@ use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::format::ties::Ties;
 use crate::jobs::Nudger;
-use crate::log::{Cut, IN_FLIGHT, Seat, has_changed_hands};
+use crate::log::{Cut, Seat, has_changed_hands};
 use crate::lsm::{OwnEpoch, ParentBlock, Partition, Tenure};
 use crate::skiptree::PackedBlock;
 
@@ -215,7 +215,7 @@ impl Pieces {
         }
 
         let SlotHeader { ties, tally, .. } = file.index.slot.as_ref().expect("a piece has a header");
-        if has_marks && !committed.has_marks {
+        if has_marks && !committed.has_marks.await {
             tree.confirm_parents(ties).boxed().await?;
         }
         OptionFuture::from(before.map(Commit::wait)).await.transpose()?;
@@ -274,8 +274,11 @@ impl Pieces {
         let since = {
             let grown = &mut self.state.lock().grown;
             // This slot was cut after the epoch had opened, but perhaps before the banks were added.
-            let first =
-                if grown.take_if(|grown| grown.0 != banks).is_some() { saved + IN_FLIGHT } else { slot };
+            let first = if grown.take_if(|grown| grown.0 != banks).is_some() {
+                self.epoch.tenure.writer.next()
+            } else {
+                slot
+            };
             match *grown.get_or_insert((banks, first, false)) {
                 (.., true) if silence < TIME_FOR_A_TAKEOVER => return Ok(()),
                 (_, since, _) => since,

@@ -1,23 +1,21 @@
-//! Decides when a slot may be sent, looked for and acknowledged. Does no I/O.
+//! Decides when a slot is saved, what is read beside it, and when it is acknowledged. Does no I/O.
 //!
 //! ```text
-//! acknowledged | saved | in flight | not cut
-//!            acked   saved       next
+//! acknowledged | saved | written once | in flight | not cut
+//!            acked   saved          landed       next
 //! ```
 //!
-//! A slot is **saved** once it and all before it have both copies. It is acknowledged once it is saved and its **look** has
-//! passed, which shows that the store has not gone back to before an earlier slot.
+//! A slot is **saved** once it and all before it have two copies. It is acknowledged once it is saved and its **look** has
+//! passed: reads that began after its cut have found the slots just before it. Then no rollback before that cut has lost any slot.
 //!
-//! A rollback may come between two slots, while the later is on its way and lands in the older copy. So the look for
-//! slot N begins once N − 1 is saved, and reaches back to the first slot that N − 2 does not vouch for.
+//! For slot N, take the last slot K that was saved when N − 1 was cut. A rollback before that cut fails the look of N − 1. After
+//! a later one, a store that has K as it was written also has all that had landed when K was cut. The look reads the rest.
+//! It needs only one copy of each, so it seldom outlasts the slot's own write.
 
 use std::collections::VecDeque;
 
 use crate::format::names::LogId;
-use crate::format::slot::Mark;
-
-/// Slots that are cut and not saved.
-pub const IN_FLIGHT: u64 = 8;
+use crate::format::slot::{Mark, Replica};
 
 pub struct Commits {
     log: LogId,
@@ -26,19 +24,35 @@ pub struct Commits {
     first: u64,
     acked: u64,
     saved: u64,
-    /// The first slot whose look has not begun.
-    looking: u64,
+    landed: u64,
 }
 
+#[derive(Default)]
 struct Slot {
-    vouches: u64,
-    nonces: Option<[u64; 2]>,
-    has_passed: bool,
+    /// All slots before this one had a copy when it was cut.
+    landed_before: u64,
+    /// Where the next slot's look begins.
+    next_reach: u64,
+    /// In the order in which they are read.
+    replicas: Vec<Replica>,
+    /// How many of those a read has missed.
+    missed: usize,
+    /// It has been found for the looks of the slots before this one.
+    found_for: u64,
+    /// One read at a time, so that a slow store gets fewer.
+    is_sought: bool,
+}
+
+/// A search for any of a slot's `replicas`. It serves the looks of all slots that were cut before it.
+pub struct Read {
+    pub slot: u64,
+    pub replicas: Vec<Replica>,
+    serves: u64,
 }
 
 impl Commits {
     pub fn new(log: LogId) -> Self {
-        Commits { log, slots: VecDeque::new(), first: 0, acked: 0, saved: 0, looking: 0 }
+        Commits { log, slots: VecDeque::new(), first: 0, acked: 0, saved: 0, landed: 0 }
     }
 
     pub fn next(&self) -> u64 {
@@ -49,68 +63,76 @@ impl Commits {
         self.saved
     }
 
-    pub fn is_idle(&self) -> bool {
-        self.acked == self.next()
-    }
-
-    /// Looks that are slow hold up writes too, though later.
-    pub fn has_room(&self) -> bool {
-        self.next() < (self.saved + IN_FLIGHT).min(self.acked + 2 * IN_FLIGHT)
+    pub fn acked(&self) -> u64 {
+        self.acked
     }
 
     /// Returns the slot's number.
     pub fn cut(&mut self) -> u64 {
-        assert!(self.has_room(), "too many slots are in flight");
-        self.slots.push_back(Slot { vouches: self.saved, nonces: None, has_passed: false });
+        // guard second-slot-before-a-commit: `self.slot(last).landed_before` -> `$.max(self.next())`
+        let next_reach = self.saved.checked_sub(1).map_or(0, |last| self.slot(last).landed_before);
+        let found_for = self.next() + 1;
+        self.slots.push_back(Slot { landed_before: self.landed, next_reach, found_for, ..Slot::default() });
         self.next() - 1
     }
 
-    pub fn note_written(&mut self, slot: u64, nonces: [u64; 2]) {
-        assert!(self.slot_mut(slot).nonces.replace(nonces).is_none(), "a slot is written once");
-        while self.saved < self.next() && self.slot(self.saved).nonces.is_some() {
-            self.saved += 1;
-        }
+    pub fn note_written(&mut self, slot: u64, replica: Replica) {
+        let replicas = &mut self.slot_mut(slot).replicas;
+        assert!(replicas.len() < 2 && replicas.iter().all(|other| other.key != replica.key));
+        replicas.push(replica);
+        let end_of = |from, copies| (from..self.next()).find(|&slot| self.slot(slot).replicas.len() < copies);
+        [self.landed, self.saved] =
+            [end_of(self.landed, 1), end_of(self.saved, 2)].map(|end| end.unwrap_or(self.next()));
     }
 
-    /// A slot whose look is due, and what that must find.
-    pub fn next_look(&mut self) -> Option<(u64, Mark)> {
-        let slot = self.looking;
-        (slot < self.next() && slot <= self.saved).then(|| {
-            self.looking += 1;
-            (slot, self.mark_before(slot))
-        })
+    /// Has looks read the second copy first.
+    pub fn prefer_second_copy(&mut self, slot: u64) {
+        self.slot_mut(slot).replicas.reverse();
     }
 
-    pub fn note_passed(&mut self, slot: u64) {
-        assert!(slot < self.looking, "a look passes after it has begun");
-        self.slot_mut(slot).has_passed = true;
+    pub fn next_read(&mut self) -> Option<Read> {
+        let serves = self.next();
+        let is_due = |&number: &u64| {
+            let Slot { replicas, missed, found_for, is_sought, .. } = self.slot(number);
+            !is_sought && replicas.len() > *missed && *found_for < serves && self.reach(*found_for) <= number
+        };
+        let slot = (self.first..serves).find(is_due)?;
+        self.slot_mut(slot).is_sought = true;
+        Some(Read { slot, replicas: self.slot(slot).replicas.clone(), serves })
+    }
+
+    pub fn note_found(&mut self, read: Read) {
+        let slot = self.slot_mut(read.slot);
+        (slot.found_for, slot.is_sought) = (read.serves, false);
+    }
+
+    /// One copy may have been lost alone, so the slot is sought again once it has the other.
+    pub fn note_missed(&mut self, read: Read) {
+        assert!(read.replicas.len() < 2, "a saved slot that is missed ends the log");
+        let slot = self.slot_mut(read.slot);
+        (slot.missed, slot.is_sought) = (read.replicas.len(), false);
     }
 
     pub fn next_acknowledgement(&mut self) -> Option<u64> {
-        // guard slot-before-a-commit: `&& self.slot(self.acked).has_passed` -> `&& self.acked < self.looking`
-        let is_due = self.acked < self.saved && self.slot(self.acked).has_passed;
-        is_due.then(|| {
+        let slot = self.acked;
+        // guard slot-before-a-commit: `self.slot(earlier).found_for > slot` -> `$ || true`
+        let is_found = |earlier| self.slot(earlier).found_for > slot;
+        (slot < self.saved && (self.reach(slot)..slot).all(is_found)).then(|| {
             self.acked += 1;
             let first = self.reach(self.acked);
             self.slots.drain(..(first - std::mem::replace(&mut self.first, first)) as usize);
-            self.acked - 1
+            slot
         })
     }
 
     /// It stands for all that is acknowledged. No look needs an earlier slot.
     pub fn mark(&self) -> Mark {
-        self.mark_before(self.acked)
+        let both = |slot| self.slot(slot).replicas[..].try_into().expect("it is saved");
+        Mark { log: self.log, first: self.first, replicas: (self.first..self.acked).map(both).collect() }
     }
 
-    fn mark_before(&self, end: u64) -> Mark {
-        let first = self.reach(end);
-        let nonces = (first..end).map(|slot| self.slot(slot).nonces.expect("it is saved")).collect();
-        Mark { log: self.log, first, nonces }
-    }
-
-    fn reach(&self, end: u64) -> u64 {
-        // guard second-slot-before-a-commit: `self.slot(slot).vouches` -> `$.max(slot + 1)`
-        end.checked_sub(2).map_or(0, |slot| self.slot(slot).vouches)
+    fn reach(&self, slot: u64) -> u64 {
+        slot.checked_sub(1).map_or(0, |before| self.slot(before).next_reach)
     }
 
     fn slot(&self, slot: u64) -> &Slot {
@@ -124,34 +146,56 @@ impl Commits {
 
 #[cfg(test)]
 mod tests {
+    use std::iter::from_fn;
+
     use super::*;
 
+    fn write(commits: &mut Commits, slot: u64, keys: &[u8]) {
+        keys.iter().for_each(|&key| commits.note_written(slot, Replica { key, nonce: slot }));
+    }
+
+    /// Lets all due reads find their slots. Returns those slots, and the ones that are then acknowledged.
+    fn look(commits: &mut Commits) -> (Vec<u64>, Vec<u64>) {
+        let reads = Vec::from_iter(from_fn(|| commits.next_read()));
+        let slots = reads.iter().map(|read| read.slot).collect();
+        reads.into_iter().for_each(|read| commits.note_found(read));
+        (slots, from_fn(|| commits.next_acknowledgement()).collect())
+    }
+
     #[test]
-    fn slots_are_saved_and_acknowledged_in_order_and_looks_reach_what_may_have_been_overtaken() {
-        let mut commits = Commits::new(LogId { writer: 1, serial: 0 });
-        let looks = |commits: &mut Commits| {
-            Vec::from_iter(
-                std::iter::from_fn(|| commits.next_look()).map(|(slot, mark)| (slot, mark.first..mark.end())),
-            )
-        };
-        assert_eq!([(); 4].map(|()| commits.cut()), [0, 1, 2, 3]);
-        assert_eq!(looks(&mut commits), [(0, 0..0)]);
+    fn slots_are_acknowledged_in_order_and_looks_reach_what_may_have_been_overtaken() {
+        let commits = &mut Commits::new(LogId { writer: 1, serial: 0 });
+        assert_eq!([(); 3].map(|()| commits.cut()), [0, 1, 2]);
+        write(commits, 1, &[1, 2]);
+        assert_eq!(look(commits), (vec![1], vec![]));
+        write(commits, 0, &[0]);
+        assert_eq!(look(commits), (vec![0], vec![]), "one copy is read, and saves nothing");
+        write(commits, 0, &[1]);
+        assert_eq!(look(commits), (vec![], vec![0, 1]), "no read follows the last write");
 
-        commits.note_passed(0);
-        commits.note_written(1, [1, 1]);
-        assert_eq!((commits.saved(), commits.next_acknowledgement()), (0, None));
-        commits.note_written(0, [0, 0]);
-        assert_eq!(looks(&mut commits), [(1, 0..1), (2, 0..2)]);
+        assert_eq!(commits.cut(), 3);
+        (2..4).for_each(|slot| write(commits, slot, &[0, 1]));
+        assert_eq!(commits.next_acknowledgement(), Some(2));
+        assert_eq!(commits.next_acknowledgement(), None, "reads from before a cut do not count");
+        assert_eq!(look(commits), (vec![0, 1, 2], vec![3]));
+        for (slot, reach) in [(4, 0), (5, 2), (6, 4), (7, 5)] {
+            assert_eq!((commits.mark().first, commits.cut()), (reach, slot));
+            write(commits, slot, &[0, 1]);
+            assert_eq!(look(commits), (Vec::from_iter(reach..slot), vec![slot]));
+        }
+    }
+
+    #[test]
+    fn a_slot_whose_first_copy_is_missed_is_sought_again_when_it_has_two() {
+        let commits = &mut Commits::new(LogId { writer: 1, serial: 0 });
+        assert_eq!([(); 2].map(|()| commits.cut()), [0, 1]);
+        write(commits, 0, &[0]);
+        write(commits, 1, &[0, 1]);
+        let read = commits.next_read().unwrap();
+        commits.note_missed(read);
+        assert_eq!(look(commits), (vec![], vec![]));
+        write(commits, 0, &[2]);
         assert_eq!([(); 2].map(|()| commits.next_acknowledgement()), [Some(0), None]);
-
-        assert_eq!([(); 2].map(|()| commits.cut()), [4, 5]);
-        (2..6).for_each(|slot| commits.note_written(slot, [slot; 2]));
-        assert_eq!(commits.cut(), 6);
-        assert_eq!(looks(&mut commits), [(3, 0..3), (4, 0..4), (5, 0..5), (6, 2..6)]);
-        (1..7).for_each(|slot| commits.note_passed(slot));
-        assert_eq!(Vec::from_iter(std::iter::from_fn(|| commits.next_acknowledgement())), [1, 2, 3, 4, 5]);
-        assert_eq!(commits.mark().nonces, [[2; 2], [3; 2], [4; 2], [5; 2]]);
-        (1..IN_FLIGHT).for_each(|_| _ = commits.cut());
-        assert!(!commits.has_room());
+        assert_eq!(look(commits), (vec![0], vec![1]));
     }
 }

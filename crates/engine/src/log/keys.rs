@@ -2,17 +2,17 @@
 
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::try_join_all;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::names::Place;
-use crate::format::slot::{Mark, PRELUDE_BYTES, Prelude};
+use crate::format::slot::{Mark, PRELUDE_BYTES, Prelude, Replica};
 use crate::store::{Fetched, Store, Witness};
 
-/// A place has two keys for its slot, and a third that decides when those differ.
+/// A slot is saved in any two of its place's keys. The third stands in for one that is slow, or that a fence has taken.
 pub const KEYS: usize = 3;
 
 #[derive(Clone)]
@@ -33,22 +33,26 @@ impl Keys {
         Ok(false)
     }
 
-    /// A slot of the mark of which the store has neither copy as it was written.
+    /// Whether the store has one copy of each of the mark's slots, as it was written.
     #[boxed]
-    pub(super) async fn lacks(&self, mark: &Mark) -> Result<Option<Place>> {
-        let lacks = async |(slot, nonces): (u64, &[u64; 2])| {
-            // The slots take turns, so that both stores are looked at.
-            let (place, first, trace) = (mark.log.at(slot), slot as usize % 2, &Trace::default());
-            if self.nonce(place, first, trace).await? == Some(nonces[first]) {
-                return Result::<_>::Ok(None);
+    pub(super) async fn has_mark(&self, mark: &Mark) -> Result<bool> {
+        let slots = (mark.first..).zip(&mark.replicas);
+        let finds = Vec::from_iter(slots.map(|(slot, replicas)| self.has_any(mark.log.at(slot), replicas)));
+        Ok(try_join_all(finds).await?.into_iter().all(|has| has))
+    }
+
+    /// Reads them one after the other.
+    #[boxed]
+    pub(super) async fn has_any(&self, place: Place, replicas: &[Replica]) -> Result<bool> {
+        for &Replica { key, nonce } in replicas {
+            let found = self.nonce(place, key.into(), &Trace::default()).await?;
+            // guard nonces-of-a-look: `found == Some(nonce)` -> `$ || found.is_some()`
+            if found == Some(nonce) {
+                return Ok(true);
             }
-            let (other, ()) =
-                try_join(self.nonce(place, 1 - first, trace), self.confirm_witness(place)).await?;
-            // guard nonces-of-a-look: `other != Some(nonces[1 - first])` -> `other.is_none()`
-            Ok((other != Some(nonces[1 - first])).then_some(place))
-        };
-        let lacking = try_join_all((mark.first..).zip(&mark.nonces).map(lacks)).await?;
-        Ok(lacking.into_iter().flatten().next())
+            self.confirm_witness(place).await?;
+        }
+        Ok(false)
     }
 
     /// In the stores that hold this place.

@@ -3,12 +3,13 @@
 //! ```text
 //!            slot 7         slot 8       slot 9
 //! log-a   [ P:41  Q:12 ]   [ P:42 ]     fence
-//! log-b   [ P:41  Q:12 ]   [ P:42 ]     fence
-//! log-c                                 fence
+//! log-b   [ P:41  Q:12 ]                fence
+//! log-c                    [ P:42 ]     fence
 //! ```
 //!
-//! A slot holds a numbered **piece** for each partition with work, and is written under two keys side by side. So a commit takes
-//! one round trip, and the loss of one object loses nothing. A partition's manifest says which log continues it.
+//! A slot holds a numbered **piece** for each partition with work, and is written under two keys side by side. A third stands in if
+//! one is slow. So a commit takes one round trip, and the loss of one object loses nothing.
+//! A partition's manifest says which log continues it.
 //!
 //! `commits` decides what is saved and acknowledged, `pace` when a slot is cut, and the `writer` does it. A `reader` finds a
 //! log's end, or makes one with a fence. Both ask about single `keys`.
@@ -24,7 +25,6 @@ mod writer;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
-pub use commits::IN_FLIGHT;
 use futures::lock::OwnedMutexLockFuture;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;

@@ -3,6 +3,7 @@
 //! | first two keys | the place |
 //! |---|---|
 //! | the slot twice, or once and a later slot vouches for it | counts |
+//! | anything, and the third key has the slot | counts |
 //! | the slot and nothing | counts once the other copy is there. A reader waits briefly, and then writes it |
 //! | the slot and a fence | is decided by the third key, which is offered the slot |
 //! | a fence, and no slot | is decided by the third key. Whoever ends the log offers that a fence once it has seen two |
@@ -28,7 +29,6 @@ use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use super::commits::IN_FLIGHT;
 use super::keys::{KEYS, Keys};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Refresher, Trace};
@@ -46,8 +46,8 @@ const COPY_PATIENCE: Duration = Duration::from_millis(400);
 const COPY_PAUSE: Duration = Duration::from_millis(10);
 /// A busy writer may win every race for the next place, until it learns that it should stop.
 const FENCE_PATIENCE: Duration = Duration::from_secs(10);
-/// Of those past the end, so many are read. The last of them would vouch for any slot that was saved there.
-const LISTED_SLOTS: usize = 2 * IN_FLIGHT as usize;
+/// So many places are listed or read at once near a log's end. A writer seldom has more in flight.
+const NEAR_SLOTS: u64 = 12;
 
 pub struct Reader {
     pub log: LogId,
@@ -198,7 +198,7 @@ impl Reader {
     /// From a place on that does not count yet, for as long as the writer gets there first. Returns the
     /// one that it has won.
     async fn offer_fences(&self, from: u64) -> Result<Option<u64>> {
-        for place in (from..from + IN_FLIGHT).map(|slot| self.log.at(slot)) {
+        for place in (from..from + NEAR_SLOTS).map(|slot| self.log.at(slot)) {
             let offer = async |copy| self.keys.store.offer(&place.path(copy), None, || ready(Ok(()))).await;
             match try_join(offer(0), offer(1)).await? {
                 (Prelude::Fence, Prelude::Fence) if offer(KEYS - 1).await? == Prelude::Fence => {
@@ -215,25 +215,30 @@ impl Reader {
         loop {
             let from = self.counted.load(SeqCst);
             let list = async |copy| self.keys.list(self.log, copy, from, PAGE_OBJECTS, &trace.fork()).await;
-            let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
+            let listed = try_join_all((0..KEYS).map(list)).await?;
             let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
-            let slots = slots.sorted_unstable().dedup().collect_vec();
+            let copies = slots.sorted_unstable().dedup_with_count().collect_vec();
+            let slots = copies.iter().map(|&(_, slot)| slot).collect_vec();
             let last = slots.last();
-            // No slot is cut so far ahead of one that is not saved.
-            self.note_counted(last.map_or(0, |last| last.saturating_sub(IN_FLIGHT - 1)));
-            // The usual end of a dead writer's log needs no reads: both copies of each slot, and nothing after them.
-            let rest = listed[0].iter().skip_while(|listed| listed.slot < self.counted.load(SeqCst));
-            let mut rest = rest.zip(self.counted.load(SeqCst)..);
-            if listed[0] == listed[1]
-                && listed[0].len() < PAGE_OBJECTS
-                && rest.all(|(listed, slot)| listed.slot == slot && !listed.is_fence)
-            {
-                self.note_counted(last.map_or(0, |last| last + 1));
-                return Ok(self.end_at(self.counted.load(SeqCst), false));
+            let count_whole_slots = || {
+                for &(_, slot) in copies.iter().filter(|&&(copies, _)| copies > 1) {
+                    let _if_it_is_next = self.counted.compare_exchange(slot, slot + 1, SeqCst, SeqCst);
+                }
+                self.counted.load(SeqCst)
+            };
+            if last >= Some(&(count_whole_slots() + NEAR_SLOTS - 2 * FIRST_PROBES)) {
+                self.note_counted(self.vouched_by(&slots, trace).await?);
+            }
+            // The usual end of a dead writer's log needs no probes: two copies of each slot, and then nothing or three fences.
+            let end = count_whole_slots();
+            let rest = listed.iter().flatten().filter(|key| key.slot >= end).collect_vec();
+            let is_fenced = rest.len() == KEYS && rest.iter().all(|key| key.is_fence && key.slot == end);
+            if (rest.is_empty() || is_fenced) && listed.iter().all(|page| page.len() < PAGE_OBJECTS) {
+                return Ok(self.end_at(end, is_fenced));
             }
             let is_near =
                 listed.iter().all(|page| page.len() < PAGE_OBJECTS) || self.counted.load(SeqCst) == from;
-            if is_near && let Some(end) = self.probe(IN_FLIGHT + 2 * FIRST_PROBES, patience, trace).await? {
+            if is_near && let Some(end) = self.probe(NEAR_SLOTS, patience, trace).await? {
                 // A lost slot is no end, and a fence there would be in the way of putting it back.
                 if end.is_fenced || !self.is_vouched(end.slot, slots).await? {
                     return Ok(end);
@@ -246,11 +251,16 @@ impl Reader {
     /// Reads the next so many places at once. `None` if they all count.
     async fn probe(self: &Arc<Self>, places: u64, patience: Duration, trace: &Trace) -> Outcome<Option<End>> {
         let from = self.counted.load(SeqCst);
-        let probe = |slot| try_join_all([0, 1].map(|copy| self.read_aside(slot, copy, trace)));
+        let probe = |slot| try_join_all((0..KEYS).map(move |copy| self.read_aside(slot, copy, trace)));
         let mut probes: FuturesOrdered<_> = (from..from + places).map(probe).collect();
         for slot in from..from + places {
             let mut keys = probes.next().await.expect("each place has a probe")?;
-            match self.judge(slot, &mut keys, patience, trace).await? {
+            // guard slots-in-the-third-key: `Key::Slot(_)` -> `$ if false`
+            let verdict = match keys[KEYS - 1] {
+                Key::Slot(_) => Verdict::Counts,
+                _ => self.judge(slot, &mut keys[..KEYS - 1], patience, trace).await?,
+            };
+            match verdict {
                 Verdict::Counts => self.note_counted(slot + 1),
                 verdict => return Ok(Some(self.end_at(slot, matches!(verdict, Verdict::Fenced)))),
             }
@@ -351,22 +361,34 @@ impl Reader {
     /// The first few that are stored from this one on.
     async fn later_slots(&self, from: u64) -> Result<Vec<u64>> {
         let trace = &Trace::default();
-        let list = |copy| self.keys.list(self.log, copy, from, LISTED_SLOTS, trace);
+        let list = |copy| self.keys.list(self.log, copy, from, NEAR_SLOTS as usize, trace);
         let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
         let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
         Ok(slots.sorted_unstable().dedup().collect())
     }
 
-    async fn is_vouched(self: &Arc<Self>, slot: u64, later: Vec<u64>) -> Result<bool> {
-        if later.last() >= Some(&(slot + IN_FLIGHT)) {
-            return Ok(true);
+    /// By any slot from the first that is `listed` on.
+    async fn is_vouched(self: &Arc<Self>, slot: u64, mut listed: Vec<u64>) -> Result<bool> {
+        loop {
+            let later = &listed[listed.partition_point(|&listed| listed <= slot)..];
+            let is_vouched = self.vouched_by(later, &Trace::default()).await? > slot;
+            if is_vouched || listed.len() < NEAR_SLOTS as usize {
+                return Ok(is_vouched);
+            }
+            listed = self.later_slots(listed[listed.len() - 1] + 1).await?;
         }
-        let later = later.into_iter().filter(|&later| later > slot);
-        let vouches = async |later: u64| match self.directory(later, &Trace::default()).await {
-            Err(Fault::Other(error)) => Err(error),
-            read => Ok(read.is_ok_and(|directory| directory.saved > slot)),
-        };
-        Ok(try_join_all(later.map(vouches)).await?.contains(&true))
+    }
+
+    /// The first slot that none of these vouches for.
+    async fn vouched_by(self: &Arc<Self>, slots: &[u64], trace: &Trace) -> Result<u64> {
+        for &slot in slots.iter().rev() {
+            match self.directory(slot, trace).await {
+                Ok(directory) => return Ok(directory.saved),
+                Err(Fault::Other(error)) => return Err(error),
+                Err(Fault::Missing(_) | Fault::Damaged(_)) => {}
+            }
+        }
+        Ok(0)
     }
 
     /// On a strand of its own, and to its end even if the walk has failed.

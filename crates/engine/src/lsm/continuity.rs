@@ -8,7 +8,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::future::{try_join, try_join_all};
+use futures::FutureExt;
+use futures::future::{OptionFuture, try_join, try_join_all};
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
@@ -17,11 +18,12 @@ use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
 use super::{Partition, Slot, View};
+use crate::base::fault::Fault;
 use crate::base::{Refresher, Trace};
 use crate::format::epoch::Epoch;
 use crate::format::file::{SlotHeader, SlotKind};
 use crate::format::manifest::Manifest;
-use crate::log::IN_FLIGHT;
+use crate::format::names::Place;
 use crate::store::WITNESSED_AFTER;
 
 /// How long a node that reads the log trusts the last slot that it saw to be there still.
@@ -46,23 +48,23 @@ impl Default for Continuity {
 }
 
 impl Partition {
-    /// Whether the store still has the piece and so many slots of its log `before` that, or has merged or dropped them.
+    /// Whether the store still has the piece, if need be `with_earlier` slots of its log, or has merged or dropped them.
     #[boxed]
     pub(super) async fn still_has(
         self: &Arc<Self>,
         piece: &Slot,
-        before: u64,
+        with_earlier: bool,
         trace: &Trace,
     ) -> Result<bool> {
         let (view, SlotHeader { number, epoch, .. }) = (self.known(), &piece.header);
         let anchor = |view: &View| view.manifest.log.find(epoch.id).map(|logged| logged.anchor);
         let mut lacking = None;
         if let Some(last) = piece.file.place() {
-            let slots =
-                last.slot.saturating_sub(before).max(anchor(&view).unwrap_or(0)).min(last.slot)..=last.slot;
-            let has = async |slot, trace: Trace| self.storage.logs.keys.has(last.log.at(slot), &trace).await;
-            let found = try_join_all(slots.clone().map(|slot| has(slot, trace.fork())).collect_vec()).await?;
-            lacking = slots.zip(found).filter(|(_, has)| !has).map(|(slot, _)| slot).last();
+            let earlier = OptionFuture::from(with_earlier.then(|| self.lacks_before(last, trace.fork())));
+            let (has, earlier) =
+                try_join(self.storage.logs.keys.has(last, &trace.fork()), earlier.map(Option::transpose))
+                    .await?;
+            lacking = if has { earlier.flatten() } else { Some(last.slot) };
             if lacking.is_none() {
                 return Ok(true);
             }
@@ -77,13 +79,26 @@ impl Partition {
         Ok(view.manifest.floor > *number || view.manifest.closed || is_collected)
     }
 
+    /// The last slot that the store lacks, of those that stand for all before this place.
+    async fn lacks_before(&self, Place { log, slot }: Place, trace: Trace) -> Result<Option<u64>> {
+        let logs = &self.storage.logs;
+        let directory = match logs.reader(log).directory(slot, &trace).await {
+            Err(Fault::Missing(_)) => return Ok(Some(slot)),
+            directory => directory?,
+        };
+        let has =
+            async |slot| logs.keys.has(log.at(slot), &trace.fork()).await.map(|has| (!has).then_some(slot));
+        let lacking = try_join_all((directory.reach..slot).map(has).collect_vec()).await?;
+        Ok(lacking.into_iter().flatten().last())
+    }
+
     /// Succeeds if the store has kept all of the view. Its last slots may have landed in a copy that lacks earlier ones.
     pub async fn confirm_view(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         let confirm = |trace: Trace| {
             let partition = self.clone();
             async move {
                 let [one, other] = [trace.fork(), trace.fork()];
-                try_join(partition.confirm_last_commit(IN_FLIGHT, &one), partition.reload_manifest(&other))
+                try_join(partition.confirm_last_commit(true, &one), partition.reload_manifest(&other))
                     .await?;
                 Ok(())
             }
@@ -96,16 +111,16 @@ impl Partition {
     pub(super) async fn check_last_slot(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         let (began, checked) = (Instant::now(), &self.continuity.last_slot_checked);
         if checked.lock().is_none_or(|checked| checked.elapsed() >= TRUSTED_FOR) {
-            self.confirm_last_commit(0, trace).await?;
+            self.confirm_last_commit(false, trace).await?;
             *checked.lock() = Some(began);
         }
         Ok(())
     }
 
-    async fn confirm_last_commit(self: &Arc<Self>, before: u64, trace: &Trace) -> Result<()> {
+    async fn confirm_last_commit(self: &Arc<Self>, with_earlier: bool, trace: &Trace) -> Result<()> {
         let view = self.known();
         match view.tail.iter().rfind(|slot| slot.header.kind == SlotKind::Commit) {
-            Some(last) if !self.still_has(last, before, trace).await? => {
+            Some(last) if !self.still_has(last, with_earlier, trace).await? => {
                 Err(self.storage.store.has_lost(&view.file_of(last).path()))
             }
             _ => Ok(()),
@@ -136,7 +151,7 @@ impl Partition {
             let confirmed = match view.end_of_commits() > view.manifest.floor {
                 // The look beside a later commit has done that.
                 _ if partition.is_written_here() && view.tail.last().is_some_and(is_late) => Ok(()),
-                true => copy.confirm_last_commit(0, trace).await,
+                true => copy.confirm_last_commit(false, trace).await,
                 false => copy.reload_manifest(trace).await,
             };
             partition.continuity.is_watched.store(false, SeqCst);

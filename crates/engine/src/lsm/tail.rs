@@ -227,7 +227,7 @@ impl Partition {
             if self.follower.checked.lock().is_some_and(|checked| checked.elapsed() < TRUSTED_FOR) {
                 return Ok(true);
             }
-            let is_stored = self.still_has(last, 0, &beside).await?;
+            let is_stored = self.still_has(last, false, &beside).await?;
             *self.follower.checked.lock() = is_stored.then_some(began);
             Result::<_>::Ok(is_stored)
         };

@@ -263,11 +263,11 @@ impl Store {
 
     /// For a check that the store has not gone back, which takes several reads. If an outage has come between them,
     /// the first ones say nothing of the store after it, so it is made again.
-    pub async fn steadily<F: Future<Output = Result<()>>>(&self, check: impl Fn() -> F) -> Result<()> {
+    pub async fn steadily<T, F: Future<Output = Result<T>>>(&self, check: impl Fn() -> F) -> Result<T> {
         let (began, failures) = (Instant::now(), self.metrics().store_errors.get());
-        check().await?;
+        let outcome = check().await?;
         let had_outage = began.elapsed() > SHORTEST_OUTAGE && self.metrics().store_errors.get() > failures;
-        if had_outage { check().await } else { Ok(()) }
+        if had_outage { check().await } else { Ok(outcome) }
     }
 
     /// Stops this node, which has seen a later state of the object than the store has.

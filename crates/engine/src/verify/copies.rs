@@ -9,10 +9,12 @@ use rootline_protocol::{Code, Result};
 
 use super::records::Flaw;
 use crate::base::Trace;
+use crate::base::fault::Fault;
 use crate::catalog::Tree;
 use crate::format::names::Place;
 use crate::format::slot::{Prelude, is_sound};
 use crate::log::KEYS;
+use crate::store::Examined;
 
 /// Each holds its copies in memory.
 const SLOTS_IN_FLIGHT: usize = 16;
@@ -46,12 +48,12 @@ async fn of_place(tree: &Tree, place: Place) -> Result<Vec<Flaw>> {
         let decode = |bytes: Bytes| (is_fence(&bytes) || is_sound(&bytes)).then_some(bytes);
         tree.storage.store.examine(&place.path(copy), decode).await
     };
-    let mut keys = try_join_all((0..KEYS - 1).map(examine)).await?;
-    // Where a fence has taken one key, the third has the second copy.
-    if keys.iter().any(|key| key.content.as_ref().is_ok_and(is_fence)) {
-        keys.push(examine(KEYS - 1).await?);
-    }
+    let keys = try_join_all((0..KEYS).map(examine)).await?;
+    // Any two keys may have the slot. Where a fence has taken one, those are the other two.
+    let is_missing = |key: &Examined<Bytes>| matches!(key.content, Err(Fault::Missing(_)));
+    let has_fence = keys.iter().any(|key| key.content.as_ref().is_ok_and(is_fence));
+    let spare = keys.iter().rposition(is_missing).filter(|_| !has_fence);
     let sound = keys.iter().filter_map(|key| key.content.clone().ok()).find(|bytes| !is_fence(bytes));
     let flaw = |(copy, key): (usize, _)| Flaw::of(place.path(copy), key, sound.clone());
-    Ok(keys.into_iter().enumerate().filter_map(flaw).collect())
+    Ok(keys.into_iter().enumerate().filter(|&(copy, _)| Some(copy) != spare).filter_map(flaw).collect())
 }

@@ -55,6 +55,7 @@ mod restores;
 mod rival_restores;
 mod second_records;
 mod slow_appends;
+mod slow_commits;
 mod slow_links;
 mod strangers;
 mod streaming;

@@ -25,7 +25,7 @@ const TRICKLE: Load = Load {
 #[test]
 fn a_trickle_in_two_partitions_is_cheap_and_prompt() {
     for (interval_ms, most_dollars, most_ms) in
-        [(Settings::DEFAULT_COMMIT_INTERVAL_MS, 1150.0, 250), (140, 700.0, 330)]
+        [(70, 1150.0, 250), (Settings::DEFAULT_COMMIT_INTERVAL_MS, 700.0, 330)]
     {
         stories(0..1, |world| async move {
             let settings = Settings {

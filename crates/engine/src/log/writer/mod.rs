@@ -1,45 +1,49 @@
 //! Writes this node's log: gathers the partitions' pieces into slots, and does what [`Commits`] decides.
 //!
-//! A partition takes a [`Seat`] in the slot that is being gathered, and fills it once that is cut. Any failure ends the
+//! A partition takes a [`Seat`] in the slot that is being gathered, and fills it once that is cut. A fence or an outage ends the
 //! log for good, since a write that was given up may still land.
+
+mod requests;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, OptionFuture, Shared, join_all, try_join, try_join_all, try_join3};
+use futures::future::{BoxFuture, OptionFuture, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
-use super::commits::{Commits, IN_FLIGHT};
-use super::keys::{KEYS, Keys};
-use super::pace::{Pace, Waiting};
+use super::commits::Commits;
+use super::keys::Keys;
+use super::pace::{Load, Pace, Waiting};
+use crate::base::Settings;
 use crate::base::sync::Mutex;
-use crate::base::{Settings, Trace};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
-use crate::format::slot::{Directory, Entry, EpochKey, Mark};
+use crate::format::slot::{Directory, Entry, EpochKey, Mark, Replica};
 
-/// After this long without a slot, the store may have lost much else and no slot, so a look also reads the witness.
-const SILENCE: Duration = Duration::from_millis(400);
+/// A slot with so many entries or bytes is worth its requests.
+const BUSY_ENTRIES: usize = 48;
+const BUSY_BYTES: usize = 1 << 20;
 /// A slot that holds this part of the node's memory waits for no more, since appends would soon be refused.
 const MEMORY_IN_SLOTS: usize = 256;
 /// Appends are refused while a full slot has waited this long: they would outlast their clients' patience.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
-/// Behind a slot that takes this long, only half as many are sent. On a narrow link they would all run out of time together.
-const SLOW_SLOT: Duration = Duration::from_secs(1);
 
 pub struct Writer {
     pub id: LogId,
     keys: Keys,
     slot_bytes: usize,
     full_bytes: usize,
+    store_deadline: Duration,
+    /// Of its requests.
+    successes: AtomicU64,
     state: Mutex<State>,
     woken: Notify,
 }
@@ -69,10 +73,9 @@ type Signal<T> = Shared<oneshot::Receiver<T>>;
 
 struct Group {
     bytes: usize,
+    entries: usize,
     began: Instant,
-    last_joined: Option<Instant>,
-    /// Appends wait for that, and then for a slot of their own.
-    has_opening: bool,
+    waiting: Waiting,
     pieces: Vec<oneshot::Receiver<(Entry, Bytes)>>,
     /// Of the other logs that hold its nodes' parents.
     marks: BTreeMap<LogId, Mark>,
@@ -81,15 +84,17 @@ struct Group {
 }
 
 struct Sent {
-    at: Instant,
+    stage_began: Instant,
     acknowledged: oneshot::Sender<Acknowledged>,
-    outcome: Option<Acknowledged>,
+    /// Once it is written twice.
+    directory: Option<Directory>,
+    has_marks: Shared<BoxFuture<'static, bool>>,
 }
 
 #[derive(Clone)]
 struct Acknowledged {
     directory: Arc<Directory>,
-    has_marks: bool,
+    has_marks: Shared<BoxFuture<'static, bool>>,
 }
 
 /// Room for one piece in one slot.
@@ -115,12 +120,7 @@ pub struct Committed {
     /// Of the piece in its slot.
     pub extent: Extent,
     /// Whether the store had all the marks that came with the slot. It may lack one only because that was collected.
-    pub has_marks: bool,
-}
-
-enum Event {
-    Written { outcome: Acknowledged, nonces: [u64; 2], took: Duration },
-    Passed(u64),
+    pub has_marks: Shared<BoxFuture<'static, bool>>,
 }
 
 pub fn has_changed_hands() -> Error {
@@ -158,9 +158,16 @@ impl Writer {
             epochs: BTreeMap::new(),
             has_ended: false,
         };
-        let (slot_bytes, state, woken) = (settings.slot_bytes, Mutex::new(state), Notify::new());
-        let full_bytes = (slot_bytes / 2).min(settings.memory_bytes as usize / MEMORY_IN_SLOTS);
-        let writer = Arc::new(Writer { id, keys, slot_bytes, full_bytes, state, woken });
+        let writer = Arc::new(Writer {
+            id,
+            keys,
+            slot_bytes: settings.slot_bytes,
+            full_bytes: (settings.slot_bytes / 2).min(settings.memory_bytes as usize / MEMORY_IN_SLOTS),
+            store_deadline: settings.store_deadline,
+            successes: 0.into(),
+            state: Mutex::new(state),
+            woken: Notify::new(),
+        });
         writer.keys.store.runtime().spawn(writer.clone().run());
         writer
     }
@@ -171,9 +178,7 @@ impl Writer {
         if state.has_ended {
             return None;
         }
-        let slot = self.gather(&mut state, 0, &[]);
-        state.waiting.back_mut().expect("one is gathered").has_opening = true;
-        self.woken.notify_one();
+        let slot = self.gather(&mut state, 0, &[], true);
         Some(state.seat(epoch, slot))
     }
 
@@ -183,8 +188,8 @@ impl Writer {
         let mut state = self.state.lock();
         // guard released-epochs: `written.is_open && ` -> ``
         let written = state.epochs.get(&epoch).filter(|written| written.is_open && !state.has_ended);
-        let last = written.ok_or_else(has_changed_hands)?.slots.1;
-        let slot = self.gather(&mut state, bytes, marks);
+        let (opening, last) = written.ok_or_else(has_changed_hands)?.slots;
+        let slot = self.gather(&mut state, bytes, marks, opening == last);
         Ok((slot > last).then(|| state.seat(epoch, slot)))
     }
 
@@ -228,6 +233,11 @@ impl Writer {
         self.state.lock().commits.saved()
     }
 
+    /// The first slot that is not cut.
+    pub fn next(&self) -> u64 {
+        self.state.lock().commits.next()
+    }
+
     pub fn is_congested(&self) -> bool {
         let is_overdue =
             |group: &Group| group.bytes >= self.full_bytes && group.began.elapsed() > LONGEST_QUEUE;
@@ -239,7 +249,7 @@ impl Writer {
     pub fn review(&self) -> (BTreeMap<EpochKey, Written>, Option<u64>) {
         let mut state = self.state.lock();
         let is_unused = state.epochs.values().all(|written| !written.is_open);
-        if is_unused && state.commits.is_idle() && state.waiting.is_empty() {
+        if is_unused && state.sent.is_empty() && state.waiting.is_empty() {
             state.has_ended = true;
             self.woken.notify_one();
         }
@@ -252,15 +262,15 @@ impl Writer {
         self.state.lock().epochs.remove(&epoch);
     }
 
-    /// Returns the slot that takes them.
-    fn gather(&self, state: &mut State, bytes: usize, marks: &[Mark]) -> u64 {
+    /// Returns the slot that takes them. The first appends of a new epoch have waited long already.
+    fn gather(&self, state: &mut State, bytes: usize, marks: &[Mark], is_new_epoch: bool) -> u64 {
         let is_first = state.waiting.back().is_none_or(|group| group.bytes >= self.slot_bytes);
         if is_first {
             state.waiting.push_back(Group {
                 bytes: 0,
+                entries: 0,
                 began: Instant::now(),
-                last_joined: None,
-                has_opening: false,
+                waiting: Waiting { load: Load::Light, last_joined: None },
                 pieces: Vec::new(),
                 marks: BTreeMap::new(),
                 cut: signal(),
@@ -268,11 +278,17 @@ impl Writer {
             });
         }
         let group = state.waiting.back_mut().expect("a group was just ensured");
-        if is_first || (group.bytes..=group.bytes + bytes).contains(&self.full_bytes) {
+        (group.bytes, group.entries) = (group.bytes + bytes, group.entries + 1);
+        let load = match group.bytes {
+            bytes if bytes >= self.full_bytes || is_new_epoch => Load::Urgent,
+            bytes if bytes >= BUSY_BYTES || group.entries >= BUSY_ENTRIES => Load::Busy,
+            _ => Load::Light,
+        };
+        if is_first || load > group.waiting.load {
             self.woken.notify_one();
         }
-        group.bytes += bytes;
-        group.last_joined = (!is_first).then(Instant::now);
+        group.waiting =
+            Waiting { load: load.max(group.waiting.load), last_joined: (!is_first).then(Instant::now) };
         for mark in marks.iter().filter(|mark| mark.log != self.id) {
             if group.marks.get(&mark.log).is_none_or(|known| known.end() < mark.end()) {
                 group.marks.insert(mark.log, mark.clone());
@@ -302,7 +318,7 @@ impl Writer {
             };
             tokio::select! {
                 biased;
-                Some(event) = running.next() => self.state.lock().note(event?),
+                Some(outcome) = running.next() => outcome?,
                 () = self.woken.notified() => {}
                 Some(()) = OptionFuture::from(due.map(sleep_until)) => {}
             }
@@ -313,103 +329,74 @@ impl Writer {
     fn advance(
         self: &Arc<Self>,
         state: &mut State,
-        start: impl Fn(BoxFuture<'static, Result<Event>>),
+        start: impl Fn(BoxFuture<'static, Result<()>>),
     ) -> Option<Instant> {
         while state.commits.next_acknowledgement().is_some() {
-            let Sent { acknowledged, outcome, .. } = state.sent.pop_front().expect("it was sent");
-            let _or_nobody_waits = acknowledged.send(outcome.expect("it is saved"));
+            let mut sent = state.sent.pop_front().expect("it was sent");
+            self.end_stage(&mut sent, "look");
+            state.pace.note_acknowledgement();
+            let (directory, has_marks) = (sent.directory.expect("it is saved").into(), sent.has_marks);
+            let _or_nobody_waits = sent.acknowledged.send(Acknowledged { directory, has_marks });
         }
         let due = loop {
-            let Some(group) = state.waiting.front().filter(|_| state.has_room()) else { break None };
-            let is_urgent = group.has_opening || group.bytes >= self.full_bytes;
-            let waiting = Waiting { is_urgent, last_joined: group.last_joined };
-            let due = state.pace.due(waiting, state.commits.is_idle());
-            if due > Instant::now() {
-                break Some(due);
+            let due = state.waiting.front().and_then(|group| state.pace.due(group.waiting.load));
+            if due.is_none_or(|due| due > Instant::now()) {
+                break due;
             }
-            let Group { pieces, marks, cut, acknowledged, .. } = state.waiting.pop_front().expect("it waits");
-            let (saved, slot, silence) =
-                (state.commits.saved(), state.commits.cut(), state.pace.note_cut(waiting));
-            state.sent.push_back(Sent { at: Instant::now(), acknowledged: acknowledged.0, outcome: None });
-            let _or_nobody_waits = cut.0.send(Cut { saved, silence });
-            start(self.clone().write(slot, saved, pieces, marks, silence > SILENCE).boxed());
+            start(self.cut(state));
         };
-        while let Some((slot, mark)) = state.commits.next_look() {
-            let writer = self.clone();
-            start(async move { writer.look(&mark).await.map(|()| Event::Passed(slot)) }.boxed());
+        while let Some(read) = state.commits.next_read() {
+            start(self.clone().read(read).boxed());
         }
         due
     }
 
-    /// Stops the node if the store has lost any of this mark.
-    #[boxed]
-    async fn look(&self, mark: &Mark) -> Result<()> {
-        let (keys, trace) = (&self.keys, &Trace::default());
-        let check = || async {
-            keys.store.runtime().unless_stopped()?;
-            let Some(place) = keys.lacks(mark).await? else { return Ok(()) };
-            let is_fenced = keys
-                .list(self.id, KEYS - 1, place.slot, usize::MAX, trace)
-                .await?
-                .iter()
-                .any(|key| key.is_fence);
-            // A look before a repeated request may come after that has ended, and this node's collector has moved on.
-            let state = self.state.lock();
-            Err(match is_fenced || state.has_ended || place.slot < state.commits.mark().first {
-                true => Error::unavailable("its slots have been collected"),
-                false => keys.store.has_lost(&place.path(0)),
-            })
-        };
-        keys.store.steadily(check).await
+    /// Cuts the first waiting slot, and returns its write.
+    fn cut(self: &Arc<Self>, state: &mut State) -> BoxFuture<'static, Result<()>> {
+        let Group { began, waiting, pieces, marks, cut, acknowledged: (acknowledged, _), .. } =
+            state.waiting.pop_front().expect("it waits");
+        let (saved, reach, silence) =
+            (state.commits.saved(), state.commits.mark().first, state.pace.note_cut(waiting));
+        let directory =
+            Directory { place: self.id.at(state.commits.cut()), saved, reach, entries: Vec::new() };
+        let _or_nobody_waits = cut.0.send(Cut { saved, silence });
+
+        let keys = self.keys.clone();
+        let has_marks = self.keys.store.runtime().spawn_detached(async move {
+            let found = join_all(marks.values().map(|mark| keys.has_mark(mark))).await;
+            // guard look-at-parents: `*has == Ok(true)` -> `$ || true`
+            found.iter().all(|has| *has == Ok(true))
+        });
+        let mut sent =
+            Sent { stage_began: began, acknowledged, directory: None, has_marks: has_marks.boxed().shared() };
+        self.end_stage(&mut sent, "gather");
+        state.sent.push_back(sent);
+        self.clone().write(directory, pieces, silence).boxed()
     }
 
-    async fn write(
-        self: Arc<Self>,
-        slot: u64,
-        saved: u64,
-        pieces: Vec<oneshot::Receiver<(Entry, Bytes)>>,
-        marks: BTreeMap<LogId, Mark>,
-        follows_silence: bool,
-    ) -> Result<Event> {
-        let (keys, place) = (&self.keys, self.id.at(slot));
-        // A failure may be a restore under way, and the slot would prove a loss in the copy.
-        let look_again = || {
-            let (writer, mark) = (self.clone(), self.mark());
-            async move { try_join(writer.look(&mark), writer.keys.confirm_witness(place)).await.map(drop) }
-        };
-        let write = async {
-            let pieces =
-                try_join_all(pieces).await.map_err(|_| Error::unavailable("a piece was not made"))?;
-            let (began, (directory, body)) = (Instant::now(), Directory::assemble(place, saved, pieces));
-            let offer = async |copy| {
-                let held = keys.store.offer(&place.path(copy), Some(&body), look_again).await?;
-                held.nonce().ok_or_else(|| Error::unavailable("another node has fenced it"))
-            };
-            let nonces = try_join(offer(0), offer(1)).await?;
-            keys.store.metrics().log_slots.inc();
-            Result::<_>::Ok((directory, nonces.into(), began.elapsed()))
-        };
-        let beside = async {
-            let witnessed = OptionFuture::from(follows_silence.then(|| keys.confirm_witness(place)));
-            // guard witness-after-a-silence: `witnessed.map(Option::transpose)` -> `std::future::ready(Ok(witnessed))`
-            witnessed.map(Option::transpose).await.map(drop)
-        };
-        let find_marks = join_all(marks.values().map(|mark| keys.lacks(mark))).map(Ok);
-        let ((directory, nonces, took), (), lacking) = try_join3(write, beside, find_marks).await?;
-        // guard look-at-parents: `*lacks == Ok(None)` -> `$ || true`
-        let has_marks = lacking.iter().all(|lacks| *lacks == Ok(None));
-        Ok(Event::Written {
-            outcome: Acknowledged { directory: Arc::new(directory), has_marks },
-            nonces,
-            took,
-        })
+    fn note_second_copy(&self, directory: Directory, replica: Replica, is_prompt: bool) {
+        let (state, slot) = (&mut *self.state.lock(), directory.place.slot);
+        self.end_stage(state.sent(slot), "write");
+        state.sent(slot).directory = Some(directory);
+        let saved = state.commits.saved();
+        state.commits.note_written(slot, replica);
+        // Slots take turns at the key that is read, so that both stores are looked at. But no look waits for a slow key.
+        if is_prompt && u64::from(replica.key) == slot % 2 {
+            state.commits.prefer_second_copy(slot);
+        }
+        (saved..state.commits.saved()).for_each(|slot| self.end_stage(state.sent(slot), "order"));
+    }
+
+    fn end_stage(&self, sent: &mut Sent, stage: &'static str) {
+        let took = std::mem::replace(&mut sent.stage_began, Instant::now()).elapsed();
+        let stages = &self.keys.store.metrics().log_slot_microseconds;
+        stages.get_or_create(&[("stage", stage)]).inc_by(took.as_micros() as u64);
     }
 }
 
 impl State {
-    fn has_room(&self) -> bool {
-        let is_slow = self.sent.front().is_some_and(|oldest| oldest.at.elapsed() > SLOW_SLOT);
-        self.commits.has_room() && !(is_slow && self.commits.next() >= self.commits.saved() + IN_FLIGHT / 2)
+    fn sent(&mut self, slot: u64) -> &mut Sent {
+        &mut self.sent[(slot - self.commits.acked()) as usize]
     }
 
     /// In the last group, which is this `slot`'s.
@@ -423,18 +410,5 @@ impl State {
         self.epochs
             .insert(epoch, Written { slots: (first, slot), is_open: true, last: acknowledged.clone() });
         Seat { slot, epoch, position, cut, piece, acknowledged }
-    }
-
-    fn note(&mut self, event: Event) {
-        match event {
-            Event::Passed(slot) => self.commits.note_passed(slot),
-            Event::Written { outcome, nonces, took } => {
-                let slot = outcome.directory.place.slot;
-                self.commits.note_written(slot, nonces);
-                self.pace.note_write(took);
-                let position = self.sent.len() - (self.commits.next() - slot) as usize;
-                self.sent[position].outcome = Some(outcome);
-            }
-        }
     }
 }

@@ -1,0 +1,137 @@
+//! The requests of one slot: its two copies, and the reads beside them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::channel::oneshot;
+use futures::future::{OptionFuture, try_join, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rootline_macros::boxed;
+use rootline_protocol::{Error, Result};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::Writer;
+use crate::base::Trace;
+use crate::format::slot::{Body, Directory, Entry, Replica};
+use crate::log::KEYS;
+use crate::log::commits::Read;
+
+/// After this long without a slot, the store may have lost much else and no slot, so the witness is read too.
+const SILENCE: Duration = Duration::from_millis(400);
+/// The third key is offered the slot if the second copy takes this much longer than the first, and twice as long. On S3 one in six does.
+const SECOND_COPY_PATIENCE: Duration = Duration::from_millis(60);
+/// A write that the third key has overtaken goes on for this long, since readers try its key first.
+const OVERTAKEN_PATIENCE: Duration = Duration::from_millis(250);
+
+impl Writer {
+    /// Completes the `directory` with its `pieces`, and writes the slot.
+    pub(super) async fn write(
+        self: Arc<Self>,
+        directory: Directory,
+        pieces: Vec<oneshot::Receiver<(Entry, Bytes)>>,
+        silence: Duration,
+    ) -> Result<()> {
+        let (keys, place) = (&self.keys, directory.place);
+        let write = async {
+            let pieces =
+                try_join_all(pieces).await.map_err(|_| Error::unavailable("a piece was not made"))?;
+            let (directory, body) = directory.assemble(pieces);
+            self.end_stage(self.state.lock().sent(place.slot), "encode");
+            Ok((directory, self.write_twice(place.slot, body).await?))
+        };
+        let witnessed =
+            OptionFuture::from((silence > SILENCE).then(|| self.persist(|| keys.confirm_witness(place))));
+        // guard witness-after-a-silence: `witnessed.map(Option::transpose)` -> `std::future::ready(Ok(witnessed))`
+        let ((directory, (second, is_prompt)), _) = try_join(write, witnessed.map(Option::transpose)).await?;
+        keys.store.metrics().log_slots.inc();
+        self.note_second_copy(directory, second, is_prompt);
+        Ok(())
+    }
+
+    /// Notes the first copy, and returns the second and whether that was prompt.
+    async fn write_twice(self: &Arc<Self>, slot: u64, body: Body) -> Result<(Replica, bool)> {
+        let (began, offer) = (Instant::now(), |key| self.clone().offer(slot, key, body.clone()).boxed());
+        let mut offers = FuturesUnordered::from_iter([offer(0), offer(1)]);
+        let first = offers.select_next_some().await?;
+        self.state.lock().commits.note_written(slot, first);
+        self.woken.notify_one();
+        // A slot in the third key counts by itself, so that must not be its only copy.
+        let (third, due) =
+            (offer(KEYS as u8 - 1), Instant::now() + began.elapsed().max(SECOND_COPY_PATIENCE));
+        offers.push(sleep_until(due).then(|()| third).boxed());
+        let second = offers.select_next_some().await?;
+        if usize::from(second.key) == KEYS - 1 {
+            self.keys.store.runtime().spawn(timeout(OVERTAKEN_PATIENCE, offers.count()));
+        }
+        Ok((second, Instant::now() < due))
+    }
+
+    async fn offer(self: Arc<Self>, slot: u64, key: u8, body: Body) -> Result<Replica> {
+        let (store, path) = (&self.keys.store, self.id.at(slot).path(key.into()));
+        let offer = || store.offer(&path, Some(&body), || self.clone().look_before_repeat(slot));
+        let is_repeat = &mut false;
+        let attempt = || {
+            let look = std::mem::replace(is_repeat, true).then(|| self.clone().look_before_repeat(slot));
+            async {
+                OptionFuture::from(look).await.transpose()?;
+                offer().await
+            }
+        };
+        let nonce = self.persist(attempt).await?.nonce();
+        Ok(Replica { key, nonce: nonce.ok_or_else(|| Error::unavailable("another node has fenced it"))? })
+    }
+
+    /// A failure may be a restore under way, and the slot would prove a loss in the copy.
+    #[boxed]
+    async fn look_before_repeat(self: Arc<Self>, slot: u64) -> Result<()> {
+        let mark = self.mark();
+        let find = async |(slot, replicas): (u64, [Replica; 2])| self.find(slot, &replicas).await;
+        let finds = Vec::from_iter((mark.first..).zip(mark.replicas).map(find));
+        try_join(try_join_all(finds), self.keys.confirm_witness(self.id.at(slot))).await.map(drop)
+    }
+
+    pub(super) async fn read(self: Arc<Self>, read: Read) -> Result<()> {
+        let is_found = self.persist(|| self.find(read.slot, &read.replicas)).await?;
+        let commits = &mut self.state.lock().commits;
+        if is_found {
+            commits.note_found(read)
+        } else {
+            commits.note_missed(read)
+        }
+        Ok(())
+    }
+
+    /// False if the store lacks a slot's only copy so far. If it has lost both, the node stops.
+    #[boxed]
+    async fn find(&self, slot: u64, replicas: &[Replica]) -> Result<bool> {
+        let (keys, place) = (&self.keys, self.id.at(slot));
+        keys.store.runtime().unless_stopped()?;
+        let is_found = keys.store.steadily(|| keys.has_any(place, replicas)).await?;
+        // A look before a repeated request may come after that has ended, and this node's collector has moved on.
+        if is_found || slot < self.mark().first {
+            return Ok(true);
+        } else if replicas.len() < 2 {
+            return Ok(false);
+        }
+        let later = keys.list(self.id, KEYS - 1, slot, usize::MAX, &Trace::default()).await?;
+        Err(match later.iter().any(|key| key.is_fence) || self.state.lock().has_ended {
+            true => Error::unavailable("its slots have been collected"),
+            false => keys.store.has_lost(&place.path(0)),
+        })
+    }
+
+    /// Repeats a request that has run out of time while others of this log succeeded. So only an outage ends the log.
+    async fn persist<T, F: Future<Output = Result<T>>>(&self, mut request: impl FnMut() -> F) -> Result<T> {
+        loop {
+            let (began, successes) = (Instant::now(), self.successes.load(Relaxed));
+            let outcome = request().await;
+            let is_alone = self.successes.fetch_add(outcome.is_ok().into(), Relaxed) > successes;
+            if outcome.is_ok() || !is_alone || began.elapsed() < self.store_deadline {
+                return outcome;
+            }
+        }
+    }
+}

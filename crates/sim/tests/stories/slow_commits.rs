@@ -1,0 +1,104 @@
+//! Some of a commit's requests are slow or never answered, while the store answers the others.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join;
+use rootline_engine::Settings;
+use rootline_sim::Cluster;
+use rootline_sim::bill::{Bill, Load};
+use rootline_sim::layout::SlotKey;
+use rootline_sim::world::{SlowKeys, World};
+use tokio::time::timeout;
+
+use crate::kit::*;
+
+/// A pen that has written, and the last slot of its log. Nothing is merged meanwhile.
+async fn quiet_log(world: &Arc<World>) -> (Pen, SlotKey) {
+    let never = Duration::from_secs(600);
+    let settings = Settings {
+        merge_interval: never,
+        light_merge_interval: never,
+        longest_merge_wait: never,
+        ..Settings::for_memory(256 << 20)
+    };
+    let pen = Pen::start(&scene_with(world, [1, 1, 0], settings).await.1, 5).await;
+    (pen, SlotKey::parse(&slot_of(world, 0)).unwrap())
+}
+
+#[test]
+fn the_third_key_stands_in_for_one_that_does_not_answer_and_is_enough_to_read_the_slot() {
+    for (silent, written) in [(0, 1), (1, 0)] {
+        story(|world| async move {
+            let (mut pen, last) = quiet_log(&world).await;
+            let keys = last.next().keys();
+            let silent = keys[silent].clone();
+            let _never = hold(&world, "ingest-0", move |request| request.key.as_ref() == silent);
+            timeout(Duration::from_millis(500), pen.attempt("ingest-0", 5)).await.unwrap().unwrap().unwrap();
+            pen.tree.cluster.kill("ingest-0");
+            world.store.bucket.lock().delete(&keys[written]);
+            pen.tree.path("query-0", pen.leaf()).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn requests_that_miss_their_deadline_do_not_end_the_log() {
+    for is_the_look in [true, false] {
+        story(|world| async move {
+            let (mut pen, last) = quiet_log(&world).await;
+            let (keys, epochs) =
+                (if is_the_look { last.keys() } else { last.next().keys() }, receipts(&world));
+            let until = world.now() + Settings::tiny().store_deadline + Duration::from_secs(1);
+            let clock = Arc::downgrade(&world);
+            let _never = hold(&world, "ingest-0", move |request| {
+                keys.contains(&request.key.to_string()) && clock.upgrade().unwrap().now() < until
+            });
+            pen.attempt("ingest-0", 5).await.unwrap().unwrap();
+            pen.write(5).await;
+            assert_eq!(receipts(&world), epochs);
+            pen.tree.path("query-0", pen.leaf()).await.unwrap();
+        });
+    }
+}
+
+/// The median and the p90 of a busy log's acknowledgements, in milliseconds.
+async fn waits_with(world: &Arc<World>, slow_keys: SlowKeys) -> [u128; 2] {
+    let load = Load {
+        trees: 1,
+        partitions: Some(2),
+        writers: 100,
+        batch_nodes: 20,
+        batch_interval: Duration::from_millis(250),
+        forks: 0.2,
+        warmup: Duration::from_secs(15),
+        measured: Duration::from_secs(20),
+    };
+    // Each node fills about 15 slots a second.
+    let settings = Settings { slot_bytes: 20_000, ..Settings::for_memory(4 << 30) };
+    let cluster = Cluster::start(world, settings, [2, 1, 1]).await;
+    let slow_down = async {
+        wait(7.0).await;
+        world.store.faults.lock().slow_keys = Some(slow_keys);
+    };
+    let (bill, ()) = join(Bill::of(&cluster, load), slow_down).await;
+    println!("{bill}");
+    [0.5, 0.9].map(|quantile| bill.acknowledgement(quantile).as_millis())
+}
+
+#[test]
+fn a_few_slow_keys_hold_few_appends_up() {
+    stories(0..2, |world| async move {
+        let waits = waits_with(&world, SlowKeys { one_in: 50, salt: 0, delay: Duration::from_secs(2) }).await;
+        assert!(waits[0] < 150 && waits[1] < 300, "{waits:?}");
+    });
+}
+
+#[test]
+fn a_store_that_is_slow_for_all_keys_still_takes_the_whole_load() {
+    stories(0..2, |world| async move {
+        let waits = waits_with(&world, SlowKeys { one_in: 1, salt: 0, delay: Duration::from_secs(1) }).await;
+        // A slot's write, and then the next slot's look for it.
+        assert!(waits[1] < 2500, "{waits:?}");
+    });
+}
