@@ -14,7 +14,7 @@ use crate::cluster::coordinator::Coordinator;
 use crate::cluster::messages::Liveness;
 use crate::cluster::pulse::Pulse;
 use crate::cluster::roster::last_resorts;
-use crate::cluster::timing::{HEARTBEAT, RENEWAL, SLOW_WINDOW};
+use crate::cluster::timing::{HEARTBEAT, RENEWAL, SILENT_AFTER, SLOW_WINDOW};
 use crate::format::names::ROSTER;
 use crate::format::roster::{MemberId, StoredRoster};
 
@@ -96,6 +96,11 @@ impl Membership {
             let coordinator = stored.coordinator();
             tracing::info!(url = coordinator.map(|member| &member.url), "the coordinator changed");
             state.coordinator = self.is_me(coordinator).then(|| Coordinator::new(&stored));
+            // One that was replaced for being slow needs longer to find its successor, which knows that it lives.
+            let living = state.stored.coordinator().filter(|_| state.pulse.silence() < SILENT_AFTER);
+            if let Some((successor, living)) = state.coordinator.as_mut().zip(living) {
+                successor.pulse(living).note_call();
+            }
             state.report = None;
             let is_my_last_life =
                 !state.has_had_seat && coordinator.is_some_and(|last| last.url == self.me.url);
