@@ -87,6 +87,7 @@ impl Node {
         let node = Node(Arc::new(Parts {
             ingest: Ingest::new(
                 storage.clone(),
+                catalog.clone(),
                 membership.clone(),
                 outbox.clone(),
                 Budget::new(shares.appends),

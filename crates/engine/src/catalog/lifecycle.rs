@@ -49,7 +49,11 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>) -> 
                 descriptor.current = Incarnation { id: storage.runtime.random(), partitions: 0 };
                 descriptor.salt = descriptor.current.id;
                 descriptor.restores.clear();
-                descriptor.life = Life { created_ms: Some(storage.runtime.unix_ms()), ..Life::default() };
+                descriptor.life = Life {
+                    created_ms: Some(storage.runtime.unix_ms()),
+                    is_sized: wanted.is_some(),
+                    ..Life::default()
+                };
                 descriptor.banks = descriptor.banks.successor();
                 if descriptor.version == 0 {
                     descriptor.banks.first = storage.runtime.random() as u16 % BANKS;

@@ -2,6 +2,7 @@
 //!
 //! A tree starts with one partition, since each costs merges. But a stream stays in its partition for good, so growth
 //! by load comes too late for a fleet that starts at once. The streams that a node is asked to open tell of it sooner.
+//! Even a few streams may be too heavy for one partition, so each gets its own while the cluster has few in use.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,13 +11,15 @@ use parking_lot::Mutex;
 use rootline_protocol::{Result, limits};
 use tokio::time::Instant;
 
-use super::{Tree, lifecycle};
+use super::{Catalog, Tree, lifecycle};
 use crate::base::{Refresher, Settings, Trace};
 
 /// So many streams are opened for each partition in a `PERIOD` before more are added. Each node counts its own part of
 /// them, which is at least a few: in a large cluster, two streams at one node say nothing of the others.
 const STREAMS_OF_A_PARTITION: usize = 64;
 const LEAST_PART: usize = 4;
+/// With this many partitions in its open trees, a node takes new streams to be light. So few cost about $130 a month.
+const CROWD: usize = 32;
 const PERIOD: Duration = Duration::from_secs(60);
 
 pub(super) struct Spread {
@@ -45,7 +48,12 @@ impl Default for Spread {
 
 impl Tree {
     /// The partition to which this node has lately given the fewest streams. Of equal ones, the first from `turn` on.
-    pub async fn partition_for_stream(self: &Arc<Self>, turn: u16, ingest_nodes: usize) -> Result<u16> {
+    pub async fn partition_for_stream(
+        self: &Arc<Self>,
+        catalog: &Catalog,
+        turn: u16,
+        ingest_nodes: usize,
+    ) -> Result<u16> {
         let asked = {
             let mut openings = self.spread.openings.lock();
             if openings.since.elapsed() >= PERIOD {
@@ -54,11 +62,19 @@ impl Tree {
             openings.asked += 1;
             openings.asked
         };
-        if wanted_partitions(asked, ingest_nodes, &self.storage.settings) > self.partition_count() {
+        let in_use =
+            || catalog.all_opened().iter().map(|tree| usize::from(tree.partition_count())).sum::<usize>();
+        let part = match self.life().is_sized || in_use() >= CROWD {
+            true => (STREAMS_OF_A_PARTITION / ingest_nodes.max(1)).max(LEAST_PART),
+            false => 1,
+        };
+        if wanted_partitions(asked.div_ceil(part), ingest_nodes, &self.storage.settings)
+            > self.partition_count()
+        {
             let tree = self.clone();
             let grow = |_| async move {
                 let asked = asked.max(tree.spread.openings.lock().asked);
-                let wanted = wanted_partitions(asked, ingest_nodes, &tree.storage.settings);
+                let wanted = wanted_partitions(asked.div_ceil(part), ingest_nodes, &tree.storage.settings);
                 Ok(lifecycle::grow(&tree, wanted).await?)
             };
             self.spread.growth.fresh(&self.storage.runtime, &Trace::default(), grow).await?;
@@ -74,8 +90,7 @@ impl Tree {
 }
 
 /// It doubles, up to the same number for each ingest node and at least two. More come only with load.
-fn wanted_partitions(streams: usize, ingest_nodes: usize, settings: &Settings) -> u16 {
+fn wanted_partitions(least: usize, ingest_nodes: usize, settings: &Settings) -> u16 {
     let most = usize::from(settings.partitions).max(2 * ingest_nodes).next_multiple_of(ingest_nodes.max(1));
-    let part = (STREAMS_OF_A_PARTITION / ingest_nodes.max(1)).max(LEAST_PART);
-    streams.div_ceil(part).next_power_of_two().min(most).min(limits::PARTITIONS.into()) as u16
+    least.next_power_of_two().min(most).min(limits::PARTITIONS.into()) as u16
 }

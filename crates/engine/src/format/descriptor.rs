@@ -162,6 +162,7 @@ mod tests {
                 policy: Some(Policy { after_ms: 6, keep: None, idle: Idle { nodes: 7, ms: 8 } }),
                 pruning: Some(Pruning { keep: keep.clone(), is_dry_run: false, step }),
                 pruned: vec![Pruned { replaced: 10, keep: keep.clone(), sizes, unix_ms: 15 }],
+                is_sized: true,
             };
             let descriptor =
                 Descriptor { version: 3, restores: vec![vec![4]], life, ..Descriptor::default() };
@@ -170,7 +171,7 @@ mod tests {
                 &[3, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 4],
                 &[1, 5, 2, 1, 6, 0, 7, 8, 1, 1, 1, b'a', 9, 0],
                 of_step,
-                &[1, 10, 1, 1, b'a', 9, 11, 12, 13, 14, 15],
+                &[1, 10, 1, 1, b'a', 9, 11, 12, 13, 14, 15, 1],
             ];
             assert_eq!(unframe(&descriptor.encode()).unwrap(), parts.concat());
             assert_eq!(Descriptor::decode(&descriptor.encode()), Some(descriptor));

@@ -14,6 +14,8 @@ pub struct Life {
     pub pruning: Option<Pruning>,
     /// Oldest first.
     pub pruned: Vec<Pruned>,
+    /// Whether it was created with a number of partitions.
+    pub is_sized: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

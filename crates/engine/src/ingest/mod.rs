@@ -37,7 +37,7 @@ use slow::SlowOpenings;
 use tokio::time::timeout;
 
 use crate::base::{Budget, Flights, Trace};
-use crate::catalog::Tree;
+use crate::catalog::{Catalog, Tree};
 use crate::cluster::{Command, Membership, Tail};
 use crate::format::names::PartitionKey;
 use crate::jobs::{Nudger, Outbox};
@@ -59,6 +59,7 @@ pub struct Routed<T> {
 type Opened = (Arc<Owner>, NodeId);
 
 pub struct Ingest {
+    catalog: Arc<Catalog>,
     storage: Arc<Storage>,
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
@@ -73,6 +74,7 @@ pub struct Ingest {
 impl Ingest {
     pub fn new(
         storage: Arc<Storage>,
+        catalog: Arc<Catalog>,
         membership: Arc<Membership>,
         outbox: Arc<Outbox>,
         budget: Budget,
@@ -85,6 +87,7 @@ impl Ingest {
             slow_openings: SlowOpenings::new(),
             next_partition: AtomicU16::new(storage.runtime.random() as u16),
             storage,
+            catalog,
             membership,
             outbox,
         })
@@ -93,7 +96,9 @@ impl Ingest {
     /// New streams go to each partition in turn, passing over those that have no numbers left.
     pub async fn open_stream(self: &Arc<Self>, tree: Arc<Tree>) -> Result<Routed<NodeId>> {
         let turn = self.next_partition.fetch_add(1, Ordering::Relaxed);
-        let first = tree.partition_for_stream(turn, self.membership.roster().count(Role::Ingest)).await?;
+        let first = tree
+            .partition_for_stream(&self.catalog, turn, self.membership.roster().count(Role::Ingest))
+            .await?;
         let (partitions, mut partition) = (tree.partition_count(), first);
         loop {
             let opened = self.route(tree.clone(), Command::Open { partition }).await;

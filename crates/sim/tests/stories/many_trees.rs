@@ -137,7 +137,7 @@ fn what_a_restart_costs_does_not_grow_with_the_idle_trees() {
 }
 
 #[test]
-fn a_tree_has_one_partition_until_many_streams_are_opened_and_then_spreads_them_evenly() {
+fn streams_are_spread_evenly_and_few_share_a_partition_only_in_a_crowded_cluster() {
     stories(0..2, |world| async move {
         let cluster = cluster_of(&world, [3, 1, 1]).await;
         world.store.faults.lock().is_like_s3 = true;
@@ -154,6 +154,13 @@ fn a_tree_has_one_partition_until_many_streams_are_opened_and_then_spreads_them_
             let streams = join_all((0..workers).map(start)).await;
             streams.into_iter().counts_by(|first_id| world.partition_of(name, first_id))
         };
+        assert_eq!(start_fleet("lone", 1).await.len(), 1);
+        // They may be heavy, and cannot be moved later.
+        let few = start_fleet("few", 16).await;
+        assert!(few.values().all(|&count| count <= 3), "{few:?}");
+
+        let crowd = Tree::create(&cluster, "crowd", 32).await;
+        join_all(["ingest-0", "ingest-1", "ingest-2"].map(|via| Pen::open(&crowd, via))).await;
         assert_eq!(start_fleet("small", 60).await.len(), 1);
         assert_eq!(start_fleet("medium", 120).await.len(), 2);
 
