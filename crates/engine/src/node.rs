@@ -450,6 +450,22 @@ impl Node {
         reply.unwrap_or_else(Reply::Failed).encode()
     }
 
+    /// What one owner asks another about parents.
+    #[boxed]
+    async fn answer_owner(&self, request: Request) -> Result<Reply> {
+        match request {
+            Request::Ancestries { tree, ids } => match self.0.catalog.opened(tree) {
+                Some(tree) => confirmed_ancestries(&tree, &ids).await,
+                None => Ok(Reply::Ancestries(Bytes::new(), None)),
+            },
+            Request::ConfirmLog(log) => {
+                let writer = self.0.storage.logs.writer(log).ok_or_else(crate::log::has_changed_hands)?;
+                writer.confirm().await.map(|()| Reply::Done)
+            }
+            _ => Err(Error::unavailable("a node sent a bundle with a request that does not belong there")),
+        }
+    }
+
     async fn answer(
         &self,
         Call { address, request }: Call,
@@ -465,10 +481,10 @@ impl Node {
                 };
                 self.0.catalog.with_tree(&tree, Freshness::Refusals, &Trace::default(), execute).await
             }
-            Request::Ancestries { tree, ids } => match self.0.catalog.opened(tree) {
-                Some(tree) => confirmed_ancestries(&tree, &ids).await,
-                None => Ok(Reply::Ancestries(Bytes::new(), None)),
-            },
+            Request::Bundle(bundle) => {
+                Ok(self.0.ingest.bundles.answer(bundle, |request| self.answer_owner(request)).await)
+            }
+            Request::Ancestries { .. } | Request::ConfirmLog(_) => self.answer_owner(request).await,
             Request::Tail { partition, epoch, from, with_keys } => {
                 Ok(self.0.ingest.tail(partition, epoch, from, with_keys).map_or(Reply::Done, Reply::Tail))
             }

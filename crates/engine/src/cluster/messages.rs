@@ -41,6 +41,10 @@ pub enum Request {
         tree: u64,
         ids: Vec<NodeId>,
     },
+    /// To a log's writer: does the store have all that you have acknowledged?
+    ConfirmLog(LogId),
+    /// Several of those two, each with the members through which it goes on, the last one first.
+    Bundle(Vec<(Vec<MemberId>, Request)>),
     /// To a compact node.
     Nudges(Vec<Nudge>),
     Liveness(Liveness),
@@ -195,10 +199,12 @@ pub enum Reply {
         value: NodeId,
         incarnation: u64,
     },
-    /// Compressed, a field for each id asked for: its packed ancestry, or nothing if that is not at hand. The
+    /// A field for each id asked for: its packed ancestry, or nothing if that is not at hand. The
     /// store has kept them all if it has the mark.
     Ancestries(Bytes, Option<Mark>),
     Failed(Error),
+    /// Compressed, a reply for each request.
+    Bundle(Bytes),
     /// One for each nudge.
     Accepted(Vec<bool>),
     /// To a heartbeat.

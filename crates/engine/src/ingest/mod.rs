@@ -2,15 +2,17 @@
 //!
 //! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` looks up their
 //! parents, `build` turns them into blocks, and `pieces` commits those in the node's log. A `slow` command outlives
-//! its request. `numbering` opens streams, and `growth` adds partitions.
+//! its request. `numbering` opens streams, and `growth` adds partitions. Owners ask each other in `bundles`.
 
 mod build;
+mod bundles;
 mod closed;
 mod growth;
 mod hand_over;
 mod named;
 mod numbering;
 mod owner;
+mod parent_logs;
 mod parents;
 mod pieces;
 #[cfg(test)]
@@ -26,6 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::Duration;
 
+use bundles::Bundles;
 use futures::FutureExt;
 use growth::Growth;
 use owner::Owner;
@@ -64,6 +67,7 @@ pub struct Ingest {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     parents: Arc<Parents>,
+    pub bundles: Arc<Bundles>,
     pub room: Arc<Room>,
     owners: Mutex<BTreeMap<PartitionKey, Arc<Owner>>>,
     takeovers: Flights<PartitionKey, Arc<Owner>>,
@@ -79,9 +83,11 @@ impl Ingest {
         outbox: Arc<Outbox>,
         budget: Budget,
     ) -> Arc<Self> {
+        let bundles = Bundles::new(membership.clone(), storage.runtime.clone());
         Arc::new(Ingest {
             room: Arc::new(Room::new(budget)),
-            parents: Parents::new(membership.clone(), storage.settings.memory_bytes),
+            parents: Parents::new(membership.clone(), bundles.clone(), storage.settings.memory_bytes),
+            bundles,
             owners: Mutex::default(),
             takeovers: Flights::default(),
             slow_openings: SlowOpenings::new(),
@@ -192,7 +198,8 @@ impl Ingest {
             }
             let nudger = Nudger::new(ingest.outbox.clone(), tree.clone(), number);
             let growth = Growth::new(tree.clone(), ingest.membership.clone());
-            let owner = Arc::new(Owner::take_over(tree, number, nudger, growth).await?);
+            let owner =
+                Arc::new(Owner::take_over(tree, number, nudger, growth, ingest.bundles.clone()).await?);
             ingest.owners.lock().insert(key, owner.clone());
             Ok(owner)
         };

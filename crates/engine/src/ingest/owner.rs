@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
 use super::build::{build, work_bytes};
+use super::bundles::Bundles;
 use super::growth::Growth;
 use super::numbering::Numbering;
 use super::parents::{Ancestries, Parents, outside_parents};
@@ -59,6 +60,7 @@ impl Owner {
         number: u16,
         nudger: Arc<Nudger>,
         growth: Arc<Growth>,
+        bundles: Arc<Bundles>,
     ) -> Result<Owner> {
         let partition = tree.partition(number);
         let take_over = async {
@@ -80,7 +82,7 @@ impl Owner {
         let tenure = noted.and(tenure)?;
         tree.storage.metrics.takeovers.inc();
         tracing::info!(tree = tree.name, partition = number, log = %tenure.logged.log, "took a partition over");
-        let pieces = Pieces::new(partition.clone(), tenure, nudger);
+        let pieces = Pieces::new(partition.clone(), tenure, nudger, bundles);
         let numbering = Numbering::new(tree.clone(), partition.clone(), partition.known().streams());
         Ok(Owner {
             tree,

@@ -10,41 +10,29 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use bytes::Bytes;
-use futures::channel::oneshot;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
-use parking_lot::Mutex;
 use rootline_protocol::{Batch, NodeId, Result, Role};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
 
+use super::bundles::Bundles;
+use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::base::id;
-use crate::base::wire::{Reader, Writer, compress, decompress};
-use crate::base::{Runtime, Trace};
+use crate::base::wire::{Reader, Writer};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Reply, Request};
-use crate::format::roster::Member;
+use crate::format::roster::MemberId;
 use crate::format::slot::Mark;
 use crate::format::ties::Tie;
 use crate::lsm::ParentBlock;
 use crate::skiptree::{Ancestry, Levels, PackedBlock};
 
-/// Long, because an owner that is merely busy is still far cheaper than the store, and turning to the store
-/// makes this node busier too.
-const OWNER_PATIENCE: Duration = Duration::from_millis(700);
 /// When a partition moves, its blocks stay in the cache of the node that committed them.
 const OWNERS_ASKED: usize = 2;
-/// Between two calls to one owner about one tree, since a call costs as much as several batches however little it asks. All together
-/// make about two calls in the first figure.
-const CALL_INTERVAL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(30);
-/// To one owner. It answers a call on one thread, which is too little when every parent is another writer's.
-const CALLS_IN_FLIGHT: usize = 16;
 /// Of one batch.
 const STORE_LOOKUPS_IN_FLIGHT: usize = 256;
 /// All batches together get a lookup for each of these bytes. Most only wait for a read that they share.
@@ -52,9 +40,6 @@ const MEMORY_PER_STORE_LOOKUP: u64 = 128 << 10;
 
 /// Enough for most packed ancestries.
 const USUAL_BYTES: usize = 160;
-
-/// An owner, and a tree's id.
-type Asked = (Member, u64);
 
 /// Packed, one after another, so that a parent costs no allocation.
 #[derive(Default)]
@@ -168,19 +153,10 @@ impl<'a> AtHand<'a> {
 
 pub struct Parents {
     membership: Arc<Membership>,
-    /// A key is present while a task sends its questions.
-    waiting: Mutex<BTreeMap<Asked, Vec<Question>>>,
+    bundles: Arc<Bundles>,
     /// Of all batches together, since a lookup holds far more memory than the node that asks for it.
     store_lookups: Arc<Semaphore>,
 }
-
-struct Question {
-    ids: Vec<NodeId>,
-    answer: oneshot::Sender<Answer>,
-}
-
-/// A question's part of a [`Reply::Ancestries`], and what that says of each id.
-type Answer = (Bytes, Vec<Tie>, Option<Mark>);
 
 /// The parents that lie before the batch in its own stream, from `committed` on; and all others outside it.
 pub fn outside_parents(batch: &Batch, committed: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
@@ -202,9 +178,9 @@ fn partitions_of(tree: &Tree, ids: &[NodeId]) -> BTreeSet<u16> {
     banks.filter_map(|&id| tree.known_partition_of(id)).collect()
 }
 
-/// Answers [`Request::Ancestries`]: a field for each id, and then the slot and the epoch of each one's [`Tie`].
+/// Answers [`Request::Ancestries`]: for each id a field, and the slot and the epoch of its [`Tie`].
 pub async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Reply> {
-    let (mut answers, committed) = ancestries_at_hand(tree, ids);
+    let answers = ancestries_at_hand(tree, ids);
     let (mut mark, mut unconfirmed) = (None::<Mark>, Vec::new());
     for partition in partitions_of(tree, ids).into_iter().map(|number| tree.partition(number)) {
         match partition.mark().filter(|new| mark.as_ref().is_none_or(|mark| mark.log == new.log)) {
@@ -213,11 +189,7 @@ pub async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Reply> 
         }
     }
     try_join_all(unconfirmed).await?;
-    for found in committed {
-        answers.number(found.map_or(0, |tie| tie.slot));
-        answers.number(found.map_or(0, |tie| tie.epoch));
-    }
-    Ok(Reply::Ancestries(compress(&answers).into(), mark))
+    Ok(Reply::Ancestries(answers.into(), mark))
 }
 
 /// Takes those out of `ids` that are cached or in `pending` blocks, and returns them after their ancestries.
@@ -238,24 +210,25 @@ fn take_at_hand(tree: &Tree, ids: &mut Vec<NodeId>, pending: &[PackedBlock]) -> 
     (found, taken)
 }
 
-fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> (Vec<u8>, Vec<Option<Tie>>) {
+fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> Vec<u8> {
     let mut at_hand = AtHand::new(tree, &[]);
     let (mut answers, mut packed) = (Vec::with_capacity(USUAL_BYTES * ids.len()), Vec::new());
-    let answer = |&id| {
+    for &id in ids {
         packed.clear();
         at_hand.pack(id, &mut packed);
         answers.field(&packed);
-        at_hand.committed(id)
-    };
-    let committed = ids.iter().map(answer).collect();
-    (answers, committed)
+        let tie = at_hand.committed(id);
+        answers.number(tie.map_or(0, |tie| tie.slot));
+        answers.number(tie.map_or(0, |tie| tie.epoch));
+    }
+    answers
 }
 
 impl Parents {
-    pub fn new(membership: Arc<Membership>, memory_bytes: u64) -> Arc<Self> {
+    pub fn new(membership: Arc<Membership>, bundles: Arc<Bundles>, memory_bytes: u64) -> Arc<Self> {
         let store_lookups = STORE_LOOKUPS_IN_FLIGHT.max((memory_bytes / MEMORY_PER_STORE_LOOKUP) as usize);
         let store_lookups = Arc::new(Semaphore::new(store_lookups));
-        Arc::new(Parents { membership, waiting: Mutex::default(), store_lookups })
+        Arc::new(Parents { membership, bundles, store_lookups })
     }
 
     /// The whole ancestries of those `ids` that are committed or in `pending` blocks. The others are proven absent.
@@ -366,7 +339,7 @@ impl Parents {
         ids: &[NodeId],
         found: &mut Ancestries,
     ) -> bool {
-        let (rosters, mut by_owner) = (self.membership.rosters(), BTreeMap::<&Member, Vec<NodeId>>::new());
+        let (rosters, mut by_owner) = (self.membership.rosters(), BTreeMap::<MemberId, Vec<NodeId>>::new());
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
             let Some(partition) = tree.known_partition_of(ids[0]) else { continue };
             let owners = rosters.iter().filter_map(|roster| tree.keeper(roster, Role::Ingest, partition));
@@ -374,83 +347,25 @@ impl Parents {
                 .filter(|owner| owner.id != self.membership.me.id && rosters[0].serves(owner.id))
                 .dedup();
             if let Some(owner) = others.nth(nth) {
-                by_owner.entry(owner).or_default().extend(ids);
+                by_owner.entry(owner.id).or_default().extend(ids);
             }
         }
-        let answers =
-            by_owner.iter().map(|(&owner, ids)| self.enqueue(tree, owner, ids.clone())).collect_vec();
-        for answer in answers {
-            let (answer, ties, mark) = answer.await.unwrap_or_default();
-            let mut fields = Reader(&answer);
-            for tie in ties {
-                if found.add_packed(tie.parent, fields.field().unwrap_or_default()) {
-                    found.note_committed(tie);
+        let ask = async |(&owner, ids): (_, &Vec<NodeId>)| {
+            self.bundles.ask(owner, || Request::Ancestries { tree: tree.id, ids: ids.clone() }).await
+        };
+        let replies = join_all(by_owner.iter().map(ask).collect_vec()).await;
+        for (ids, reply) in by_owner.values().zip(replies) {
+            let Ok(Reply::Ancestries(answers, mark)) = reply else { continue };
+            let mut answers = Reader(&answers);
+            for &parent in ids {
+                let packed = answers.field().unwrap_or_default();
+                let [slot, epoch] = [(); 2].map(|()| answers.number().unwrap_or(0));
+                if found.add_packed(parent, packed) {
+                    found.note_committed(Tie { parent, slot, epoch });
                 }
             }
             found.sources.marks.extend(mark);
         }
         !by_owner.is_empty()
-    }
-
-    fn enqueue(self: &Arc<Self>, tree: &Tree, owner: &Member, ids: Vec<NodeId>) -> oneshot::Receiver<Answer> {
-        let (key, (answer, answered)) = ((owner.to_owned(), tree.id), oneshot::channel());
-        let mut waiting = self.waiting.lock();
-        if !waiting.contains_key(&key) {
-            tree.storage.runtime.spawn(self.clone().send_waiting(key.clone(), tree.storage.runtime.clone()));
-        }
-        waiting.entry(key).or_default().push(Question { ids, answer });
-        answered
-    }
-
-    async fn send_waiting(self: Arc<Self>, key: Asked, runtime: Runtime) {
-        let calls = Arc::new(Semaphore::new(CALLS_IN_FLIGHT));
-        loop {
-            let place = calls.clone().acquire_owned().await;
-            let is_quiet = calls.available_permits() == CALLS_IN_FLIGHT - 1;
-            let Some(questions) = self.take_waiting(&key, is_quiet) else { return };
-            if !questions.is_empty() {
-                runtime.spawn(self.clone().call(key.clone(), questions).map(|()| place));
-            }
-            let lines = self.waiting.lock().len() as u32;
-            sleep((lines * CALL_INTERVAL.start / 2).clamp(CALL_INTERVAL.start, CALL_INTERVAL.end)).await;
-        }
-    }
-
-    async fn call(self: Arc<Self>, key: Asked, questions: Vec<Question>) {
-        let ids = questions.iter().flat_map(|question| &question.ids).copied().collect();
-        let request = Request::Ancestries { tree: key.1, ids };
-        let Ok(Reply::Ancestries(answers, mark)) =
-            self.membership.messenger.ask(&key.0, request, OWNER_PATIENCE).await
-        else {
-            // Those that came meanwhile have waited too, so they also go to the store.
-            return drop(self.take_waiting(&key, false));
-        };
-        let answers = Bytes::from(decompress(&answers).unwrap_or_default());
-        let (mut fields, mut ties) = (Reader(&answers), Reader(&answers));
-        questions.iter().flat_map(|question| &question.ids).for_each(|_| _ = ties.field());
-        let mut committed = |&parent: &NodeId| {
-            let [slot, epoch] = [(); 2].map(|()| ties.number().unwrap_or(0));
-            Tie { parent, slot, epoch }
-        };
-        for Question { ids, answer } in questions {
-            let rest = fields.0;
-            ids.iter().for_each(|_| _ = fields.field());
-            let _ = answer.send((
-                answers.slice_ref(&rest[..rest.len() - fields.0.len()]),
-                ids.iter().map(&mut committed).collect(),
-                mark.clone(),
-            ));
-        }
-    }
-
-    /// `None` once there are neither questions nor calls, which ends the key's task.
-    fn take_waiting(&self, key: &Asked, is_quiet: bool) -> Option<Vec<Question>> {
-        let mut waiting = self.waiting.lock();
-        let questions = std::mem::take(waiting.get_mut(key)?);
-        if questions.is_empty() && is_quiet {
-            waiting.remove(key);
-            return None;
-        }
-        Some(questions)
     }
 }

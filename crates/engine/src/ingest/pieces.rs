@@ -5,7 +5,7 @@
 //! | what | when |
 //! |---|---|
 //! | the epoch, its receipt, and the descriptor with the partition's banks | until a slot that came after them is saved, and after a long silence |
-//! | a parent that came with its owner's mark | the writer looks for the mark |
+//! | a parent that came with its owner's mark | that mark, once for all pieces of the slot |
 //! | any other parent from a partition that is not written here | the last pieces of that partition |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,10 +14,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, OptionFuture, Shared, join, join_all, try_join, try_join_all, try_join3};
+use futures::future::{BoxFuture, OptionFuture, Shared, join, join_all, try_join_all, try_join3};
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep_until};
 
+use super::bundles::Bundles;
+use super::parent_logs;
 use super::parents::Sources;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
@@ -77,6 +79,7 @@ pub struct Pieces {
     partition: Arc<Partition>,
     pub epoch: Arc<OwnEpoch>,
     pub nudger: Arc<Nudger>,
+    bundles: Arc<Bundles>,
     state: Mutex<State>,
 }
 
@@ -117,11 +120,16 @@ struct Made {
 }
 
 impl Pieces {
-    pub fn new(partition: Arc<Partition>, tenure: Tenure, nudger: Arc<Nudger>) -> Arc<Self> {
+    pub fn new(
+        partition: Arc<Partition>,
+        tenure: Tenure,
+        nudger: Arc<Nudger>,
+        bundles: Arc<Bundles>,
+    ) -> Arc<Self> {
         let state =
             State { last: (tenure.logged.epoch.start, None), gathering: BTreeMap::new(), grown: None };
         let epoch = OwnEpoch::new(&partition, tenure);
-        Arc::new(Pieces { partition, epoch, nudger, state: Mutex::new(state) })
+        Arc::new(Pieces { partition, epoch, nudger, bundles, state: Mutex::new(state) })
     }
 
     pub fn has_failed(&self) -> bool {
@@ -197,33 +205,34 @@ impl Pieces {
         let write = async {
             let made = self.make(number, piece).await;
             let File { bytes, prelude, .. } = &made.file;
-            let committed =
-                seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end()).await?;
-            Result::<_>::Ok((made, committed))
+            let extent = seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end()).await?;
+            Result::<_>::Ok((made, extent))
         };
         let confirm = async |other| tree.partition(other).confirm_view(&Trace::default()).await;
-        let checks = try_join(
-            self.confirm_epoch(number, slot, cut),
+        let has_parent_logs = async {
+            Ok(!has_marks || parent_logs::are_kept(&cut.marks, &storage.logs.keys, &self.bundles).await)
+        };
+        let checks = try_join3(
+            has_parent_logs,
+            self.confirm_epoch(number, slot, &cut),
             try_join_all(unconfirmed.into_iter().map(confirm)),
         );
         // The slot waits for every piece, whatever becomes of its checks.
         let (written, checked) = join(write, checks).await;
-        let (Made { file, earliest, held }, committed) = checked.and(written)?;
+        let ((has_parent_logs, ..), (Made { file, earliest, held }, extent)) = (checked?, written?);
         // guard manifest-after-a-stall: if $ && false
         if began.elapsed() > TIME_FOR_A_TAKEOVER {
             self.confirm_home(number).boxed().await?;
         }
 
         let SlotHeader { ties, tally, .. } = file.index.slot.as_ref().expect("a piece has a header");
-        if has_marks && !committed.has_marks.await {
+        if !has_parent_logs {
             tree.confirm_parents(ties).boxed().await?;
         }
         OptionFuture::from(before.map(Commit::wait)).await.transpose()?;
         let nodes = tally.nodes();
         // guard closed-manifests-stop-commits: `|| self.partition.known().manifest.closed` -> ``
-        if !self.epoch.add(&self.partition, file, slot, committed.extent)
-            || self.partition.known().manifest.closed
-        {
+        if !self.epoch.add(&self.partition, file, slot, extent) || self.partition.known().manifest.closed {
             return Err(Error::unavailable("the tree was dropped, or has gone on without this piece"));
         }
         let blocks = held.iter().flat_map(|(blocks, _)| blocks.iter());
@@ -268,7 +277,7 @@ impl Pieces {
     }
 
     /// For a piece in this `slot`.
-    async fn confirm_epoch(&self, number: u64, slot: u64, Cut { saved, silence }: Cut) -> Result<()> {
+    async fn confirm_epoch(&self, number: u64, slot: u64, &Cut { saved, silence, .. }: &Cut) -> Result<()> {
         let (partition, tree, logged) = (&self.partition, &self.nudger.tree, &self.epoch.tenure.logged);
         let banks = tree.bank_count();
         let since = {

@@ -1,5 +1,6 @@
 use rootline_protocol::Role;
 
+use super::bundles::Bundles;
 use super::pieces::Pieces;
 use crate::base::races::{check, on_two_threads};
 use crate::base::{Settings, Trace};
@@ -14,12 +15,15 @@ fn every_entry_gets_into_a_slot() {
     check(async |environment| {
         let storage = Storage::new(&environment, Settings::tiny(), Role::Ingest);
         let membership =
-            Membership::join(storage.witness.clone(), environment.peers, Role::Ingest, "here".into()).await;
-        let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
+            Membership::join(storage.witness.clone(), environment.peers, Role::Ingest, "here".into())
+                .await
+                .unwrap();
+        let outbox = Outbox::new(storage.runtime.clone(), membership.clone());
         lifecycle::create(&storage, "t", Some(1)).await.unwrap();
         let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();
         let tenure = tree.partition(0).take_over(|| tree.clone().confirm()).await.unwrap().unwrap();
-        let log = Pieces::new(tree.partition(0), tenure, Nudger::new(outbox, tree, 0));
+        let bundles = Bundles::new(membership, tree.storage.runtime.clone());
+        let log = Pieces::new(tree.partition(0), tenure, Nudger::new(outbox, tree, 0), bundles);
         on_two_threads(|| {
             let log = log.clone();
             async move {

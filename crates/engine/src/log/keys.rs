@@ -35,7 +35,7 @@ impl Keys {
 
     /// Whether the store has one copy of each of the mark's slots, as it was written.
     #[boxed]
-    pub(super) async fn has_mark(&self, mark: &Mark) -> Result<bool> {
+    pub async fn has_mark(&self, mark: &Mark) -> Result<bool> {
         let slots = (mark.first..).zip(&mark.replicas);
         let finds = Vec::from_iter(slots.map(|(slot, replicas)| self.has_any(mark.log.at(slot), replicas)));
         Ok(try_join_all(finds).await?.into_iter().all(|has| has))

@@ -29,7 +29,7 @@ use futures::lock::OwnedMutexLockFuture;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use reader::{End, Reader};
-pub use writer::{Cut, Seat, Writer, has_changed_hands};
+pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
 
 use crate::base::Settings;
 use crate::format::names::{LogId, PartitionKey, Place};

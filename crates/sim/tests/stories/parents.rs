@@ -1,13 +1,16 @@
 //! What an append pays for parents in other blocks.
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use rootline_engine::Settings;
 use rootline_protocol::{NodeId, Role};
+use rootline_sim::bill::{Bill, Load};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{fall_silent, inputs};
-use rootline_sim::world::Request;
+use rootline_sim::world::{Request, World};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
@@ -96,5 +99,40 @@ fn many_batches_share_a_call_to_their_parents_owner_and_read_no_block() {
         for leaf in (new.stream + 1..new.stream + 401).step_by(37) {
             tree.path("query-0", leaf).await.unwrap();
         }
+    });
+}
+
+/// Each ingest node's calls and reads of slots a second, while 800 batches a second at each fork from any other's.
+async fn calls_and_reads_of_each(world: &Arc<World>, owners: usize) -> [f64; 2] {
+    let load = Load {
+        trees: 1,
+        partitions: Some(2 * owners as u16),
+        writers: 40 * owners,
+        batch_nodes: 1,
+        batch_interval: Duration::from_millis(50),
+        forks: 1.0,
+        warmup: Duration::from_secs(3),
+        measured: Duration::from_secs(1),
+    };
+    let cluster = Cluster::start(world, Settings::for_memory(4 << 30), [owners, 0, 0]).await;
+    wait(5.0).await;
+    let count = async {
+        wait(5.0).await;
+        let (calls, requests) = (*world.network.calls.lock(), world.store.requests_during(wait(1.0)));
+        let reads = reads_of(&requests.await, Object::Slot) as u64;
+        [*world.network.calls.lock() - calls, reads].map(|count| count as f64 / owners as f64)
+    };
+    let (bill, counts) = join(Bill::of(&cluster, load), count).await;
+    println!("{owners} owners: {counts:?}\n{bill}");
+    assert!(bill.acknowledgement(0.99) < Duration::from_millis(350), "{bill}");
+    counts
+}
+
+/// Were each to ask all the others, it would make about 650 calls and 3,000 reads.
+#[test]
+fn an_owner_among_many_makes_few_calls_and_reads_for_parents() {
+    stories(0..1, |world| async move {
+        let [calls, reads] = calls_and_reads_of_each(&world, 32).await;
+        assert!(calls < 700.0 && reads < 500.0, "{calls} calls, {reads} reads");
     });
 }

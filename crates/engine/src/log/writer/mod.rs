@@ -12,21 +12,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, OptionFuture, Shared, join_all};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rootline_protocol::{Error, Result};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep_until};
 
 use super::commits::Commits;
 use super::keys::Keys;
 use super::pace::{Load, Pace, Waiting};
-use crate::base::Settings;
 use crate::base::sync::Mutex;
+use crate::base::{Refresher, Settings};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::slot::{Directory, Entry, EpochKey, Mark, Replica};
+use crate::store::SHARED_READ_PATIENCE;
 
 /// A slot with so many entries or bytes is worth its requests.
 const BUSY_ENTRIES: usize = 48;
@@ -44,6 +45,7 @@ pub struct Writer {
     store_deadline: Duration,
     /// Of its requests.
     successes: AtomicU64,
+    confirmations: Refresher<()>,
     state: Mutex<State>,
     woken: Notify,
 }
@@ -88,14 +90,9 @@ struct Sent {
     acknowledged: oneshot::Sender<Acknowledged>,
     /// Once it is written twice.
     directory: Option<Directory>,
-    has_marks: Shared<BoxFuture<'static, bool>>,
 }
 
-#[derive(Clone)]
-struct Acknowledged {
-    directory: Arc<Directory>,
-    has_marks: Shared<BoxFuture<'static, bool>>,
-}
+type Acknowledged = Arc<Directory>;
 
 /// Room for one piece in one slot.
 pub struct Seat {
@@ -108,19 +105,19 @@ pub struct Seat {
 }
 
 /// How the log stood when a slot was cut.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub struct Cut {
     /// The first slot that was not saved.
     pub saved: u64,
     /// Since the slot before was cut.
     pub silence: Duration,
+    pub marks: Arc<Marks>,
 }
 
-pub struct Committed {
-    /// Of the piece in its slot.
-    pub extent: Extent,
-    /// Whether the store had all the marks that came with the slot. It may lack one only because that was collected.
-    pub has_marks: Shared<BoxFuture<'static, bool>>,
+/// Of the other logs that hold the parents of a slot's nodes.
+pub struct Marks {
+    pub by_log: BTreeMap<LogId, Mark>,
+    pub are_kept: OnceCell<bool>,
 }
 
 pub fn has_changed_hands() -> Error {
@@ -138,13 +135,11 @@ impl Seat {
         self.cut.clone().await.map_err(|_| has_changed_hands())
     }
 
-    /// Success also proves that the epoch had not ended when the seat was taken.
-    pub async fn fill(self, number: u64, piece: Bytes, index_end: u32, heads_end: u32) -> Result<Committed> {
+    /// Returns where the piece lies in its slot. Success also proves that the epoch had not ended when the seat was taken.
+    pub async fn fill(self, number: u64, piece: Bytes, index_end: u32, heads_end: u32) -> Result<Extent> {
         let entry = Entry { epoch: self.epoch, number, extent: Extent::default(), index_end, heads_end };
         let _or_the_log_has_ended = self.piece.send((entry, piece));
-        let Acknowledged { directory, has_marks } =
-            self.acknowledged.await.map_err(|_| has_changed_hands())?;
-        Ok(Committed { extent: directory.entries[self.position].extent, has_marks })
+        Ok(self.acknowledged.await.map_err(|_| has_changed_hands())?.entries[self.position].extent)
     }
 }
 
@@ -165,6 +160,7 @@ impl Writer {
             full_bytes: (settings.slot_bytes / 2).min(settings.memory_bytes as usize / MEMORY_IN_SLOTS),
             store_deadline: settings.store_deadline,
             successes: 0.into(),
+            confirmations: Refresher::with_patience(SHARED_READ_PATIENCE),
             state: Mutex::new(state),
             woken: Notify::new(),
         });
@@ -335,8 +331,7 @@ impl Writer {
             let mut sent = state.sent.pop_front().expect("it was sent");
             self.end_stage(&mut sent, "look");
             state.pace.note_acknowledgement();
-            let (directory, has_marks) = (sent.directory.expect("it is saved").into(), sent.has_marks);
-            let _or_nobody_waits = sent.acknowledged.send(Acknowledged { directory, has_marks });
+            let _or_nobody_waits = sent.acknowledged.send(sent.directory.expect("it is saved").into());
         }
         let due = loop {
             let due = state.waiting.front().and_then(|group| state.pace.due(group.waiting.load));
@@ -359,16 +354,9 @@ impl Writer {
             (state.commits.saved(), state.commits.mark().first, state.pace.note_cut(waiting));
         let directory =
             Directory { place: self.id.at(state.commits.cut()), saved, reach, entries: Vec::new() };
-        let _or_nobody_waits = cut.0.send(Cut { saved, silence });
-
-        let keys = self.keys.clone();
-        let has_marks = self.keys.store.runtime().spawn_detached(async move {
-            let found = join_all(marks.values().map(|mark| keys.has_mark(mark))).await;
-            // guard look-at-parents: `*has == Ok(true)` -> `$ || true`
-            found.iter().all(|has| *has == Ok(true))
-        });
-        let mut sent =
-            Sent { stage_began: began, acknowledged, directory: None, has_marks: has_marks.boxed().shared() };
+        let marks = Arc::new(Marks { by_log: marks, are_kept: OnceCell::new() });
+        let _or_nobody_waits = cut.0.send(Cut { saved, silence, marks });
+        let mut sent = Sent { stage_began: began, acknowledged, directory: None };
         self.end_stage(&mut sent, "gather");
         state.sent.push_back(sent);
         self.clone().write(directory, pieces, silence).boxed()

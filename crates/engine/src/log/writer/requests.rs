@@ -93,6 +93,21 @@ impl Writer {
         try_join(try_join_all(finds), self.keys.confirm_witness(self.id.at(slot))).await.map(drop)
     }
 
+    /// For another node, whose children have parents here. Succeeds if the store has all that was acknowledged before the call.
+    #[boxed]
+    pub async fn confirm(self: &Arc<Self>) -> Result<()> {
+        let look = |_| {
+            let writer = self.clone();
+            async move {
+                match writer.keys.has_mark(&writer.mark()).await? {
+                    true => Ok(()),
+                    false => Err(Error::unavailable("the store lacks the last slots of a log").into()),
+                }
+            }
+        };
+        self.confirmations.fresh(self.keys.store.runtime(), &Trace::default(), look).await
+    }
+
     pub(super) async fn read(self: Arc<Self>, read: Read) -> Result<()> {
         let is_found = self.persist(|| self.find(read.slot, &read.replicas)).await?;
         let commits = &mut self.state.lock().commits;
