@@ -47,6 +47,8 @@ pub enum Bug {
     /// The crash comes only with the check at the end of a run.
     FinalCheck,
     TwoBugsInOneMessage,
+    /// Two faults damage a target, and a third on it finds that, however much later. It is not among [`BUGS`].
+    LatentDamage,
 }
 
 pub const BUGS: [Bug; 11] = {
@@ -84,6 +86,7 @@ struct Trigger {
     names: Vec<u32>,
     is_ordered: bool,
     has_one_target: bool,
+    is_latent: bool,
     span: u32,
     delay: Range<u32>,
     chance: f64,
@@ -156,7 +159,7 @@ impl Campaign {
         let sets: &[&[usize]] = match bug {
             Bug::OneFault => &[&[0]],
             Bug::Pair | Bug::OrderedPair | Bug::SameTarget | Bug::LateCrash | Bug::FinalCheck => &[&[0, 1]],
-            Bug::Triple => &[&[0, 1, 2]],
+            Bug::Triple | Bug::LatentDamage => &[&[0, 1, 2]],
             Bug::Twice => &[&[0, 0]],
             Bug::OneOfThree => &[&[0], &[1], &[2]],
             Bug::OneAndOneOfTwo => &[&[0, 1], &[0, 2]],
@@ -166,6 +169,7 @@ impl Campaign {
             names: set.iter().map(|&at| guilty[at]).collect(),
             is_ordered: bug == Bug::OrderedPair,
             has_one_target: bug == Bug::SameTarget,
+            is_latent: bug == Bug::LatentDamage,
             span: span_gaps * gap,
             delay: if bug == Bug::LateCrash { 5 * gap..15 * gap } else { 0..gap },
             chance: 0.0,
@@ -256,12 +260,24 @@ impl Campaign {
         at
     }
 
+    /// The last place where the first two faults hit this fault's target one after the other.
+    fn damage(&self, at: usize, trigger: &Trigger) -> Option<usize> {
+        let wanted = [1, 0].map(|place| (trigger.names[place], self.nodes[at].fault.1));
+        let mut pairs = self.faults(at).skip(1).take(HISTORY_FAULTS - 8).tuple_windows();
+        pairs
+            .find(|&(newer, older)| [newer, older].map(|at| self.nodes[at].fault) == wanted)
+            .map(|pair| pair.0)
+    }
+
     fn completes(&self, at: usize, trigger: &Trigger) -> bool {
         let (Node { depth, fault: (last, target), .. }, mut missing) =
             (self.nodes[at], trigger.names.clone());
         let mut take = |name| missing.iter().position(|&wanted| wanted == name).map(|at| missing.remove(at));
         if take(last).is_none() || (trigger.is_ordered && trigger.names.last() != Some(&last)) {
             return false;
+        }
+        if trigger.is_latent {
+            return last == trigger.names[2] && self.damage(at, trigger).is_some();
         }
         let near = self
             .faults(at)
@@ -290,8 +306,10 @@ impl Campaign {
                 |crash| self.ancestors(crash).take_while(|&at| self.nodes[at].doom.is_some()).last().unwrap();
             let distinct = |(place, &name): (usize, &u32)| {
                 let repeats = trigger.names[..place].iter().filter(|&&earlier| earlier == name).count();
-                let fault =
-                    |origin| self.faults(origin).filter(|&at| self.nodes[at].fault.0 == name).nth(repeats);
+                let fault = |origin| match trigger.is_latent {
+                    true => self.damage(origin, trigger),
+                    false => self.faults(origin).filter(|&at| self.nodes[at].fault.0 == name).nth(repeats),
+                };
                 crashes.clone().map(origin).map(fault).unique().count()
             };
             let independent = trigger.names.iter().enumerate().map(distinct).min().unwrap();

@@ -16,6 +16,9 @@ pub struct Combination {
     pub names: Vec<usize>,
     pub is_ordered: bool,
     pub has_one_target: bool,
+    /// Whether the last name is a **trigger**, such as a restart that finds what the others broke long before. Only its
+    /// newest fault counts, and it may lie outside the span.
+    pub has_trigger: bool,
 }
 
 /// A combination whose faults lie within a span of one another, and within a window above the node.
@@ -47,15 +50,23 @@ impl Spans {
 
 impl Combination {
     pub fn of(names: impl IntoIterator<Item = usize>, has_one_target: bool) -> Self {
-        Combination { names: names.into_iter().sorted().collect(), is_ordered: false, has_one_target }
+        let names = names.into_iter().sorted().collect();
+        Combination { names, is_ordered: false, has_one_target, has_trigger: false }
+    }
+
+    pub fn with_trigger(mut self, name: usize) -> Self {
+        self.names.push(name);
+        Combination { has_trigger: true, ..self }
     }
 
     /// Those in which its faults may come.
     pub fn orders(&self) -> Vec<Vec<usize>> {
-        match self.is_ordered {
-            true => vec![self.names.clone()],
-            false => self.names.iter().copied().permutations(self.names.len()).unique().collect(),
+        if self.is_ordered {
+            return vec![self.names.clone()];
         }
+        let (free, trigger) = self.names.split_at(self.names.len() - usize::from(self.has_trigger));
+        let orders = free.iter().copied().permutations(free.len()).unique();
+        orders.map(|order| [&order, trigger].concat()).collect()
     }
 
     pub fn has_names_of(&self, other: &Combination) -> bool {
@@ -69,13 +80,15 @@ impl Combination {
     }
 
     pub fn matcher(&self, spans: Spans) -> Matcher {
-        Matcher { orders: self.orders(), has_one_target: self.has_one_target, spans }
+        let Combination { has_one_target, has_trigger, .. } = *self;
+        Matcher { orders: self.orders(), has_one_target, has_trigger, spans }
     }
 }
 
 pub struct Matcher {
     orders: Vec<Vec<usize>>,
     has_one_target: bool,
+    has_trigger: bool,
     spans: Spans,
 }
 
@@ -91,8 +104,7 @@ impl Matcher {
             while starts != 0 && starts.trailing_zeros() < reach[0].into() {
                 let oldest = starts.trailing_zeros() as usize;
                 starts &= starts - 1;
-                let Some(newest) = self.follow(trail, oldest, &order[1..], drop) else { continue };
-                let depths = trail.distances[oldest] - trail.distances[newest];
+                let Some(depths) = self.follow(trail, oldest, &order[1..], drop) else { continue };
                 while found_from > 0 && depths <= self.spans.0[found_from - 1] {
                     found_from -= 1;
                     reach[found_from] = reach[found_from].min(oldest as u8);
@@ -107,31 +119,36 @@ impl Matcher {
         let oldest = usize::from(self.reach(trail, 0)[span]?);
         self.orders.iter().filter(|order| trail.positions[order[0]] >> oldest & 1 == 1).find_map(|order| {
             let mut positions = vec![oldest];
-            let newest = self.follow(trail, oldest, &order[1..], |position| positions.push(position))?;
-            (trail.distances[oldest] - trail.distances[newest] <= self.spans.0[span]).then_some(positions)
+            let depths = self.follow(trail, oldest, &order[1..], |position| positions.push(position))?;
+            (depths <= self.spans.0[span]).then_some(positions)
         })
     }
 
-    /// Takes the next occurrence of each of the `names` in turn, and gives the position of the last.
+    /// Takes the next occurrence of each of the `names` in turn, and gives the depths that they span.
     fn follow(
         &self,
         trail: &Trail,
-        mut position: usize,
+        oldest: usize,
         names: &[usize],
         mut take: impl FnMut(usize),
-    ) -> Option<usize> {
-        let mut targets = trail.targets[position];
-        for &name in names {
+    ) -> Option<u32> {
+        let (mut position, mut targets, mut span) = (oldest, trail.targets[oldest], 0);
+        for (at, &name) in names.iter().enumerate() {
+            let (all, is_trigger) = (trail.positions[name], self.has_trigger && at + 1 == names.len());
+            let choices = if is_trigger { all & all.wrapping_neg() } else { all };
             loop {
-                position = (trail.positions[name] & ((1 << position) - 1)).checked_ilog2()? as usize;
+                position = (choices & ((1 << position) - 1)).checked_ilog2()? as usize;
                 if !self.has_one_target || targets & trail.targets[position] != 0 {
                     break;
                 }
             }
             targets &= trail.targets[position];
             take(position);
+            if !is_trigger {
+                span = trail.distances[oldest] - trail.distances[position];
+            }
         }
-        Some(position)
+        Some(span)
     }
 }
 

@@ -13,10 +13,10 @@ use super::scoring::{Study, compare};
 
 /// The cost of any claim, with its choice of a window.
 const CLAIM_COST: f64 = 5.0;
-/// Of each fault besides the choice of its name, of a span, and of a common target or an order.
+/// Of each fault besides the choice of its name, of a span, and of a common target, an order or a trigger.
 const DETAIL_COST: f64 = 1.5;
-/// More for a change to a pattern that holds already, since each cause is offered several.
-const REFINEMENT_COST: f64 = 2.0;
+/// In its place, for a change to a pattern that holds already.
+const REFINEMENT_COST: f64 = 4.0;
 /// What a pattern that is chosen already must show against other controls.
 const CONFIRMATION_COST: f64 = 4.0;
 /// Crashes are late if over this share have their faults in the older half of their histories.
@@ -96,18 +96,19 @@ type Studies<'a> = [Study<'a>; 3];
 
 /// False if other controls have the pattern much as the crashes do. Then it marks the end of a run, or a lineage.
 fn is_confirmed([main, other, ancestors]: &Studies, pattern: &Pattern) -> bool {
-    let [of_crashes, of_controls] = main.shares(pattern);
-    let agrees = |other: &Study| {
-        other.controls.size() < LEAST_CONTROLS
-            || other.shares(pattern)[1] < of_crashes.midpoint(of_controls)
-            || other.evidence(&pattern.combination)[pattern.span][pattern.window] >= CONFIRMATION_COST
-    };
     // The ancestors of a late crash have its very cause above them.
     let find = pattern.finder(main.spans);
     let late =
         main.crashes.only(|trail| find(trail).is_some_and(|faults| 2 * faults[0] >= trail.distances.len()));
-    let is_late = late.size() > LATE_SHARE * of_crashes * main.crashes.size();
-    agrees(other) && (is_late || agrees(ancestors))
+    let is_late = late.size() > LATE_SHARE * main.given(pattern).crashes.size();
+    agrees(main, other, pattern) && (is_late || agrees(main, ancestors, pattern))
+}
+
+fn agrees(main: &Study, other: &Study, pattern: &Pattern) -> bool {
+    let [of_crashes, of_controls] = main.shares(pattern);
+    other.controls.size() < LEAST_CONTROLS
+        || other.shares(pattern)[1] < of_crashes.midpoint(of_controls)
+        || other.evidence(&pattern.combination)[pattern.span][pattern.window] >= CONFIRMATION_COST
 }
 
 impl Search {
@@ -126,7 +127,10 @@ impl Search {
 
     fn next(&self, studies: &Studies) -> Option<Pattern> {
         let main = &studies[0];
-        let pattern = self.refine(studies, best_claim(studies, self.candidates(main))?);
+        let pattern = self.refine(
+            studies,
+            best_claim(self.candidates(main), CLAIM_COST, |claim| is_confirmed(studies, claim))?,
+        );
         // A part of a known cause is that cause's slower crashes, if it holds for them with a longer window.
         let wholes = self.found.iter().filter(|found| found.combination.includes(&pattern.combination));
         let again =
@@ -170,13 +174,15 @@ impl Search {
             // A mere change of the window competes, or an innocent fault would stand in for it.
             let rivals =
                 self.extensions(now).into_iter().chain(self.variants(now.names.clone())).chain(ordered);
-            let rivals =
-                rivals.filter(|rival| rival.has_one_target || !now.has_one_target).chain([now.clone()]);
-            let further_cost = |rival: &Combination| {
-                (self.full_cost(rival) - self.full_cost(now)).max(0.0) + REFINEMENT_COST
-            };
+            let rivals = rivals
+                .chain(self.triggered(now))
+                .filter(|rival| rival.has_one_target || !now.has_one_target)
+                .chain([now.clone()]);
+            let further_cost = |rival: &Combination| (self.full_cost(rival) - self.full_cost(now)).max(0.0);
             let ranked = self.best_first(&narrowed[0], rivals.collect(), further_cost);
-            let Some(best) = best_claim(&narrowed, ranked) else { break };
+            // The ancestors have no say, since they share the crashes' older faults.
+            let is_confirmed = |rival: &Pattern| agrees(&narrowed[0], &narrowed[1], rival);
+            let Some(best) = best_claim(ranked, REFINEMENT_COST, is_confirmed) else { break };
             if best.combination == *now {
                 narrowed = given(&narrowed, &best);
             } else {
@@ -212,6 +218,18 @@ impl Search {
         further.flat_map(|name| self.variants([&names[..], &[name]].concat())).collect()
     }
 
+    /// A single fault as the trigger of any pair, or a pair with any trigger.
+    fn triggered(&self, Combination { names, .. }: &Combination) -> Vec<Combination> {
+        let all = 0..self.vocabulary.names.len();
+        let (pairs, triggers) = match names[..] {
+            [single] => (all.combinations_with_replacement(2).collect(), single..single + 1),
+            [_, _] => (vec![names.clone()], all),
+            _ => return Vec::new(),
+        };
+        let pairs = pairs.into_iter().flat_map(|pair| self.variants(pair));
+        pairs.cartesian_product(triggers).map(|(pair, trigger)| pair.with_trigger(trigger)).collect()
+    }
+
     /// With and without a common target.
     fn variants(&self, names: Vec<usize>) -> Vec<Combination> {
         let can_share = names.iter().filter(|&&name| self.vocabulary.has_target(name)).count() > 1;
@@ -225,8 +243,9 @@ impl Search {
         if is_known { 0.0 } else { self.full_cost(combination) }
     }
 
-    fn full_cost(&self, Combination { names, is_ordered, has_one_target }: &Combination) -> f64 {
-        let details = names.len() + usize::from(*is_ordered) + usize::from(*has_one_target);
+    fn full_cost(&self, Combination { names, is_ordered, has_one_target, has_trigger }: &Combination) -> f64 {
+        let details =
+            names.len() + [is_ordered, has_one_target, has_trigger].iter().filter(|is| ***is).count();
         names.len() as f64 * (self.vocabulary.size as f64).ln() + details as f64 * DETAIL_COST
     }
 
@@ -283,9 +302,9 @@ impl Search {
 }
 
 /// `ranked` has the best first.
-fn best_claim(studies: &Studies, ranked: Vec<Scored>) -> Option<Pattern> {
-    let claims = ranked.into_iter().take_while(|(score, _)| *score > CLAIM_COST).take(TRIED_CLAIMS);
-    claims.map(|(_, pattern)| pattern).find(|pattern| is_confirmed(studies, pattern))
+fn best_claim(ranked: Vec<Scored>, cost: f64, is_confirmed: impl Fn(&Pattern) -> bool) -> Option<Pattern> {
+    let claims = ranked.into_iter().take_while(|(score, _)| *score > cost).take(TRIED_CLAIMS);
+    claims.map(|(_, pattern)| pattern).find(is_confirmed)
 }
 
 fn given<'a>(studies: &Studies<'a>, pattern: &Pattern) -> Studies<'a> {

@@ -82,6 +82,22 @@ fn faults_whose_targets_have_names_are_found_as_families() {
 }
 
 #[test]
+fn a_fault_that_finds_old_damage_is_named_with_those_that_did_it() {
+    let (mut planted, mut missed) = (0, Vec::new());
+    for seed in 970_000..970_024 {
+        let mut campaign = Campaign::run(seed, Search::Deepest, Bug::LatentDamage, 150);
+        let (faults, _, unrelated) = campaign.truth().remove(0);
+        if unrelated >= 10 {
+            planted += 1;
+            let is_found = rank(&evidence(&mut campaign)).iter().map(names).contains(&faults);
+            missed.extend((!is_found).then_some((seed, unrelated)));
+        }
+    }
+    // In some campaigns half of all such faults have that damage above them too, which is too weak a sign.
+    assert!(planted >= 10 && 2 * missed.len() < planted, "of {planted}: {missed:?}");
+}
+
+#[test]
 fn copies_of_a_run_count_once() {
     let mut evidence = evidence(&mut Campaign::run(930_000, Search::Deepest, Bug::Triple, 60));
     evidence.crashes = evidence.crashes.iter().take(20).cycle().take(300).cloned().collect();
