@@ -48,7 +48,29 @@ A second generator, `rivals/causes/holdout.py`, was written after the method's c
 its search. Three seeds showed too few crashes, so its bugs were made more likely. Twelve new seeds of a million nodes then gave **92 of 94 planted sets, and a cause for none of 423 made-up groups**. Both misses were late crashes
 with 11 and 16 origins. One got silence, and one a wrong triple. The same model wrote both generators and the method, so they may share a blind spot.
 
+## On a real Raft library
+
+`rivals/causes/raft` runs five nodes of the `raft` crate under 15 types of fault, in an application with six planted sets of faults. No crash is scripted: a slow disk and a kill lose entries,
+and the library panics later. Each seed draws the faults' rates and the search, and makes two million nodes. `judge.py` asks a real cluster. The table counts the planted sets with 30 crashes or more
+that were named exactly. Bold figures are of seeds that had not been seen when that step was made.
+
+| method | seeds 1 to 12 | 13 to 24 | 25 to 36 | the first generator: found, wrong set too, made-up |
+|---|---|---|---|---|
+| As above | **32 of 34** | 35 of 42 | **27 of 33** | 90.5%, 5.7%, 0.3% |
+| With triggers | 34 of 34 | **35 of 42** | | 90.5%, 6.2%, 0.3% |
+| And with readier refinement, as it is now | 34 of 34 | 39 of 42 | **29 of 33** | 91.9%, 5.7%, 0.3% |
+
+- **Triggers.** A checkpoint on a full disk is found by the next restart, up to a thousand steps later. One span cannot say that two faults are close and the third is not, so the answer was only `kill`.
+  Now the last of three faults may lie outside the span. Only the newest such fault counts, so some of these crashes still get a second cause that is just `kill`.
+- **Readier refinement.** Thirteen ancestors overruled a second fault that 99% of 295 crashes had. They now have no say once a cause holds, and a refinement costs 4 in place of 7. The two were not measured apart.
+  They put an innocent third fault into two causes of seed 4.
+
+Three of the last four misses name one of the two faults, with 3 to 16 unrelated crashes. In the fourth, a rare cause shares its message with a common one.
+`judge.py` also counts `duplicate_messages` with `pause` as wrong, but that is a way to the same bug which had not been planted: in seed 2, all 257 such crashes with no `transfer_leader` above them have a `pause`.
+
 ## Where it misses the aim
+
+These are of the first generator, before the two changes above.
 
 | campaigns | found |
 |---|---|
@@ -76,4 +98,5 @@ Not tried: using the branches that leave a crash's path before its trigger, as `
 ## Cost
 
 The statistics take 0.14 s at the median and 1.1 s at most, on one core. Trying combinations on 300 controls first halved that, and changed no figure. With a fault in every eighth step, a development build on
-a machine with a load of 60 to 75 took 2.7 to 2.9 s of CPU cold and 1.0 to 1.3 s warm. Its wall times were 4 to 7 s cold and 2.7 to 5.5 s warm. A release build on a quiet machine was not measured with such dense faults.
+a machine with a load of 60 to 75 took 2.7 to 2.9 s of CPU cold and 1.0 to 1.3 s warm. Its wall times were 4 to 7 s cold and 2.7 to 5.5 s warm. A release build on a machine with a load of about 30 answered 74 first questions on the Raft campaigns in 0.7 s at the median and 4.2 s at most.
+Triggers add about a seventh to the statistics.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use futures::future::try_join;
 use rootline_protocol::{Code, Result, Rule, Rules, Signature, Trees, limits};
 
 use crate::base::{Runtime, Trace};
@@ -12,6 +13,7 @@ use crate::catalog::Tree;
 use crate::format::names;
 use crate::format::project::{ProjectRecord, StoredMark};
 use crate::format::record::Record;
+use crate::store::Store;
 
 /// `raft` for `raft-monday`, `raft_2` and `raft17`. Names that begin with a digit are all of one project.
 pub fn name_of(tree: &str) -> &str {
@@ -30,8 +32,7 @@ pub struct Project {
 
 impl Project {
     pub async fn of(tree: &Tree) -> Result<Project> {
-        let path = names::project(name_of(&tree.name));
-        Ok(Project::within(tree.storage.store.load(&path, &Trace::default()).await?, &tree.name))
+        Ok(Project::within(load(&tree.storage.store, &tree.name).await?, &tree.name))
     }
 
     fn within(ProjectRecord { rules, mut marks, .. }: ProjectRecord, tree: &str) -> Project {
@@ -82,7 +83,34 @@ async fn change(tree: &Tree, change: impl Fn(&mut ProjectRecord)) -> Result<()> 
         }
         Ok(())
     };
-    tree.storage.store.swap(&names::project(name), within_the_limit).await.map(drop)
+    swap(&tree.storage.store, &tree.name, within_the_limit).await
+}
+
+/// The record of this tree's project. It is stored twice, since a lost one would read as empty.
+pub async fn load(store: &Store, tree: &str) -> Result<ProjectRecord> {
+    let read = async |path| store.load::<ProjectRecord>(&path, &Trace::default()).await;
+    let name = name_of(tree);
+    let (mut record, copy) = try_join(read(names::project(name)), read(names::project_copy(name))).await?;
+    record.catch_up(&copy);
+    Ok(record)
+}
+
+pub async fn swap(
+    store: &Store,
+    tree: &str,
+    change: impl Fn(&mut ProjectRecord) -> Result<()>,
+) -> Result<()> {
+    let (name, latest) = (name_of(tree), load(store, tree).await?);
+    let change = |record: &mut ProjectRecord| {
+        record.catch_up(&latest);
+        change(record)
+    };
+    let saved = store.swap(&names::project(name), change).await?;
+    let follow = |copy: &mut ProjectRecord| {
+        copy.follow(&saved);
+        Ok(())
+    };
+    store.swap(&names::project_copy(name), follow).await.map(drop)
 }
 
 #[test]

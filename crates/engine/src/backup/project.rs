@@ -11,7 +11,7 @@ use super::storages;
 use crate::base::{Environment, Trace};
 use crate::format::names;
 use crate::format::project::ProjectRecord;
-use crate::project::name_of;
+use crate::project::{self, name_of};
 
 #[boxed]
 pub async fn back_up_project(
@@ -20,7 +20,7 @@ pub async fn back_up_project(
     tree: &str,
 ) -> Result<()> {
     let ([source, backup], path) = (storages(&environment, backups, tree)?, names::project(name_of(tree)));
-    let live: ProjectRecord = source.store.load(&path, &Trace::default()).await?;
+    let live = project::load(&source.store, tree).await?;
     let add = |saved: &mut ProjectRecord| {
         saved.add_marks(&live.marks);
         if !live.rules.is_empty() {
@@ -47,5 +47,5 @@ pub async fn restore_project(
         }
         Ok(())
     };
-    target.store.swap(&path, add).await.map(drop)
+    project::swap(&target.store, tree, add).await
 }

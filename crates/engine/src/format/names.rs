@@ -120,6 +120,10 @@ pub fn project(name: &str) -> Path {
     Path::from_iter(["projects", name])
 }
 
+pub fn project_copy(name: &str) -> Path {
+    project(&format!("{name}.copy"))
+}
+
 /// By the hash of the kinds and the rules that it counts by. A dropped tree's are collected with its levels.
 pub fn bug_table(tree: u64, grouping: u64) -> Path {
     tree_folder(tree).join("bugs").join(format!("{grouping:016x}"))

@@ -32,6 +32,19 @@ pub struct StoredMark {
 }
 
 impl ProjectRecord {
+    pub fn catch_up(&mut self, other: &ProjectRecord) {
+        if self.version < other.version {
+            self.clone_from(other);
+        }
+    }
+
+    /// The same for the copy, so that the swap which writes it gives it the original's version.
+    pub fn follow(&mut self, original: &ProjectRecord) {
+        if self.version < original.version {
+            *self = ProjectRecord { version: original.version - 1, ..original.clone() };
+        }
+    }
+
     /// Puts it last, in the place of those that nobody can see any more.
     pub fn add_mark(&mut self, mark: &StoredMark) {
         // An attempt whose reply was lost has added it, and another mark may have followed.

@@ -300,3 +300,24 @@ fn marks_outlive_their_tree_and_lost_replies_and_a_fixed_bug_that_returns_is_new
         );
     });
 }
+
+#[test]
+fn marks_survive_the_loss_of_either_copy_of_their_project() {
+    story(|world| async move {
+        let (tree, mut pen) = with_tables(&world, 1).await;
+        for (marked, message) in ["first", "second", "third"].into_iter().enumerate() {
+            crash(&mut pen, 1, message).await;
+            let bugs = against(&tree, None).await.bugs;
+            let signature = bugs.iter().find(|bug| bug.status == Status::None).unwrap().signature;
+            let mark = move |node: Node| async move {
+                node.mark("main", signature, MarkQuery::new(Status::Known), &Trees::All, &Trees::All).await
+            };
+            tree.cluster.call(&tree.cluster.any(), mark).await.unwrap();
+
+            let copy = world.stored(Object::Project).remove(marked % 2);
+            world.store.bucket.lock().delete(&copy);
+            let statuses = Vec::from_iter(against(&tree, None).await.bugs.iter().map(|bug| bug.status));
+            assert_eq!(statuses, vec![Status::Known; marked + 1]);
+        }
+    });
+}
