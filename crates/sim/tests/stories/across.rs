@@ -421,6 +421,36 @@ fn cost_follows_the_answer_and_not_the_tree() {
 }
 
 #[test]
+fn counts_by_kind_read_few_events_and_equal_those_that_read_all() {
+    story(|world| async move {
+        let settings = Settings { block_nodes: 16, ..Settings::for_memory(1 << 30) };
+        let (tree, mut pens) = two_partitions(&world, settings).await;
+        let line = || String::from_iter((0..3000).map(|_| char::from(b'a' + tree.dice().roll(0..26u8))));
+        for round in 0..12 {
+            // The shallowest, first and newest of each kind lie in blocks that others fill.
+            let kind = |at| match (round, at) {
+                (3..9, 150..155) => "fault",
+                (_, ..20) => "boot",
+                _ => "log",
+            };
+            let (lines, pen) = (Vec::from_iter((0..300).map(|at| (kind(at), line()))), &mut pens[round % 2]);
+            pen.tip.take_if(|_| round == 6);
+            write(&tree, pen, lines.iter().map(|(kind, line)| (*kind, &line[..]))).await;
+        }
+        for kinds in [None, EventFilter::of_kinds(["log", "fault"]).kinds] {
+            let [quick, slow] = [None, Some("!".into())].map(|not_contains| {
+                let filter = EventFilter { kinds: kinds.clone(), not_contains, ..EventFilter::default() };
+                CountsQuery { filter, ..CountsQuery::default() }
+            });
+            assert_eq!(tree.counts(&quick).await.unwrap(), tree.counts(&slow).await.unwrap());
+            let costs =
+                [cold_bytes(&tree, tree.counts(&quick)).await, cold_bytes(&tree, tree.counts(&slow)).await];
+            assert!(costs[0] < costs[1] / 2, "{costs:?}");
+        }
+    });
+}
+
+#[test]
 fn a_triage_finds_the_fault_with_or_without_excerpts() {
     stories(0..1, |world| async move {
         let (tree, forks) = campaign(&world).await;

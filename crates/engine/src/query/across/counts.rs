@@ -1,13 +1,15 @@
 //! Counts a snapshot's selected events in groups, each with its shallowest, first and newest node.
+//!
+//! A block's head counts its events by kind. So where only kinds matter, events are read only to find those three nodes.
 
 use std::cmp::Reverse;
-use std::collections::hash_map::Entry;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::{Counts, CountsQuery, Group, GroupBy, Result};
+use rootline_protocol::{Counts, CountsQuery, EventFilter, Group, GroupBy, NodeId, Result, Selection};
 use rustc_hash::FxHashMap;
 
 use super::hits::Hits;
@@ -15,6 +17,8 @@ use super::sieve::Sieve;
 use super::survey::Survey;
 use crate::catalog::Tree;
 use crate::format::bug_table::Commit;
+use crate::format::stamps::Stamp;
+use crate::lsm::StampedHead;
 use crate::query::Queries;
 use crate::skiptree::Link;
 
@@ -24,7 +28,7 @@ const GROUP_BYTES: usize = 256;
 /// A kind and a body.
 type Key = (Box<[u8]>, Box<[u8]>);
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 struct Members {
     count: u64,
     shallowest: Link,
@@ -33,65 +37,134 @@ struct Members {
 }
 
 impl Members {
-    fn add(&mut self, other: Members) {
-        self.count += other.count;
-        self.shallowest = self.shallowest.min(other.shallowest);
-        self.first = self.first.min(other.first);
-        self.newest = self.newest.max(other.newest);
+    fn join(self, other: Members) -> Members {
+        Members {
+            count: self.count + other.count,
+            shallowest: self.shallowest.min(other.shallowest),
+            first: self.first.min(other.first),
+            newest: self.newest.max(other.newest),
+        }
     }
 }
 
 pub async fn counts(queries: &Arc<Queries>, tree: Arc<Tree>, query: &CountsQuery) -> Result<Counts> {
     let survey = Survey::new(queries, tree, &query.filter);
-    let (snapshot, sieve) = Sieve::with_snapshot(&survey, &query.filter, &query.selection).await?;
+    let (snapshot, mut sieve) = Sieve::with_snapshot(&survey, &query.filter, &query.selection).await?;
     let unknown_kinds = survey.unknown_kinds(&snapshot.views, &query.filter, &query.selection).await?;
 
-    let (all, group_by) = (Arc::new(Mutex::new(FxHashMap::default())), query.group_by);
-    let (for_parts, groups) = (survey.clone(), all.clone());
-    let count = move |found: Vec<Hits>| {
-        let (survey, groups) = (for_parts.clone(), groups.clone());
-        let bytes = found.iter().map(|hits| hits.rows.memory_bytes()).sum();
-        for_parts.queries.runtime.start_computing(bytes, move || add(&survey, &groups, &found, group_by))
-    };
-    sieve.run(&snapshot, count).await?.try_collect::<()>().await?;
+    let (group_by, kinds) = (query.group_by, query.filter.kinds.clone());
+    let only_kinds_matter = group_by == GroupBy::Kind
+        && query.selection == Selection::default()
+        && query.filter == EventFilter { kinds: kinds.clone(), ..EventFilter::default() };
+    let counter = Arc::new(Counter { survey, group_by, kinds, groups: Mutex::default() });
+    sieve.counter = only_kinds_matter.then(|| counter.clone());
+    let for_hits = counter.clone();
+    sieve.run(&snapshot, move |found| for_hits.clone().count(found)).await?.try_collect::<()>().await?;
 
-    let (groups, limit) = (std::mem::take(&mut *all.lock()), query.limit.unwrap_or(usize::MAX));
+    let (groups, limit) = (std::mem::take(&mut *counter.groups.lock()), query.limit.unwrap_or(usize::MAX));
     let (total, total_groups) = (groups.values().map(|members| members.count).sum(), groups.len() as u64);
     let groups =
         queries.runtime.compute(GROUP_BYTES * groups.len(), move || largest(groups, limit, group_by)).await;
     Ok(Counts { total, total_groups, groups, unknown_kinds })
 }
 
-fn add(
-    survey: &Survey,
-    all: &Mutex<FxHashMap<Key, Members>>,
-    found: &[Hits],
+pub struct Counter {
+    survey: Arc<Survey>,
     group_by: GroupBy,
-) -> Result<()> {
-    let mut groups = FxHashMap::<_, Members>::default();
-    for hits in found {
-        for (row, payload) in hits.rows.payloads.iter().enumerate() {
-            let (node, stamp) = (hits.link(row), hits.stamps[row]);
-            let era = survey.tree.era(node.id, stamp.slot);
-            let commit = Commit { era, ms: stamp.ms, slot: stamp.slot, id: node.id };
-            let one = Members { count: 1, shallowest: node, first: commit, newest: commit };
-            for event in payload.raw_events() {
-                let body = if group_by == GroupBy::Body { event.body } else { &[] };
-                groups.entry((event.kind, body)).and_modify(|members| members.add(one)).or_insert(one);
+    kinds: Option<BTreeSet<String>>,
+    groups: Mutex<FxHashMap<Key, Members>>,
+}
+
+impl Counter {
+    pub async fn count(self: Arc<Self>, found: Vec<Hits>) -> Result<()> {
+        let bytes = found.iter().map(|hits| hits.rows.memory_bytes()).sum();
+        self.survey.queries.runtime.clone().compute(bytes, move || self.add_hits(&found)).await
+    }
+
+    /// Counts the blocks whose heads are enough. Of the others, it gives first those that probably have the groups'
+    /// shallowest, first and newest nodes.
+    pub async fn count_heads(self: Arc<Self>, blocks: Vec<StampedHead>) -> [Vec<StampedHead>; 2] {
+        let bytes = blocks.iter().map(|block| block.head.memory_bytes()).sum();
+        let runtime = self.survey.queries.runtime.clone();
+        let count = move || {
+            let bounded = blocks.into_iter().map(|block| (self.bounds(&block), block));
+            let is_counted =
+                |(bounds, block): &(Option<_>, _)| bounds.is_some_and(|bounds| self.add_head(block, bounds));
+            let left = bounded.filter(|both| !is_counted(both)).collect_vec();
+            let extremes = self.extremes(&left).unwrap_or_default();
+            let has_one = |block: &StampedHead| extremes.iter().any(|id| block.head.ids().contains(id));
+            left.into_iter().map(|(_, block)| block).partition(has_one).into()
+        };
+        runtime.compute(bytes, count).await
+    }
+
+    /// For each kind, the nodes at the bounds of all the blocks that have it. `None` if the kinds are many.
+    fn extremes(&self, blocks: &[(Option<Members>, StampedHead)]) -> Option<Vec<NodeId>> {
+        let mut by_kind = FxHashMap::<&str, Members>::default();
+        for (bounds, block) in blocks.iter().filter_map(|(bounds, block)| Some(((*bounds)?, block))) {
+            for kind in block.head.contents.kinds_among(self.kinds.as_ref()) {
+                by_kind.entry(kind.name).and_modify(|all| *all = all.join(bounds)).or_insert(bounds);
+                (by_kind.len() <= blocks.len()).then_some(())?;
             }
         }
+        Some(by_kind.values().flat_map(|all| [all.shallowest.id, all.first.id, all.newest.id]).collect())
     }
-    let (mut all, mut bytes) = (all.lock(), 0);
-    for ((kind, body), members) in groups {
-        match all.entry((kind.into(), body.into())) {
-            Entry::Occupied(mut group) => group.get_mut().add(members),
-            Entry::Vacant(group) => {
+
+    /// As if each of its nodes had an event. `None` if only some of them count.
+    fn bounds(&self, StampedHead { head, nodes, .. }: &StampedHead) -> Option<Members> {
+        (nodes.iter().map(|(nodes, _)| nodes.len()).sum::<usize>() == head.topology.len()).then_some(())?;
+        let links =
+            head.topology.places()?.into_iter().zip(head.ids()).map(|((depth, _), id)| Link { depth, id });
+        let shallowest = links.min()?;
+        let ends = nodes.iter().flat_map(|(nodes, stamp)| [(nodes.start, *stamp), (nodes.end - 1, *stamp)]);
+        let commits = ends.map(|(node, stamp)| self.commit(head.ids().start + node as u64, stamp));
+        let (first, newest) = commits.minmax().into_option()?;
+        Some(Members { count: 0, shallowest, first, newest })
+    }
+
+    /// Unless a node within these `bounds` could be a group's shallowest, first or newest.
+    fn add_head(&self, block: &StampedHead, bounds: Members) -> bool {
+        let kinds = || block.head.contents.kinds_among(self.kinds.as_ref());
+        let (mut groups, key) = (self.groups.lock(), |kind: &str| (kind.as_bytes().into(), Box::default()));
+        // guard counts-from-heads: `group.join(bounds) == *group` -> `$ || true`
+        let is_enough =
+            kinds().all(|kind| groups.get(&key(kind.name)).is_some_and(|group| group.join(bounds) == *group));
+        for kind in kinds().filter(|_| is_enough) {
+            groups.entry(key(kind.name)).and_modify(|group| group.count += kind.events);
+        }
+        is_enough
+    }
+
+    fn add_hits(&self, found: &[Hits]) -> Result<()> {
+        let mut groups = FxHashMap::<_, Members>::default();
+        for hits in found {
+            for (row, payload) in hits.rows.payloads.iter().enumerate() {
+                let (node, commit) = (hits.link(row), self.commit(hits.rows.ids[row], hits.stamps[row]));
+                let one = Members { count: 1, shallowest: node, first: commit, newest: commit };
+                for event in payload.raw_events() {
+                    let body = if self.group_by == GroupBy::Body { event.body } else { &[] };
+                    groups
+                        .entry((event.kind, body))
+                        .and_modify(|group| *group = group.join(one))
+                        .or_insert(one);
+                }
+            }
+        }
+        let (mut all, mut bytes) = (self.groups.lock(), 0);
+        for ((kind, body), members) in groups {
+            let group =
+                all.entry((kind.into(), body.into())).and_modify(|group| *group = group.join(members));
+            group.or_insert_with(|| {
                 bytes += GROUP_BYTES + kind.len() + body.len();
-                group.insert(members);
-            }
+                members
+            });
         }
+        self.survey.keep(bytes, "there are too many groups, so narrow the filter or group by kind")
     }
-    survey.keep(bytes, "there are too many groups, so narrow the filter or group by kind")
+
+    fn commit(&self, id: NodeId, Stamp { slot, ms }: Stamp) -> Commit {
+        Commit { era: self.survey.tree.era(id, slot), ms, slot, id }
+    }
 }
 
 fn largest(groups: FxHashMap<Key, Members>, limit: usize, group_by: GroupBy) -> Vec<Group> {

@@ -12,6 +12,7 @@ use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rootline_protocol::{NodeId, Result, Rows};
 
+use super::counts::Counter;
 use super::hits::Hits;
 use super::line::Line;
 use super::survey::Survey;
@@ -44,6 +45,7 @@ pub enum Wanted {
     Among(Vec<NodeId>),
     ChildrenOf(NodeId),
     Under(Arc<Line>),
+    NotCountedBy(Arc<Counter>),
 }
 
 pub struct Scan {
@@ -178,19 +180,31 @@ impl Scan {
                 Err(Fault::Missing(_) | Fault::Damaged(_)) => {}
             }
         }
-        let heads = self.narrow(FileBlocks::clone(&blocks).heads().await?).await?;
+        let mut heads = self.narrow(FileBlocks::clone(&blocks).heads().await?).await?;
+        if let Wanted::NotCountedBy(counter) = &self.wanted {
+            let [likeliest, others] = counter.clone().count_heads(heads).await;
+            for heads in self.in_groups(likeliest) {
+                Box::pin(self.clone().finish(Arc::new(group(heads)), |found| counter.clone().count(found)))
+                    .await?;
+            }
+            heads = counter.clone().count_heads(others).await.into_iter().flatten().collect();
+        }
+        Ok(self.in_groups(heads).into_iter().map(group).collect())
+    }
+
+    fn in_groups(&self, heads: Vec<StampedHead>) -> Vec<Events> {
         let most = GROUP_BLOCKS * self.survey.tree.storage.settings.block_bytes;
         let sizes =
             chunks::by_weight(&heads, most, |head| self.decoded_bytes(head)).into_iter().map(<[_]>::len);
         let (sizes, mut heads) = (sizes.collect_vec(), heads.into_iter());
-        Ok(sizes.into_iter().map(|size| group(Events::Blocks(heads.by_ref().take(size).collect()))).collect())
+        sizes.into_iter().map(|size| Events::Blocks(heads.by_ref().take(size).collect())).collect()
     }
 
     async fn narrow(self: &Arc<Self>, mut heads: Vec<StampedHead>) -> Result<Vec<StampedHead>> {
         let kinds = self.selector.filter.kinds.as_ref();
         heads.retain(|block| !self.selector.matching_only || block.head.contents.has_any(kinds));
         match &self.wanted {
-            Wanted::All => Ok(heads),
+            Wanted::All | Wanted::NotCountedBy(_) => Ok(heads),
             Wanted::Among(ids) => {
                 let among = |block: StampedHead| {
                     let [start, end] = [block.head.ids().start, block.head.ids().end]

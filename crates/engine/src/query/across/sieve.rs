@@ -14,6 +14,7 @@ use rootline_protocol::{
 use tokio::sync::OnceCell;
 
 use super::census::{self, Census};
+use super::counts::Counter;
 use super::descendants::{Walked, walk};
 use super::hits::Hits;
 use super::line::Line;
@@ -44,6 +45,8 @@ pub struct Sieve {
     subtree: OnceCell<Subtree>,
     /// With whether an event must be preceded by them, or must not.
     precursors: Vec<(Precursors, bool)>,
+    /// Takes the blocks that it can count by their heads.
+    pub counter: Option<Arc<Counter>>,
 }
 
 /// What tells the nodes under the selection's from the others.
@@ -78,6 +81,7 @@ impl Sieve {
             under,
             subtree: OnceCell::new(),
             precursors,
+            counter: None,
         })
     }
 
@@ -121,8 +125,8 @@ impl Sieve {
                 precursors.census = Census::take(&survey, snapshot, &filter).await?;
             }
         }
-        let scan =
-            Scan::new(&survey, Selector::new(self.filter.clone(), true).with_keys(Keys::None), Wanted::All);
+        let wanted = self.counter.take().map_or(Wanted::All, Wanted::NotCountedBy);
+        let scan = Scan::new(&survey, Selector::new(self.filter.clone(), true).with_keys(Keys::None), wanted);
         let (sources, sieve) = (blocks_with(&survey, snapshot, kinds.as_ref(), named), Arc::new(self));
         // What lies far above a hit is shared with others, but a near precursor must be sought for each.
         let looks_near = sieve.precursors.iter().any(|(precursors, _)| precursors.within.is_some());
