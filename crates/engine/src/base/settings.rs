@@ -5,6 +5,8 @@ use std::time::Duration;
 use rootline_protocol::Role;
 
 const MIB: u64 = 1 << 20;
+/// The program, its threads and its connections to the store take this of a query node's caches.
+const QUERY_OVERHEAD: u64 = 128 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -307,16 +309,18 @@ impl Settings {
                 [3, 22, 4, 2, 1, 2, 8, 23, 9, 17, 0]
             }
             Role::Ingest => [8, 20, 5, 2, 1, 4, 19, 23, 0, 12, 0],
-            Role::Query => [12, 0, 5, 4, 3, 37, 26, 5, 0, 0, 0],
+            Role::Query => [12, 0, 5, 4, 3, 43, 26, 5, 0, 0, 0],
             Role::Compact => [2, 0, 8, 1, 1, 1, 5, 1, 0, 24, 56],
         };
         // A parent that is not in memory costs a read, and an owner's other needs do not grow with its tree.
         let spare = if role == Role::Ingest { self.memory_bytes.saturating_sub(3072 * MIB) / 2 } else { 0 };
         let [heads, parents, indexes, bodies, spans, parts, queries, appends, logs, merges, levels] =
             percents.map(|p| (self.memory_bytes - spare) / 100 * p);
+        let overhead_percent =
+            if role == Role::Query { (100 * QUERY_OVERHEAD / self.memory_bytes.max(1)).min(60) } else { 0 };
         let [heads, parents, indexes, bodies, spans, parts] =
             [heads, parents + spare, indexes, bodies, spans, parts]
-                .map(|bytes| bytes.min(self.most_cache_bytes));
+                .map(|bytes| (bytes / 100 * (100 - overhead_percent)).min(self.most_cache_bytes));
         Shares { heads, parents, indexes, bodies, spans, parts, queries, appends, logs, merges, levels }
     }
 }
