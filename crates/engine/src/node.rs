@@ -15,7 +15,7 @@ use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
 use rootline_protocol::{
-    SearchPage, SearchQuery, TreeDescription, TreeStatus, copies_tree, validate_tree_name,
+    SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, copies_tree, validate_tree_name,
 };
 use tokio::time::sleep;
 
@@ -34,7 +34,7 @@ use crate::jobs::{Outbox, collect};
 use crate::lsm::Storage;
 use crate::query::across::Chunks;
 use crate::query::{Fold, PathReply};
-use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
+use crate::query::{Queries, across, ancestor, describe, homes, keys, kinds, path};
 use crate::store::{Cache, is_full};
 use crate::triage::Triage;
 
@@ -308,6 +308,24 @@ impl Node {
             path::path(queries, tree, leaf, &PathQuery { from_depth, ..query.clone() }, format, &trace).await
         })
         .await
+    }
+
+    /// The URL of the query node that had better answer for this path, unless any will do, and what finding that has cost.
+    #[boxed]
+    pub async fn home_of_path(
+        &self,
+        tree: &str,
+        leaf: NodeId,
+        query: &PathQuery,
+        format: Format,
+    ) -> Result<(Option<String>, StoreCost)> {
+        let Parts { queries, membership, .. } = &*self.0;
+        if !queries.homes.may_pass_on(query) {
+            return Ok(Default::default());
+        }
+        let (roster, trace) = (membership.roster(), Trace::default());
+        let find = |tree| homes::home(queries, tree, (leaf, query, format), &roster, &trace);
+        Ok((self.query(tree, Freshness::Refusals, &trace, find).await?, trace.cost()))
     }
 
     /// Folds a path's rows in order, without holding them all.

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use crate::{NodeId, Pattern, Signature};
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub enum Format {
     #[default]
     Json,

@@ -93,6 +93,7 @@ pub(crate) struct App {
     pub downloads: Queue,
     /// Turns at compiling regular expressions, which can take seconds and cannot be interrupted.
     pub patterns: Queue,
+    pub relay: routes::Relay,
     pub prover: routes::Prover,
     pub registry: RwLock<Registry>,
     pub health: Arc<Health>,
@@ -149,6 +150,7 @@ impl Server {
             queries,
             downloads,
             patterns: Queue::of_turns((crate::host::cores() / 2).max(1)),
+            relay: routes::Relay::new(peers.clone()),
             prover,
             registry,
             health,

@@ -14,6 +14,7 @@ mod allowance;
 pub mod ancestor;
 mod block;
 pub mod describe;
+pub mod homes;
 pub mod keys;
 pub mod kinds;
 mod load;
@@ -57,6 +58,7 @@ pub struct Queries {
     parts: Arc<Cache<PartKey>>,
     encodings: Flights<PartKey, Encoded>,
     limits: Limits,
+    pub(crate) homes: homes::Homes,
     /// How much of one reply may be in segments, which it holds without a permit.
     segment_bytes: usize,
     deadline: Duration,
@@ -70,6 +72,7 @@ impl Queries {
             spans: Spans::new(shares.spans, parts.clone(), &storage.runtime),
             parts,
             encodings: Flights::default(),
+            homes: homes::Homes::default(),
             limits: Limits::new(shares.queries, storage.runtime.cores()),
             segment_bytes: shares.queries as usize / 300,
             deadline: storage.settings.query_deadline,

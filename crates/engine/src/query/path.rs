@@ -13,6 +13,7 @@ use rootline_protocol::reply::decode_arrow_part;
 use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result, Rows, StoreCost};
 
 use super::allowance::Allowance;
+use super::homes::Visit;
 use super::part::Shape;
 use super::pipeline::Pipeline;
 use super::plan::{Plan, plan};
@@ -78,7 +79,7 @@ pub async fn path(
     trace: &Trace,
 ) -> Result<PathReply> {
     let (question, plan) = prove(queries, Class::Path, tree, leaf, query, format, trace).await?;
-    let link = question.leaf.link;
+    let (link, visit) = (question.leaf.link, Visit::of(&question, query, &plan.steps));
     let mut pipeline = Pipeline::new(&question, plan.steps);
     let is_loaded = pipeline.preload(PRELOAD).await?;
 
@@ -93,7 +94,12 @@ pub async fn path(
     };
     let later_cost = (!is_loaded).then(|| Box::new(move || trace.cost()) as _);
     let is_queued = Arc::<AtomicBool>::default();
-    Ok(PathReply { summary, body: reply::body(question, pipeline, is_queued.clone()), later_cost, is_queued })
+    Ok(PathReply {
+        summary,
+        body: reply::body(question, pipeline, visit, is_queued.clone()),
+        later_cost,
+        is_queued,
+    })
 }
 
 /// Takes a path's rows in order, a part at a time.

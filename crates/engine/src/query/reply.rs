@@ -18,6 +18,7 @@ use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::across::Chunks;
+use super::homes::Visit;
 use super::part::{Encoded, Part};
 use super::path::Question;
 use super::pipeline::Pipeline;
@@ -36,6 +37,7 @@ type Message = Result<Option<Vec<Bytes>>>;
 pub(super) fn body(
     question: Arc<Question>,
     pipeline: Pipeline,
+    visit: Option<Visit>,
     is_queued: Arc<AtomicBool>,
 ) -> BoxStream<'static, Result<Bytes>> {
     let (format, (client, messages)) = (question.format, mpsc::channel::<Message>(1));
@@ -56,6 +58,7 @@ pub(super) fn body(
             () = client.closed() => return,
             outcome = sender.send_all() => outcome,
         };
+        visit.inspect(|visit| visit.end(&sender.question));
         drop(sender);
         let _gone = client.send(outcome.map(|()| None)).await;
     }));

@@ -100,6 +100,11 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static> Cache<K> {
         value
     }
 
+    /// Whether new values push others out.
+    pub fn is_full(&self) -> bool {
+        self.values.weight() >= self.values.capacity() / 4 * 3
+    }
+
     pub fn remove(&self, key: &K) {
         self.values.remove(key);
     }

@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::body::Body;
+use axum::response::Response;
+use http_body_util::BodyExt;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -144,6 +147,16 @@ impl Permit {
             self.report_overload();
         }
         Ok((outcome?, self))
+    }
+
+    /// Keeps the permit until the reply has left.
+    pub fn hold_during(self, reply: Response) -> Response {
+        reply.map(|body| {
+            Body::new(body.map_err(move |error| {
+                let _held = &self;
+                error
+            }))
+        })
     }
 
     /// Runs a job off the I/O threads. The permit goes with it, since it runs on if the client leaves.

@@ -17,6 +17,7 @@ use crate::admission::{Caller, Permit, caller};
 use crate::server::App;
 use crate::tokens::{Right, Trees, bearer};
 use crate::transport::connections::{ClientAddress, Place};
+use crate::transport::parking::Watch;
 
 pub struct Call {
     pub app: Arc<App>,
@@ -27,6 +28,7 @@ pub struct Call {
     path: Option<RawPathParams>,
     client: Option<ClientAddress>,
     place: Place,
+    pub watch: Watch,
     pub since: Instant,
 }
 
@@ -42,6 +44,7 @@ impl FromRequestParts<Arc<App>> for Call {
             uri: parts.uri.clone(),
             client: parts.extensions.get().copied(),
             place: parts.extensions.remove().unwrap_or_default(),
+            watch: parts.extensions.remove().unwrap_or_default(),
             since: Instant::now(),
         })
     }

@@ -5,6 +5,7 @@ mod appends;
 mod bugs;
 mod call;
 mod causes;
+mod homes;
 mod lookups;
 mod node;
 mod openapi;
@@ -33,6 +34,7 @@ use utoipa_axum::routes;
 use crate::server::App;
 use crate::telemetry::requests::{Requests, observe};
 use crate::transport::peers::PEER_ROUTE;
+pub use homes::Relay;
 pub use proofs::Prover;
 pub use refusal::Refusal;
 
@@ -87,6 +89,7 @@ pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {
         .route(PEER_ROUTE, post(node::answer_peer));
     if app.role != Role::Compact {
         router = router.route(proofs::PEER_PROOF_ROUTE, post(proofs::prove_to_peer));
+        router = router.route(homes::PEER_PATH_ROUTE, post(homes::answer_peer));
         router = router.route("/openapi.json", get(openapi::serve)).merge(web::routes());
     }
     router

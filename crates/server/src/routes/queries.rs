@@ -3,17 +3,19 @@
 use axum::Json;
 use axum::body::Body;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, TRAILER, VARY};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::stream::iter;
 use futures::{StreamExt, TryStreamExt};
 use http_body::Frame;
 use http_body_util::StreamBody;
-use rootline_engine::PathReply;
+use rootline_engine::{Caller, PathReply, Queue};
 use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, UnknownKinds, unpack, unpacked_len};
 use rootline_protocol::{Format, PathQuery, Result, StoreCost, headers, query_string};
+use tokio::time::Instant;
 
 use super::call::Call;
+use super::homes::after_reads;
 use super::openapi::{ArrowStream, EventFilter, Narrowing, TreeName};
 use super::refusal::Reply;
 use crate::admission::{Permit, query_places};
@@ -48,29 +50,36 @@ pub(super) const ID_BYTES: usize = 32;
 pub async fn path(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
     let (format, held) = (call.streamed_format()?, headers::held_leaves(&call.headers)?);
-    let answer = |query| node.rest_of_path(tree, leaf, &held, query, format);
-    let (reply, permit) = call.ask(PathQuery::parse, answer).await?;
-    let ticket = Ticket {
-        queue: call.app.downloads.clone(),
-        caller: call.caller(),
-        since: call.since,
-        is_queued: reply.is_queued.clone(),
+    let answer = async |query| {
+        let (home, cost) = node.home_of_path(tree, leaf, &query, format).await?;
+        if let Some(home) = home.filter(|home| *home != call.app.url)
+            && let Some(reply) = call.app.relay.ask(&call, node, home, leaf, &held).await
+        {
+            return Ok(after_reads(cost, reply));
+        }
+        let reply = node.rest_of_path(tree, leaf, &held, query, format).await?;
+        Ok(after_reads(cost, send_path(&call.app.downloads, (call.caller(), call.since), reply, format)))
     };
-    Ok(stream(reply, format, permit, Some(ticket)))
+    let (reply, permit) = call.ask(PathQuery::parse, answer).await?;
+    Ok(permit.hold_during(reply))
 }
 
-/// Hands the engine's buffers to the socket as they are, and keeps the permit until the last.
-fn stream(reply: PathReply, format: Format, permit: Permit, ticket: Option<Ticket>) -> impl IntoResponse {
+/// Hands the engine's buffers to the socket as they are.
+pub(super) fn send_path(
+    queue: &Queue,
+    (caller, since): (Caller, Instant),
+    reply: PathReply,
+    format: Format,
+) -> Response {
+    let ticket = Ticket { queue: queue.clone(), caller, since, is_queued: reply.is_queued };
     // On an error the connection closes without the last chunk of the chunked encoding.
-    let chunks = in_turns(reply.body, ticket).map_ok(move |chunk| {
-        let _held = &permit;
-        Frame::data(chunk)
-    });
+    let chunks = in_turns(reply.body, Some(ticket)).map_ok(Frame::data);
     let headers = [(CONTENT_TYPE, format.media_type()), (VARY, "accept, rootline-held")];
     let announced = reply.later_cost.is_some().then_some([(TRAILER, StoreCost::TRAILER)]);
     // They are sent only to a client that asks for them with `TE: trailers`.
     let trailers = iter(reply.later_cost).map(|cost| Ok(Frame::trailers(cost().to_headers())));
     (reply.summary.to_headers(), headers, announced, Body::new(StreamBody::new(chunks.chain(trailers))))
+        .into_response()
 }
 
 /// The nodes that have a key
@@ -158,7 +167,7 @@ mod tests {
     use tokio_util::sync::CancellationToken;
 
     use super::*;
-    use crate::admission::{Caller, Limits, Pool, PoolMetrics};
+    use crate::admission::{Limits, Pool, PoolMetrics};
     use crate::telemetry::requests::{Requests, observe};
     use crate::transport::connections::{Connections, listen};
 
@@ -177,17 +186,13 @@ mod tests {
             let (opening, closing) = (reply::opening(Format::Arrow), reply::closing(Format::Arrow));
             let body = iter([Ok(opening)]).chain(failure).chain(iter([Ok(closing)])).boxed();
             let permit = queries.admit(Caller::named(0), 1).unwrap();
-            stream(
-                PathReply {
-                    summary: PathSummary::default(),
-                    body,
-                    later_cost: None,
-                    is_queued: Arc::default(),
-                },
-                Format::Arrow,
-                permit,
-                None,
-            )
+            let reply = PathReply {
+                summary: PathSummary::default(),
+                body,
+                later_cost: None,
+                is_queued: Arc::default(),
+            };
+            permit.hold_during(send_path(&Queue::of_turns(1), Caller::asking(), reply, Format::Arrow))
         };
         let observed = middleware::from_fn_with_state(Requests::new(&mut registry), observe);
         let router = Router::new().route("/", get(failing_path)).layer(observed);

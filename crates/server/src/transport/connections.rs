@@ -189,7 +189,7 @@ impl Connections {
     ) -> anyhow::Result<()> {
         socket.set_nodelay(true)?;
         // Dropping a connection that stopped reading drops its reply, and all that the reply holds.
-        let socket = Patient::new(socket, self.limits.patience);
+        let socket = Patient::new(socket, self.limits.patience, activity.watch.clone());
         let tls = self.tls.read().clone();
         match tls {
             None => self.serve_or_park(socket, client, router, activity).await,
@@ -263,6 +263,7 @@ impl Connections {
             is_last.store(is_its_last(&request), Relaxed);
             request.extensions_mut().insert(ClientAddress(client));
             request.extensions_mut().insert(place.clone());
+            request.extensions_mut().insert(watch.clone());
             let replying = watch.note_request();
             router.call(Upload::wrap(request, self.limits.patience, leftover)).map_ok(|mut reply| {
                 if leftover.is_chunked() && !reply.status().is_success() {

@@ -15,8 +15,8 @@ use http_body_util::{BodyExt, Full};
 use hyper::body::{Body, Incoming};
 use hyper::client::conn::TrySendError;
 use hyper::client::conn::http1::{SendRequest, handshake};
-use hyper::header::{AUTHORIZATION, EXPECT, HOST, HeaderValue};
-use hyper::{Request, Response, StatusCode, Uri};
+use hyper::header::{AUTHORIZATION, EXPECT, HOST, HeaderValue, TE};
+use hyper::{Request, Response, Uri};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use parking_lot::Mutex;
@@ -70,16 +70,18 @@ impl Lines {
     /// A call that is given up closes its connection.
     /// A forwarded command has `until_head`, which is dropped when the reply begins.
     pub async fn post(
-        &self,
+        self: Arc<Self>,
         url: Uri,
         bearer: Option<String>,
         body: Bytes,
         until_head: Option<oneshot::Sender<()>>,
-    ) -> anyhow::Result<(StatusCode, Bytes)> {
+    ) -> anyhow::Result<Response<axum::body::Body>> {
         let target = url.path_and_query().context("its URL has no path")?.as_str();
         let (scheme, host) = url.scheme().zip(url.authority()).context("its URL has no host")?;
-        let (node, mut head) =
-            (format!("{scheme}://{host}"), Request::post(target).header(HOST, host.as_str()));
+        let (node, mut head) = (
+            format!("{scheme}://{host}"),
+            Request::post(target).header(HOST, host.as_str()).header(TE, "trailers"),
+        );
         if let Some(bearer) = bearer {
             head = head.header(AUTHORIZATION, format!("Bearer {bearer}"));
         }
@@ -97,11 +99,13 @@ impl Lines {
             match outcome {
                 Some(Ok(reply)) => {
                     drop((until_head, request));
-                    let (status, body) = (reply.status(), reply.collect().await?.to_bytes());
-                    if self.most > 0 {
-                        self.idle.lock().entry(node).or_default().push_back((Instant::now(), line));
-                    }
-                    return Ok((status, body));
+                    let free_the_line = async move {
+                        if self.most > 0 {
+                            self.idle.lock().entry(node).or_default().push_back((Instant::now(), line));
+                        }
+                        None
+                    };
+                    return Ok(reply.map(|body| axum::body::Body::new(body.with_trailers(free_the_line))));
                 }
                 // One that has closed gives the request back unsent.
                 Some(Err(failure)) if failure.message().is_some() && !is_new => {}
@@ -175,6 +179,15 @@ mod tests {
 
     use super::*;
 
+    async fn echo_of(
+        lines: &Arc<Lines>,
+        url: Uri,
+        body: Bytes,
+        until_head: Option<oneshot::Sender<()>>,
+    ) -> anyhow::Result<Bytes> {
+        Ok(lines.clone().post(url, None, body, until_head).await?.collect().await?.to_bytes())
+    }
+
     #[tokio::test]
     async fn idle_lines_are_used_again_and_make_way_for_those_to_other_nodes() {
         let lines = Lines::new(crate::TlsArgs::default().for_calling().unwrap(), Names::default(), 8);
@@ -185,8 +198,8 @@ mod tests {
             tokio::spawn(axum::serve(listener, router).into_future());
             for _burst in 0..3 {
                 let replies =
-                    join_all((0..8).map(|n| lines.post(url.clone(), None, vec![n].into(), None))).await;
-                assert!((0..).zip(replies).all(|(n, reply)| reply.unwrap().1 == vec![n]));
+                    join_all((0..8).map(|n| echo_of(&lines, url.clone(), vec![n].into(), None))).await;
+                assert!((0..).zip(replies).all(|(n, reply)| reply.unwrap() == vec![n]));
                 assert_eq!(Arc::strong_count(&lines.open) - 1, 8);
             }
         }
@@ -229,9 +242,9 @@ mod tests {
         let try_one = async |(forgotten, commit, bytes)| {
             let lines = Lines::new(crate::TlsArgs::default().for_calling().unwrap(), Names::default(), 8);
             let ((url, bodies), body) = (owner(forgotten, commit).await, Bytes::from(vec![7; bytes]));
-            join_all((0..4).map(|_| lines.post(url.clone(), None, Bytes::new(), None))).await;
-            let reply = lines.post(url, None, body.clone(), Some(oneshot::channel().0));
-            assert!(timeout(Duration::from_secs(25), reply).await.unwrap().unwrap().1 == body);
+            join_all((0..4).map(|_| echo_of(&lines, url.clone(), Bytes::new(), None))).await;
+            let reply = echo_of(&lines, url, body.clone(), Some(oneshot::channel().0));
+            assert!(timeout(Duration::from_secs(25), reply).await.unwrap().unwrap() == body);
             assert_eq!(bodies.lock().len(), 1);
             assert_eq!(Arc::strong_count(&lines.open) - 1, if forgotten > 0 { 1 } else { 4 });
         };
@@ -253,7 +266,7 @@ mod tests {
             socket
         };
         let _unread = tokio::select! {
-            _ = lines.post(url, None, body.clone(), None) => panic!("nobody has answered"),
+            _ = echo_of(&lines, url, body.clone(), None) => panic!("nobody has answered"),
             socket = under_way => socket,
         };
         let freed = async {

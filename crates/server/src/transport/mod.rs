@@ -4,7 +4,7 @@ pub mod connections;
 pub mod download;
 mod lines;
 mod names;
-mod parking;
+pub mod parking;
 mod patience;
 pub mod peers;
 pub mod tls;

@@ -25,6 +25,7 @@ struct State {
     awaits_head: AtomicBool,
     is_replying: AtomicBool,
     is_writing: AtomicBool,
+    is_relayed: AtomicBool,
 }
 
 /// Lives until hyper has taken the whole reply.
@@ -41,6 +42,15 @@ impl Watch {
         self.0.awaits_head.store(false, Relaxed);
         self.0.is_replying.store(true, Relaxed);
         Replying(self.clone())
+    }
+
+    /// Says that the reader is a node, which passes the replies on to its clients.
+    pub fn note_relay(&self) {
+        self.0.is_relayed.store(true, Relaxed);
+    }
+
+    pub fn is_relayed(&self) -> bool {
+        self.0.is_relayed.load(Relaxed)
     }
 
     /// Whether a request has come whose reply has not all left.

@@ -14,12 +14,17 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::parking::Watch;
+
 const TRIES: u32 = 20;
+/// A relaying node's buffers hide a slow client's progress, and that node watches the client itself.
+const TIMES_FOR_A_RELAY: u32 = 100;
 
 /// A socket whose writes fail once it has taken nothing for `patience`.
 pub struct Patient {
     socket: TcpStream,
     patience: Duration,
+    watch: Watch,
     /// Since when it takes nothing, and the next try.
     stall: Option<(Instant, Pin<Box<Sleep>>)>,
     /// The last try succeeded, so there may be more room.
@@ -27,8 +32,8 @@ pub struct Patient {
 }
 
 impl Patient {
-    pub fn new(socket: TcpStream, patience: Duration) -> Self {
-        Patient { socket, patience, stall: None, is_filling: false }
+    pub fn new(socket: TcpStream, patience: Duration, watch: Watch) -> Self {
+        Patient { socket, patience, watch, stall: None, is_filling: false }
     }
 }
 
@@ -52,19 +57,20 @@ impl AsyncWrite for Patient {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Patient { socket, patience, stall, is_filling } = self.get_mut();
+        let Patient { socket, patience, watch, stall, is_filling } = self.get_mut();
         if let Poll::Ready(written) = Pin::new(&mut *socket).poll_write_vectored(context, slices) {
             (*stall, *is_filling) = (None, false);
             return Poll::Ready(written);
         }
         let pause = *patience / TRIES;
+        let patience = *patience * if watch.is_relayed() { TIMES_FOR_A_RELAY } else { 1 };
         loop {
             let (since, next_try) = stall.get_or_insert_with(|| (Instant::now(), Box::pin(sleep(pause))));
             if !std::mem::take(is_filling) {
                 ready!(next_try.as_mut().poll(context));
             }
             match writev(&*socket, slices) {
-                Err(Errno::AGAIN) if since.elapsed() < *patience => {
+                Err(Errno::AGAIN) if since.elapsed() < patience => {
                     next_try.as_mut().reset(Instant::now() + pause)
                 }
                 Err(Errno::AGAIN) => return Poll::Ready(Err(io::ErrorKind::TimedOut.into())),

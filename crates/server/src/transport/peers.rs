@@ -12,6 +12,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use async_trait::async_trait;
+use axum::body::to_bytes;
+use axum::response::Response;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::{StatusCode, Url};
@@ -23,7 +25,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::is_exposed;
 use super::lines::{CONNECT_TIMEOUT, Lines, SMALL_BYTES};
 use super::names::Names;
-use crate::admission::{Pool, PoolMetrics, caller, forwarded};
+use crate::admission::{Permit, Pool, PoolMetrics, caller, forwarded};
 use crate::reread::Live;
 use crate::telemetry::logs::Throttle;
 use crate::{Limits, TlsArgs, Tokens};
@@ -109,7 +111,12 @@ impl HttpPeers {
         reply.ok()?.ok().and_then(|(status, body)| (status == StatusCode::OK).then_some(body))
     }
 
-    /// The URL was read from the bucket, so it gets no token and no plain text that was not asked for.
+    /// A node's reply, with a body that is read as it comes, and the permit for its connection.
+    pub async fn stream(&self, url: &str, route: &str, body: Bytes) -> Option<(Response, Permit)> {
+        let file = self.forwards.admit(caller(url, url), 1).ok()?;
+        Some((self.begin(url, route, body, Sort::Usual(None)).await.ok()?, file))
+    }
+
     async fn post(
         &self,
         url: &str,
@@ -117,6 +124,12 @@ impl HttpPeers {
         body: Bytes,
         sort: Sort,
     ) -> anyhow::Result<(StatusCode, Bytes)> {
+        let reply = self.begin(url, route, body, sort).await?;
+        Ok((reply.status(), to_bytes(reply.into_body(), usize::MAX).await?))
+    }
+
+    /// The URL was read from the bucket, so it gets no token and no plain text that was not asked for.
+    async fn begin(&self, url: &str, route: &str, body: Bytes, sort: Sort) -> anyhow::Result<Response> {
         let route = Url::parse(&format!("{url}{route}"))?;
         ensure!(
             self.allow_plaintext || !is_exposed(&route),

@@ -5,6 +5,7 @@ mod across;
 mod api;
 mod bugs;
 mod conventions;
+mod homes;
 mod identity;
 mod limits;
 mod overload;
