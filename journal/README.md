@@ -45,11 +45,15 @@ Each file records one design decision: the problem, the options with their numbe
 - [What a rare-kind query costs its node](rare-kind-queries.md)
 - [Replies from shared columns, sent oldest first](shared-columns.md)
 - [Streaming paths, and admitting queries by cost](streaming-and-admission.md)
+- [One pool and one fair queue for all queries](fair-queue.md)
+- [Letting the query nodes' caches add up](routing-by-trunk.md)
+- [Leaving a frozen query node](frozen-query-nodes.md)
 - [Work that outlives its request](abandoned-work.md)
 
 ## Questions across a tree, and triage
 
 - [Questions across the tree](across-the-tree.md)
+- [Every other call, timed](other-calls.md)
 - [When does a path show where a bug became likely?](turning-point.md)
 - [Signatures: from crashes to bugs](signatures.md)
 - [Counting bugs at a cost that does not grow](bug-table.md)
