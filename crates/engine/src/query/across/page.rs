@@ -14,6 +14,7 @@ use super::scan::Scan;
 use super::sources::Sources;
 
 const READS_IN_FLIGHT: usize = 128;
+const USUAL_HIT_BYTES: usize = 256;
 
 pub struct Least {
     scan: Arc<Scan>,
@@ -26,7 +27,11 @@ pub struct Least {
 impl Least {
     pub fn new(scan: &Arc<Scan>, most_rows: usize) -> Arc<Self> {
         scan.end.store(NodeId::MAX, Relaxed);
-        let most_bytes = scan.survey.admission.most_bytes() / 4;
+        // A page that does not fit takes a further reading.
+        let (in_place, usual) =
+            (scan.survey.admission.most_bytes() / 4, most_rows.saturating_mul(USUAL_HIT_BYTES));
+        let is_wide = usual > in_place && scan.survey.takes_spare(8 * in_place);
+        let most_bytes = if is_wide { 3 * in_place } else { in_place };
         Arc::new(Least { scan: scan.clone(), most_rows, most_bytes, state: Mutex::default() })
     }
 

@@ -10,7 +10,6 @@ use rootline_protocol::{Format, Result, Rows, reply};
 
 use super::large::{LargePart, OWN_BYTES};
 use super::survey::Survey;
-use crate::admission::Need;
 use crate::query::reply::unpacked;
 
 /// A reply's bytes. Nothing follows an error, so a reply that fails never looks whole.
@@ -48,13 +47,10 @@ impl Survey {
 
     /// How many parts fit in the place, or in spare memory if there is plenty.
     pub fn parts_ahead(&self, format: Format) -> usize {
-        let (admission, part_bytes) =
-            (&self.admission, PART_BYTES * if format == Format::Json { 4 } else { 1 });
-        let (bytes, spare) = (MOST_PARTS_AHEAD * (part_bytes + PART_BYTES), admission.queue(Need::Spare));
-        let is_plenty = spare.has_plenty(bytes as u64);
-        match self.parts_memory.get_or_init(|| is_plenty.then(|| admission.try_take(Need::Spare, bytes))?) {
-            Some(_) => MOST_PARTS_AHEAD,
-            None => (admission.most_bytes() / part_bytes).clamp(2, MOST_PARTS_AHEAD),
+        let part_bytes = PART_BYTES * if format == Format::Json { 4 } else { 1 };
+        match self.takes_spare(MOST_PARTS_AHEAD * (part_bytes + PART_BYTES)) {
+            true => MOST_PARTS_AHEAD,
+            false => (self.admission.most_bytes() / part_bytes).clamp(2, MOST_PARTS_AHEAD),
         }
     }
 

@@ -40,7 +40,7 @@ pub struct Survey {
     /// For a path that takes the whole place.
     pub long_path_turn: Semaphore,
     head_turns: Semaphore,
-    pub parts_memory: OnceLock<Option<Permit>>,
+    spare: OnceLock<Option<Permit>>,
     recall: OnceLock<Option<Recall>>,
     kept: Mutex<(usize, Vec<Permit>)>,
 }
@@ -88,7 +88,7 @@ impl Survey {
             path_turns: Semaphore::new(paths_at_once),
             long_path_turn: Semaphore::new(1),
             head_turns: Semaphore::new(HEADS_IN_FLIGHT),
-            parts_memory: OnceLock::new(),
+            spare: OnceLock::new(),
             recall: OnceLock::new(),
             kept: Mutex::default(),
         })
@@ -115,6 +115,12 @@ impl Survey {
             }
         }
         self.admission.take(Need::Decode, bytes).await
+    }
+
+    /// Whether the question has so much beside its place, to its end. It gets that only while memory is plenty.
+    pub fn takes_spare(&self, bytes: usize) -> bool {
+        let is_plenty = || self.admission.queue(Need::Spare).has_plenty(bytes as u64);
+        self.spare.get_or_init(|| is_plenty().then(|| self.admission.try_take(Need::Spare, bytes))?).is_some()
     }
 
     /// Accounts for more memory that the question keeps to its end. `cure` says how to ask for less.
