@@ -22,8 +22,11 @@ pub fn heading(shape: Shape, is_quoted: bool) -> String {
 /// Whether a cell in quotes has one.
 pub fn has_backslash(pieces: &[Rows]) -> bool {
     let has = |text: &[u8]| memchr::memchr(b'\\', text).is_some();
-    let mut payloads =
-        pieces.iter().flat_map(|rows| rows.payloads.iter()).filter(|payload| has(payload.as_bytes()));
+    let mut payloads = pieces
+        .iter()
+        .filter(|rows| has(rows.payloads.bytes_of(0..rows.len())))
+        .flat_map(|rows| rows.payloads.iter())
+        .filter(|payload| has(payload.as_bytes()));
     payloads.any(|payload| {
         let texts = payload.raw_events().flat_map(|event| [event.kind, event.body]).chain(payload.raw_key());
         texts.filter(|text| has(text)).any(|text| needs_quotes(text) && str::from_utf8(text).is_ok())

@@ -16,8 +16,13 @@ pub struct Threads(usize);
 impl Threads {
     /// As many as these nodes are worth.
     pub fn for_nodes(pieces: &[Rows]) -> Threads {
+        Threads(Threads::for_compressing(pieces).0.min(MOST_THREADS))
+    }
+
+    /// The same where little is written.
+    pub fn for_compressing(pieces: &[Rows]) -> Threads {
         let worth = pieces.iter().map(Rows::memory_bytes).sum::<usize>() / BYTES_A_THREAD;
-        Threads(worth.min(MOST_THREADS).min(thread::available_parallelism().map_or(1, usize::from)))
+        Threads(worth.min(thread::available_parallelism().map_or(1, usize::from)))
     }
 
     /// Gives `take` what `make` makes of each item, in order. Each thread is at most two items ahead.

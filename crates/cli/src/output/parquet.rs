@@ -1,5 +1,6 @@
 //! A Parquet file of nodes, whose row groups can be encoded on several threads.
 
+use std::convert::Infallible;
 use std::io::{self, Write};
 use std::sync::Arc;
 
@@ -166,7 +167,10 @@ impl RowGroups {
 
 pub fn write_parquet(out: impl Write + Send, pieces: &[Rows], shape: Shape) -> Result<()> {
     let mut times = Times::default();
-    pieces.iter().for_each(|rows| times.note(rows));
+    let Ok(()) = Threads::for_nodes(pieces).in_order(pieces, Times::of, |found| {
+        times.add(found);
+        Ok::<_, Infallible>(())
+    });
     let mut file = ParquetFile::new(out, shape, times)?;
     let (columns, mut nodes) = (file.columns(), 0);
     let is_last = |rows: &Rows| {
@@ -178,7 +182,7 @@ pub fn write_parquet(out: impl Write + Send, pieces: &[Rows], shape: Shape) -> R
         pieces.iter().try_for_each(|rows| groups.write(rows))?;
         groups.close_group().map(|()| groups)
     };
-    Threads::for_nodes(pieces).in_order(
+    Threads::for_compressing(pieces).in_order(
         &Vec::from_iter(pieces.split_inclusive(is_last)),
         encode,
         |groups| file.append(groups?),

@@ -18,6 +18,12 @@ pub struct Times {
 }
 
 impl Times {
+    pub fn of(rows: &Rows) -> Times {
+        let mut times = Times::default();
+        times.note(rows);
+        times
+    }
+
     pub fn note(&mut self, rows: &Rows) {
         for event in rows.payloads.iter().flat_map(|payload| payload.raw_events()) {
             self.has_missing |= event.time.is_none();
