@@ -237,3 +237,50 @@ A fourth model judged these, by reading, and ran the last on 0.7.0.
 | `appends_and_lag_are_counted_by_tree_…` | The compact node starts after the appends. The assertions are the same | **Weaker.** It no longer checks that a running compact node shows a new lag. By the code, the gauge can read 0 for a minute while a light log waits, or two if its owner has died. A stuck merge still shows. The manual now says so |
 | The tests' trees | Three helpers ask for eight partitions again | **Weaker than 0.7.0.** Trees from `import`, `demo`, a direct `create_tree` in Python or Rust, and the server's HTTP tests still start with one |
 | `replaced_damaged_file_stops_backups` | Bodies of 3,000 random bytes, not 50, so that merges come promptly | As strict: the same flipped bit, the same replacement and the same demand. It was not run on a build that has the defect |
+
+## The shared log
+
+A tester, a model that wrote none of the changes, read all of `git diff 969235ff 3b7244bd` for the stories, the simulation's library, the races, the CLI's tests and the scripts.
+It asked three things of each test: whether it still injects its fault, whether it is as strict, and whether the design had [accepted that loss](shared-log.md) beforehand.
+It ran five stories with their old fault or assertion put back. The rest was judged by reading.
+
+**Weaker, and not accepted beforehand**
+
+| test | what was lost |
+|---|---|
+| `a_lost_manifest_gives_corrupt_although_only_its_files_are_left` | It no longer loses the watermark, which trees of formats 3 and 4 lack. **Run with the old fault, the tree reads as empty with status 200** |
+| `a_commit_that_needs_the_link_for_longer_…` | Its link is twice as fast. **Run on the old link, the append gets `unavailable`.** Twice the bytes were accepted, but not this |
+| `what_a_restart_costs_…` | It first waits 130 s, and fails without that |
+| `a_manifest_that_is_begun_again_…` | One lost object now costs every acknowledged node, where it cost none |
+| `a_receipt_that_a_restore_overtakes_…`, `no_commit_that_a_restore_overtakes_outlives_its_parent` | They ignore the append's result, so an acknowledged node could be lost with no report. Run with that assertion, both pass |
+| `a_copy_of_a_slot_that_lands_a_second_time_…` | It no longer demands that the owner stops. Run with that assertion, it passes |
+| `no_delete_trusts_a_manifest_from_before_…` | For slots it accepts a deleted first copy, and ends before any second pass. So it cannot fail there |
+| The seeds that lose objects | A lost copy of a slot still excuses `corrupt`, and no seed loses both |
+| The seeds in which the store goes back | They run `recover` before any node has read the copy, and accept its failure |
+| The audit of garbage | It skips every slot of a writer that some manifest names, and excuses for ever a slot whose log has no marker |
+| Seven stories that call `commits()`, which were not edited | That function now means unmerged and not stored, so they no longer know that slots were collected |
+| `a_slot_that_a_stalled_owner_writes_again_…` | Nothing is written again, so it injects no fault |
+| `a_gap_that_is_filled_during_a_proof_…` | The second, concurrent reading is gone |
+| `a_hole_in_a_log_gives_corrupt_…` | A fence may fill the hole |
+| `no_repair_gives_up_the_slots_after_a_gap_…` | The bytes of slots that are given up need no longer be kept |
+| `a_lost_roster_witness_levels_manifest_or_old_fence_…` | It accepts a lost receipt that no repair can write again |
+| `a_delete_that_a_restore_overtakes_gives_corrupt_…` | It now shows that slots survive. No test is left for a run's file |
+| `last_slots_lost_with_their_owner`, `lost_last_slots_shorten_the_log`, `two_owners_never_record_the_end` | They lose one copy, and still accept an error. The last compares only keys, so it misses rewrites |
+| `a_commit_makes_as_many_requests_for_many_trees_…`, which is new | It counts only requests for slots, and so misses each tree's reads after a silence |
+
+**Weaker, as the design had accepted**
+
+| test | the accepted loss |
+|---|---|
+| The stories of `restores` and `overtaken` that call `recover`, and four scripts that are now open | Many failovers need `recover` |
+| `a_childs_path_is_corrupt_once_one_store_…`, and its script | One of several stores loses a merge |
+| The stories and scripts of a log's last slot, and `a_log_is_merged_when_its_lost_slot_is_put_back` | The loss of both copies of a last slot is silent |
+| `no_cache_gives_a_parent_…` | The child is written, although it is still not acknowledged |
+| `a_slow_look_at_one_partition_holds_up_no_parent_in_another`, deleted | A stalled slot delays all of a node's trees |
+| `single_tree_restore_leaves_stale_caches` | A tree's newest nodes lie outside its folder |
+| `upgrades_under_load` | The upgrade stops all nodes |
+
+**Recorded costs** are the trickle's $1,150, the 13 requests for watermarks, the three slots that an open epoch keeps, and the longer waits for collection in stories, scripts and the recorder.
+
+**As strict or stricter** are all the others. Most only follow the new keys, or lose both copies where they lost one. The bounds on acknowledgements are tighter, and a lost fence is tried at each of its three keys.
+The case that `a_child_that_outlives_its_parent_…` skips can no longer arise. `a_tree_whose_log_has_a_hole_…` restarts its owner, but `damaged_drops` still drops under a live one.
