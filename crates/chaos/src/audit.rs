@@ -1,10 +1,13 @@
 //! What only an operator sees: `verify`, the lags, and backups that are taken during the faults.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::path::PathBuf;
 use std::process::{ExitStatus, Stdio};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rootline_local::{Bucket, Cluster, Config};
@@ -13,23 +16,28 @@ use tokio::process::Command;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::bucket::Objects;
 use crate::history::{Entry, Recorder};
-use crate::http::Api;
+use crate::http::{Api, plain_client};
 use crate::workload::CopyReader;
 
 const TOOL_TIME: Duration = Duration::from_secs(120);
 const CATCH_UP_TIME: Duration = Duration::from_secs(90);
+const COLLECTION_TIME: Duration = Duration::from_secs(240);
+const TOOLS_AT_ONCE: usize = 4;
 /// The exit status of a command that may succeed if it is run again.
-const RETRYABLE: i32 = 75;
+pub const RETRYABLE: i32 = 75;
 
-pub struct Auditor<'a> {
-    pub tree: &'a str,
+pub struct Operator {
+    pub tree: String,
+    /// Of a node.
+    pub url: String,
     pub bucket: Bucket,
-    pub dir: &'a Path,
+    pub dir: PathBuf,
     pub recorder: Arc<Recorder>,
 }
 
-impl Auditor<'_> {
+impl Operator {
     /// Backs the tree up until told to stop, and kills some of those runs. Each time, it restores what the backups
     /// hold and reads that, as a query that began with the last run that succeeded.
     pub async fn back_up(
@@ -40,7 +48,9 @@ impl Auditor<'_> {
     ) -> anyhow::Result<()> {
         let backups = self.cluster("backups").await?;
         let (mut began, endpoint) = (None, backups.bucket().endpoint);
-        let place = ["--backups", "s3://backups/b", "--backups-endpoint", &endpoint];
+        let copying = |command| {
+            [command, self.tree.as_str(), "--backups", "s3://backups/b", "--backups-endpoint", &endpoint]
+        };
         while stop
             .run_until_cancelled(sleep(Duration::from_millis(rng.random_range(1_000..8_000))))
             .await
@@ -50,18 +60,18 @@ impl Auditor<'_> {
             let is_killed = rng.random_ratio(3, 10);
             let life =
                 if is_killed { Duration::from_millis(rng.random_range(200..2_000)) } else { TOOL_TIME };
-            if let Some((status, said)) = self.tool("backup", &self.bucket, &place, life).await? {
+            if let Some((status, said)) = self.tool(&copying("backup"), &self.bucket, life).await? {
                 self.report(status.success() || status.code() == Some(RETRYABLE), format!("backup: {said}"));
                 began = status.success().then_some(start).or(began);
             }
             let Some(window) = began.map(|began| began..self.recorder.now()) else { continue };
             let restored = self.cluster("restored").await?;
-            if self.expect_success("restore", &restored.bucket(), &place).await? {
+            if self.expect_success(&copying("restore"), &restored.bucket()).await? {
                 let api = Api::of_copy(restored.url(), window, self.recorder.clone())?;
                 if timeout(TOOL_TIME, copy.read(api)).await.is_err() {
                     self.report(false, "a restored tree cannot be read".into());
                 }
-                self.expect_success("verify", &restored.bucket(), &[]).await?;
+                self.expect_success(&["verify", &self.tree], &restored.bucket()).await?;
             }
             drop(restored);
             std::fs::remove_dir_all(self.dir.join("restored"))?;
@@ -69,21 +79,77 @@ impl Auditor<'_> {
         Ok(())
     }
 
-    /// Once the load and the faults have ended, all background work must end too, and leave the tree sound.
-    pub async fn check_tree(&self, url: &str) -> anyhow::Result<()> {
-        let client = reqwest::Client::builder().no_proxy().timeout(TOOL_TIME).build()?;
+    /// Once the load and the faults have ended, all background work must end too, and leave every tree sound.
+    /// `repairs` is for runs that have lost objects which only `verify --repair` writes again.
+    pub async fn check_trees(&self, repairs: bool) -> anyhow::Result<()> {
         let lags = async || {
-            let tree: Value =
-                client.get(format!("{url}/v1/trees/{}", self.tree)).send().await.ok()?.json().await.ok()?;
+            let tree = self.get(&format!("/{}", self.tree)).await?;
             Some([tree["merge_lag_s"].as_f64()?, tree["pack_lag_s"].as_f64()?])
         };
-        let (deadline, mut last) = (Instant::now() + CATCH_UP_TIME, lags().await);
-        while last != Some([0.0; 2]) && Instant::now() < deadline {
-            sleep(Duration::from_millis(200)).await;
-            last = lags().await;
+        self.expect_within(CATCH_UP_TIME, "the lags of merges and levels", lags, [0.0; 2]).await;
+        let verify = async |tree: String| {
+            let command = ["verify", &tree, "--repair"];
+            self.expect_success(&command[..2 + usize::from(repairs)], &self.bucket).await.map(drop)
+        };
+        let trees = self.trees().await.unwrap_or_else(|| vec![self.tree.clone()]);
+        stream::iter(trees).map(verify).buffer_unordered(TOOLS_AT_ONCE).try_collect().await
+    }
+
+    /// Where no write can land late, the store ends up with just the files that the trees count, and with no slot.
+    pub async fn check_leftovers(&self) -> anyhow::Result<()> {
+        let objects = Objects::at(&self.bucket.endpoint)?;
+        let leftovers = async || {
+            let (mut stored, mut uncounted) = (objects.list("").await?, BTreeMap::new());
+            stored.retain(|object| object.is_slot() || object.key.contains("/data/"));
+            for object in stored {
+                *uncounted.entry(String::from_iter(object.key.split_inclusive('/').take(2))).or_default() +=
+                    1;
+            }
+            for tree in self.trees().await? {
+                let files = self.get(&format!("/{tree}")).await?["files"].as_i64()?;
+                *uncounted.entry(self.folder_of(&tree).await?).or_insert(0) -= files;
+            }
+            uncounted.retain(|_, files| *files != 0);
+            Some(uncounted)
+        };
+        self.expect_within(COLLECTION_TIME, "the files that no tree counts", leftovers, BTreeMap::new())
+            .await;
+        Ok(())
+    }
+
+    /// Shows that a run with deep trunks has reached every stored level.
+    pub async fn check_levels(&self) {
+        let status = self.get(&format!("/{}/status", self.tree)).await.unwrap_or_default();
+        let levels = status["levels"].as_array().cloned().unwrap_or_default();
+        let are_built = !levels.is_empty() && levels.iter().all(|level| level["spans"].as_u64() > Some(0));
+        self.report(are_built, format!("the levels are {}", status["levels"]));
+    }
+
+    pub async fn folder_of(&self, tree: &str) -> Option<String> {
+        Some(format!("trees/{}/", self.get(&format!("/{tree}/incarnation")).await?["incarnation"].as_str()?))
+    }
+
+    async fn trees(&self) -> Option<Vec<String>> {
+        serde_json::from_value(self.get("").await?["trees"].take()).ok()
+    }
+
+    async fn get(&self, route: &str) -> Option<Value> {
+        plain_client().ok()?.get(format!("{}/v1/trees{route}", self.url)).send().await.ok()?.json().await.ok()
+    }
+
+    async fn expect_within<T: PartialEq + Debug>(
+        &self,
+        time: Duration,
+        what: &str,
+        look: impl AsyncFn() -> Option<T>,
+        due: T,
+    ) {
+        let (deadline, due, mut last) = (Instant::now() + time, Some(due), look().await);
+        while last != due && Instant::now() < deadline {
+            sleep(Duration::from_secs(1)).await;
+            last = look().await;
         }
-        self.report(last == Some([0.0; 2]), format!("the lags of merges and levels are {last:?} s"));
-        self.expect_success("verify", &self.bucket, &[]).await.map(drop)
+        self.report(last == due, format!("{what} are {last:?}"));
     }
 
     /// A sound store and a query node.
@@ -93,32 +159,31 @@ impl Auditor<'_> {
             .await
     }
 
-    async fn expect_success(&self, command: &str, bucket: &Bucket, more: &[&str]) -> anyhow::Result<bool> {
-        let (held, said) = match self.tool(command, bucket, more, TOOL_TIME).await? {
+    pub async fn expect_success(&self, command: &[&str], bucket: &Bucket) -> anyhow::Result<bool> {
+        let (held, said) = match self.tool(command, bucket, TOOL_TIME).await? {
             Some((status, said)) => (status.success(), said),
             None => (false, "it does not end".into()),
         };
-        self.report(held, format!("{command}: {said}"));
+        self.report(held, format!("{}: {said}", command[0]));
         Ok(held)
     }
 
     /// `None` if it was killed at the end of its `life`.
     async fn tool(
         &self,
-        command: &str,
+        command: &[&str],
         bucket: &Bucket,
-        more: &[&str],
         life: Duration,
     ) -> anyhow::Result<Option<(ExitStatus, String)>> {
         let mut tool = Command::new(std::env::current_exe()?);
-        tool.args([command, self.tree, "--store", &bucket.store, "--endpoint", &bucket.endpoint]).args(more);
+        tool.args(command).args(["--store", &bucket.store, "--endpoint", &bucket.endpoint]);
         tool.envs(bucket.credentials()).stdin(Stdio::null()).kill_on_drop(true);
         let Ok(output) = timeout(life, tool.output()).await else { return Ok(None) };
         let output = output?;
         Ok(Some((output.status, String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into())))
     }
 
-    fn report(&self, held: bool, what: String) {
+    pub fn report(&self, held: bool, what: String) {
         self.recorder.record(&Entry::Audit { at: self.recorder.now(), held, what });
     }
 }

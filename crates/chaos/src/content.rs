@@ -6,6 +6,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::campaign;
+
 pub type Id = u64;
 
 /// From common to rare. The third needs escaping in a URL and in JSON.
@@ -14,6 +16,8 @@ pub const KINDS: [&str; 5] = ["log", "metric", "état \"a+b\" &c=%", "fault", "c
 pub const UNUSED_KIND: &str = "fualt";
 /// In the name of a tree that has large events too, on its trunks and above its forks.
 pub const LARGE_EVENTS: &str = "-large";
+/// Ends the name of a tree whose nodes each have 4 KiB that do not compress.
+pub const HEAVY: &str = "-heavy";
 const NODES_PER_LARGE_EVENT: u64 = 1000;
 const WORDS: [&[u8]; 8] =
     [b"boot", b"disk full", b"a+b=c&d", "żółw".as_bytes(), b"\"\\\n\0", b"retry", b"ok", b"\xff\xfe raw"];
@@ -33,6 +37,9 @@ pub struct Content {
 
 impl Content {
     pub fn of(tree: &str, id: Id) -> Self {
+        if tree.ends_with(campaign::SUFFIX) {
+            return Self { key: None, events: campaign::events(tree, id) };
+        }
         let mut state = xxh3_64_with_seed(tree.as_bytes(), id);
         let mut draw = move || {
             state = xxh3_64(&state.to_le_bytes());
@@ -47,6 +54,10 @@ impl Content {
         let mut events: Vec<_> = (0..count).map(|_| event(&mut draw)).collect();
         if tree.contains(LARGE_EVENTS) && draw() % NODES_PER_LARGE_EVENT == 0 {
             events.push(large_event(&mut draw));
+        }
+        if tree.ends_with(HEAVY) {
+            let body = (0..512).flat_map(|_| draw().to_le_bytes()).collect();
+            events.push(Event { kind: KINDS[1].into(), time: None, body });
         }
         Self { key, events }
     }
@@ -141,6 +152,9 @@ pub struct Batch {
     pub parents: Vec<Option<Id>>,
     /// Set only on a node that has been acknowledged, so the batch must be refused.
     pub twist: Option<(Id, Twist)>,
+    /// How long it may wait for parents that are not saved yet.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub wait_ms: Option<u32>,
 }
 
 impl Batch {
@@ -177,7 +191,8 @@ mod tests {
 
     #[test]
     fn every_twist_changes_exactly_its_node() {
-        let plain = Batch { stream: 0, first: 0, parents: [None, Some(0)].repeat(20), twist: None };
+        let plain =
+            Batch { stream: 0, first: 0, parents: [None, Some(0)].repeat(20), twist: None, wait_ms: None };
         let saved = plain.nodes("t");
         for twist in Twist::ALL {
             for id in plain.ids() {

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 
-use crate::check::seconds;
+use crate::check::{refusal_in, seconds};
 use crate::history::{Call, Entry, Fault, Harm, Micros, Op, Outcome, Problem, Reply, SECOND};
 
 const RESUME_TARGET: Micros = 5 * SECOND;
 const STALL: Micros = 2 * SECOND;
 
 pub struct Figures<'a> {
+    history: &'a [Entry],
     ops: Vec<&'a Op>,
     faults: Vec<&'a Fault>,
     /// When each batch was first sent and first acknowledged. A copy that is sent once and never retried
@@ -36,7 +37,7 @@ impl<'a> Figures<'a> {
         }
         faults.sort_by_key(|fault| fault.start);
         let waits = batches.into_iter().map(|((_, _, sent), acknowledged)| (sent, acknowledged)).collect();
-        Self { ops, faults, waits }
+        Self { history, ops, faults, waits }
     }
 
     /// The longest wait, from the fault on, of a batch that was in flight then or sent within the target.
@@ -107,6 +108,25 @@ impl<'a> Figures<'a> {
         })
     }
 
+    fn write_overload(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let mut times = Vec::from_iter(self.history.iter().filter_map(|entry| Some(refusal_in(entry)?.1)));
+        times.sort();
+        if let Some(last) = times.len().checked_sub(1) {
+            let [p50, p99, most] = [50, 99, 100].map(|percent| seconds(times[last * percent / 100]));
+            writeln!(
+                f,
+                "429s: {}, after {p50:.2} s at p50, {p99:.2} at p99 and {most:.2} at most",
+                last + 1
+            )?;
+        }
+        self.history.iter().try_for_each(|entry| match entry {
+            Entry::Memory { node, peak, budget } => {
+                writeln!(f, "Peak of {node}: {} MiB of {}", peak >> 20, budget >> 20)
+            }
+            _ => Ok(()),
+        })
+    }
+
     fn write_calls(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let mut counts = BTreeMap::<_, BTreeMap<_, u64>>::new();
         for op in &self.ops {
@@ -155,6 +175,7 @@ impl fmt::Display for Figures<'_> {
         writeln!(f, "Calls: {}", self.ops.len())?;
         self.write_calls(f)?;
         self.write_stalls(f)?;
+        self.write_overload(f)?;
         let totals = self.ops.iter().filter_map(|op| match &op.outcome {
             Outcome::Ok(Reply::Totals(totals)) => Some((totals.nodes, totals.max_depth.unwrap_or(0))),
             _ => None,

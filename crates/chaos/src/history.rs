@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
+use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
 
@@ -12,7 +13,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Batch, Id};
-use crate::faults::Rule;
+use crate::faults::{Loss, Rule};
 use crate::questions::{Answer, Paging, Question};
 use crate::rows::{Row, Stretch};
 
@@ -34,6 +35,31 @@ pub enum Entry {
     Crashed {
         at: Micros,
         what: String,
+        status: Option<i32>,
+    },
+    /// The store has lost what was written in this time.
+    WentBack(Range<Micros>),
+    /// The greedy callers have begun.
+    Overloaded {
+        at: Micros,
+    },
+    /// One of them was refused. It had sent its whole request at `start`.
+    Shed {
+        start: Micros,
+        end: Micros,
+        call: String,
+        problem: Problem,
+    },
+    /// How long an append took, with attempts at every node.
+    Probe {
+        start: Micros,
+        end: Micros,
+    },
+    /// In bytes, over all of the node's lives.
+    Memory {
+        node: String,
+        peak: u64,
+        budget: u64,
     },
     /// What an operator's command or a look at the lags has shown.
     Audit {
@@ -68,6 +94,8 @@ pub struct Op {
     pub format: Format,
     pub call: Call,
     pub outcome: Outcome,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub receipt: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +106,10 @@ pub enum Format {
     /// Appends only: dictionary-encoded kinds, columns in another order, compressed buffers.
     ArrowLz4,
     ArrowZstd,
+    /// Paths only.
+    Compact,
+    /// Not a request, but a run of `rootline path`.
+    Command,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -87,9 +119,13 @@ pub enum Call {
         partitions: u16,
     },
     Drop,
+    Close,
     List,
     Describe,
     Open,
+    OpenNamed {
+        name: String,
+    },
     Append(Batch),
     Seal {
         stream: Id,
@@ -113,6 +149,8 @@ pub enum Call {
     Gathered {
         question: Question,
         follower: Option<usize>,
+        /// It leaves out all that was saved before.
+        from_now: bool,
     },
 }
 
@@ -123,7 +161,8 @@ impl Call {
             Self::Drop => "drop",
             Self::List => "list",
             Self::Describe => "describe",
-            Self::Open => "open",
+            Self::Close => "close",
+            Self::Open | Self::OpenNamed { .. } => "open",
             Self::Append(_) => "append",
             Self::Seal { .. } => "seal",
             Self::Path { .. } => "path",
@@ -148,6 +187,12 @@ pub struct Filter {
     pub to_time: Option<i64>,
 }
 
+impl Filter {
+    pub fn of_kind(kind: &str) -> Self {
+        Self { kinds: Some(vec![kind.into()]), ..Self::default() }
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct PathQuery {
     pub filter: Filter,
@@ -157,6 +202,9 @@ pub struct PathQuery {
     pub last: Option<usize>,
     #[serde(default)]
     pub keys: Option<Keys>,
+    /// Acknowledged leaves, whose paths the caller has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub held: Vec<Id>,
 }
 
 /// Which rows carry their key. Where it is not sent, all do.
@@ -241,6 +289,7 @@ pub struct Refusal {
     pub code: String,
     pub message: String,
     pub retryable: bool,
+    /// Whether `Retry-After` has `retry_after_ms`, rounded up to seconds.
     pub retry_after_header: bool,
     pub retry_after_ms: Option<u64>,
     pub next_id: Option<Id>,
@@ -293,6 +342,8 @@ pub struct Fault {
     pub end: Micros,
     pub harm: Harm,
     pub victims: Vec<Victim>,
+    /// The longest that it may hold up an append.
+    pub bound: Option<Micros>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -319,6 +370,9 @@ pub enum Harm {
         name: String,
         rules: Vec<Rule>,
     },
+    Lose(Loss),
+    /// The store goes back by so many milliseconds.
+    RollBack(u64),
     /// The body of a `PUT /_faults`.
     Store(serde_json::Value),
 }

@@ -10,6 +10,8 @@
 //! ```
 
 mod audit;
+mod bucket;
+mod campaign;
 mod check;
 mod content;
 mod faults;

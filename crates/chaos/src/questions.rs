@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::content::Id;
-use crate::history::{Filter, Keys};
+use crate::history::{Filter, Micros, PathQuery};
 use crate::rows::Row;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +32,13 @@ pub enum Question {
     Bugs {
         kind: String,
     },
+    /// The bugs of a campaign, each checked by itself.
+    Signatures,
+    /// `text` came with the signature, and is not sent.
+    Causes {
+        signature: String,
+        text: String,
+    },
     Outcomes {
         leaf: Id,
         filter: Filter,
@@ -40,9 +48,7 @@ pub enum Question {
     Paths {
         leaves: Vec<Id>,
         by_keys: bool,
-        filter: Filter,
-        #[serde(default)]
-        keys: Option<Keys>,
+        query: PathQuery,
     },
     Export {
         under: Option<Id>,
@@ -63,7 +69,8 @@ impl Question {
             Self::Children { .. } => "children",
             Self::Search { .. } => "select",
             Self::Counts { .. } => "counts",
-            Self::Bugs { .. } => "bugs",
+            Self::Bugs { .. } | Self::Signatures => "bugs",
+            Self::Causes { .. } => "causes",
             Self::Outcomes { .. } => "outcomes",
             Self::Paths { .. } => "paths",
             Self::Export { .. } => "export",
@@ -80,7 +87,7 @@ impl Question {
                 Vec::from_iter(selection.under)
             }
             Self::Outcomes { leaf, selection, .. } => selection.under.into_iter().chain([*leaf]).collect(),
-            Self::Bugs { .. } => Vec::new(),
+            Self::Bugs { .. } | Self::Signatures | Self::Causes { .. } => Vec::new(),
             Self::Paths { leaves, .. } => leaves.clone(),
             Self::Export { under } | Self::Plan { under } | Self::Part { under, .. } => {
                 Vec::from_iter(*under)
@@ -118,6 +125,9 @@ pub struct Paging {
     pub limit: Option<usize>,
     pub cursor: Option<String>,
     pub since: Option<String>,
+    /// Not sent: when the token was given, if that was before a drop.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub given: Option<Range<Micros>>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -125,8 +135,18 @@ pub struct Paging {
 pub enum Answer {
     Nodes(Nodes),
     Counts(Counts),
+    /// Each group's body is a bug's text. `names` has the signatures, with their texts.
+    Bugs {
+        counts: Counts,
+        names: Vec<(String, String)>,
+    },
+    Causes(Causes),
     Forks(Vec<Fork>),
-    Plan { nodes: Option<u64>, parts: Vec<String> },
+    Plan {
+        nodes: Option<u64>,
+        parts: Vec<String>,
+        since: String,
+    },
 }
 
 /// Rows with parents, reduced to their ids and one hash.
@@ -188,6 +208,24 @@ pub struct Group {
     /// Depth and id.
     pub shallowest: (u32, Id),
     pub newest: Id,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Causes {
+    pub total: usize,
+    pub sampled: usize,
+    pub unexplained: usize,
+    pub causes: Vec<Cause>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Cause {
+    pub events: Vec<String>,
+    pub crashes: usize,
+    pub example: Id,
+    pub example_depth: u32,
+    /// Depth, id and body.
+    pub example_events: Vec<(u32, Id, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

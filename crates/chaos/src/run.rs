@@ -10,7 +10,7 @@ use rootline_local::{Cluster, Config, Role};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::audit::Auditor;
+use crate::audit::Operator;
 use crate::content::LARGE_EVENTS;
 use crate::faults::{Family, Injector, Network};
 use crate::history::{Entry, Recorder};
@@ -19,6 +19,7 @@ use crate::workload::{Load, Workload};
 
 /// From the healing until every pending call has an answer and every node has served.
 const RESUME_TIME: Duration = Duration::from_secs(60);
+const EVERY_LEVEL_DEPTH: u32 = 70_000;
 const READ_BACK_TIME: Duration = Duration::from_secs(600);
 
 #[derive(clap::Args, Debug)]
@@ -55,7 +56,10 @@ pub struct LocalArgs {
     /// Takes backups during the faults, and reads what they restore
     #[arg(long)]
     backups: bool,
-    /// How many faults may be going on at once
+    /// Keeps deleting one copy of new slots, which must cost nothing
+    #[arg(long)]
+    lose_copies: bool,
+    /// How many faults may be going on at once; 0 for none
     #[arg(long, default_value_t = 2, value_name = "N")]
     overlap: usize,
     #[arg(long, default_value = "s3", value_parser = ["s3", "new-bucket", "one-write-a-second", "instant"])]
@@ -89,19 +93,30 @@ impl RunArgs {
         let cluster = Cluster::start(config).await?;
         let urls = [cluster.urls(Role::Ingest), cluster.urls(Role::Query)].concat();
         let recorder = Arc::new(Recorder::create(&self.history)?);
-        let bucket = cluster.bucket();
-        let injector = Injector::new(cluster, network, self.local.store_profile.clone(), recorder.clone());
+        let (tree, url) = (self.begin(seed, &recorder)?, urls[0].clone());
+        let operator = Arc::new(Operator {
+            tree,
+            url,
+            bucket: cluster.bucket(),
+            dir: dir.into(),
+            recorder: recorder.clone(),
+        });
+        let (families, run) = (&self.local.faults, Duration::from_secs(self.seconds));
+        let injector = Injector::new(cluster, network, self.local.store_profile.clone(), operator.clone());
         let work = async {
-            let (api, mut workload, tree) = self.start(seed, &urls, recorder.clone()).await?;
-            let auditor = Auditor { tree: &tree, bucket, dir, recorder: recorder.clone() };
+            let api = Api::new(&urls, None, recorder.clone())?;
+            let mut workload =
+                Workload::start(api.clone(), operator.tree.clone(), &self.load, families, seed).await?;
             let (copy, healed) = (workload.copy_reader(), CancellationToken::new());
             let faults = async {
                 let _until_healed = healed.drop_guard_ref();
-                injector.inject(seed, &self.local.faults, Duration::from_secs(self.seconds), overlap).await
+                let copies =
+                    async { if self.local.lose_copies { injector.lose_copies(run).await } else { Ok(()) } };
+                tokio::try_join!(injector.inject(seed, families, run, overlap), copies)
             };
             let backups = async {
                 if self.local.backups {
-                    auditor.back_up(copy, StdRng::seed_from_u64(seed), &healed).await
+                    operator.back_up(copy, StdRng::seed_from_u64(seed), &healed).await
                 } else {
                     Ok(())
                 }
@@ -112,10 +127,21 @@ impl RunArgs {
                 Ok(())
             };
             tokio::try_join!(load, backups)?;
-            // Nobody builds levels without a compact node.
-            if compact > 0 {
-                auditor.check_tree(&urls[0]).await?;
+            // Nobody builds levels without a compact node, and greedy callers leave more than 90 s of work.
+            if compact > 0 && !self.load.overload {
+                operator
+                    .check_trees(
+                        self.local.lose_copies || families.iter().any(|family| family.loses_objects()),
+                    )
+                    .await?;
+                if self.load.depth >= EVERY_LEVEL_DEPTH {
+                    operator.check_levels().await;
+                }
+                if overlap == 0 || *families == [Family::Kills] {
+                    operator.check_leftovers().await?;
+                }
             }
+            injector.record_memory().await?;
             recorder.finish()
         };
         tokio::select! {
@@ -126,22 +152,18 @@ impl RunArgs {
 
     pub async fn against_urls(&self, seed: u64) -> anyhow::Result<()> {
         let recorder = Arc::new(Recorder::create(&self.history)?);
-        let (api, workload, _) = self.start(seed, &self.url, recorder.clone()).await?;
+        let (tree, api) =
+            (self.begin(seed, &recorder)?, Api::new(&self.url, self.token.clone(), recorder.clone())?);
+        let workload = Workload::start(api.clone(), tree, &self.load, &[], seed).await?;
         sleep(Duration::from_secs(self.seconds)).await;
         read_back(&api, workload).await;
         recorder.finish()
     }
 
-    /// Also gives the main tree's name.
-    async fn start(
-        &self,
-        seed: u64,
-        urls: &[String],
-        recorder: Arc<Recorder>,
-    ) -> anyhow::Result<(Arc<Api>, Workload, String)> {
+    /// Gives the main tree's name.
+    fn begin(&self, seed: u64, recorder: &Recorder) -> anyhow::Result<String> {
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis();
         recorder.record(&Entry::Began { seed, unix_ms });
-        let api = Api::new(urls, self.token.clone(), recorder.clone())?;
         // The checker knows only this run's nodes, so the tree must be new even if the cluster is not.
         let tree =
             format!("chaos-{seed}-{unix_ms}{}", if self.load.large_events { LARGE_EVENTS } else { "" });
@@ -150,8 +172,7 @@ impl RunArgs {
             self.seconds,
             self.history.display()
         );
-        let workload = Workload::start(api.clone(), tree.clone(), &self.load, seed).await?;
-        Ok((api, workload, tree))
+        Ok(tree)
     }
 }
 

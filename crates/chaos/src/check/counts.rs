@@ -9,6 +9,7 @@ use super::forest::Forest;
 use super::judge::Judge;
 use super::model::Node;
 use super::promises::{Line, Promise};
+use crate::campaign::text_of;
 use crate::content::{Event, Id};
 use crate::history::{Filter, Micros};
 use crate::questions::{Counts, Fork, Question, Selection};
@@ -21,10 +22,17 @@ const FORK_KIND_BYTES: usize = 32;
 const PATH_NODE_BYTES: usize = 16;
 
 /// A selected event that the call may have seen.
-struct Hit<'a> {
+pub struct Hit<'a> {
     position: usize,
-    event: &'a Event,
-    is_certain: bool,
+    pub event: &'a Event,
+    pub is_certain: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum By {
+    Kind,
+    Body,
+    Bug,
 }
 
 fn allows(hits: &[&Hit], count: u64) -> bool {
@@ -36,11 +44,20 @@ fn is_acknowledged_before(node: &Node, time: Micros) -> bool {
 }
 
 impl<'a> Judge<'a> {
-    fn hits(&self, line: Line, forest: &Forest<'a>, filter: &Filter, selection: &Selection) -> Vec<Hit<'a>> {
+    pub fn hits(
+        &self,
+        line: Line,
+        forest: &Forest<'a>,
+        filter: &Filter,
+        selection: &Selection,
+    ) -> Vec<Hit<'a>> {
         let hit = |(position, event): (usize, &'a Event)| {
             let place = &forest.places[position];
             let is_certain = self.must_see(line, place.id, line.start);
-            (place.node.possible < line.end).then_some(Hit { position, event, is_certain })
+            let sealed = self.tree.streams.get(&place.node.stream).and_then(|stream| stream.sealed);
+            let is_sealed_out =
+                sealed.is_some_and(|(_, next_id)| place.id >= next_id) && !self.tree.may_be_lost(line);
+            (place.node.possible < line.end && !is_sealed_out).then_some(Hit { position, event, is_certain })
         };
         forest.selected(filter, selection).into_iter().filter_map(hit).collect()
     }
@@ -78,17 +95,20 @@ impl<'a> Judge<'a> {
         &mut self,
         line: Line,
         (filter, selection): (&Filter, &Selection),
-        by_body: bool,
+        by: By,
         limit: Option<usize>,
         got: &Counts,
     ) {
         let forest = self.forest();
+        let promise = if by == By::Bug { Promise::Bugs } else { Promise::Counts };
+        let body = |event: &Event| match by {
+            By::Kind => None,
+            By::Body => Some(xxh3_64(&event.body)),
+            By::Bug => Some(xxh3_64(text_of(&event.body).as_bytes())),
+        };
         let (hits, mut groups) = (self.hits(line, &forest, filter, selection), BTreeMap::<_, Vec<_>>::new());
         for hit in &hits {
-            groups
-                .entry((hit.event.kind.as_str(), by_body.then(|| xxh3_64(&hit.event.body))))
-                .or_default()
-                .push(hit);
+            groups.entry((hit.event.kind.as_str(), body(hit.event))).or_default().push(hit);
         }
         let certain = |members: &Vec<&Hit>| members.iter().filter(|hit| hit.is_certain).count() as u64;
         let certain_groups = groups.values().filter(|members| certain(members) > 0).count();
@@ -98,7 +118,7 @@ impl<'a> Judge<'a> {
             && listed == (got.total_groups as usize).min(limit.unwrap_or(usize::MAX))
             && (is_cut || got.groups.iter().map(|group| group.count).sum::<u64>() == got.total)
             && got.groups.is_sorted_by(|a, b| a.count >= b.count);
-        self.findings.require(Promise::Counts, totals_fit, line, || {
+        self.findings.require(promise, totals_fit, line, || {
             let (total, all) = (got.total, got.total_groups);
             format!(
                 "{total} events in {all} groups, {listed} listed, of at most {} in {}",
@@ -106,6 +126,13 @@ impl<'a> Judge<'a> {
                 groups.len()
             )
         });
+
+        if !is_cut {
+            let counted =
+                got.groups.iter().map(|group| ((group.kind.as_str(), group.body), group.count as i64));
+            let group = |hit: &Hit<'a>| Some((hit.event.kind.as_str(), body(hit.event)));
+            self.one_snapshot(line, promise, &hits, group, counted.collect());
+        }
 
         let link = |hit: &&Hit| (forest.places[hit.position].depth, forest.places[hit.position].id);
         for group in &got.groups {
@@ -122,14 +149,36 @@ impl<'a> Judge<'a> {
                     .map(link)
                     .all(|member| member >= group.shallowest)
                 && members.iter().filter(may_be_last).map(link).any(|(_, id)| id == group.newest);
-            self.findings.require(Promise::Counts, fits, line, || {
+            self.findings.require(promise, fits, line, || {
                 format!("{group:?} has {} to {} members", certain(&members), members.len())
             });
         }
         let smallest = got.groups.last().filter(|_| is_cut).map_or(0, |group| group.count);
         let left_out = groups.iter().find(|(_, members)| certain(members) > smallest).map(|(group, _)| group);
-        self.findings
-            .require(Promise::Counts, left_out.is_none(), line, || format!("{left_out:?} is left out"));
+        self.findings.require(promise, left_out.is_none(), line, || format!("{left_out:?} is left out"));
+    }
+
+    /// The counts must all come from the same snapshot.
+    fn one_snapshot<G: Ord + Copy>(
+        &mut self,
+        line: Line,
+        promise: Promise,
+        hits: &[Hit<'a>],
+        group: impl Fn(&Hit<'a>) -> Option<G>,
+        mut counts: BTreeMap<G, i64>,
+    ) {
+        let (forest, mut in_doubt) = (self.forest(), Vec::new());
+        for (hit, group) in hits.iter().filter_map(|hit| Some((hit, group(hit)?))) {
+            if hit.is_certain {
+                *counts.entry(group).or_default() -= 1;
+            } else {
+                in_doubt.push((forest.places[hit.position].id, group));
+            }
+        }
+        let exists = self.has_snapshot(line, &in_doubt, &counts);
+        self.findings.require(promise, exists, line, || {
+            format!("no snapshot of whole batches has these counts, with {} events in doubt", in_doubt.len())
+        });
     }
 
     /// What a node's subtree holds beyond the next node's is checked, which is stricter than the sums.
@@ -176,6 +225,13 @@ impl<'a> Judge<'a> {
                 let (here, next) = (below(depth), below(depth + 1));
                 [0, 1, 2].map(|bound| here[bound] - next[bound])
             };
+            let leaves_at = |hit: &Hit| {
+                let above = path.partition_point(|&at| (at..forest.places[at].end).contains(&hit.position));
+                above.checked_sub(1).filter(|_| hit.event.kind == *kind)
+            };
+            let counted =
+                (0..path.len()).map(|depth| (depth, beside(depth)[1])).filter(|(_, count)| *count != 0);
+            self.one_snapshot(line, Promise::Outcomes, &hits, leaves_at, counted.collect());
             let wrong =
                 (0..path.len()).map(|depth| (depth, beside(depth))).find(|(_, bounds)| !bounds.is_sorted());
             self.findings.require(Promise::Outcomes, wrong.is_none(), line, || {

@@ -1,7 +1,8 @@
 //! The contract's table of errors. Whether a reason was true is for the checks of each call.
 
 use super::promises::{Findings, Line, Promise};
-use crate::history::{Call, Fault, Harm, Problem, Refusal, SECOND, Search};
+use super::service::LOSS_ECHO;
+use crate::history::{Call, Fault, Format, Harm, Problem, Refusal, SECOND, Search};
 use crate::questions::Question;
 
 /// How long after corrupt reads stop a failed read may still be answering callers.
@@ -10,7 +11,9 @@ const CORRUPTION_ECHO: u64 = 2 * SECOND;
 pub fn check(line: Line, faults: &[&Fault], findings: &mut Findings) {
     let right = match line.outcome.problem() {
         Some(Problem::Refused(refusal)) => is_in_contract(line, refusal, faults),
-        Some(Problem::Malformed(_)) => false,
+        Some(Problem::Malformed(_)) => {
+            line.format == Format::Command && faults.iter().any(|fault| corrupts(fault, line))
+        }
         Some(Problem::Transport(_)) | None => return,
     };
     findings.require(Promise::Errors, right, line, || format!("{:?}", line.outcome));
@@ -24,14 +27,15 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
             false,
             append
                 || matches!(line.call, Call::Seal { .. } | Call::Search(Search { cursor: Some(_), .. }))
-                || matches!(&line.call, Call::Ask { question, .. } if !question.negated_kinds().is_empty()),
+                || matches!(&line.call, Call::Ask { question, paging } if paging.given.is_some() || !question.negated_kinds().is_empty()),
         ),
         (404, "unknown_tree") => (false, !matches!(line.call, Call::Create { .. } | Call::List)),
         (404, "unknown_node") => {
             (false, matches!(line.call, Call::Path { .. } | Call::Ancestor { .. } | Call::Ask { .. }))
         }
         (409, "conflict") | (422, "unknown_parent") => (false, append),
-        (409, "sequence_gap") => (true, append),
+        (409, "sequence_gap" | "parent_pending") => (true, append),
+        (409, "closed") => (false, append || matches!(line.call, Call::Open | Call::OpenNamed { .. })),
         (413, "too_large") => (
             false,
             matches!(
@@ -48,9 +52,13 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
     fits && refusal.retryable == retryable && !refusal.message.is_empty()
 }
 
-/// While reads are corrupted at random, one object can be unlucky on every reread.
 fn corrupts(fault: &Fault, line: Line) -> bool {
-    matches!(&fault.harm, Harm::Store(faults) if faults.get("corrupt_read_rate").is_some())
-        && fault.start < line.end
-        && line.start < fault.end + CORRUPTION_ECHO
+    let echo = match &fault.harm {
+        // One object can be unlucky on every reread.
+        Harm::Store(faults) if faults.get("corrupt_read_rate").is_some() => CORRUPTION_ECHO,
+        Harm::Lose(loss) if loss.is_put_back() => LOSS_ECHO,
+        Harm::RollBack(_) => LOSS_ECHO,
+        _ => return false,
+    };
+    fault.start < line.end && line.start < fault.end + echo
 }

@@ -1,15 +1,17 @@
 //! Holds each call against the model of its tree.
 
 use std::collections::{HashMap, HashSet};
+use std::ops::Range;
 use std::rc::Rc;
 
+use super::counts::By;
 use super::describe::Growth;
 use super::forest::Forest;
 use super::model::{READ_GRACE, Tree};
 use super::promises::{Findings, Line, Promise};
 use crate::content::Id;
 use crate::history::{Call, Filter, Micros, Outcome, Problem, Reply, Search};
-use crate::questions::{Answer, Question};
+use crate::questions::{Answer, Paging, Question};
 
 pub struct Judge<'a> {
     pub tree: &'a Tree<'a>,
@@ -19,8 +21,8 @@ pub struct Judge<'a> {
     /// For each filter searched so far, the saved nodes that match it, in id order.
     pub matches: HashMap<&'a Filter, Vec<Id>>,
     pub growth: Growth<'a>,
-    /// What each follower has been given.
-    pub followed: HashMap<usize, HashSet<Id>>,
+    /// What each follower has been given, and the time before which it may have left nodes out.
+    pub followed: HashMap<usize, (HashSet<Id>, Micros)>,
     forest: Option<Rc<Forest<'a>>>,
 }
 
@@ -40,6 +42,8 @@ impl<'a> Judge<'a> {
 
     pub fn judge(&mut self, line: Line<'a>) {
         self.existence(line);
+        self.receipt(line);
+        self.closing(line);
         match (&line.op.call, &line.op.outcome) {
             (Call::Append(batch), _) => self.append(line, batch),
             (&Call::Seal { stream }, _) => self.seal(line, stream),
@@ -59,6 +63,7 @@ impl<'a> Judge<'a> {
             (Call::Ancestor { ids }, outcome) if outcome.is_refused_as("unknown_node") => {
                 self.one_absent(line, ids)
             }
+            (Call::Ask { paging: Paging { given: Some(given), .. }, .. }, _) => self.old_token(line, given),
             (Call::Ask { question, .. }, outcome) if outcome.is_refused_as("unknown_node") => {
                 self.one_absent(line, &question.subjects());
             }
@@ -84,12 +89,21 @@ impl<'a> Judge<'a> {
         match (question, answer) {
             (_, Answer::Nodes(nodes)) => self.listing(line, question, nodes),
             (Question::Counts { filter, selection, by_body, limit }, Answer::Counts(counts)) => {
-                self.counts(line, (filter, selection), *by_body, *limit, counts);
+                self.counts(
+                    line,
+                    (filter, selection),
+                    if *by_body { By::Body } else { By::Kind },
+                    *limit,
+                    counts,
+                );
             }
             (Question::Bugs { kind }, Answer::Counts(counts)) => {
-                let filter = Filter { kinds: Some(vec![kind.clone()]), ..Filter::default() };
-                self.counts(line, (&filter, &Default::default()), false, None, counts);
+                self.counts(line, (&Filter::of_kind(kind), &Default::default()), By::Kind, None, counts);
             }
+            (Question::Signatures, Answer::Bugs { counts, .. }) => {
+                self.counts(line, (&Filter::of_kind("crash"), &Default::default()), By::Bug, None, counts);
+            }
+            (Question::Causes { text, .. }, Answer::Causes(causes)) => self.causes(line, text, causes),
             (Question::Outcomes { leaf, filter, selection }, Answer::Forks(forks)) => {
                 self.outcomes(line, *leaf, (filter, selection), forks);
             }
@@ -105,6 +119,22 @@ impl<'a> Judge<'a> {
         let replaced = given.is_some_and(|given| self.tree.may_be_replaced_between(given, line.end));
         exists(self.tree, line, READ_GRACE, self.findings);
         self.findings.require(Promise::Errors, replaced, line, || "a cursor of this tree is refused".into());
+    }
+
+    /// The next tree of a name refuses the last one's token, and only such a tree does.
+    fn old_token(&mut self, line: Line, given: &Range<Micros>) {
+        let tree = self.tree;
+        let is_right = match &line.outcome {
+            Outcome::Ok(_) => {
+                !(tree.is_dropped_between(given.end, line.start)
+                    && tree.must_exist_throughout(line.start, line.end))
+            }
+            outcome => {
+                !outcome.is_refused_as("bad_request") || tree.may_be_replaced_between(given.start, line.end)
+            }
+        };
+        self.findings
+            .require(Promise::Follows, is_right, line, || format!("an old token got {:?}", line.outcome));
     }
 
     fn one_absent(&mut self, line: Line, ids: &[Id]) {
@@ -147,7 +177,9 @@ impl<'a> Judge<'a> {
     fn existence(&mut self, line: Line) {
         match (&line.call, &line.outcome) {
             (Call::Create { .. } | Call::Drop | Call::List, Outcome::Ok(_)) => {}
-            (Call::Append(_) | Call::Open, Outcome::Ok(_)) => exists(self.tree, line, 0, self.findings),
+            (Call::Append(_) | Call::Open | Call::OpenNamed { .. } | Call::Close, Outcome::Ok(_)) => {
+                exists(self.tree, line, 0, self.findings)
+            }
             (_, Outcome::Ok(_)) => exists(self.tree, line, READ_GRACE, self.findings),
             (_, outcome) if outcome.is_refused_as("unknown_tree") => {
                 let wrong = self.tree.must_exist_throughout(line.start, line.end);

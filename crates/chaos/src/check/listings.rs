@@ -1,11 +1,11 @@
 //! Answers that are lists of nodes: children, selecting searches and their followers, unions and exports.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use super::forest::Forest;
 use super::judge::Judge;
 use super::promises::{Line, Promise};
-use super::reads::matches;
+use super::reads::{is_kept, matches};
 use crate::content::{Event, Id};
 use crate::history::{Call, Filter, Keys};
 use crate::questions::{Nodes, Question};
@@ -35,8 +35,11 @@ fn scope<'a>(forest: &Forest<'a>, question: &Question, got: &Nodes) -> (Promise,
                 .for_each(|(at, event)| scope.entry(at).or_default().push(event));
             (Promise::Selections, scope)
         }
-        Question::Paths { leaves, filter, .. } => {
-            (Promise::Unions, with_events(&mut leaves.iter().flat_map(|&leaf| forest.ancestry(leaf)), filter))
+        Question::Paths { leaves, query, .. } => {
+            let is_kept = |&at: &usize| is_kept(query, forest.places[at].depth, forest.places[at].node);
+            let kept = |&leaf| forest.ancestry(leaf).filter(is_kept).take(query.last.unwrap_or(usize::MAX));
+            let positions = BTreeSet::from_iter(leaves.iter().flat_map(kept));
+            (Promise::Unions, with_events(&mut positions.into_iter(), &query.filter))
         }
         // Only the parts together are whole, so the rest of the subtree is of no interest.
         Question::Part { under, .. } => {
@@ -49,6 +52,8 @@ fn scope<'a>(forest: &Forest<'a>, question: &Question, got: &Nodes) -> (Promise,
         }
         Question::Counts { .. }
         | Question::Bugs { .. }
+        | Question::Signatures
+        | Question::Causes { .. }
         | Question::Outcomes { .. }
         | Question::Plan { .. } => (Promise::Errors, Scope::new()),
     }
@@ -66,7 +71,7 @@ impl Judge<'_> {
             _ => return,
         };
         let (promise, ids) = (follower.map_or(promise, |_| Promise::Follows), Vec::from_iter(got.ids()));
-        let keys = if let Question::Paths { keys, .. } = question { *keys } else { None };
+        let keys = if let Question::Paths { query, .. } = question { query.keys } else { None };
         self.rows(line, promise, &forest, &scope, keys, got);
         let is_paged = matches!(question, Question::Children { .. } | Question::Search { .. });
         let fits = (!is_paged || ids.is_sorted())
@@ -78,14 +83,23 @@ impl Judge<'_> {
         });
 
         // A follower's searches count as one answer that grows.
-        let mut seen = follower.and_then(|follower| self.followed.remove(&follower)).unwrap_or_default();
+        let (mut seen, mut skipped) =
+            follower.and_then(|follower| self.followed.remove(&follower)).unwrap_or_default();
+        let in_scope = || scope.keys().map(|&position| forest.places[position].id);
+        if let Call::Gathered { from_now: true, .. } = line.call {
+            self.findings.require(promise, ids.is_empty(), line, || "since=now gives nodes".into());
+            (seen, skipped) =
+                (in_scope().filter(|&id| self.must_see(line, id, line.start)).collect(), line.end);
+        }
+        let tree = self.tree;
+        let lacks = |id: Id, seen: &HashSet<Id>| !seen.contains(&id) && tree.nodes[&id].possible >= skipped;
         let parent_in_scope = |id: Id| {
             let parent =
                 forest.places[forest.position(id)?].parent.filter(|parent| scope.contains_key(parent))?;
             Some(forest.places[parent].id)
         };
         let lacks_parent =
-            |id: Id, seen: &HashSet<Id>| parent_in_scope(id).is_some_and(|parent| !seen.contains(&parent));
+            |id: Id, seen: &HashSet<Id>| parent_in_scope(id).is_some_and(|parent| lacks(parent, seen));
         let is_union = matches!(question, Question::Paths { .. });
         let misplaced =
             ids.iter().filter(|&&id| (is_union && lacks_parent(id, &seen)) | !seen.insert(id)).last();
@@ -94,19 +108,18 @@ impl Judge<'_> {
             format!("node {misplaced:?} came twice, or without its parent")
         });
         if is_whole {
-            for id in scope.keys().map(|&position| forest.places[position].id) {
-                self.sighting(line, id, line.start, seen.contains(&id));
-            }
+            in_scope().for_each(|id| self.sighting(line, id, line.start, !lacks(id, &seen)));
             // These are proven by the reply itself.
-            let due = question
-                .subjects()
-                .into_iter()
-                .filter(|_| is_union || matches!(question, Question::Export { .. }));
-            let missing: Vec<_> = due.filter(|id| !seen.contains(id)).collect();
+            let top = if let Question::Export { under } = question { *under } else { None };
+            let due = self.closure(line, ids.iter().copied().chain(question.subjects()));
+            let missing = Vec::from_iter(
+                in_scope()
+                    .filter(|&id| (is_union || due.contains(&id) || Some(id) == top) && lacks(id, &seen)),
+            );
             self.findings.require(promise, missing.is_empty(), line, || format!("{missing:?} are missing"));
         }
         if let Some(follower) = follower {
-            self.followed.insert(follower, seen);
+            self.followed.insert(follower, (seen, skipped));
         }
     }
 

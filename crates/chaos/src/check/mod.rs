@@ -1,5 +1,7 @@
 //! Checks a history against each promise. It needs nothing but the history.
 
+mod causes;
+mod closing;
 mod counts;
 mod describe;
 mod errors;
@@ -10,6 +12,9 @@ mod model;
 mod presence;
 mod promises;
 mod reads;
+mod receipts;
+mod service;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 mod writes;
@@ -21,11 +26,12 @@ use judge::Judge;
 use model::{NEVER, Tree};
 use promises::Line;
 pub use promises::{Findings, Promise, seconds};
+pub use service::refusal_in;
 
 pub fn check(history: &[Entry]) -> Findings {
     let mut findings = Findings::default();
     let mut by_tree = BTreeMap::<&str, Vec<Line>>::new();
-    let (mut faults, mut listings, mut healed) = (Vec::new(), Vec::new(), NEVER);
+    let (mut faults, mut listings, mut lost, mut healed) = (Vec::new(), Vec::new(), Vec::new(), NEVER);
     for (entry, number) in history.iter().zip(1..) {
         match entry {
             Entry::Op(op) => {
@@ -35,25 +41,19 @@ pub fn check(history: &[Entry]) -> Findings {
                     listings.push((line, names));
                 }
             }
-            Entry::Fault(fault) => {
-                faults.push(fault);
-                findings.require(Promise::NoCrashes, true, number, String::new);
-            }
-            Entry::Crashed { at, what } => report(&mut findings, Promise::NoCrashes, *at, what),
-            Entry::GaveUp { at, what } => report(&mut findings, Promise::Resumes, *at, what),
-            Entry::Audit { held, what, .. } => {
-                findings.require(Promise::Sound, *held, format_args!("line {number}"), || what.clone());
-            }
+            Entry::Fault(fault) => faults.push(fault),
+            Entry::WentBack(time) => lost.push(time.clone()),
             Entry::Healed { at } => healed = *at,
-            Entry::Began { .. } | Entry::Finished { .. } => {}
+            _ => {}
         }
     }
+    service::check(history, &faults, &mut findings);
     let finished = healed != NEVER && matches!(history.last(), Some(Entry::Finished { .. }));
     findings.require(Promise::Resumes, finished, "the last line", || "the run did not finish".into());
 
     for (name, lines) in by_tree {
         lines.iter().for_each(|&line| errors::check(line, &faults, &mut findings));
-        let mut tree = Tree::new(lines, &mut findings);
+        let mut tree = Tree::new(lines, lost.clone(), &mut findings);
         presence::gather(&mut tree, &mut findings);
         for &(line, names) in &listings {
             judge::listing(&tree, name, line, names.iter().any(|listed| listed == name), &mut findings);
@@ -63,10 +63,6 @@ pub fn check(history: &[Entry]) -> Findings {
         tree.lines.iter().for_each(|&line| judge.judge(line));
     }
     findings
-}
-
-fn report(findings: &mut Findings, promise: Promise, at: Micros, what: &str) {
-    findings.require(promise, false, format_args!("{:.3} s", seconds(at)), || what.into());
 }
 
 /// A run that never read a tree back proves little, so each surviving stream must have been sealed,

@@ -11,7 +11,7 @@
 //! A reply that shows a node must end after the first, and one that lacks it must start before the second.
 
 use std::collections::BTreeMap;
-use std::ops::RangeBounds;
+use std::ops::{Range, RangeBounds};
 
 use super::promises::{Findings, Line, Promise};
 use crate::content::{Batch, Content, Id};
@@ -20,6 +20,9 @@ use crate::history::{Call, Micros, Outcome, Problem, Reply, SECOND};
 pub const NEVER: Micros = Micros::MAX;
 /// How long after a drop a read may still see the tree.
 pub const READ_GRACE: Micros = 10 * SECOND;
+
+/// How long after the store has gone back a node may still answer from its cache, if the store is down for 2 s of that.
+const CACHE_GRACE: Micros = 9 * SECOND;
 
 pub struct Node<'a> {
     pub stream: Id,
@@ -70,15 +73,22 @@ pub struct Tree<'a> {
     pub lines: Vec<Line<'a>>,
     pub streams: BTreeMap<Id, Stream<'a>>,
     pub nodes: BTreeMap<Id, Node<'a>>,
+    /// The start of the first close that may have taken effect, and the first to be answered.
+    pub possibly_closed: Option<Micros>,
+    pub closed: Option<Line<'a>>,
+    /// The last reply for each name of a stream.
+    names: BTreeMap<&'a str, (Line<'a>, Id)>,
     /// Each with the partitions that it asked for.
     creates: Vec<(Span, u16)>,
     drops: Vec<Span>,
+    /// The times whose writes the store has lost.
+    lost: Vec<Range<Micros>>,
 }
 
 impl<'a> Tree<'a> {
-    pub fn new(mut lines: Vec<Line<'a>>, findings: &mut Findings) -> Self {
+    pub fn new(mut lines: Vec<Line<'a>>, lost: Vec<Range<Micros>>, findings: &mut Findings) -> Self {
         lines.sort_by_key(|line| line.end);
-        let mut tree = Self::default();
+        let mut tree = Self { lost, ..Self::default() };
         let (lives, others): (Vec<Line>, Vec<Line>) =
             lines.iter().partition(|line| matches!(line.call, Call::Create { .. } | Call::Drop));
         lives.into_iter().chain(others).for_each(|line| tree.note(line, findings));
@@ -100,12 +110,12 @@ impl<'a> Tree<'a> {
             (_, Outcome::Failed(Problem::Transport(_))) => {}
             (&Call::Create { partitions }, _) if possible => self.creates.push((span, partitions)),
             (Call::Drop, _) if possible => self.drops.push(span),
-            (Call::Open, &Outcome::Ok(Reply::Id(first))) => {
-                let stream = Stream { opened: line, possibly_sealed: NEVER, sealed: None };
-                let earlier = self.streams.entry(first).or_insert(stream).opened;
-                findings.require(Promise::UniqueIds, earlier.number == line.number, line, || {
-                    format!("stream {first} was also given by {earlier}")
-                });
+            (Call::Close, outcome) if possible => {
+                self.possibly_closed = Some(line.start.min(self.possibly_closed.unwrap_or(NEVER)));
+                self.closed = self.closed.or(matches!(outcome, Outcome::Ok(_)).then_some(line));
+            }
+            (Call::Open | Call::OpenNamed { .. }, &Outcome::Ok(Reply::Id(first))) => {
+                self.note_opening(line, first, findings)
             }
             (Call::Seal { stream }, outcome) if possible => {
                 if let Some(stream) = self.streams.get_mut(stream) {
@@ -125,7 +135,25 @@ impl<'a> Tree<'a> {
         }
     }
 
+    fn note_opening(&mut self, line: Line<'a>, first: Id, findings: &mut Findings) {
+        let name_in =
+            |line: Line<'a>| if let Call::OpenNamed { name } = &line.op.call { Some(name) } else { None };
+        let stream = Stream { opened: line, possibly_sealed: NEVER, sealed: None };
+        let (earlier, name) = (self.streams.entry(first).or_insert(stream).opened, name_in(line));
+        let is_own = earlier.number == line.number || name.is_some() && name == name_in(earlier);
+        findings.require(Promise::UniqueIds, is_own, line, || {
+            format!("stream {first} was also given by {earlier}")
+        });
+        if let Some((before, given)) = name.and_then(|name| self.names.insert(name, (line, first))) {
+            let is_same =
+                given == first || self.may_be_replaced_between(before.start.min(line.start), line.end);
+            findings
+                .require(Promise::Names, is_same, line, || format!("got {first}, and {before} gave {given}"));
+        }
+    }
+
     fn note_batch(&mut self, line: Line<'a>, batch: &Batch, possible: bool) {
+        let is_acknowledged = matches!(line.outcome, Outcome::Ok(_)) && !self.may_be_lost(line);
         for (id, &parent) in batch.ids().zip(&batch.parents) {
             let node = self.nodes.entry(id).or_insert_with(|| Node {
                 stream: batch.stream,
@@ -142,7 +170,7 @@ impl<'a> Tree<'a> {
                 if id + 1 == batch.ids().end {
                     node.possibly_last = node.possibly_last.min(line.start);
                 }
-                if let Outcome::Ok(_) = line.outcome {
+                if is_acknowledged {
                     node.acknowledged.get_or_insert(line);
                 }
             }
@@ -167,6 +195,12 @@ impl<'a> Tree<'a> {
         Some(path)
     }
 
+    /// Whether the reply may rest on writes that the store has lost, and so proves nothing.
+    pub fn may_be_lost(&self, line: Line) -> bool {
+        let grace = if matches!(line.call, Call::Append(_) | Call::Open) { 0 } else { CACHE_GRACE };
+        self.lost.iter().any(|lost| lost.start < line.end && line.start < lost.end + grace)
+    }
+
     fn may_be_dropped_between(&self, from: Micros, to: Micros) -> bool {
         self.drops.iter().any(|drop| drop.start < to && drop.end > from)
     }
@@ -177,15 +211,15 @@ impl<'a> Tree<'a> {
         self.creates.iter().any(|(create, _)| create.start < to && follows_a_drop(create.end))
     }
 
-    fn is_dropped_between(&self, from: Micros, to: Micros) -> bool {
+    pub fn is_dropped_between(&self, from: Micros, to: Micros) -> bool {
         self.drops.iter().any(|drop| drop.start > from && drop.end < to)
     }
 
     /// Whether the stream was opened, in a tree that nothing can have dropped by then.
     pub fn stream_lasts_until(&self, stream: Id, time: Micros) -> bool {
-        self.streams
-            .get(&stream)
-            .is_some_and(|stream| !self.may_be_dropped_between(stream.opened.start, time))
+        self.streams.get(&stream).is_some_and(|stream| {
+            !self.may_be_lost(stream.opened) && !self.may_be_dropped_between(stream.opened.start, time)
+        })
     }
 
     pub fn stream_is_dropped_by(&self, stream: Id, time: Micros) -> bool {

@@ -11,6 +11,9 @@ use crate::questions::Answer;
 
 pub fn gather(tree: &mut Tree, findings: &mut Findings) {
     for line in tree.lines.clone() {
+        if tree.may_be_lost(line) {
+            continue;
+        }
         let grace = if matches!(line.call, Call::Append(_)) { 0 } else { READ_GRACE };
         for id in shown(line) {
             let node = tree.nodes.get(&id);
@@ -34,7 +37,8 @@ fn shown(line: Line) -> Vec<Id> {
         (Call::Ask { question, .. }, Outcome::Ok(Reply::Across(answer))) => {
             let named = match answer {
                 Answer::Nodes(nodes) => nodes.runs.iter().map(|(first, count)| first + (count - 1)).collect(),
-                Answer::Counts(counts) => {
+                Answer::Causes(all) => all.causes.iter().map(|cause| cause.example).collect(),
+                Answer::Counts(counts) | Answer::Bugs { counts, .. } => {
                     counts.groups.iter().flat_map(|group| [group.shallowest.1, group.newest]).collect()
                 }
                 Answer::Forks(_) | Answer::Plan { .. } => Vec::new(),

@@ -6,7 +6,7 @@ use super::judge::Judge;
 use super::model::Node;
 use super::promises::{Line, Promise};
 use crate::content::{Event, Id, UNUSED_KIND};
-use crate::history::{Filter, Keys, Page, PathQuery, PathReply, Search};
+use crate::history::{Filter, Format, Keys, Page, PathQuery, PathReply, Search};
 use crate::rows::{Row, stretches};
 
 const DEFAULT_LIMIT: usize = 100;
@@ -28,6 +28,11 @@ fn has_match(filter: &Filter, node: &Node) -> bool {
     node.content.events.iter().any(|event| matches(filter, event))
 }
 
+pub fn is_kept(query: &PathQuery, depth: u32, node: &Node) -> bool {
+    (query.from_depth.unwrap_or(0)..=query.to_depth.unwrap_or(u32::MAX)).contains(&depth)
+        && (!query.matching_only || has_match(&query.filter, node))
+}
+
 fn row(filter: &Filter, keys: Option<Keys>, id: Id, node: &Node) -> Row {
     let events = node.content.events.iter().filter(|event| matches(filter, event));
     Row::new(node.depth, id, Keys::shown(keys, node.content.key.as_deref(), has_match(filter, node)), events)
@@ -38,11 +43,23 @@ impl<'a> Judge<'a> {
         // A path that cannot exist has been reported already.
         let Some(path) = self.tree.path(leaf) else { return };
         self.sighting(line, leaf, line.start, true);
-        let depths = query.from_depth.unwrap_or(0)..=query.to_depth.unwrap_or(u32::MAX);
-        let wanted = |node: &Node| {
-            depths.contains(&node.depth) && (!query.matching_only || has_match(&query.filter, node))
+        let forest = self.forest();
+        let shared = |&held: &Id| {
+            let leads_there =
+                |id| forest.position(held).is_some_and(|at| forest.subtree(Some(id)).contains(&at));
+            let deepest = path.partition_point(|&(id, _)| leads_there(id)).saturating_sub(1);
+            deepest.min(query.to_depth.unwrap_or(u32::MAX) as usize)
         };
-        let kept = path.iter().rev().filter(|(_, node)| wanted(node)).take(query.last.unwrap_or(usize::MAX));
+        // A held path may be ignored while either leaf is in doubt.
+        let is_known = |id| self.must_see(line, id, line.start);
+        let [first, latest] = [true, false].map(|is_sure| {
+            let known = query.held.iter().filter(|&&id| !is_sure || is_known(id) && is_known(leaf));
+            known.map(shared).max().unwrap_or(0)
+        });
+        let begins = reply.stretches.first().map_or(latest, |stretch| stretch.first.depth as usize);
+        let rest = path[begins.clamp(first, latest)..].iter().rev();
+        let kept =
+            rest.filter(|(_, node)| is_kept(query, node.depth, node)).take(query.last.unwrap_or(usize::MAX));
         let mut rows: Vec<_> = kept.map(|&(id, node)| row(&query.filter, query.keys, id, node)).collect();
         rows.reverse();
 
@@ -60,7 +77,7 @@ impl<'a> Judge<'a> {
             && number("rows") == Some(got)
             && reply.headers.get("snapshot").is_some_and(|snapshot| !snapshot.is_empty())
             && ["store-reads", "store-bytes", "store-rounds"].into_iter().all(|name| number(name).is_some());
-        self.findings.require(Promise::PathHeaders, right, line, || {
+        self.findings.require(Promise::PathHeaders, right || line.format == Format::Command, line, || {
             format!("{:?} for {got} rows of a path of {}", reply.headers, path.len())
         });
     }

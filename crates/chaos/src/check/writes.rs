@@ -1,6 +1,7 @@
 //! Whether appends and seals were refused for true reasons. What they saved is checked in `presence`.
 
 use super::judge::Judge;
+use super::model::NEVER;
 use super::promises::{Line, Promise};
 use crate::content::{Batch, Id};
 use crate::history::{Outcome, Refusal, Reply};
@@ -15,8 +16,9 @@ impl Judge<'_> {
         } else if accepted && self.must_see(line, batch.first, line.start) {
             self.findings.require(Promise::Resends, true, line, String::new);
         }
-        // Whether `corrupt` had a cause is for `errors`.
-        let is_final = |refusal: &Refusal| !refusal.retryable && refusal.code != "corrupt";
+        // Whether `corrupt` had a cause is for `errors`, and `closed` is for `closing`.
+        let is_final =
+            |refusal: &Refusal| !refusal.retryable && !["corrupt", "closed"].contains(&&*refusal.code);
         if self.is_correct(line, batch) {
             let refused = line.outcome.refusal().is_some_and(is_final);
             self.findings.require(Promise::NeverRefused, !refused, line, || format!("{:?}", line.outcome));
@@ -25,7 +27,7 @@ impl Judge<'_> {
         match refusal.code.as_str() {
             "conflict" if batch.twist.is_none() => self.conflict(line, batch),
             "sequence_gap" => self.gap(line, batch, refusal),
-            "unknown_parent" => self.unknown_parent(line, batch, refusal),
+            "unknown_parent" | "parent_pending" => self.missing_parent(line, batch, refusal),
             "bad_request" => self.unopened(line, batch.stream),
             _ => {}
         }
@@ -67,13 +69,33 @@ impl Judge<'_> {
     }
 
     /// An earlier node of the same stream is a good parent even while it is in flight.
-    fn unknown_parent(&mut self, line: Line, batch: &Batch, refusal: &Refusal) {
+    fn missing_parent(&mut self, line: Line, batch: &Batch, refusal: &Refusal) {
         let foreign = |id: &Id| !(batch.stream..batch.ids().end).contains(id);
         let parent = refusal.parent.filter(|&id| batch.parents.contains(&Some(id))).filter(foreign);
         self.findings.require(Promise::KnownParents, parent.is_some(), line, || {
             format!("{:?} is not one of the batch's parents in other streams", refusal.parent)
         });
-        parent.into_iter().for_each(|id| self.absent(line, id, line.start));
+        if let Some(parent) = parent {
+            self.absent(line, parent, line.start);
+            self.hand_over(line, batch, parent, refusal);
+        }
+    }
+
+    /// A parent is pending while its stream is open, and unknown only if it can never be saved.
+    fn hand_over(&mut self, line: Line, batch: &Batch, parent: Id, refusal: &Refusal) {
+        let tree = self.tree;
+        let node = tree.nodes.get(&parent).filter(|node| tree.stream_lasts_until(node.stream, line.end));
+        let Some((node, stream)) = node.map(|node| (node, &tree.streams[&node.stream])) else { return };
+        let is_right = match (refusal.code.as_str(), batch.wait_ms) {
+            ("parent_pending", None) => false,
+            ("parent_pending", _) => stream.sealed.is_none_or(|(seal, _)| seal.end > line.start),
+            (_, None) => return,
+            _ => {
+                node.proof.is_none()
+                    && stream.possibly_sealed.min(tree.possibly_closed.unwrap_or(NEVER)) < line.end
+            }
+        };
+        self.findings.require(Promise::HandOvers, is_right, line, || format!("{refusal:?}"));
     }
 
     fn unopened(&mut self, line: Line, stream: Id) {

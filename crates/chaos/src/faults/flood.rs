@@ -14,7 +14,7 @@ const BATCH_NODES: u64 = 16_000;
 
 /// The batches are for a tree that does not exist. So the node has to receive and decode them, but stores nothing.
 pub async fn flood(url: &str, until: Instant) -> anyhow::Result<()> {
-    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build()?;
+    let client = crate::http::plain_client()?;
     let event = json!({"kind": "flood", "time": 0, "body": "x".repeat(64)});
     let node = |id: u64| json!({"id": id.to_string(), "parent": null, "events": [event]});
     let batch = Bytes::from(json!({"nodes": Vec::from_iter((0..BATCH_NODES).map(node))}).to_string());

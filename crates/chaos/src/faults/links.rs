@@ -71,6 +71,7 @@ pub enum Effect {
 #[serde(rename_all = "snake_case")]
 pub enum Delay {
     UntilHealed,
+    Seconds(u32),
     /// A random time, which may outlast the fault.
     UpToSeconds(u32),
 }
@@ -89,6 +90,7 @@ impl Active {
     pub async fn wait(&self, delay: Delay) {
         match delay {
             Delay::UntilHealed => self.healed.cancelled().await,
+            Delay::Seconds(seconds) => sleep(Duration::from_secs(seconds.into())).await,
             Delay::UpToSeconds(most) => sleep(Duration::from_secs(most.into()).mul_f64(rand::random())).await,
         }
     }
@@ -214,6 +216,20 @@ pub fn lasting() -> Vec<(&'static str, Vec<Rule>)> {
         ("the store and peers", isolated),
         ("writes to the store", vec![Rule { requests: Requests::Writes, ..rule(Victims, Store, late) }]),
     ]
+}
+
+/// Each way to cut one node off, with each effect.
+pub fn cuts(rng: &mut StdRng) -> Vec<(&'static str, Vec<Rule>)> {
+    let mut ways = around_victims(rng);
+    ways.retain(|(_, rules)| {
+        !matches!(rules[0].requests, Requests::About(_)) && !matches!(rules[0].effect, Effect::Page(_))
+    });
+    let with = |effect| {
+        let mut ways = ways.clone();
+        ways.iter_mut().flat_map(|(_, rules)| rules).for_each(|rule| rule.effect = effect);
+        ways
+    };
+    [Effect::Swallow, Effect::Reset, Effect::Mute, Effect::Stale(Delay::Seconds(3))].map(with).concat()
 }
 
 fn gateway_status(rng: &mut StdRng) -> u16 {

@@ -2,15 +2,18 @@
 
 mod flood;
 mod links;
+mod losses;
 mod network;
 mod plan;
 mod proxy;
+mod rollback;
 mod senders;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use futures::FutureExt;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rand::SeedableRng;
@@ -19,8 +22,12 @@ use rootline_local::{Cluster, Process, Role, Signal};
 use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::history::{Entry, Fault, Harm, Recorder, Victim};
+use crate::audit::Operator;
+use crate::bucket::Objects;
+use crate::history::{Entry, Fault, Harm, Recorder, SECOND, Victim};
+use crate::http::plain_client;
 pub use links::Rule;
+pub use losses::Loss;
 pub use network::Network;
 pub use plan::Family;
 use plan::{Aim, Planned};
@@ -30,7 +37,7 @@ const POLL: Duration = Duration::from_millis(20);
 const SLOW_PERIOD: Duration = Duration::from_millis(50);
 /// How long a process may take to obey SIGTERM, as docs/deploying.md says.
 const GRACE: Duration = Duration::from_secs(20);
-/// How long the store may take to start again, or to change its faults.
+/// How long the store may take to start again.
 const STORE_PATIENCE: Duration = Duration::from_secs(45);
 
 pub struct Injector {
@@ -41,14 +48,27 @@ pub struct Injector {
     network: Network,
     store_profile: String,
     recorder: Arc<Recorder>,
+    operator: Arc<Operator>,
+    /// The most memory that each process has had.
+    peaks: Mutex<Vec<u64>>,
 }
 
 impl Injector {
-    pub fn new(cluster: Cluster, network: Network, store_profile: String, recorder: Arc<Recorder>) -> Self {
+    pub fn new(cluster: Cluster, network: Network, store_profile: String, operator: Arc<Operator>) -> Self {
         let processes = cluster.processes().to_vec();
         network.senders.set_pids(processes.iter().map(|process| process.pid).collect());
         let suffering = processes.iter().map(|_| Default::default()).collect();
-        Self { cluster: Mutex::new(cluster), processes, suffering, network, store_profile, recorder }
+        let (recorder, peaks) = (operator.recorder.clone(), Mutex::new(vec![0; processes.len()]));
+        Self {
+            cluster: Mutex::new(cluster),
+            processes,
+            suffering,
+            network,
+            store_profile,
+            recorder,
+            operator,
+            peaks,
+        }
     }
 
     /// Returns once the last fault is undone.
@@ -67,11 +87,45 @@ impl Injector {
         Ok(())
     }
 
+    pub async fn lose_copies(&self, run: Duration) -> anyhow::Result<()> {
+        let objects = Objects::at(&self.operator.bucket.endpoint)?;
+        let lost = losses::lose_copies(&objects, Instant::now() + run).await;
+        self.operator.report(!lost.is_empty(), format!("{} copies were deleted: {lost:?}", lost.len()));
+        Ok(())
+    }
+
+    pub async fn record_memory(&self) -> anyhow::Result<()> {
+        let (client, peaks) = (plain_client()?, self.peaks.lock().clone());
+        for (process, peak) in self.processes.iter().zip(peaks).skip(1) {
+            let node = format!("{} {}", process.role.name(), process.url);
+            let budget = async {
+                let metrics =
+                    client.get(format!("{}/metrics", process.url)).send().await.ok()?.text().await.ok()?;
+                metrics
+                    .lines()
+                    .find_map(|line| line.strip_prefix("rootline_memory_budget_bytes ")?.parse().ok())
+            };
+            self.recorder.record(&match budget.await {
+                Some(budget) if process.is_serving().await => Entry::Memory { node, peak, budget },
+                _ => Entry::GaveUp { at: self.recorder.now(), what: format!("{node} does not serve") },
+            });
+        }
+        Ok(())
+    }
+
+    fn note_memory(&self, index: usize) -> Option<()> {
+        let pid = self.cluster.lock().processes()[index].pid;
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+        let kib: u64 = status.split_once("VmHWM:")?.1.split_whitespace().next()?.parse().ok()?;
+        self.peaks.lock().get_mut(index).map(|peak| *peak = (kib << 10).max(*peak))
+    }
+
     /// Records and restarts each process that ends unasked. Returns only on an error.
     pub async fn watch(&self) -> anyhow::Result<()> {
         loop {
             sleep(Duration::from_millis(200)).await;
             for index in 0..self.processes.len() {
+                self.note_memory(index);
                 if let Ok(_unharmed) = self.suffering[index].try_lock() {
                     self.restart_if_crashed(index)?;
                 }
@@ -80,7 +134,7 @@ impl Injector {
     }
 
     async fn strike(&self, began: Instant, fault: Planned) -> anyhow::Result<()> {
-        let Planned { at, lasts, harm, mut victims, aim } = fault;
+        let Planned { at, lasts, harm, mut victims, aim, is_timed } = fault;
         sleep_until(began + at).await;
         let mut held = Vec::new();
         for &victim in &victims {
@@ -104,8 +158,10 @@ impl Injector {
             role: self.processes[index].role.name().into(),
             url: self.processes[index].url.clone(),
         };
+        let seconds = if harm == Harm::Kill && victims.len() == 1 { 3 } else { 5 };
+        let bound = is_timed.then_some(seconds * SECOND);
         let victims = victims.iter().map(name).collect();
-        self.recorder.record(&Entry::Fault(Fault { start, end: self.recorder.now(), harm, victims }));
+        self.recorder.record(&Entry::Fault(Fault { start, end: self.recorder.now(), harm, victims, bound }));
         Ok(())
     }
 
@@ -150,16 +206,34 @@ impl Injector {
                 }
                 Ok(())
             }
+            Harm::Lose(loss) => {
+                let (objects, folder) = (
+                    Objects::at(&self.operator.bucket.endpoint)?,
+                    self.operator.folder_of(&self.operator.tree).await,
+                );
+                let lost = loss.strike(&objects, &folder.unwrap_or_default(), over).await;
+                eprintln!("Lost: {}", lost.unwrap_or_else(|| format!("nothing, for want of {loss:?}")));
+                Ok(())
+            }
+            &Harm::RollBack(ms) => self.roll_back(Duration::from_millis(ms)).await,
             Harm::Overload => flood::flood(&self.processes[victim].url, over).await,
             Harm::Kill | Harm::Terminate | Harm::Skew(_) => {
                 if let Harm::Skew(seconds) = harm {
                     self.cluster.lock().set_env(victim, "ROOTLINE_TEST_CLOCK_ERROR", &seconds.to_string());
                 }
+                let serving = timeout(Duration::from_secs(2), self.processes[victim].is_serving());
+                let must_succeed =
+                    *harm == Harm::Terminate && victim != links::STORE && serving.await == Ok(true);
                 signal(if *harm == Harm::Terminate { Signal::SIGTERM } else { Signal::SIGKILL })?;
                 if timeout(GRACE, self.until_ended(victim)).await.is_err() {
-                    self.report(victim, "ignored SIGTERM");
+                    self.report(victim, "ignored SIGTERM", None);
                     signal(Signal::SIGKILL)?;
                     self.until_ended(victim).await;
+                } else if let status = self.exit_status(victim)
+                    && must_succeed
+                    && status != Some(0)
+                {
+                    self.report(victim, "failed on SIGTERM", status);
                 }
                 sleep_until(over).await;
                 self.restart(victim).await
@@ -205,7 +279,7 @@ impl Injector {
         if self.cluster.lock().is_running(index) {
             return Ok(());
         }
-        self.report(index, "ended by itself");
+        self.report(index, "ended by itself", self.exit_status(index));
         self.respawn(index)
     }
 
@@ -226,18 +300,22 @@ impl Injector {
         self.processes.iter().position(|process| newest.contains(&format!("\"{}\"", process.url)))
     }
 
-    fn report(&self, index: usize, deed: &str) {
+    /// Of a process that has ended. It is given only once.
+    fn exit_status(&self, index: usize) -> Option<i32> {
+        self.cluster.lock().wait(index).now_or_never()?.ok()??.code()
+    }
+
+    fn report(&self, index: usize, deed: &str, status: Option<i32>) {
         let what =
             format!("{} {deed}; see {}", self.processes[index].url, self.cluster.lock().log(index).display());
-        self.recorder.record(&Entry::Crashed { at: self.recorder.now(), what });
+        self.recorder.record(&Entry::Crashed { at: self.recorder.now(), what, status });
     }
 
     async fn set_store_faults(&self, store: usize, mut faults: Value) -> anyhow::Result<()> {
         if faults["profile"].is_null() {
             faults["profile"] = self.store_profile.as_str().into();
         }
-        let client =
-            reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(STORE_PATIENCE).build()?;
+        let client = plain_client()?;
         let reply = client.put(format!("{}/_faults", self.processes[store].url)).json(&faults).send().await;
         reply.and_then(|reply| reply.error_for_status()).map(drop).context("cannot set the store's faults")
     }

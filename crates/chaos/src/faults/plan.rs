@@ -10,6 +10,7 @@ use rootline_local::Role;
 use serde_json::json;
 
 use super::links::{self, Rule, STORE};
+use super::{Loss, rollback};
 use crate::history::Harm;
 
 /// The first fault waits until there is something to lose.
@@ -23,6 +24,8 @@ pub struct Planned {
     /// Indexes of processes, ascending.
     pub victims: Vec<usize>,
     pub aim: Aim,
+    /// Whether appends must resume in time.
+    pub is_timed: bool,
 }
 
 /// Who coordinates is known only when the fault strikes.
@@ -43,6 +46,31 @@ pub enum Family {
     Links,
     /// Freezes and cuts that outlast a member's seat
     Long,
+    /// Only ends of nodes, after which no object may be left over
+    Kills,
+    /// One kill, freeze or restart loop at a time. Appends must resume within 3 or 5 s
+    TimedStops,
+    /// One cut around a node at a time. Appends must resume within 5 s
+    TimedCuts,
+    /// One object is lost for 15 s
+    Losses,
+    /// The store goes back to a copy, under a load that expects that
+    Rollbacks,
+}
+
+impl Family {
+    pub fn is_timed(self) -> bool {
+        matches!(self, Self::TimedStops | Self::TimedCuts)
+    }
+
+    pub fn loses_objects(self) -> bool {
+        matches!(self, Self::Losses | Self::Rollbacks)
+    }
+
+    /// Its faults strike only a cluster that has had time to recover, so no others go on beside them.
+    fn needs_calm(self) -> bool {
+        self.is_timed() || self.loses_objects()
+    }
 }
 
 struct Card {
@@ -62,7 +90,9 @@ pub fn draw(
     rng: &mut StdRng,
 ) -> Vec<Planned> {
     let run_ms = run.as_millis() as u64;
-    let mut lane_free = vec![WARM_UP_MS; lanes];
+    let needs_calm = families.iter().any(|family| family.needs_calm());
+    let (lanes, calm_ms) = if needs_calm { (lanes.min(1), 4_000) } else { (lanes, 0) };
+    let mut lane_free = vec![WARM_UP_MS + calm_ms; lanes];
     let mut process_free = vec![0; roles.len()];
     let (mut deck, mut plan) = (Vec::new(), Vec::new());
     while let Some(lane) = lane_free.iter_mut().min().filter(|free| **free < run_ms) {
@@ -78,7 +108,7 @@ pub fn draw(
         };
         let Card { family, harm, victims, aim } = deck.remove(card);
         let lasts = length_ms(family, &harm, roles[victims[0]], rng).min(run_ms - at);
-        *lane = at + lasts + rng.random_range(1_000..3_000);
+        *lane = at + lasts + calm_ms + rng.random_range(1_000..3_000);
         victims.iter().for_each(|&victim| process_free[victim] = *lane);
         plan.push(Planned {
             at: Duration::from_millis(at),
@@ -86,6 +116,7 @@ pub fn draw(
             harm,
             victims,
             aim,
+            is_timed: family.is_timed(),
         });
     }
     plan
@@ -101,6 +132,13 @@ fn shuffled_deck(roles: &[Role], families: &[Family], rng: &mut StdRng) -> Vec<C
             Family::Groups => groups(roles, rng),
             Family::Links => on_links(roles, rng),
             Family::Long => long(roles, rng),
+            Family::Kills => kills(roles, rng),
+            Family::TimedStops => timed_stops(roles, rng),
+            Family::TimedCuts => around_an_owner(links::cuts(rng), 3, roles, rng),
+            Family::Losses => Loss::ALL.map(Harm::Lose).map(of_the_store).into(),
+            Family::Rollbacks => {
+                [300, 1_500, 3_000, 6_000, 14_000, 20_000].map(Harm::RollBack).map(of_the_store).into()
+            }
         };
         deck.extend(cards.into_iter().map(|(harm, victims, aim)| Card { family, harm, victims, aim }));
     }
@@ -170,6 +208,62 @@ fn long(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>, Aim)> {
     cards
 }
 
+/// One in `odds` strikes the coordinator instead.
+fn around_an_owner(
+    faults: Vec<(&str, Vec<Rule>)>,
+    odds: u32,
+    roles: &[Role],
+    rng: &mut StdRng,
+) -> Vec<(Harm, Vec<usize>, Aim)> {
+    let card = |fault| {
+        let aim = if rng.random_ratio(1, odds) { Aim::CoordinatorInstead } else { Aim::Victims };
+        (link_fault(fault), one_of_each(&[Role::Ingest], roles, rng), aim)
+    };
+    faults.into_iter().map(card).collect()
+}
+
+/// Ascending.
+fn one_of_each(wanted: &[Role], roles: &[Role], rng: &mut StdRng) -> Vec<usize> {
+    let mut nodes =
+        Vec::from_iter(wanted.iter().filter_map(|&role| with_role(roles, role).choose(rng).copied()));
+    nodes.sort();
+    nodes
+}
+
+fn kills(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>, Aim)> {
+    let mut cards = groups(roles, rng);
+    cards.retain(|(harm, ..)| *harm != Harm::Freeze);
+    for harm in [Harm::Kill, Harm::Terminate, Harm::RestartLoop] {
+        let victims = [
+            one_of_each(&[Role::Compact], roles, rng),
+            some_nodes(roles, 1, rng),
+            some_nodes(roles, roles.len(), rng),
+        ];
+        cards.extend(victims.map(|victims| (harm.clone(), victims, Aim::Victims)));
+    }
+    cards
+}
+
+fn timed_stops(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>, Aim)> {
+    let (owner, several) = (&[Role::Ingest][..], &[Role::Ingest, Role::Query, Role::Compact][..]);
+    let aims = [
+        (owner, Aim::Victims),
+        (owner, Aim::CoordinatorInstead),
+        (owner, Aim::CoordinatorToo),
+        (several, Aim::CoordinatorToo),
+    ];
+    let mut cards = Vec::new();
+    for (harm, aims) in [(Harm::Kill, &aims[..]), (Harm::Freeze, &aims[..]), (Harm::RestartLoop, &aims[..2])]
+    {
+        cards.extend(aims.iter().map(|&(wanted, aim)| (harm.clone(), one_of_each(wanted, roles, rng), aim)));
+    }
+    cards
+}
+
+fn of_the_store(harm: Harm) -> (Harm, Vec<usize>, Aim) {
+    (harm, vec![STORE], Aim::Victims)
+}
+
 fn link_fault((name, rules): (&str, Vec<Rule>)) -> Harm {
     Harm::Links { name: name.into(), rules }
 }
@@ -215,6 +309,11 @@ fn basic(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
 fn length_ms(family: Family, harm: &Harm, role: Role, rng: &mut StdRng) -> u64 {
     let range = match (harm, role, rng.random_range(0..4)) {
         _ if family == Family::Long => 65_000..75_000,
+        _ if family == Family::TimedStops => return 8_000,
+        _ if family == Family::TimedCuts => return 10_000,
+        _ if family == Family::Kills => 0..4_000,
+        (Harm::Lose(_), _, _) => return 15_000,
+        (Harm::RollBack(ms), _, _) => return ms + 2 * rollback::UNNOTICED.as_millis() as u64,
         (Harm::Links { .. }, _, _) => 1_000..18_000,
         (Harm::Store(faults), _, 0 | 1) if faults.get("hold").is_some() => 20_000..28_000,
         (Harm::Store(faults), _, 0 | 1) if faults.get("links").is_some() => 10_000..20_000,

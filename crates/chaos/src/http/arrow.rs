@@ -29,7 +29,7 @@ fn try_encode(nodes: &[NewNode], format: Format) -> Result<Vec<u8>, ArrowError> 
     let compression = match format {
         Format::ArrowLz4 => Some(CompressionType::LZ4_FRAME),
         Format::ArrowZstd => Some(CompressionType::ZSTD),
-        Format::Arrow | Format::Json => None,
+        _ => None,
     };
     let mut columns: Vec<(_, ArrayRef)> = vec![
         ("id", Arc::new(UInt64Array::from_iter_values(nodes.iter().map(|node| node.id)))),
@@ -75,24 +75,49 @@ pub fn decode_rows(body: &[u8], has_parents: bool) -> anyhow::Result<Vec<(Row, O
         let depths: &UInt32Array = column(&table, "depth")?;
         let ids: &UInt64Array = column(&table, "id")?;
         let parents: Option<&UInt64Array> = has_parents.then(|| column(&table, "parent")).transpose()?;
-        let keys: &StringArray = column(&table, "key")?;
-        let lists: &ListArray = column(&table, "events")?;
-        let items = lists.values().as_any().downcast_ref().context("events are not structs")?;
-        let kinds: &StringArray = column(items, "kind")?;
-        let times: &Int64Array = column(items, "time")?;
-        let bodies: &BinaryArray = column(items, "body")?;
-        let event = |at: usize| Event {
-            kind: kinds.value(at).into(),
-            time: times.is_valid(at).then(|| times.value(at)),
-            body: bodies.value(at).into(),
-        };
-        for (row, (key, span)) in keys.iter().zip(lists.offsets().windows(2)).enumerate() {
-            let events: Vec<_> = (span[0] as usize..span[1] as usize).map(event).collect();
+        for (row, (key, events)) in contents(&table)?.enumerate() {
             let parent = parents.filter(|parents| parents.is_valid(row)).map(|parents| parents.value(row));
             rows.push((Row::new(depths.value(row), ids.value(row), key, &events), parent));
         }
     }
     Ok(rows)
+}
+
+/// Each row is a run of nodes, of which only the last has a key or events.
+pub fn decode_compact(body: &[u8]) -> anyhow::Result<Vec<Row>> {
+    let mut rows = Vec::new();
+    for batch in StreamReader::try_new(body, None)? {
+        let table = StructArray::from(batch?);
+        let (gaps, lengths): (&UInt32Array, &UInt32Array) =
+            (column(&table, "gap")?, column(&table, "nodes")?);
+        let jumps: &Int64Array = column(&table, "jump")?;
+        let (mut depth, mut id): (u32, Id) = (0, 0);
+        for (row, (key, events)) in contents(&table)?.enumerate() {
+            (depth, id) = (depth + gaps.value(row), id.wrapping_add_signed(jumps.value(row)));
+            for is_last in (0..lengths.value(row)).rev().map(|left| left == 0) {
+                rows.push(Row::new(depth, id, key.filter(|_| is_last), events.iter().filter(|_| is_last)));
+                (depth, id) = (depth + 1, id + 1);
+            }
+        }
+    }
+    Ok(rows)
+}
+
+/// Each row's key and events.
+fn contents(table: &StructArray) -> anyhow::Result<impl Iterator<Item = (Option<&str>, Vec<Event>)>> {
+    let keys: &StringArray = column(table, "key")?;
+    let lists: &ListArray = column(table, "events")?;
+    let items = lists.values().as_any().downcast_ref().context("events are not structs")?;
+    let kinds: &StringArray = column(items, "kind")?;
+    let times: &Int64Array = column(items, "time")?;
+    let bodies: &BinaryArray = column(items, "body")?;
+    let event = |at: usize| Event {
+        kind: kinds.value(at).into(),
+        time: times.is_valid(at).then(|| times.value(at)),
+        body: bodies.value(at).into(),
+    };
+    let events = move |span: &[i32]| (span[0] as usize..span[1] as usize).map(event).collect();
+    Ok(keys.iter().zip(lists.offsets().windows(2).map(events)))
 }
 
 fn column<'a, T: 'static>(table: &'a StructArray, name: &str) -> anyhow::Result<&'a T> {

@@ -1,6 +1,7 @@
 //! The contract's JSON bodies. Reading is strict: an id must be a decimal string, and a body that is
 //! UTF-8 must come as text.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use anyhow::{bail, ensure};
@@ -11,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::content::{Event, Id, NewNode};
 use crate::history::{Call, Page, Refusal, Reply};
-use crate::questions::{self, Answer, Counts, Fork, Group, Question};
+use crate::questions::{self, Answer, Cause, Causes, Counts, Fork, Group, Question};
 use crate::rows::Row;
 
 pub fn encode(nodes: &[NewNode]) -> Vec<u8> {
@@ -110,10 +111,14 @@ pub fn decode_page(body: &[u8]) -> anyhow::Result<Page> {
 /// The 200 reply to any call but a path.
 pub fn decode_reply(call: &Call, body: &[u8]) -> anyhow::Result<Reply> {
     Ok(match call {
-        Call::Create { .. } | Call::Drop | Call::Append(_) => Reply::Done,
+        Call::Create { .. } | Call::Drop | Call::Close | Call::Append(_) => Reply::Done,
         Call::List => Reply::Trees(field(body, "trees")?),
         Call::Describe => Reply::Totals(from_slice(body)?),
-        Call::Open => Reply::Id(field::<Decimal>(body, "first_id")?.0),
+        Call::Open | Call::OpenNamed { .. } => {
+            let Decimal(first) = field(body, "first_id")?;
+            ensure!(first >= 1 << 42, "the first id is below 2^42");
+            Reply::Id(first)
+        }
         Call::Seal { .. } => Reply::Id(field::<Decimal>(body, "next_id")?.0),
         Call::Key { .. } => Reply::Ids(field::<Vec<Decimal>>(body, "ids")?.iter().map(|id| id.0).collect()),
         Call::Search(_) | Call::Path { .. } => Reply::Page(decode_page(body)?),
@@ -140,6 +145,8 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
     }
     #[derive(Deserialize)]
     struct JsonBug {
+        signature: String,
+        text: String,
         count: u64,
         shallowest: Decimal,
         shallowest_depth: u32,
@@ -154,15 +161,19 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
     }
     Ok(match *question {
         Question::Counts { by_body, .. } => {
+            let mut order = Vec::new();
             let group = |JsonGroup { event, count, shallowest, shallowest_depth, newest }| {
                 let (kind, shallowest) = (event.kind.clone(), (shallowest_depth, shallowest.0));
-                let body = by_body.then(|| event.decode()).transpose()?.map(|event| xxh3_64(&event.body));
+                let body = by_body.then(|| event.decode()).transpose()?.map(|event| event.body);
+                order.push((Reverse(count), kind.clone(), body.clone()));
+                let body = body.as_deref().map(xxh3_64);
                 Ok(Group { kind, body, count, shallowest, newest: newest.0 })
             };
             let groups = field::<Vec<JsonGroup>>(body, "groups")?
                 .into_iter()
                 .map(group)
                 .collect::<anyhow::Result<_>>()?;
+            ensure!(order.is_sorted(), "the groups are not in order");
             Answer::Counts(Counts {
                 total: field(body, "total")?,
                 total_groups: field(body, "total_groups")?,
@@ -184,11 +195,29 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
             let (total, groups) = (field(body, "total")?, Vec::from_iter(all));
             Answer::Counts(Counts { total, total_groups: groups.len() as u64, groups })
         }
+        Question::Signatures => {
+            let bugs: Vec<JsonBug> = field(body, "bugs")?;
+            let groups = Vec::from_iter(bugs.iter().map(|bug| Group {
+                kind: "crash".into(),
+                body: Some(xxh3_64(bug.text.as_bytes())),
+                count: bug.count,
+                shallowest: (bug.shallowest_depth, bug.shallowest.0),
+                newest: bug.newest.0,
+            }));
+            let counts =
+                Counts { total: field(body, "total")?, total_groups: field(body, "total_bugs")?, groups };
+            Answer::Bugs { counts, names: bugs.into_iter().map(|bug| (bug.signature, bug.text)).collect() }
+        }
+        Question::Causes { .. } => Answer::Causes(decode_causes(body)?),
         Question::Outcomes { .. } => {
             let fork = |JsonFork { depth, id, counts }| Fork { depth, id: id.0, counts };
             Answer::Forks(field::<Vec<JsonFork>>(body, "forks")?.into_iter().map(fork).collect())
         }
-        Question::Plan { .. } => Answer::Plan { nodes: field(body, "nodes")?, parts: field(body, "parts")? },
+        Question::Plan { .. } => Answer::Plan {
+            nodes: field(body, "nodes")?,
+            parts: field(body, "parts")?,
+            since: field(body, "since")?,
+        },
         _ => {
             let Nodes { nodes, cursor, since, .. } = from_slice(body)?;
             let rows = nodes.into_iter().map(Node::decode).collect::<anyhow::Result<Vec<_>>>()?;
@@ -197,7 +226,34 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
     })
 }
 
-pub fn decode_refusal(status: u16, retry_after_header: bool, body: &[u8]) -> anyhow::Result<Refusal> {
+fn decode_causes(body: &[u8]) -> anyhow::Result<Causes> {
+    #[derive(Deserialize)]
+    struct JsonCause {
+        events: Vec<String>,
+        crashes: usize,
+        example: Decimal,
+        example_depth: u32,
+        example_events: Vec<Earlier>,
+    }
+    #[derive(Deserialize)]
+    struct Earlier {
+        depth: u32,
+        id: Decimal,
+        body: String,
+    }
+    let cause = |JsonCause { events, crashes, example, example_depth, example_events }| {
+        let example_events = example_events.into_iter().map(|it| (it.depth, it.id.0, it.body)).collect();
+        Cause { events, crashes, example: example.0, example_depth, example_events }
+    };
+    Ok(Causes {
+        total: field(body, "total")?,
+        sampled: field(body, "sampled")?,
+        unexplained: field(body, "unexplained")?,
+        causes: field::<Vec<JsonCause>>(body, "causes")?.into_iter().map(cause).collect(),
+    })
+}
+
+pub fn decode_refusal(status: u16, retry_after_s: Option<u64>, body: &[u8]) -> anyhow::Result<Refusal> {
     #[derive(Deserialize)]
     struct Error {
         code: String,
@@ -209,6 +265,7 @@ pub fn decode_refusal(status: u16, retry_after_header: bool, body: &[u8]) -> any
     }
     let Error { code, message, retryable, retry_after_ms, next_id, parent } = field(body, "error")?;
     let (next_id, parent) = (next_id.map(|id| id.0), parent.map(|id| id.0));
+    let retry_after_header = retry_after_ms.is_some_and(|ms| retry_after_s == Some(ms.div_ceil(1000)));
     Ok(Refusal { status, code, message, retryable, retry_after_header, retry_after_ms, next_id, parent })
 }
 

@@ -1,6 +1,8 @@
 //! Raw HTTP to the cluster, with every attempt recorded. It shares no code with the project's client.
 
 mod arrow;
+mod command;
+mod drain;
 mod json;
 mod request;
 
@@ -15,7 +17,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use reqwest::StatusCode;
-use reqwest::header::{CONTENT_TYPE, HeaderMap, RETRY_AFTER};
+use reqwest::header::{CONTENT_TYPE, HeaderMap};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
@@ -25,6 +27,7 @@ use crate::content::Id;
 use crate::history::{Call, Entry, Format, Micros, Op, Outcome, PathReply, Problem, Recorder, Reply};
 use crate::questions::{Answer, Nodes};
 use crate::rows::stretches;
+pub use arrow::encode as encode_arrow;
 
 /// Longer than any freeze, so that what a thawed node says to an old request is on the record.
 pub const TIMEOUT: Duration = Duration::from_secs(40);
@@ -33,8 +36,17 @@ const APPEND_PATIENCE: Duration = Duration::from_secs(1);
 const OTHER_PATIENCE: Duration = Duration::from_secs(4);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
+/// For calls that are not recorded, to local processes.
+pub fn plain_client() -> reqwest::Result<reqwest::Client> {
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(TIMEOUT).build()
+}
+
 fn media_type(format: Format) -> &'static str {
-    if format == Format::Json { "application/json" } else { "application/vnd.apache.arrow.stream" }
+    match format {
+        Format::Json => "application/json",
+        Format::Compact => "application/vnd.rootline.compact-path",
+        _ => "application/vnd.apache.arrow.stream",
+    }
 }
 
 #[derive(Clone)]
@@ -47,6 +59,10 @@ pub struct Request {
 impl Request {
     pub fn json(tree: &str, call: Call) -> Self {
         Self { tree: tree.into(), call, format: Format::Json }
+    }
+
+    fn patience(&self) -> Duration {
+        if self.stream().is_some() { APPEND_PATIENCE } else { OTHER_PATIENCE }
     }
 
     fn stream(&self) -> Option<(String, Id)> {
@@ -139,21 +155,26 @@ impl Api {
 
     /// Tries node after node until one gives a reply (`Ok`) or a final refusal (`Err`).
     pub async fn insist(self: &Arc<Self>, request: Request) -> Result<Reply, Outcome> {
-        self.insist_from(self.choose_node(&request), request, 1).await
+        self.insist_from(self.choose_node(&request), request.patience(), request, 1).await
     }
 
     /// Like `insist`, but on one node only.
     pub async fn insist_on(self: &Arc<Self>, node: usize, request: Request) -> Result<Reply, Outcome> {
-        self.insist_from(node, request, 0).await
+        self.insist_from(node, request.patience(), request, 0).await
+    }
+
+    /// Like `insist`, but waits only so long for a silent node.
+    pub async fn hurry(self: &Arc<Self>, request: Request, patience: Duration) -> Result<Reply, Outcome> {
+        self.insist_from(self.choose_node(&request), patience, request, 1).await
     }
 
     async fn insist_from(
         self: &Arc<Self>,
         mut node: usize,
+        patience: Duration,
         request: Request,
         step: usize,
     ) -> Result<Reply, Outcome> {
-        let patience = if request.stream().is_some() { APPEND_PATIENCE } else { OTHER_PATIENCE };
         let first_try = Some(self.start_time());
         let mut attempts = FuturesUnordered::new();
         let mut next_attempt = Instant::now();
@@ -201,17 +222,20 @@ impl Api {
         if let Some(token) = &self.token {
             http = http.bearer_auth(token);
         }
+        let http = http.timeout(timeout).build();
+        let is_get = http.as_ref().is_ok_and(|http| http.method() == "GET");
         let start = self.start_time();
         let received = async {
-            let response = http.timeout(timeout).send().await?;
+            let response = self.client.execute(http?).await?;
             reqwest::Result::Ok((response.status(), response.headers().clone(), response.bytes().await?))
         };
         let received = received.await;
         let end = self.end_time();
+        let receipt = received.as_ref().ok().and_then(|(_, headers, _)| header(headers, "rootline-receipt"));
         let outcome = match received {
             Ok((status, headers, body)) => {
                 self.note_route(&request, &headers);
-                interpret(&request, status, &headers, &body).unwrap_or_else(|error| {
+                interpret(&request, is_get, status, &headers, &body).unwrap_or_else(|error| {
                     let opening = String::from_utf8_lossy(&body[..body.len().min(200)]);
                     Outcome::Unknown(Problem::Malformed(format!("{status}: {error:#}: {opening:?}")))
                 })
@@ -231,6 +255,7 @@ impl Api {
             format,
             call,
             outcome: outcome.clone(),
+            receipt,
         }));
         outcome
     }
@@ -245,14 +270,21 @@ impl Api {
     }
 }
 
+fn header<T: std::str::FromStr>(headers: &HeaderMap, name: &str) -> Option<T> {
+    headers.get(name)?.to_str().ok()?.parse().ok()
+}
+
 fn interpret(
     request: &Request,
+    is_get: bool,
     status: StatusCode,
     headers: &HeaderMap,
     body: &[u8],
 ) -> anyhow::Result<Outcome> {
+    ensure!(headers.contains_key("rootline-request-id"), "no request id");
+    ensure!(!is_get || header(headers, "cache-control") == Some("no-store".to_owned()), "it may be cached");
     if status != StatusCode::OK {
-        let refusal = json::decode_refusal(status.as_u16(), headers.contains_key(RETRY_AFTER), body)?;
+        let refusal = json::decode_refusal(status.as_u16(), header(headers, "retry-after"), body)?;
         let in_doubt = refusal.retryable || status.is_server_error();
         let outcome = if in_doubt { Outcome::Unknown } else { Outcome::Failed };
         return Ok(outcome(Problem::Refused(refusal)));
@@ -266,10 +298,10 @@ fn interpret(
     }
     let content_type = headers.get(CONTENT_TYPE).map_or(Ok(""), |value| value.to_str())?;
     ensure!(content_type.starts_with(media_type(request.format)), "Content-Type is {content_type:?}");
-    let rows = if request.format == Format::Json {
-        json::decode_page(body)?.rows
-    } else {
-        arrow::decode_rows(body, false)?.into_iter().map(|(row, _)| row).collect()
+    let rows = match request.format {
+        Format::Json => json::decode_page(body)?.rows,
+        Format::Compact => arrow::decode_compact(body)?,
+        _ => arrow::decode_rows(body, false)?.into_iter().map(|(row, _)| row).collect(),
     };
     let ours = headers.iter().filter_map(|(name, value)| {
         Some((name.as_str().strip_prefix("rootline-")?.into(), value.to_str().ok()?.into()))

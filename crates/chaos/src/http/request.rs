@@ -6,32 +6,34 @@ use reqwest::{Client, Method, RequestBuilder};
 
 use super::{arrow, json, media_type};
 use crate::content::Content;
-use crate::history::{Call, Filter, Format, Keys};
+use crate::history::{Call, Filter, Format, Keys, PathQuery};
 use crate::questions::{Question, Selection};
 
 pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format) -> RequestBuilder {
     let at = |method, rest: String| client.request(method, format!("{url}/v1/trees/{tree}{rest}"));
     let query = Query::default();
     match call {
+        Call::Create { partitions: 1 } => at(Method::PUT, String::new()),
         Call::Create { partitions } => at(Method::PUT, format!("?partitions={partitions}")),
         Call::Drop => at(Method::DELETE, String::new()),
+        Call::Close => at(Method::POST, "/close".into()),
         Call::List => client.get(format!("{url}/v1/trees")),
         Call::Describe => at(Method::GET, String::new()),
         Call::Open => at(Method::POST, "/streams".into()),
+        Call::OpenNamed { name } => at(Method::POST, format!("/streams?name={name}")),
         Call::Seal { stream } => at(Method::POST, format!("/streams/{stream}/seal")),
         Call::Append(batch) => {
             let nodes = batch.nodes(tree);
             let body =
                 if format == Format::Json { json::encode(&nodes) } else { arrow::encode(&nodes, format) };
-            at(Method::POST, "/nodes".into()).header(CONTENT_TYPE, media_type(format)).body(body)
+            let route = format!("/nodes{}", query.text("wait_for_parents_ms", batch.wait_ms).0);
+            at(Method::POST, route).header(CONTENT_TYPE, media_type(format)).body(body)
         }
         Call::Path { leaf, query: path } => {
-            let query = (query.filter(&path.filter).text("nodes", path.matching_only.then_some("matching")))
-                .text("from_depth", path.from_depth)
-                .text("to_depth", path.to_depth)
-                .text("last", path.last)
-                .text("keys", path.keys.map(Keys::name));
-            at(Method::GET, format!("/nodes/{leaf}/path{}", query.0)).header(ACCEPT, media_type(format))
+            let request = at(Method::GET, format!("/nodes/{leaf}/path{}", query.path(path).0));
+            let held = Vec::from_iter(path.held.iter().map(u64::to_string)).join(",");
+            let request = if held.is_empty() { request } else { request.header("rootline-held", held) };
+            request.header(ACCEPT, media_type(format))
         }
         Call::Key { key } => at(Method::GET, format!("/keys{}", query.text("key", Some(key)).0)),
         Call::Search(search) => {
@@ -62,19 +64,18 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
                     get("/counts", query.filter(filter).selection(selection))
                 }
                 Question::Bugs { kind } => get("/bugs", query.text("kinds", Some(kind))),
+                Question::Signatures => get("/bugs", query),
+                Question::Causes { signature, .. } => get(&format!("/bugs/{signature}/causes"), query),
                 Question::Outcomes { leaf, filter, selection } => {
                     get(&format!("/nodes/{leaf}/outcomes"), query.filter(filter).selection(selection))
                 }
-                Question::Paths { leaves, by_keys, filter, keys } => {
+                Question::Paths { leaves, by_keys, query: path } => {
                     let name =
                         |&leaf| if *by_keys { Content::of(tree, leaf).key } else { Some(leaf.to_string()) };
                     let (field, names) =
                         (if *by_keys { "keys" } else { "ids" }, Vec::from_iter(leaves.iter().map(name)));
-                    at(
-                        Method::POST,
-                        format!("/paths{}", query.filter(filter).text("keys", keys.map(Keys::name)).0),
-                    )
-                    .json(&serde_json::json!({field: names}))
+                    at(Method::POST, format!("/paths{}", query.path(path).0))
+                        .json(&serde_json::json!({field: names}))
                 }
                 Question::Export { under } => get("/export", query.text("under", *under)),
                 Question::Plan { under } => get("/export/plan", query.text("under", *under)),
@@ -109,6 +110,14 @@ impl Query {
             .text("regex", filter.starts.as_ref().map(|words| format!("^({})", words.join("|"))))
             .text("from_time", filter.from_time)
             .text("to_time", filter.to_time)
+    }
+
+    fn path(self, path: &PathQuery) -> Self {
+        (self.filter(&path.filter).text("nodes", path.matching_only.then_some("matching")))
+            .text("from_depth", path.from_depth)
+            .text("to_depth", path.to_depth)
+            .text("last", path.last)
+            .text("keys", path.keys.map(Keys::name))
     }
 
     fn selection(self, selection: &Selection) -> Self {

@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use crate::content::Id;
+use crate::history::Call;
 
 /// The longest piece that a writer adds to each trunk at once. The first changes writer every few nodes.
 pub const TRUNK_STEPS: [usize; 4] = [4, 15, 40, 120];
@@ -30,6 +31,7 @@ pub struct Board {
 #[derive(Default)]
 pub struct Notes {
     pub streams: Vec<Id>,
+    pub named_openings: Vec<Call>,
     /// A sample of the acknowledged nodes.
     pub saved: Vec<Place>,
     /// The first and last node of batches, noted as they are sent.
@@ -38,6 +40,8 @@ pub struct Notes {
     pub abandoned: Vec<Place>,
     /// Nodes of a dropped tree of the same name.
     pub ghosts: Vec<Place>,
+    /// Of the trunks that were grown before the load began.
+    pub deep_tips: Vec<Place>,
     pub trunks: [Option<Place>; TRUNK_STEPS.len()],
 }
 
@@ -68,6 +72,7 @@ impl Notes {
             2..=4 => recent(&self.sent, rng),
             5..=7 => recent(&self.abandoned, rng),
             8..=11 => self.trunks.choose(rng).copied().flatten(),
+            12 if !self.deep_tips.is_empty() => self.deep_tips.choose(rng).copied(),
             _ => self.any_saved(rng),
         };
         known.unwrap_or_else(|| Place { id: rng.random(), depth: 0 })

@@ -5,13 +5,13 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::Client;
-use super::board::Board;
 use super::stream::Stream;
-use crate::history::{Call, Outcome};
+use crate::history::{Call, Filter, Outcome};
 use crate::http::TIMEOUT;
+use crate::questions::{Answer, Paging, Question};
 
 pub const FIRST_PARTITIONS: u16 = 3;
-const GROWTH: [u16; 3] = [4, 7, 10];
+const GROWTH: [u16; 8] = [4, 7, 10, 11, 14, 17, 20, 24];
 /// Just past the time for which a dropped tree may still be read.
 const READS_END: Duration = Duration::from_millis(10_100);
 
@@ -29,16 +29,16 @@ impl Client {
     pub async fn drop_and_recreate(mut self, label: char) {
         let prefix = self.board.tree.clone();
         for name in 0.. {
-            self.board = Board::new(format!("{prefix}-{label}{name}"), Vec::new());
-            let mut stalled = Vec::new();
+            self.turn_to(format!("{prefix}-{label}{name}"), Vec::new());
+            let (mut stalled, mut token) = (Vec::new(), None);
             let mut drops_were_sure = true;
             loop {
                 if self.stop.is_cancelled() {
                     return;
                 }
-                let sure = self.live_and_die(&mut stalled).await;
+                let sure = self.live_and_die(&mut stalled, &mut token).await;
                 let ghosts = self.board.notes.lock().saved.clone();
-                self.board = Board::new(self.board.tree.clone(), ghosts);
+                self.turn_to(self.board.tree.clone(), ghosts);
                 if !drops_were_sure {
                     break;
                 }
@@ -48,11 +48,12 @@ impl Client {
     }
 
     /// Creates the tree, lets clients loose on it and drops it. Says whether the first drop got through.
-    async fn live_and_die(&mut self, stalled: &mut Vec<Stream>) -> bool {
+    async fn live_and_die(&mut self, stalled: &mut Vec<Stream>, token: &mut Option<Paging>) -> bool {
         let partitions = self.rng.random_range(1..=3);
         self.api.insist(self.request(Call::Create { partitions })).await.ok();
         self.wake(stalled).await;
         stalled.clear();
+        *token = self.renew_token(token.take()).await;
         let stop = self.stop.child_token();
         let mut helper = || Client { stop: stop.clone(), ..self.fork() };
         let clients =
@@ -78,6 +79,17 @@ impl Client {
         stop.cancel();
         super::join(clients).await;
         sure
+    }
+
+    /// Tries the token of the name's last tree, and takes one of this.
+    async fn renew_token(&mut self, old: Option<Paging>) -> Option<Paging> {
+        let search = Question::Search { filter: Filter::default(), selection: Default::default() };
+        if let Some(old) = old {
+            self.answer(search.clone(), old).await;
+        }
+        let (start, now) = (self.api.start_time(), Paging { since: Some("now".into()), ..Paging::default() });
+        let Answer::Nodes(nodes) = self.answer(search, now).await? else { return None };
+        Some(Paging { since: nodes.since, given: Some(start..self.api.end_time()), ..Paging::default() })
     }
 
     /// Writers that slept through the drop send their saved nodes again, and new ones.

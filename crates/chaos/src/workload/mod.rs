@@ -2,25 +2,35 @@
 
 mod board;
 mod brancher;
+mod fleet;
+mod follower;
+mod greed;
 mod lifecycle;
+mod plain;
 mod readback;
 mod reader;
+mod relay;
 mod stream;
 mod surveyor;
+mod triage;
 mod writer;
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use crate::history::Call;
+use crate::faults::Family;
+use crate::history::{Call, Entry};
 use crate::http::{Api, Request};
-use board::Board;
+use board::{Board, Place};
 pub use readback::CopyReader;
+
+const PROBES: usize = 16;
 
 #[derive(clap::Args, Clone, Debug)]
 pub struct Load {
@@ -36,9 +46,24 @@ pub struct Load {
     /// Gives one node in a thousand an event of up to 4 MiB, which compresses well
     #[arg(long)]
     pub large_events: bool,
-    /// Clients that ask the questions across the main tree. As many follow a search in it
+    /// Clients that ask the questions across the main tree
     #[arg(long, default_value_t = 2)]
     surveyors: usize,
+    /// Clients that hand lineages from stream to stream, without waiting for acknowledgements
+    #[arg(long, default_value_t = 2)]
+    relays: usize,
+    /// Light trees beside the main one. Each is soon dropped, closed or left, and another takes its place
+    #[arg(long, default_value_t = 8)]
+    trees: usize,
+    /// Batches of 4.5 MiB in each life of a further tree
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    heavy: usize,
+    /// Grows three trunks to this depth before the load begins
+    #[arg(long, default_value_t = 0, default_value_if("overload", "true", "70000"), value_name = "N")]
+    pub depth: u32,
+    /// Adds 240 greedy callers. With `--overlap 0`, each refusal must come within 2 s
+    #[arg(long, conflicts_with = "url")]
+    pub overload: bool,
     /// A client's average pause between calls; 0 is as fast as the cluster answers
     #[arg(long, default_value_t = 100, value_name = "MS")]
     pause_ms: u64,
@@ -50,13 +75,21 @@ pub struct Workload {
 }
 
 impl Workload {
-    pub async fn start(api: Arc<Api>, tree: String, load: &Load, seed: u64) -> anyhow::Result<Self> {
+    pub async fn start(
+        api: Arc<Api>,
+        tree: String,
+        load: &Load,
+        faults: &[Family],
+        seed: u64,
+    ) -> anyhow::Result<Self> {
         let mut main = Client {
             api,
             board: Board::new(tree, Vec::new()),
+            side_boards: Arc::default(),
             rng: StdRng::seed_from_u64(seed),
             stop: CancellationToken::new(),
             pause_ms: load.pause_ms,
+            dawdling: Duration::ZERO,
         };
         let create = main.api.insist(main.request(Call::Create { partitions: lifecycle::FIRST_PARTITIONS }));
         match tokio::time::timeout(crate::http::TIMEOUT, create).await {
@@ -64,13 +97,39 @@ impl Workload {
             Ok(Err(outcome)) => anyhow::bail!("cannot create a tree: {:?}", outcome.problem()),
             Err(_) => anyhow::bail!("cannot create a tree: no node answers; the history has each attempt"),
         }
+        if faults.contains(&Family::Rollbacks) {
+            let mut clients =
+                Vec::from_iter((0..load.writers).map(|_| tokio::spawn(main.fork().write_warily())));
+            clients.extend((0..load.readers).map(|_| tokio::spawn(main.fork().read_warily())));
+            return Ok(Self { main, clients });
+        }
+        if load.depth > 0 || load.overload {
+            main.grow_deep_trunks(load.depth.max(1)).await;
+        }
         let mut clients = vec![tokio::spawn(main.fork().grow())];
         clients.extend(['a', 'b'].map(|label| tokio::spawn(main.fork().drop_and_recreate(label))));
         clients.extend((0..load.writers).map(|_| tokio::spawn(main.fork().write())));
         clients.extend((0..load.readers).map(|_| tokio::spawn(main.fork().read())));
         clients.extend((0..load.branchers).map(|_| tokio::spawn(main.fork().branch())));
         clients.extend((0..load.surveyors).map(|_| tokio::spawn(main.fork().survey())));
-        clients.extend((0..load.surveyors).map(|number| tokio::spawn(main.fork().follow(number))));
+        if load.surveyors > 0 {
+            clients.extend((0..follower::FOLLOWERS).map(|number| tokio::spawn(main.fork().follow(number))));
+            clients.push(tokio::spawn(main.fork().dawdle()));
+        }
+        clients.extend((load.readers > 0).then(|| tokio::spawn(main.fork().read_by_command())));
+        clients.extend((load.heavy > 0).then(|| tokio::spawn(main.fork().run_heavy_trees(load.heavy))));
+        clients.extend((0..load.relays).map(|_| tokio::spawn(main.fork().relay())));
+        clients.extend((0..load.trees).map(|lane| tokio::spawn(main.fork().run_light_trees(lane))));
+        clients.push(tokio::spawn(main.fork().run_campaign()));
+        if faults.iter().any(|family| family.is_timed()) {
+            main.api.insist(main.request(Call::Create { partitions: 8 })).await.ok();
+            clients.extend((0..PROBES).map(|_| tokio::spawn(main.fork().probe())));
+        }
+        if load.overload {
+            main.api.recorder.record(&Entry::Overloaded { at: main.api.recorder.now() });
+            clients.extend((0..greed::ASKERS).map(|_| tokio::spawn(main.fork().ask_greedily())));
+            clients.extend((0..greed::APPENDERS).map(|_| tokio::spawn(main.fork().append_greedily())));
+        }
         Ok(Self { main, clients })
     }
 
@@ -87,15 +146,20 @@ impl Workload {
 
     pub async fn read_back(mut self) {
         self.main.read_back().await;
+        self.main.read_side_trees_back().await;
     }
 }
 
 struct Client {
     api: Arc<Api>,
     board: Arc<Board>,
+    /// One for each life of each tree but the main one.
+    side_boards: Arc<Mutex<Vec<Arc<Board>>>>,
     rng: StdRng,
     stop: CancellationToken,
     pause_ms: u64,
+    /// How long it keeps an answer's first cursor, or a plan, before it goes on.
+    dawdling: Duration,
 }
 
 impl Client {
@@ -105,10 +169,17 @@ impl Client {
         Self {
             api: self.api.clone(),
             board: self.board.clone(),
+            side_boards: self.side_boards.clone(),
             rng,
             stop: self.stop.clone(),
             pause_ms: self.pause_ms,
+            dawdling: self.dawdling,
         }
+    }
+
+    fn turn_to(&mut self, tree: String, ghosts: Vec<Place>) {
+        self.board = Board::new(tree, ghosts);
+        self.side_boards.lock().push(self.board.clone());
     }
 
     fn request(&self, call: Call) -> Request {

@@ -8,7 +8,7 @@ use rand::seq::IndexedRandom;
 
 use super::Client;
 use super::surveyor::SORTS;
-use crate::history::{Call, Filter, PathQuery};
+use crate::history::{Call, Filter, PathQuery, Reply};
 use crate::http::{Api, Request};
 
 const AT_ONCE: usize = 24;
@@ -67,6 +67,22 @@ impl Client {
             async move { client.survey_once(sort, true).await }
         };
         join_all((0..SORTS).map(survey)).await;
+    }
+
+    /// Seals and reads every other tree that is left. A create that was delayed may have brought back one that was dropped.
+    pub async fn read_side_trees_back(&mut self) {
+        let Ok(Reply::Trees(names)) = self.api.insist(self.request(Call::List)).await else { return };
+        let mut boards = self.side_boards.lock().clone();
+        boards.retain(|board| names.contains(&board.tree));
+        let read = |client: Client| async move {
+            let streams = client.board.notes.lock().streams.clone();
+            let seals = streams.into_iter().map(|stream| client.request(Call::Seal { stream }));
+            client.insist_on_all(seals.collect()).await;
+            client.api.insist(client.request(Call::Describe)).await.ok();
+            client.search(Filter::default(), Some(PAGE), usize::MAX).await;
+        };
+        let clients = boards.into_iter().map(|board| Client { board, ..self.fork() });
+        stream::iter(clients).for_each_concurrent(AT_ONCE, read).await;
     }
 
     async fn insist_on_all(&self, requests: Vec<Request>) {

@@ -42,6 +42,19 @@ impl Client {
         }
     }
 
+    pub async fn read_by_command(mut self) {
+        while self.rest(Duration::from_millis(300)).await {
+            let Some(leaf) = self.board.notes.lock().any_saved(&mut self.rng) else { continue };
+            let Call::Path { query, .. } = self.path_request(leaf).call else { continue };
+            let filter = Filter { kinds: query.filter.kinds, ..Filter::default() };
+            let query = PathQuery { filter, keys: None, held: Vec::new(), ..query };
+            self.api
+                .path_by_command(&self.board.tree, leaf.id, query)
+                .await
+                .expect("this program can be run");
+        }
+    }
+
     /// Asks for the node's path or key, without waiting for the answer.
     pub fn ask_about(&mut self, place: Place) {
         let request =
@@ -73,11 +86,11 @@ impl Client {
         self.request(Call::Key { key })
     }
 
-    pub fn path_request(&mut self, leaf: Place) -> Request {
-        let mut query = PathQuery { filter: self.any_filter(), ..PathQuery::default() };
+    pub fn any_narrowing(&mut self, depth: u32) -> PathQuery {
+        let mut query = PathQuery::default();
         let rng = &mut self.rng;
         if rng.random_bool(0.6) {
-            let mut depths = [(); 2].map(|()| rng.random_range(0..=leaf.depth + 2));
+            let mut depths = [(); 2].map(|()| rng.random_range(0..=depth + 2));
             depths.sort();
             query.matching_only = rng.random();
             query.from_depth = rng.random_ratio(1, 3).then_some(depths[0]);
@@ -85,7 +98,17 @@ impl Client {
             query.last = [None, None, None, Some(1), Some(20), Some(700)][rng.random_range(0..6)];
         }
         query.keys = Keys::CHOICES[rng.random_range(0..Keys::CHOICES.len())];
-        let format = if rng.random() { Format::Json } else { Format::Arrow };
+        query
+    }
+
+    pub fn path_request(&mut self, leaf: Place) -> Request {
+        let mut query = PathQuery { filter: self.any_filter(), ..self.any_narrowing(leaf.depth) };
+        let rng = &mut self.rng;
+        if rng.random_ratio(1, 6) {
+            let notes = self.board.notes.lock();
+            query.held = Vec::from_iter((0..3).filter_map(|_| Some(notes.any_saved(rng)?.id)));
+        }
+        let format = [Format::Json, Format::Arrow, Format::Compact][rng.random_range(0..3)];
         Request { format, ..self.request(Call::Path { leaf: leaf.id, query }) }
     }
 

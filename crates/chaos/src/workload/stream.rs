@@ -37,7 +37,7 @@ impl Stream {
     pub fn cut(&self, ids: Range<Id>) -> Batch {
         let parents =
             self.parents[(ids.start - self.first) as usize..(ids.end - self.first) as usize].to_vec();
-        Batch { stream: self.first, first: ids.start, parents, twist: None }
+        Batch { stream: self.first, first: ids.start, parents, twist: None, wait_ms: None }
     }
 
     pub fn push(&mut self, parent: Option<Place>) -> Place {

@@ -1,13 +1,14 @@
-//! A surveyor asks the questions across the tree, and a follower follows one search from the tree's beginning.
+//! A surveyor asks the questions across the tree.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
-use rand::seq::IndexedRandom;
+use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::Client;
 use crate::content::{Content, Id, KINDS, UNUSED_KIND};
-use crate::history::{Call, Entry, Filter, Format, Keys, Micros, Op, Outcome, PathQuery, Reply};
+use crate::history::{Call, Entry, Filter, Format, Micros, Op, Outcome, PathQuery, Reply};
 use crate::http::{Request, TIMEOUT};
 use crate::questions::{Answer, Nodes, Paging, Question, Selection};
 
@@ -15,6 +16,8 @@ use crate::questions::{Answer, Nodes, Paging, Question, Selection};
 const PATIENCE: Duration = Duration::from_millis(500);
 /// The sorts of question that [`Client::survey_once`] asks. Exports are the last two.
 pub const SORTS: u32 = 9;
+pub const SEARCH: u32 = 1;
+pub const COUNTS: u32 = 2;
 /// An export of the whole tree is as heavy as the rest of the load.
 const WHOLE_EXPORT_ODDS: u32 = 12;
 
@@ -40,12 +43,13 @@ impl Client {
                     self.gather(Question::Children { parent: subject, filter }, limit, None, None).await,
                 );
             }
-            1 => {
+            SEARCH => {
+                let limit = if self.dawdling.is_zero() { 300 } else { 7 };
                 return drop(
-                    self.gather(Question::Search { filter: rare, selection }, 300, None, None).await,
+                    self.gather(Question::Search { filter: rare, selection }, limit, None, None).await,
                 );
             }
-            2 => {
+            COUNTS => {
                 let by_body = self.rng.random();
                 let limit = if by_body { Some(40) } else { self.rng.random_ratio(1, 4).then_some(1) };
                 Question::Counts { filter: rare, selection, by_body, limit }
@@ -53,12 +57,12 @@ impl Client {
             3 => Question::Outcomes { leaf: subject, filter: rare, selection },
             4 => {
                 let mut leaves: Vec<_> =
-                    (0..self.rng.random_range(0..4)).map(|_| self.any_node(true)).collect();
+                    (0..[0, 1, 2, 3, 40][self.rng.random_range(0..5)]).map(|_| self.any_node(true)).collect();
                 leaves.push(subject);
                 let keyed: Option<Vec<_>> = leaves.iter().map(|&leaf| self.keyed_near(leaf)).collect();
                 let keyed = keyed.filter(|_| self.rng.random_ratio(1, 3));
-                let keys = Keys::CHOICES[self.rng.random_range(0..Keys::CHOICES.len())];
-                Question::Paths { by_keys: keyed.is_some(), leaves: keyed.unwrap_or(leaves), filter, keys }
+                let query = PathQuery { filter, ..self.any_narrowing(2_000) };
+                Question::Paths { by_keys: keyed.is_some(), leaves: keyed.unwrap_or(leaves), query }
             }
             5 => {
                 let query = PathQuery { filter, matching_only: self.rng.random(), ..PathQuery::default() };
@@ -66,33 +70,13 @@ impl Client {
             }
             6 => Question::Bugs { kind: KINDS[self.rng.random_range(3..KINDS.len())].into() },
             7 => Question::Export { under },
-            _ => return self.export_in_parts(under).await.unwrap_or_default(),
+            _ => return drop(self.export_in_parts(under, None).await),
         };
         let request = self.ask(question, Paging::default());
         self.ask_once(request, is_last).await;
     }
 
-    /// Goes on until one whole search has begun after the workload was told to stop.
-    pub async fn follow(mut self, follower: usize) {
-        let [.., fault, crash] = KINDS;
-        let filter = Filter { kinds: names(&[fault, crash]), ..Filter::default() };
-        let preceded_by = names(&[fault]).filter(|_| follower % 2 == 1);
-        let selection =
-            Selection { within: preceded_by.is_some().then_some(60), preceded_by, ..Selection::default() };
-        let (question, mut since) = (Question::Search { filter, selection }, None);
-        while !self.api.give_up.is_cancelled() {
-            let (is_last, limit) = (self.stop.is_cancelled(), self.rng.random_range(5..200));
-            if let Some(found) = self.gather(question.clone(), limit, since.clone(), Some(follower)).await {
-                since = found.since;
-            }
-            if is_last {
-                return;
-            }
-            self.pause().await;
-        }
-    }
-
-    fn ask(&mut self, question: Question, paging: Paging) -> Request {
+    pub fn ask(&mut self, question: Question, paging: Paging) -> Request {
         let format =
             if question.is_streamed() && self.rng.random_ratio(2, 3) { Format::Arrow } else { Format::Json };
         Request { format, ..self.request(Call::Ask { question, paging }) }
@@ -106,42 +90,49 @@ impl Client {
         }
     }
 
-    async fn answer(&mut self, question: Question, paging: Paging) -> Option<Answer> {
+    pub async fn answer(&mut self, question: Question, paging: Paging) -> Option<Answer> {
         let request = self.ask(question, paging);
         let Ok(Reply::Across(answer)) = self.api.insist(request).await else { return None };
         Some(answer)
     }
 
-    /// Takes each page from whichever node gives it.
-    async fn gather(
+    /// Takes each page from whichever node gives it. The first one decides the snapshot.
+    pub async fn gather(
         &mut self,
         question: Question,
         limit: usize,
         since: Option<String>,
         follower: Option<usize>,
     ) -> Option<Nodes> {
-        let (start, mut all) = (self.api.start_time(), Nodes::default());
+        let (mut taken, mut all) = (self.api.start_time()..0, Nodes::default());
         for page in 0.. {
             // Pages grow, so that a long answer ends.
             let limit = Some(10_000.min(limit << (page / 2).min(14)));
-            let paging = Paging { limit, cursor: all.cursor.clone(), since: since.clone() };
+            let paging = Paging { limit, cursor: all.cursor.clone(), since: since.clone(), given: None };
             let Answer::Nodes(nodes) = self.answer(question.clone(), paging).await? else { return None };
             all.extend(nodes);
+            if page == 0 {
+                taken.end = self.api.end_time();
+            }
             if all.cursor.is_none() {
                 break;
+            } else if page == 0 {
+                self.rest(self.dawdling).await;
             }
         }
-        self.record_gathered(start, question, follower, all.clone());
+        let from_now = since.as_deref() == Some("now");
+        self.record_gathered(taken, Call::Gathered { question, follower, from_now }, all.clone());
         Some(all)
     }
 
-    async fn export_in_parts(&mut self, under: Option<Id>) -> Option<()> {
+    /// Gives the token from which a search goes on.
+    pub async fn export_in_parts(&mut self, under: Option<Id>, follower: Option<usize>) -> Option<String> {
         let start = self.api.start_time();
-        let Answer::Plan { nodes, parts } = self.answer(Question::Plan { under }, Paging::default()).await?
-        else {
-            return None;
-        };
-        let mut all = Nodes { planned: nodes, ..Nodes::default() };
+        let plan = self.answer(Question::Plan { under }, Paging::default()).await?;
+        let Answer::Plan { nodes, mut parts, since } = plan else { return None };
+        let (taken, mut all) = (start..self.api.end_time(), Nodes { planned: nodes, ..Nodes::default() });
+        parts.shuffle(&mut self.rng);
+        self.rest(self.dawdling).await;
         for part in parts {
             let Answer::Nodes(nodes) = self.answer(Question::Part { under, part }, Paging::default()).await?
             else {
@@ -149,24 +140,26 @@ impl Client {
             };
             all.extend(nodes);
         }
-        self.record_gathered(start, Question::Export { under }, None, all);
-        Some(())
+        let call = Call::Gathered { question: Question::Export { under }, follower, from_now: false };
+        self.record_gathered(taken, call, all);
+        Some(since)
     }
 
-    fn record_gathered(&self, start: Micros, question: Question, follower: Option<usize>, nodes: Nodes) {
+    fn record_gathered(&self, Range { start, end }: Range<Micros>, call: Call, nodes: Nodes) {
         self.api.recorder.record(&Entry::Op(Op {
             start,
-            end: self.api.end_time(),
+            end,
             first_try: None,
             url: "several".into(),
             tree: self.board.tree.clone(),
             format: Format::Json,
-            call: Call::Gathered { question, follower },
+            call,
             outcome: Outcome::Ok(Reply::Across(Answer::Nodes(nodes))),
+            receipt: None,
         }));
     }
 
-    fn any_node(&mut self, is_saved: bool) -> Id {
+    pub fn any_node(&mut self, is_saved: bool) -> Id {
         let notes = self.board.notes.lock();
         let saved = notes.any_saved(&mut self.rng).filter(|_| is_saved);
         saved.unwrap_or_else(|| notes.any_subject(&mut self.rng)).id
@@ -199,7 +192,7 @@ impl Client {
         Filter { kinds, ..self.any_wide_filter() }
     }
 
-    fn any_selection(&mut self, is_saved: bool) -> Selection {
+    pub fn any_selection(&mut self, is_saved: bool) -> Selection {
         let under = self.rng.random_ratio(1, 3).then(|| self.any_node(is_saved));
         let ([_, metric, odd, fault, crash], rng) = (KINDS, &mut self.rng);
         let choices: [&[&str]; 4] = [&[fault], &[crash], &[odd, fault], &[metric]];
@@ -216,6 +209,6 @@ impl Client {
     }
 }
 
-fn names(names: &[&str]) -> Option<Vec<String>> {
+pub fn names(names: &[&str]) -> Option<Vec<String>> {
     Some(names.iter().map(|&name| name.into()).collect())
 }

@@ -22,7 +22,9 @@ const FORMATS: [Format; 5] = [Format::Json, Format::Json, Format::Arrow, Format:
 impl Client {
     pub async fn write(mut self) {
         while !self.stop.is_cancelled() {
-            if let Some(mut stream) = self.open().await {
+            let opened =
+                if self.rng.random_ratio(1, 6) { self.open_named().await } else { self.open().await };
+            if let Some(mut stream) = opened {
                 self.use_up(&mut stream).await;
             }
             self.pause().await;
@@ -30,7 +32,22 @@ impl Client {
     }
 
     pub async fn open(&self) -> Option<Stream> {
-        let Ok(Reply::Id(first)) = self.api.insist(self.request(Call::Open)).await else { return None };
+        self.open_with(Call::Open).await
+    }
+
+    /// Three jobs ask for a new name at once, and a fourth for an old one.
+    async fn open_named(&mut self) -> Option<Stream> {
+        let new = Call::OpenNamed { name: format!("job-{:x}", self.rng.random::<u64>()) };
+        let old = self.board.notes.lock().named_openings.choose(&mut self.rng).cloned();
+        for call in [new.clone(), new.clone()].into_iter().chain(old) {
+            self.api.send(self.request(call), TIMEOUT);
+        }
+        self.board.notes.lock().named_openings.push(new.clone());
+        self.open_with(new).await
+    }
+
+    async fn open_with(&self, call: Call) -> Option<Stream> {
+        let Ok(Reply::Id(first)) = self.api.insist(self.request(call)).await else { return None };
         self.board.notes.lock().streams.push(first);
         Some(Stream::new(first))
     }
@@ -198,9 +215,9 @@ impl Client {
         self.deliver(unopened.cut(unopened.first..unopened.next_id())).await;
     }
 
-    /// Sends a batch until it has an answer, which is for the checker to judge.
-    pub async fn deliver(&mut self, batch: Batch) {
+    /// Sends a batch until it has an answer, which is for the checker to judge. Says whether it was acknowledged.
+    pub async fn deliver(&mut self, batch: Batch) -> bool {
         let request = self.append(batch);
-        self.api.insist(request).await.ok();
+        self.api.insist(request).await.is_ok()
     }
 }

@@ -21,11 +21,11 @@ fn parent(id: Id) -> Option<Id> {
     }
 }
 
-fn ok(answer: Answer) -> Outcome {
+pub fn ok(answer: Answer) -> Outcome {
     Outcome::Ok(Reply::Across(answer))
 }
 
-fn ask(question: Question) -> Call {
+pub fn ask(question: Question) -> Call {
     Call::Ask { question, paging: Paging::default() }
 }
 
@@ -35,7 +35,7 @@ fn nodes(mut ids: Vec<Id>, kind: Option<&str>, change: fn(&mut Vec<Id>)) -> Node
 }
 
 fn gathered(s: &mut Story, question: Question, follower: Option<usize>, nodes: Nodes) -> &mut Story {
-    s.call(Call::Gathered { question, follower }, ok(Answer::Nodes(nodes)))
+    s.call(Call::Gathered { question, follower, from_now: false }, ok(Answer::Nodes(nodes)))
 }
 
 pub fn children(s: &mut Story, change: fn(&mut Vec<Id>)) -> &mut Story {
@@ -48,8 +48,7 @@ pub fn children(s: &mut Story, change: fn(&mut Vec<Id>)) -> &mut Story {
 }
 
 pub fn union(s: &mut Story, change: fn(&mut Vec<Id>)) -> &mut Story {
-    let question =
-        Question::Paths { leaves: vec![105, 201], by_keys: false, filter: Filter::default(), keys: None };
+    let question = Question::Paths { leaves: vec![105, 201], by_keys: false, query: Default::default() };
     s.call(
         ask(question),
         ok(Answer::Nodes(nodes(vec![100, 101, 102, 103, 200, 201, 104, 105], None, change))),
@@ -87,6 +86,44 @@ pub fn follow(s: &mut Story, change: fn(&mut Vec<Id>)) -> &mut Story {
     gathered(s, question(), Some(0), nodes(with_logs(&mut opening_ids()), Some("log"), |_| {}));
     s.call(chain(110..120, Some(109)), DONE);
     gathered(s, question(), Some(0), nodes(with_logs(&mut (110..120)), Some("log"), change))
+}
+
+/// An export of the opening, and of these nodes of a batch in doubt.
+pub fn export_in_doubt(s: &mut Story, more: impl IntoIterator<Item = Id>) -> &mut Story {
+    s.call(chain(110..115, Some(109)), timed_out());
+    gathered(
+        s,
+        Question::Export { under: None },
+        None,
+        nodes(opening_ids().chain(more).collect(), None, |_| {}),
+    )
+}
+
+/// Counts the logs of the opening, and those of a batch in doubt up to this id.
+pub fn counts_in_doubt<const END: Id>(s: &mut Story) -> &mut Story {
+    counts(s.call(chain(110..130, Some(109)), timed_out()), |all| {
+        all.total += (110..END).map(logs_of).sum::<u64>();
+        all.groups[0].count = all.total;
+    })
+}
+
+/// A follower starts from now, and gets the logs of these nodes after an append.
+pub fn follow_from_now(s: &mut Story, ids: std::ops::Range<Id>) -> &mut Story {
+    let question = || Question::Search { filter: logs(), selection: Selection::default() };
+    let start = Call::Gathered { question: question(), follower: Some(0), from_now: true };
+    s.call(start, ok(Answer::Nodes(nodes(Vec::new(), None, |_| {})))).call(chain(110..120, Some(109)), DONE);
+    gathered(s, question(), Some(0), nodes(ids.filter(|&id| logs_of(id) > 0).collect(), Some("log"), |_| {}))
+}
+
+/// A token from the opening's time is taken or refused.
+pub fn old_token(s: &mut Story, is_taken: bool) -> &mut Story {
+    let question = Question::Search { filter: logs(), selection: Selection::default() };
+    let paging = Paging { since: Some("s".into()), given: Some(4000..4500), ..Paging::default() };
+    let empty = ok(Answer::Nodes(nodes(Vec::new(), None, |_| {})));
+    s.call(
+        Call::Ask { question, paging },
+        if is_taken { empty } else { refused(refusal(400, "bad_request")) },
+    )
 }
 
 pub fn an_old_log() -> Id {

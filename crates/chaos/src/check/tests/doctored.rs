@@ -1,12 +1,13 @@
 //! One lie at a time, each with the promise that must catch it.
 
 use super::story::*;
-use super::{across, findings};
+use super::{across, findings, triage};
 use crate::check::Promise::{self, *};
 use crate::check::check;
 use crate::content::UNUSED_KIND;
+use crate::faults::Loss;
 use crate::history::{
-    Call, Entry, Filter, Keys, Outcome, PathQuery, Problem, Refusal, Reply, SECOND, Totals,
+    Call, Entry, Filter, Harm, Keys, Outcome, PathQuery, Problem, Refusal, Reply, SECOND, Totals,
 };
 use crate::rows::Row;
 
@@ -14,15 +15,6 @@ type Plot = fn(&mut Story) -> &mut Story;
 
 fn ok(reply: Reply) -> Outcome {
     Outcome::Ok(reply)
-}
-
-/// 110..115 is sent, and gets no reply.
-fn in_doubt(s: &mut Story) -> &mut Story {
-    s.call(chain(110..115, Some(109)), timed_out())
-}
-
-fn recreated(s: &mut Story) -> &mut Story {
-    s.call(Call::Drop, DONE).call(Call::Create { partitions: 1 }, DONE)
 }
 
 fn path_with(s: &mut Story, change: fn(&mut Vec<Row>)) -> &mut Story {
@@ -46,6 +38,13 @@ fn totals_with(s: &mut Story, change: fn(&mut Totals)) -> &mut Story {
     let mut totals = opening_totals();
     change(&mut totals);
     s.call(Call::Describe, ok(Reply::Totals(totals)))
+}
+
+/// Changes that of the last call.
+fn receipt_says<'a>(s: &'a mut Story, receipt: &str) -> &'a mut Story {
+    let Some(Entry::Op(last)) = s.entries.last_mut() else { panic!("no call") };
+    last.receipt = Some(receipt.into());
+    s
 }
 
 const LIES: &[(Promise, &str, Plot)] = &[
@@ -201,8 +200,66 @@ const LIES: &[(Promise, &str, Plot)] = &[
         s.call(Call::Drop, DONE).call(Call::Create { partitions: 1 }, DONE).first_page().refused_page()
     }),
     (Errors, "malformed", |s| s.call(path(109), Outcome::Unknown(Problem::Malformed("cut".into())))),
+    (HandOvers, "refused while its stream is open", |s| {
+        in_doubt(s).call(handed_over(205..206, 114), unknown_parent(114))
+    }),
+    (HandOvers, "pending for ever", |s| {
+        in_doubt(s).call(Call::Seal { stream: 100 }, id(110)).call(handed_over(205..206, 114), pending(114))
+    }),
+    (HandOvers, "pending unasked", |s| in_doubt(s).call(chain(205..206, Some(114)), pending(114))),
+    (Fresh, "a saved parent is pending", |s| s.call(handed_over(205..206, 109), pending(109))),
+    (OnceSeen, "a child is saved before its parent", |s| {
+        in_doubt(s).call(handed_over(205..206, 114), DONE).call(Call::Seal { stream: 100 }, id(110))
+    }),
+    (Names, "two streams", |s| s.call(open_named(), id(300)).call(open_named(), id(400))),
+    (UniqueIds, "a name gets a writer's stream", |s| s.call(open_named(), id(200))),
+    (Receipts, "other ids", |s| receipt_says(s, "t a1 200 204")),
+    (Receipts, "another incarnation", |s| receipt_says(s, "t b2 200 205")),
+    (Closes, "a later append", |s| s.call(Call::Close, DONE).call(chain(110..111, Some(109)), DONE)),
+    (Closes, "a later stream", |s| s.call(Call::Close, DONE).call(Call::Open, id(300))),
+    (Closes, "a batch lands late", |s| {
+        totals_with(in_doubt(s).call(Call::Close, DONE), |_| {}).call(path(114), whole(100..115))
+    }),
+    (Closes, "an open tree", |s| s.call(chain(110..111, Some(109)), closed())),
+    (Closes, "a saved batch", |s| s.call(Call::Close, DONE).call(chain(105..108, Some(104)), closed())),
+    (Bugs, "a crash of another bug", |s| {
+        triage::bugs(s, |bugs| (bugs[0].count, bugs[2].count) = (bugs[0].count + 1, bugs[2].count - 1))
+    }),
+    (Bugs, "another text", |s| triage::bugs(s, |bugs| bugs[0].body = Some(7))),
+    (Causes, "stale", |s| {
+        triage::causes(s, |all| (all.total, all.sampled, all.causes[0].crashes) = (31, 31, 31))
+    }),
+    (Causes, "silent", |s| triage::causes(s, |all| (all.unexplained, all.causes) = (all.total, Vec::new()))),
+    (Causes, "one fault of two", |s| triage::causes(s, |all| all.causes[0].events.truncate(1))),
+    (Causes, "a fault off the path", |s| triage::causes(s, |all| all.causes[0].example_events[0].1 += 16)),
+    (Exports, "half a batch", |s| across::export_in_doubt(s, 110..112)),
+    (Counts, "half a batch", across::counts_in_doubt::<120>),
+    (Follows, "from now, and an old node", |s| across::follow_from_now(s, 100..120)),
+    (Fresh, "from now, and not a new node", |s| across::follow_from_now(s, 110..110)),
+    (Follows, "a dropped tree's token", |s| across::old_token(recreated(s), true)),
+    (Follows, "a good token", |s| across::old_token(s, false)),
+    (Refusals, "late", |s| s.shed(3 * SECOND, true)),
+    (Refusals, "none", |s| s.note(Entry::Overloaded { at: 0 })),
+    (Errors, "no Retry-After for the greedy", |s| s.shed(SECOND, false)),
+    (Memory, "half too much", |s| s.note(Entry::Memory { node: "query".into(), peak: 150, budget: 100 })),
+    (Takeovers, "slow", |s| s.fault(Harm::Kill).probe(4 * SECOND)),
+    (Errors, "a lost file of the levels", |s| {
+        s.fault(Harm::Lose(Loss::Levels)).call(path(109), refused(refusal(500, "corrupt")))
+    }),
+    (Errors, "corrupt for good", |s| {
+        s.fault(Harm::Lose(Loss::Data)).wait(20 * SECOND).call(path(109), refused(refusal(500, "corrupt")))
+    }),
+    (Fresh, "a lost file hides a node", |s| s.fault(Harm::Lose(Loss::Data)).call(path(109), unknown_node())),
+    (NoCrashes, "a lost witness causes a panic", |s| s.fault(Harm::Lose(Loss::Witness)).exit(101)),
+    (Fresh, "the copy's node is lost too", |s| s.go_back().call(path(109), unknown_node())),
+    (OnceSeen, "a child of a lost node", |s| {
+        s.go_back().call(chain(205..206, Some(114)), DONE).call(path(114), unknown_node())
+    }),
+    (OnceSeen, "a lost node stays in a cache", |s| {
+        s.go_back().wait(10 * SECOND).call(path(114), whole(100..115)).call(path(114), unknown_node())
+    }),
     (Resumes, "never answers", |s| s.note(Entry::GaveUp { at: 1, what: "append".into() })),
-    (NoCrashes, "panic", |s| s.note(Entry::Crashed { at: 1, what: "ingest".into() })),
+    (NoCrashes, "panic", |s| s.note(Entry::Crashed { at: 1, what: "ingest".into(), status: Some(1) })),
 ];
 
 #[test]

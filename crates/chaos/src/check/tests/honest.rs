@@ -1,9 +1,10 @@
 //! Histories that look suspicious and are allowed.
 
 use super::story::*;
-use super::{across, findings};
+use super::{across, findings, triage};
 use crate::content::Content;
-use crate::history::{Call, Filter, Outcome, PathQuery, Reply, SECOND};
+use crate::faults::Loss;
+use crate::history::{Call, Filter, Harm, Outcome, PathQuery, Reply, SECOND};
 
 #[track_caller]
 fn allowed(plot: impl FnOnce(&mut Story) -> &mut Story) {
@@ -52,7 +53,7 @@ fn last_counts_what_the_other_narrowings_leave() {
         from_depth: Some(1),
         to_depth: Some(7),
         last: Some(2),
-        keys: None,
+        ..PathQuery::default()
     };
     let reply = path_reply(10, &rows[rows.len() - 2..]);
     allowed(|s| s.call(Call::Path { leaf: 109, query }, Outcome::Ok(Reply::Path(reply))));
@@ -95,6 +96,66 @@ fn refusals_with_a_cause() {
             .call(Call::Seal { stream: 100 }, id(110))
             .call(chain(108..112, Some(107)), conflict())
     });
+}
+
+#[test]
+fn a_hand_over_waits_until_its_parent_is_saved_or_sealed_out() {
+    allowed(|s| {
+        in_doubt(s).call(handed_over(205..206, 114), pending(114)).call(handed_over(205..206, 114), DONE)
+    });
+    allowed(|s| {
+        in_doubt(s)
+            .call(Call::Seal { stream: 100 }, id(110))
+            .call(handed_over(205..206, 114), unknown_parent(114))
+    });
+}
+
+#[test]
+fn a_name_keeps_its_stream_while_its_tree_lives() {
+    allowed(|s| {
+        recreated(s.call(open_named(), id(300)).call(open_named(), id(300))).call(open_named(), id(400))
+    });
+}
+
+#[test]
+fn a_closed_tree_takes_only_what_it_has() {
+    allowed(|s| {
+        s.call(Call::Close, DONE)
+            .call(chain(105..108, Some(104)), DONE)
+            .call(chain(108..112, Some(107)), closed())
+    });
+}
+
+#[test]
+fn right_bugs_and_causes() {
+    allowed(|s| triage::bugs(s, |_| {}));
+    allowed(|s| triage::causes(s, |_| {}));
+}
+
+#[test]
+fn a_snapshot_may_have_a_whole_batch_in_doubt() {
+    allowed(|s| across::export_in_doubt(s, 110..115));
+    allowed(across::counts_in_doubt::<130>);
+}
+
+#[test]
+fn tokens_start_where_they_were_given_and_end_with_their_tree() {
+    allowed(|s| across::follow_from_now(s, 110..120));
+    allowed(|s| across::old_token(recreated(across::old_token(s, true)), false));
+}
+
+#[test]
+fn refusals_and_takeovers_in_time() {
+    allowed(|s| s.shed(SECOND, true));
+    allowed(|s| s.fault(Harm::Kill).probe(2 * SECOND));
+}
+
+#[test]
+fn a_loss_may_give_corrupt_and_stop_nodes() {
+    allowed(|s| {
+        s.fault(Harm::Lose(Loss::Manifest)).call(path(109), refused(refusal(500, "corrupt"))).exit(1)
+    });
+    allowed(|s| s.go_back().call(path(114), whole(100..115)).call(path(114), unknown_node()));
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod across;
 mod doctored;
 mod honest;
 mod story;
+mod triage;
 
 use super::{Findings, check};
 use story::Story;

@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use crate::content::{Batch, Content, Id, Twist};
 use crate::history::{
-    Call, Entry, Filter, Format, Micros, Op, Outcome, Page, PathQuery, PathReply, Problem, Refusal, Reply,
-    Search, Totals,
+    Call, Entry, Fault, Filter, Format, Harm, Micros, Op, Outcome, Page, PathQuery, PathReply, Problem,
+    Refusal, Reply, SECOND, Search, Totals,
 };
 use crate::rows::{Row, stretches};
 
@@ -16,6 +16,8 @@ pub const DONE: Outcome = Outcome::Ok(Reply::Done);
 pub struct Story {
     pub entries: Vec<Entry>,
     pub now: Micros,
+    /// Follows [`TREE`] in the name of the tree that the next calls are for.
+    pub suffix: &'static str,
 }
 
 impl Story {
@@ -30,17 +32,24 @@ impl Story {
 
     pub fn call(&mut self, call: Call, outcome: Outcome) -> &mut Self {
         let (start, end) = (self.now + 1, self.now + 1000);
-        let (url, tree) = ("http://node".into(), TREE.into());
+        let (url, tree) = ("http://node".into(), format!("{TREE}{}", self.suffix));
         self.now = end;
+        let ids = match (&call, &outcome) {
+            (Call::Append(batch), _) => batch.ids(),
+            (&Call::Seal { stream }, &Outcome::Ok(Reply::Id(next_id))) => stream..next_id,
+            (_, &Outcome::Ok(Reply::Id(first))) => first..first,
+            _ => 0..0,
+        };
         self.note(Entry::Op(Op {
             start,
             end,
             first_try: None,
             url,
-            tree,
             format: Format::Json,
             call,
             outcome,
+            receipt: Some(format!("{tree} a1 {} {}", ids.start, ids.end)),
+            tree,
         }))
     }
 
@@ -72,6 +81,39 @@ impl Story {
     pub fn note(&mut self, entry: Entry) -> &mut Self {
         self.entries.push(entry);
         self
+    }
+
+    /// It begins now, lasts 8 s, and may hold an append up for 3 s.
+    pub fn fault(&mut self, harm: Harm) -> &mut Self {
+        let (start, end, bound) = (self.now, self.now + 8 * SECOND, Some(3 * SECOND));
+        self.note(Entry::Fault(Fault { start, end, harm, victims: Vec::new(), bound }))
+    }
+
+    pub fn probe(&mut self, time: Micros) -> &mut Self {
+        self.note(Entry::Probe { start: self.now, end: self.now + time })
+    }
+
+    pub fn exit(&mut self, status: i32) -> &mut Self {
+        self.note(Entry::Crashed { at: self.now, what: "ingest".into(), status: Some(status) })
+    }
+
+    /// A greedy caller is refused after this time.
+    pub fn shed(&mut self, time: Micros, retry_after_header: bool) -> &mut Self {
+        let problem =
+            Problem::Refused(Refusal { retryable: true, retry_after_header, ..refusal(429, "overloaded") });
+        self.note(Entry::Overloaded { at: 0 }).note(Entry::Shed {
+            start: 0,
+            end: time,
+            call: "path".into(),
+            problem,
+        })
+    }
+
+    /// 110..115 is acknowledged, and the store goes back to before that.
+    pub fn go_back(&mut self) -> &mut Self {
+        let copied = self.wait(1).now;
+        self.call(chain(110..115, Some(109)), DONE);
+        self.note(Entry::WentBack(copied..self.now))
     }
 
     pub fn heal(&mut self) -> &mut Self {
@@ -107,11 +149,36 @@ impl Story {
 /// Each node is the child of the one before. A stream starts at a multiple of 100.
 pub fn batch(ids: Range<Id>, parent: Option<Id>) -> Batch {
     let parents = ids.clone().map(|id| if id == ids.start { parent } else { Some(id - 1) }).collect();
-    Batch { stream: ids.start / 100 * 100, first: ids.start, parents, twist: None }
+    Batch { stream: ids.start / 100 * 100, first: ids.start, parents, twist: None, wait_ms: None }
 }
 
 pub fn chain(ids: Range<Id>, parent: Option<Id>) -> Call {
     Call::Append(batch(ids, parent))
+}
+
+pub fn handed_over(ids: Range<Id>, parent: Id) -> Call {
+    Call::Append(Batch { wait_ms: Some(100), ..batch(ids, Some(parent)) })
+}
+
+pub fn open_named() -> Call {
+    Call::OpenNamed { name: "job".into() }
+}
+
+pub fn pending(parent: Id) -> Outcome {
+    refused(Refusal { parent: Some(parent), retryable: true, ..refusal(409, "parent_pending") })
+}
+
+pub fn closed() -> Outcome {
+    refused(refusal(409, "closed"))
+}
+
+/// 110..115 is sent, and gets no reply.
+pub fn in_doubt(s: &mut Story) -> &mut Story {
+    s.call(chain(110..115, Some(109)), timed_out())
+}
+
+pub fn recreated(s: &mut Story) -> &mut Story {
+    s.call(Call::Drop, DONE).call(Call::Create { partitions: 1 }, DONE)
 }
 
 pub fn twisted(ids: Range<Id>) -> Call {

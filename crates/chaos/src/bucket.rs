@@ -1,0 +1,70 @@
+//! The stand-in store's objects, as something other than Rootline would read and delete them.
+
+use bytes::Bytes;
+use reqwest::{Client, RequestBuilder};
+
+/// A slot is longer than this, and a fence is not.
+const FENCE_BYTES: u64 = 40;
+
+pub struct Object {
+    pub key: String,
+    bytes: u64,
+}
+
+impl Object {
+    /// The log and the number of a slot or a fence, whichever of its keys this is.
+    pub fn place(&self) -> Option<(&str, &str)> {
+        self.key.strip_prefix("log-")?.split_once('/')?.1.split_once('/')
+    }
+
+    pub fn is_slot(&self) -> bool {
+        self.place().is_some() && self.bytes > FENCE_BYTES
+    }
+}
+
+/// Each call gives `None` if it failed, as it may under the store's faults.
+pub struct Objects {
+    client: Client,
+    url: String,
+}
+
+impl Objects {
+    pub fn at(endpoint: &str) -> anyhow::Result<Self> {
+        Ok(Self { client: crate::http::plain_client()?, url: format!("{endpoint}/rootline") })
+    }
+
+    pub async fn list(&self, prefix: &str) -> Option<Vec<Object>> {
+        let mut objects: Vec<Object> = Vec::new();
+        loop {
+            let after = objects.last().map(|last| format!("&start-after={}", last.key)).unwrap_or_default();
+            let page =
+                send(self.client.get(format!("{}?list-type=2&prefix={prefix}{after}", self.url))).await?;
+            let page = str::from_utf8(&page).ok()?;
+            for entry in page.split("<Contents>").skip(1) {
+                let field = |tag| Some(entry.split_once(tag)?.1.split_once('<')?.0);
+                objects.push(Object { key: field("<Key>")?.into(), bytes: field("<Size>")?.parse().ok()? });
+            }
+            if !page.contains("<IsTruncated>true") {
+                return Some(objects);
+            }
+        }
+    }
+
+    /// Deletes an object, and gives the bytes that it had then.
+    pub async fn take(&self, key: &str) -> Option<Bytes> {
+        let url = format!("{}/{key}", self.url);
+        let reply = self.client.get(&url).send().await.ok()?.error_for_status().ok()?;
+        let delete = self.client.delete(url).header("if-match", reply.headers().get("etag")?);
+        let bytes = reply.bytes().await.ok()?;
+        send(delete).await.and(Some(bytes))
+    }
+
+    /// Spares whatever has been written there since.
+    pub async fn put_back(&self, key: &str, bytes: Bytes) {
+        send(self.client.put(format!("{}/{key}", self.url)).header("if-none-match", "*").body(bytes)).await;
+    }
+}
+
+async fn send(request: RequestBuilder) -> Option<Bytes> {
+    request.send().await.ok()?.error_for_status().ok()?.bytes().await.ok()
+}

@@ -1,0 +1,85 @@
+//! The store loses single objects.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::seq::SliceRandom;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, sleep_until};
+
+use crate::bucket::Objects;
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Loss {
+    Data,
+    Manifest,
+    Levels,
+    LevelsManifest,
+    Roster,
+    Witness,
+}
+
+impl Loss {
+    pub const ALL: [Self; 6] =
+        [Self::Data, Self::Manifest, Self::Levels, Self::LevelsManifest, Self::Roster, Self::Witness];
+
+    /// Calls may get `corrupt` until such an object is put back. Rootline must do without the others.
+    pub fn is_put_back(self) -> bool {
+        matches!(self, Self::Data | Self::Manifest)
+    }
+
+    /// A node may take it for a store that has gone back.
+    pub fn may_stop_nodes(self) -> bool {
+        matches!(self, Self::Manifest | Self::Roster | Self::Witness)
+    }
+
+    fn of(key: &str) -> Option<Self> {
+        Some(match Vec::from_iter(key.split('/'))[..] {
+            ["trees", _, "levels", "data", ..] => Self::Levels,
+            ["trees", _, "levels", "manifest"] => Self::LevelsManifest,
+            ["trees", _, _, "data", ..] => Self::Data,
+            ["trees", _, _, "manifest"] => Self::Manifest,
+            ["members", ..] => Self::Roster,
+            ["witnesses", ..] => Self::Witness,
+            _ => return None,
+        })
+    }
+
+    /// Strikes one object of the cluster, or of the tree with this folder. Says which.
+    pub async fn strike(self, objects: &Objects, folder: &str, until: Instant) -> Option<String> {
+        while Instant::now() < until {
+            let mut listed = objects.list("").await.unwrap_or_default();
+            listed.retain(|it| Self::of(&it.key) == Some(self));
+            listed.retain(|it| it.key.starts_with(folder) || !it.key.starts_with("trees/"));
+            listed.shuffle(&mut rand::rng());
+            if let Some(object) = listed.pop()
+                && let Some(bytes) = objects.take(&object.key).await
+            {
+                sleep_until(until).await;
+                if self.is_put_back() {
+                    objects.put_back(&object.key, bytes).await;
+                }
+                return Some(object.key);
+            }
+            sleep(Duration::from_millis(500)).await;
+        }
+        None
+    }
+}
+
+/// Deletes one key of every other place of each log, soon after it is written, and never a second one. Gives those keys.
+pub async fn lose_copies(objects: &Objects, until: Instant) -> Vec<String> {
+    let (mut seen, mut lost) = (HashSet::new(), Vec::new());
+    while Instant::now() < until {
+        sleep(Duration::from_millis(100)).await;
+        let folder = ["log-a/", "log-b/", "log-c/"][rand::random_range(0..3)];
+        let mut new = objects.list(folder).await.unwrap_or_default();
+        new.retain(|object| seen.insert(object.key[folder.len()..].to_owned()) && rand::random());
+        let take =
+            async |object: crate::bucket::Object| objects.take(&object.key).await.and(Some(object.key));
+        lost.extend(join_all(new.into_iter().map(take)).await.into_iter().flatten());
+    }
+    lost
+}
