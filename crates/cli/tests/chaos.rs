@@ -16,7 +16,8 @@ fn the_promises_hold_through_faults_and_a_doctored_record_fails() {
         rootline(&dir, "chaos --seed 1 --faults basic --seconds 40 --overlap 2 --writers 10 --readers 4");
     assert!(run.status.success(), "{report}");
     // These two time the nodes, and so need a quiet machine.
-    let untried = report.lines().filter(|line| line.contains("untried")).filter_map(|line| line.split(' ').next());
+    let untried =
+        report.lines().filter(|line| line.contains("untried")).filter_map(|line| line.split(' ').next());
     assert_eq!(Vec::from_iter(untried), ["refusals", "takeovers"], "{report}");
 
     // Adds a last reply that denies the last path that was read.
@@ -60,6 +61,7 @@ fn lost_copies_of_slots_cost_nothing_while_nodes_are_killed() {
 #[test]
 fn a_store_that_goes_back_keeps_its_copy_and_all_later_appends() {
     let dir = tempfile::tempdir().unwrap();
-    let (run, report) = rootline(&dir, "chaos --seed 4 --faults rollbacks --seconds 30 --writers 8 --readers 3");
+    let (run, report) =
+        rootline(&dir, "chaos --seed 4 --faults rollbacks --seconds 30 --writers 8 --readers 3");
     assert!(run.status.success() && report.contains("rollback("), "{report}");
 }

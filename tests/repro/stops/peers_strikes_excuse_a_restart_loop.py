@@ -1,6 +1,6 @@
 """Two of three ingest nodes have each restarted four times. Then the third falls into a restart loop.
 
-Life after life of it is given partitions, and their appends wait for a takeover each time. The recorder's `roster` saw a pause of 7.4 s.
+Life after life of it is given partitions, and their appends wait for a takeover each time. They have paused for 7.4 s.
 
 Promise: F5 (architecture.md: a restarted node is given work at once only the first time, so a restart loop gets none).
 Cause: cluster/coordinator.rs, `seat_newcomers`, subtracts the strikes that all its peers have, although it did not share their restarts.

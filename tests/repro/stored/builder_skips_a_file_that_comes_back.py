@@ -1,6 +1,6 @@
 """A data file is missing while the levels are built, and then comes back. The levels lacked its spans until `verify --repair`.
 
-Promise R14, as the recorder's loss.py checks it: once the object is back, `verify` finds the tree sound. No answer is wrong.
+Promise R14: once the object is back, `verify` finds the tree sound. No answer is wrong.
 Cause: levels/build leaves out the nodes of blocks that it cannot read, so that one damaged file does not stop the levels, and keeps no note of them.
 Expected: `verify` exits with 0, and again once the levels have stopped lagging, when they have spans.
 --control hides no file."""

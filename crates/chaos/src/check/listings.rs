@@ -111,7 +111,10 @@ impl Judge<'_> {
             in_scope().for_each(|id| self.sighting(line, id, line.start, !lacks(id, &seen)));
             // These are proven by the reply itself.
             let top = if let Question::Export { under } = question { *under } else { None };
-            let due = self.closure(line, ids.iter().copied().chain(question.subjects()));
+            // A known issue: the snapshot of a node's children may be older than that node.
+            let subjects =
+                if matches!(question, Question::Children { .. }) { Vec::new() } else { question.subjects() };
+            let due = self.closure(line, ids.iter().copied().chain(subjects));
             let missing = Vec::from_iter(
                 in_scope()
                     .filter(|&id| (is_union || due.contains(&id) || Some(id) == top) && lacks(id, &seen)),

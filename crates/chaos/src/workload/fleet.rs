@@ -25,7 +25,7 @@ impl Client {
             let stop = self.stop.child_token();
             let mut helper = || Client { stop: stop.clone(), ..self.fork() };
             let mut clients = vec![tokio::spawn(helper().write()), tokio::spawn(helper().read())];
-            clients.extend(((lane + number) % 4 == 0).then(|| tokio::spawn(helper().relay())));
+            clients.extend((lane + number).is_multiple_of(4).then(|| tokio::spawn(helper().relay())));
             let life = Duration::from_millis(self.rng.random_range(500..12_000));
             self.rest(life).await;
             match self.rng.random_range(0..5) {
