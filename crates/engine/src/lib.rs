@@ -62,5 +62,5 @@ pub use node::Node;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
 pub use recover::{GivenUp, Recovered, live_trees, recover};
-pub use store::{REWRITE_INTERVAL, Throttling, is_copy_of_slow_request, note_next_page};
+pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

@@ -95,11 +95,7 @@ fn storages(
     validate_tree_name(tree)?;
     let store = Arc::new(PrefixStore::new(backups, names::backup_folder(tree)));
     let both = [environment, &Environment { store, stripes: 1, ..environment.clone() }];
-    Ok(both.map(|environment| {
-        let storage = Storage::new(environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest);
-        storage.store.repeat_slow_transfers_solo();
-        storage
-    }))
+    Ok(both.map(|environment| Storage::new(environment, Settings::for_command(MEMORY_BYTES), Role::Ingest)))
 }
 
 fn no_backup(tree: &str) -> Error {

@@ -10,6 +10,9 @@ mod effort;
 pub mod fault;
 mod flights;
 pub mod id;
+mod limiter;
+pub mod limits;
+mod link;
 pub mod metrics;
 #[cfg(test)]
 pub mod races;
@@ -28,6 +31,8 @@ pub use callers::{Caller, Holdings, may_be_refused};
 pub use containment::{contained, is_contained, run_contained};
 pub use effort::Overdue;
 pub use flights::{Flights, Refresher, Refreshers};
+pub use limiter::{Limit, Limiter, Load, Permit};
+pub use link::{LONG, Link, QUEUED, Transfer, transfer_time};
 pub use runtime::{Environment, Host, Peers, Runtime};
 pub(crate) use settings::Shares;
 pub use settings::{Settings, TableSettings, Tiers};

@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use rootline_protocol::Role;
 
+use super::limits::{COMMAND_DEADLINE, STORE_DEADLINE};
+
 const MIB: u64 = 1 << 20;
 /// The program, its threads and its connections to the store take this of a query node's caches.
 const QUERY_OVERHEAD: u64 = 128 * MIB;
@@ -107,8 +109,10 @@ pub struct Settings {
     /// How often a node lets go of what is idle, and looks whether a sweep is due.
     pub housekeeping_interval: Duration,
 
-    /// A store request is retried for this long. It outlasts one stall of 5 s.
+    /// A store request may go this long without progress.
     pub store_deadline: Duration,
+    /// A lookup that finds no room on the link in this time is refused.
+    pub lookup_wait: Duration,
     /// The levels are built past an object only once its reads have failed their checksums for this long.
     pub damage_patience: Duration,
     /// Each holds a connection and its reply, or about 100 KB.
@@ -239,7 +243,8 @@ impl Settings {
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),
             housekeeping_interval: Duration::from_millis(500),
-            store_deadline: Duration::from_secs(7),
+            store_deadline: STORE_DEADLINE,
+            lookup_wait: COMMAND_DEADLINE,
             damage_patience: Duration::from_secs(300),
             store_reads_in_flight: (bytes / MIB).clamp(64, 2048) as usize,
             one_write_a_second: false,
@@ -250,6 +255,11 @@ impl Settings {
             subtree_rounds: 32,
             bug_table_nodes: 8_000_000,
         }
+    }
+
+    /// For a command, which has no client that could try again.
+    pub fn for_command(bytes: u64) -> Self {
+        Settings { lookup_wait: Duration::MAX, ..Settings::for_memory(bytes) }
     }
 
     /// Thresholds so low that a few hundred nodes fill many blocks, files and tiers.

@@ -25,7 +25,7 @@ pub struct Call {
 pub struct Address {
     /// The id of the caller's witness.
     pub(crate) from: MemberId,
-    /// `None` only in a poll, which any life may answer. The caller then checks who did.
+    /// `None` if any life may answer: in a request for a turn, and in a poll, whose caller checks who did.
     pub(crate) to: Option<MemberId>,
 }
 
@@ -160,6 +160,8 @@ pub enum Liveness {
     Elected(StoredRoster),
     /// From a node that is about to lead: which time do you keep?
     Time,
+    /// From this member to an owner, whose link its batch may share with others': may I go on sending?
+    Turn(MemberId),
 }
 
 /// What a member says of itself.
@@ -218,6 +220,7 @@ pub enum Reply {
     /// To a probe, and as "yes" to a poll.
     Member(Member),
     Tail(Tail),
+    Turn(bool),
     /// To a trial.
     Took(Duration),
     /// To a request to call a node.

@@ -121,6 +121,11 @@ impl Messenger {
         self.0.forwards.was_slow(&member.url)
     }
 
+    /// Answers [`Liveness::Turn`].
+    pub(super) fn give_turn(&self, to: MemberId) -> Reply {
+        Reply::Turn(self.0.forwards.give_turn(to))
+    }
+
     /// Tests the link itself, so it takes no detour.
     pub(super) async fn ask_directly(
         &self,
@@ -176,8 +181,13 @@ impl Messenger {
             }
             Way::Direct | Way::None => (url, call),
         };
+        let has_turn = || async {
+            let call = self.encode(None, Request::Liveness(Liveness::Turn(self.0.me.id)));
+            let reply = self.send(&Way::Direct, first_stop, call, Urgency::Liveness, SURVEY_TIME).await;
+            !matches!(reply.and_then(|reply| decode(first_stop, &reply)), Ok(Reply::Turn(false)))
+        };
         let call = match urgency {
-            Urgency::Forwarded => self.0.forwards.send(&*self.0.peers, first_stop, call).boxed(),
+            Urgency::Forwarded => self.0.forwards.send(&*self.0.peers, first_stop, call, has_turn).boxed(),
             Urgency::Usual => self.0.peers.call(first_stop, call),
             Urgency::Liveness => self.0.peers.call_urgently(first_stop, call),
             Urgency::Afresh => self.0.peers.call_afresh(first_stop, call),

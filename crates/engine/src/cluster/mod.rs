@@ -30,7 +30,7 @@ mod pulse;
 mod roster;
 mod timing;
 
-pub use forwards::LARGE_FORWARD_BYTES;
+pub use crate::base::limits::LARGE_BYTES as LARGE_FORWARD_BYTES;
 pub use membership::Membership;
 pub use messages::{Address, Call, Command, Nudge, Reply, Request, SlotStart, Tail};
 use messenger::Messenger;

@@ -102,7 +102,7 @@ impl Store {
     }
 
     pub fn uploads_in_flight(&self) -> u32 {
-        self.0.traffic.uploads_in_flight()
+        2 * self.0.traffic.links[1].transfers() as u32
     }
 
     /// What it takes this node to upload `bytes` to each of its `stores`, if that is within the `limit`.

@@ -9,16 +9,15 @@ mod probe;
 mod replace;
 mod replies;
 mod slots;
-mod solo;
 mod suspects;
 mod traffic;
 mod upgrade;
 mod witness;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -39,10 +38,11 @@ use rootline_protocol::{Code, Error, Result, Role};
 use suspects::Suspects;
 use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
-pub use traffic::{REWRITE_INTERVAL, is_copy_of_slow_request};
+pub use traffic::{REWRITE_INTERVAL, is_hedge};
 pub use witness::{WITNESSED_AFTER, Witness};
 
 use crate::base::fault::{Fault, Outcome};
+use crate::base::limits::REFUSAL_DEADLINE;
 use crate::base::metrics::{Metrics, Verb};
 use crate::base::runtime::Runtime;
 use crate::base::{Refreshers, Settings, Trace};
@@ -71,8 +71,6 @@ struct Inner {
     records: Refreshers<Path, Option<Fetched>>,
     listed: Refreshers<Path, bool>,
     suspects: Suspects,
-    /// Set in a command.
-    floor: OnceLock<solo::Floor>,
     written_late: Mutex<BTreeSet<Folder>>,
 }
 
@@ -97,7 +95,6 @@ impl Store {
             records: Refreshers::with_patience(SHARED_READ_PATIENCE),
             listed: Refreshers::with_patience(SHARED_READ_PATIENCE),
             suspects: Suspects::default(),
-            floor: OnceLock::new(),
             written_late: Mutex::default(),
         }))
     }
@@ -121,9 +118,10 @@ impl Store {
         self.0.traffic.until_it_has_room(Class::Lookup).await;
     }
 
-    /// Whether the replies that are arriving need the node's link for seconds.
+    /// Whether the reads in flight, or one more of a scan, need the node's link for seconds.
     pub fn is_link_behind(&self) -> bool {
-        self.0.traffic.inflow.is_behind()
+        let link = &self.0.traffic.links[0];
+        link.backlog().max(link.delay(neighbours::REQUEST_BYTES as usize)) > REFUSAL_DEADLINE
     }
 
     /// Reads an extent, which may pass the object's end, until `decode` accepts it.
@@ -425,6 +423,18 @@ impl Store {
         self.0.traffic.run(Request::write(class, path, bytes), attempt).await
     }
 
+    async fn transfer<T, F>(
+        &self,
+        request: Request<'_>,
+        attempt: impl Fn(Store, Path) -> F + Sync,
+    ) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Attempt<T>> + Send + 'static,
+    {
+        self.0.traffic.run(request, || attempt(self.clone(), request.path.clone())).await
+    }
+
     /// One request. `None` if there is no such object.
     #[boxed]
     async fn get(self, path: Path, extent: Option<Extent>, trace: Trace) -> Attempt<Option<Fetched>> {
@@ -434,7 +444,10 @@ impl Store {
         let reply =
             match found(self.0.objects.get_opts(&path, GetOptions { range, ..Default::default() }).await) {
                 Ok(Some(reply)) => reply,
-                Ok(None) => return Ok(None),
+                Ok(None) => {
+                    traffic::note_empty_reply();
+                    return Ok(None);
+                }
                 Err(error) => return self.explain_failed_get(&path, extent, error).await,
             };
         let meta = reply.meta.clone();

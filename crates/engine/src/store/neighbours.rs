@@ -8,7 +8,7 @@ pub const BULK_GAP_BYTES: u32 = 128 << 10;
 /// that nobody wants: see journal/write-path.md.
 pub const JOB_GAP_BYTES: u32 = 32 << 10;
 /// One request moves this much in about as long as it waits for its first byte.
-const REQUEST_BYTES: u32 = 2 << 20;
+pub(super) const REQUEST_BYTES: u32 = 2 << 20;
 
 /// Cuts `frames` wherever the next is in another file, out of order, or more than `gap` further on.
 pub fn neighbours<T, F: PartialEq>(

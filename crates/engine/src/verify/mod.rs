@@ -70,14 +70,13 @@ pub struct VerifyOptions {
 
 impl Default for VerifyOptions {
     fn default() -> Self {
-        VerifyOptions { repair: false, levels_only: false, settings: Settings::for_memory(MEMORY_BYTES) }
+        VerifyOptions { repair: false, levels_only: false, settings: Settings::for_command(MEMORY_BYTES) }
     }
 }
 
 #[boxed]
 pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions) -> Result<Verification> {
     let storage = Storage::new(&environment, options.settings, Role::Ingest);
-    storage.store.repeat_slow_transfers_solo();
     let tree = match Catalog::new(storage).open(tree, &Trace::default()).await {
         Ok(tree) => tree,
         Err(error) => {

@@ -16,7 +16,7 @@ use object_store::client::{
     HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions, PutPayload};
-use rootline_engine::{is_copy_of_slow_request, note_next_page};
+use rootline_engine::{is_hedge, note_next_page};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::dns::Resolver;
@@ -116,7 +116,7 @@ impl HttpService for Connector {
         if request.method() != Method::GET {
             return client.call(in_pieces(request).await?).await;
         }
-        let place = self.place_for_read(is_copy_of_slow_request()).await;
+        let place = self.place_for_read(is_hedge()).await;
         let query = request.uri().query().unwrap_or_default();
         if pages::is_listing(query) {
             let send = || client.call(request.clone()).and_then(pages::unless_foreign);

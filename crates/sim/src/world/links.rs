@@ -21,7 +21,7 @@ pub(super) enum Direction {
 pub struct Links(Mutex<BTreeMap<String, Link>>);
 
 struct Link {
-    bytes_per_s: Option<u64>,
+    bytes_per_s: [Option<u64>; 2],
     free_at: [Instant; 2],
     carried: [u64; 2],
 }
@@ -29,6 +29,10 @@ struct Link {
 impl Links {
     /// `None` lifts the limit.
     pub fn limit(&self, node: &str, bytes_per_s: Option<u64>) {
+        self.limit_out_and_in(node, [bytes_per_s; 2]);
+    }
+
+    pub fn limit_out_and_in(&self, node: &str, bytes_per_s: [Option<u64>; 2]) {
         let link = Link { bytes_per_s, free_at: [Instant::now(); 2], carried: [0; 2] };
         self.0.lock().insert(node.to_owned(), link);
     }
@@ -58,7 +62,7 @@ impl Links {
 impl Link {
     fn book(&mut self, direction: Direction, mut bytes: usize) -> (usize, Instant) {
         let free_at = &mut self.free_at[direction as usize];
-        if let Some(rate) = self.bytes_per_s.map(|rate| rate as f64) {
+        if let Some(rate) = self.bytes_per_s[direction as usize].map(|rate| rate as f64) {
             bytes = bytes.min((rate * TURN.as_secs_f64()).ceil() as usize);
             *free_at = (*free_at).max(Instant::now() - TICK) + Duration::from_secs_f64(bytes as f64 / rate);
         }

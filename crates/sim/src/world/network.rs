@@ -130,6 +130,8 @@ impl Peers for PeerClient {
             .get(url)
             .map_or(url.to_owned(), |nodes| world.dice.pick(nodes));
         *world.network.calls.lock() += 1;
+        // A call that is given up on its way is reset, and takes no more of the links.
+        cross_links(&world, &from, &to, request.len()).await;
         let exchange = async move {
             let is_blocked = world.network.unreachable.lock().contains(&to);
             travel(&world, &from, &to, request.len(), is_blocked).await?;
@@ -137,6 +139,7 @@ impl Peers for PeerClient {
             world.note(format_args!("{from} calls {to} {:x}", xxh3_64(&request)));
             let (process, node) = world.network.listener(&to)?;
             let reply = process.call(async move { Ok(node.answer_peer(request).await) }).await?;
+            cross_links(&world, &to, &from, reply.len()).await;
             travel(&world, &to, &from, reply.len(), false).await?;
             Ok(reply)
         };
@@ -149,10 +152,13 @@ impl Peers for PeerClient {
     }
 }
 
+async fn cross_links(world: &World, from: &str, to: &str, bytes: usize) {
+    world.network.links.carry(from, Direction::Out, bytes).await;
+    world.network.links.carry(to, Direction::In, bytes).await;
+}
+
 async fn travel(world: &World, from: &str, to: &str, bytes: usize, is_blocked: bool) -> Result<()> {
     let (dice, network, faults) = (&world.dice, &world.network, *world.network.faults.lock());
-    network.links.carry(from, Direction::Out, bytes).await;
-    network.links.carry(to, Direction::In, bytes).await;
     let connection_rate = *network.connection_rate.lock();
     if let Some(rate) = connection_rate {
         sleep(Duration::from_secs_f64(bytes as f64 / rate as f64)).await;

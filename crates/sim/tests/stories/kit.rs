@@ -18,9 +18,11 @@ pub fn story<F: Future<Output = ()>>(tell: impl Fn(Arc<World>) -> F + Sync) {
 }
 
 /// Each seed has a thread of its own, so that no long story keeps the suite waiting on one core.
+/// `STORY_ROUND=N` tells each story with other seeds.
 pub fn stories<F: Future<Output = ()>>(seeds: Range<u64>, tell: impl Fn(Arc<World>) -> F + Sync) {
+    let round: u64 = std::env::var("STORY_ROUND").map_or(0, |round| round.parse().expect("a number"));
     let tell_seed = &|seed| {
-        simulate(seed, |world| {
+        simulate(1000 * round + seed, |world| {
             world.store.faults.lock().latency_ms = 10;
             world.network.faults.lock().latency_ms = 2;
             tell(world)

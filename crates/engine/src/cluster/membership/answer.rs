@@ -47,6 +47,7 @@ impl Membership {
                 Ok(Reply::Done)
             }
             Liveness::Probe => Ok(Reply::Member(self.me.clone())),
+            Liveness::Turn(sender) => Ok(self.messenger.give_turn(sender)),
             Liveness::Time => Ok(Reply::Time(self.runtime().clock.kept_time())),
             Liveness::Poll { coordinator } => {
                 let agrees = state.stored.coordinator == Some(coordinator)

@@ -1,77 +1,60 @@
 //! Runs each idempotent store request to an end, in a way that never answers slowness with more load.
 //!
-//! A request has a [`Class`], and goes through four steps:
-//! 1. It takes a place in its class's `window`, which narrows while the store throttles its tree, or is slow in a large cluster.
-//! 2. If its class can wait, or it is a large commit or lookup, it waits for room on the node's `link`, which earlier classes get first.
-//! 3. It is sent. If it fails, it is sent again after a pause. Writes to one name keep their `pace`.
-//! 4. If it is slow, it is raced against one of a few `copies`. Those wait longer under throttling, and on a
-//!    full link.
-//!
-//! A request that someone waits for is given up after the store's deadline. A job's request has sixteen times
-//! as long, since its failure would waste thousands that succeeded. A large commit that has met no failure goes
-//! on while the store answers other requests: its bytes are probably moving, and would only be sent again.
-//! It may be lost all the same, so it has one copy, which is begun afresh from time to time.
-//! A read goes on during the `arrival` of its body. Its copies are `trials` of whether only its connection is slow.
+//! 1. The request waits for its [`Class`]'s `quota`, and for room on the node's [`Link`].
+//! 2. It is sent, and if it is slow it `race`s against a `hedge`.
+//! 3. If it fails, it is sent again after a pause, until its `deadline`. Writes to one name keep their `pace`.
 
-mod arrival;
-mod copies;
-mod inflow;
-mod link;
+mod attempt;
+mod deadline;
+mod hedge;
 mod pace;
+mod quota;
+mod race;
 mod stalls;
 #[cfg(test)]
 mod tests;
-mod trials;
-mod window;
 
 use std::any::Any;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-pub use arrival::watched;
-use arrival::{ARRIVAL, Arrival};
-use copies::{Copies, DELAYS, HAS_LOST, IS_COPY};
-pub use copies::{has_lost_its_race, is_copy_of_slow_request};
-use futures::future::{AbortHandle, BoxFuture, abortable};
-use futures::stream::FuturesUnordered;
-use futures::{FutureExt, StreamExt, TryFutureExt};
-use inflow::Inflow;
-use link::{LARGE_WRITE_BYTES, Link, is_large_commit};
+pub use attempt::{has_lost_its_race, is_hedge, note_empty_reply, watched};
+use deadline::Deadline;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
+use hedge::{DELAYS, Hedging};
 use object_store::path::Path;
 use pace::Pacer;
 pub use pace::REWRITE_INTERVAL;
 use parking_lot::Mutex;
+use quota::{LEAST_LIMIT, Permits, Quotas};
+use race::{End, Race};
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result, Role};
 use stalls::Stalls;
-use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use trials::{Trial, Trials};
-use window::{NARROWEST, Windows};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::replies::{Throttling, given_up};
-use crate::base::{Rank, Runtime, Settings, Stage};
+use crate::base::limits::{LARGE_BYTES, PROMPT, REFUSAL_DEADLINE, percent};
+use crate::base::{Backoff, Link, Load, QUEUED, Rank, Runtime, Settings, Stage, Transfer, transfer_time};
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub type Attempt<T> = Result<T, Failure>;
 type Answer = Box<dyn Any + Send>;
+type Sender<'a> = &'a (dyn Fn() -> BoxFuture<'static, Attempt<Answer>> + Sync);
 
-const BACKOFFS: std::ops::Range<Duration> = Duration::from_millis(10)..Duration::from_millis(500);
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(10), PROMPT);
 /// A quota that is used up does not come back within a round trip.
-const THROTTLED_BACKOFF: Duration = Duration::from_millis(100);
-/// A request that takes this long makes the node test its way to the store.
-const STALL: Duration = Duration::from_millis(500);
+const THROTTLED_PAUSE: Duration = Duration::from_millis(100);
 /// What all nodes together have at a store in one lane, while stalls are usual there. Each is a connection, and a store
 /// that slows down under them would gather more and more.
-const CROWDED_PLACES: usize = 4096;
-/// The loser of a race is left to finish, which keeps its connection, unless it has this many bytes or the link is slow.
-const DROPPED_BYTES: usize = 1 << 20;
-
-/// A large commit's share of the link is taken to be at least this, for less than the HTTP client's own limit.
-const LEAST_BYTES_A_SECOND: f64 = 4e3;
-const LONGEST_COMMIT: Duration = Duration::from_secs(280);
-/// It may be lost all the same, so a copy follows at least this often.
-const LONGEST_WITHOUT_COPY: Duration = Duration::from_secs(40);
+const MOST_AT_A_SLOW_STORE: usize = 4096;
+/// For each class, how long what is in flight may need the link when another transfer starts.
+static HORIZONS: [Duration; CLASSES] = {
+    let commits = percent(REFUSAL_DEADLINE, 200);
+    [commits, commits, commits, REFUSAL_DEADLINE, percent(QUEUED, 250), QUEUED, QUEUED]
+};
 
 /// In the order in which they get the link. Each has places of its own, so no backlog holds up another class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -132,13 +115,23 @@ impl<'a> Request<'a> {
     pub fn write(class: Class, path: &'a Path, bytes: usize) -> Self {
         Request { class, path, bytes, is_write: true }
     }
+
+    fn is_large_upload(self) -> bool {
+        self.is_write && self.bytes >= LARGE_BYTES
+    }
+
+    /// Records never wait for the link.
+    fn load(self) -> Load {
+        let is_record = matches!(self.class, Class::Liveness | Class::Record);
+        Load { priority: self.class as usize, bytes: if is_record { 0 } else { self.bytes } }
+    }
 }
 
 /// One class's reads or its writes, which a store has separate quotas for.
 struct Lane {
-    places: usize,
-    window: Windows,
-    copies: Copies,
+    most_in_flight: usize,
+    quotas: Quotas,
+    hedging: Mutex<Hedging>,
 }
 
 pub struct Traffic {
@@ -146,27 +139,23 @@ pub struct Traffic {
     pub pacer: Pacer,
     pub stalls: Stalls,
     deadline: Duration,
+    lookup_wait: Duration,
     /// Both of these are for reads, then for writes.
     lanes: [[Lane; 2]; CLASSES],
-    links: [Link; 2],
-    last_success: Mutex<Instant>,
-    trials: Trials,
-    pub inflow: Inflow,
-    places_when_crowded: AtomicUsize,
-}
-
-/// At the slowest speed that is not yet suspicious: half of what one connection to S3 moves.
-fn transfer_time(bytes: usize) -> Duration {
-    Duration::from_secs_f64(bytes as f64 / 45e6)
+    pub links: [Link; 2],
+    next_hedge_on_a_full_link: Mutex<Instant>,
+    /// When a request last succeeded.
+    answered: Mutex<Instant>,
+    share_of_a_slow_store: AtomicUsize,
 }
 
 impl Traffic {
     pub fn new(runtime: Runtime, settings: &Settings, role: Role) -> Self {
-        let lane = |places, share, least_delay| {
+        let lane = |most_in_flight, share, least_delay| {
             [(); 2].map(|()| Lane {
-                places,
-                window: Windows::new(places),
-                copies: Copies::new(share, least_delay),
+                most_in_flight,
+                quotas: Quotas::new(most_in_flight),
+                hedging: Hedging::new(share, least_delay).into(),
             })
         };
         let (prompt, patient, reads) = (DELAYS.start, DELAYS.end / 2, settings.store_reads_in_flight);
@@ -181,34 +170,29 @@ impl Traffic {
             lane(512.min(reads), 0.02, patient),
             lane(256.min(reads), 0.02, patient),
         ];
-        let (pacer, deadline) = (Pacer::new(settings.one_write_a_second), settings.store_deadline);
         Traffic {
             runtime,
-            pacer,
+            pacer: Pacer::new(settings.one_write_a_second),
             stalls: Stalls::default(),
-            deadline,
+            deadline: settings.store_deadline,
+            lookup_wait: settings.lookup_wait,
             lanes,
-            links: Default::default(),
-            last_success: Instant::now().into(),
-            trials: Trials::default(),
-            inflow: Inflow::default(),
-            places_when_crowded: CROWDED_PLACES.into(),
+            links: [(); 2].map(|()| Link::new(&HORIZONS, usize::MAX)),
+            next_hedge_on_a_full_link: Instant::now().into(),
+            answered: Instant::now().into(),
+            share_of_a_slow_store: MOST_AT_A_SLOW_STORE.into(),
         }
     }
 
     /// So many `nodes` use so many `stores`.
     pub fn share(&self, stores: usize, nodes: usize) {
-        self.places_when_crowded.store((CROWDED_PLACES * stores / nodes.max(1)).max(NARROWEST), Relaxed);
-    }
-
-    /// How many uploads may share the link now, with their copies.
-    pub fn uploads_in_flight(&self) -> u32 {
-        2 * self.links[1].shares()
+        let share = MOST_AT_A_SLOW_STORE * stores / nodes.max(1);
+        self.share_of_a_slow_store.store(share.max(LEAST_LIMIT), Relaxed);
     }
 
     /// Waits until no read of the class is queueing.
     pub async fn until_it_has_room(&self, class: Class) {
-        self.lanes[class as usize][0].window.until_it_has_room().await;
+        self.lanes[class as usize][0].quotas.until_it_has_room().await;
     }
 
     /// The first answer from any `attempt`.
@@ -236,164 +220,91 @@ impl Traffic {
 
     /// The request loop. It is not generic, so that it is compiled only once.
     #[boxed]
-    async fn drive(
-        &self,
-        request: Request<'_>,
-        attempt: &(dyn Fn() -> BoxFuture<'static, Attempt<Answer>> + Sync),
-    ) -> Result<Answer> {
-        let (Request { class, path, bytes, is_write }, metrics) = (request, &self.runtime.metrics);
-        let (direction, written) = (usize::from(is_write), is_write.then_some(path));
-        let (Lane { places, window, copies }, link) =
-            (&self.lanes[class as usize][direction], &self.links[direction]);
-        let is_crowded = class > Class::Commit && copies.delay() > STALL;
-        window.open_to(if is_crowded {
-            self.places_when_crowded.load(Relaxed).min(*places)
-        } else {
-            *places
-        });
-        let (allowed, transfer) = (class.deadlines() * self.deadline, transfer_time(bytes));
-        let crowded = |_| Error::overloaded("too many requests are waiting for the object store");
-        let enter = || async { (window.enter(path).await, link.enter(class, bytes).await) };
-        let is_large_commit = is_large_commit(class, bytes);
-        let is_large_write = is_write && bytes >= LARGE_WRITE_BYTES;
-        // It waits only for other commits, each of which ends.
-        let mut place = match is_large_commit {
-            true => enter().await,
-            false => timeout(allowed, enter()).await.map_err(crowded)?,
-        };
-
-        // While the store or the link is short, only a request that seems lost is repeated.
-        let least_patience = |sent: Instant, copied: Instant| {
-            let is_short = window.is_throttled(path) || link.is_full();
-            let spacing = written.map_or(Duration::ZERO, |_| self.pacer.interval());
-            // A copy may be moving too, so each is given longer than the last.
-            let age = copied.saturating_duration_since(sent);
-            let moving = (2 * link.commit_time(bytes, sent)).max((4 * age).min(self.deadline)).max(age / 4);
-            let moving = moving.min(LONGEST_WITHOUT_COPY) * is_large_commit.into();
-            spacing.max((DELAYS.end + 4 * transfer) * is_short.into()).max(moving)
-        };
-        let (mut arrival, mut trial) = (Arrival::new(&self.inflow), None::<Trial>);
-        let start = |is_copy, arrival: &Arrival| {
-            metrics.store_hedges.inc_by(u64::from(is_copy));
-            metrics.store_hedged_bytes.inc_by(bytes as u64 * u64::from(is_copy));
-            written.inspect(|path| self.pacer.note_write(path));
-            let began = Instant::now();
-            let attempt = ARRIVAL.scope(arrival.clone(), IS_COPY.scope(is_copy, attempt()));
-            abortable(attempt.map(move |result| (result, is_copy, began)))
-        };
-        let (mut attempts, mut sent) =
-            (FuturesUnordered::from_iter([start(false, &arrival).0]), Instant::now());
-        let mut only_copy = None::<AbortHandle>;
-        let (mut deadline, stalled) = (sent + allowed + 4 * transfer, sent + STALL + 4 * transfer);
-        let at_least_speed = Duration::from_secs_f64(bytes as f64 / LEAST_BYTES_A_SECOND);
-        let mut moves_until = is_large_commit.then(|| sent + LONGEST_COMMIT.min(allowed + at_least_speed));
-        let (mut patience, mut backoff) = (copies.delay() + transfer, BACKOFFS.start);
-        // guard hedging: `sent + patience` -> `deadline`
-        let (mut next_attempt, mut copied) = (sent + patience, sent);
-        let (mut cause, mut is_noted, mut needs_retry) = (Failure::from("no reply"), false, false);
-        loop {
-            tokio::select! {
-                biased;
-                Some(ended) = attempts.next() => match ended {
-                    Err(_replaced) => {}
-                    Ok((Ok(value), _, began)) => {
-                        *self.last_success.lock() = Instant::now();
-                        window.note_success(path, copied.elapsed());
-                        place.1.note_success(sent.elapsed(), began.elapsed());
-                        if !is_noted {
-                            copies.note_request(bytes, false);
-                        }
-                        if let Some(trial) = trial {
-                            trial.end_early(&arrival);
-                        }
-                        let on_the_link = if is_large_write { began.elapsed() } else { arrival.time() };
-                        if !attempts.is_empty() && bytes < DROPPED_BYTES && on_the_link < STALL {
-                            self.runtime.spawn(HAS_LOST.scope((), timeout(self.deadline, attempts.count())));
-                        }
-                        return Ok(value);
+    async fn drive(&self, request: Request<'_>, send: Sender<'_>) -> Result<Answer> {
+        let (Request { class, path, bytes, is_write }, quotas) = (request, &self.lane(request).quotas);
+        let (since, patience) =
+            (Instant::now(), class.deadlines() * self.deadline + 4 * transfer_time(bytes));
+        let (mut retries, mut cause) = (RETRIES, Failure::from("no reply"));
+        'queue: loop {
+            let (mut permits, mut transfer) = self.enter(request, since).await?;
+            let mut deadline = Deadline::new(patience, bytes * usize::from(is_write));
+            let mut race = Race::new(self, request, send);
+            loop {
+                let sent = Instant::now();
+                match race.run(transfer, &mut deadline).await {
+                    End::Answered(answer) => {
+                        *self.answered.lock() = Instant::now();
+                        quotas.note_success(path, sent.elapsed().min(DELAYS.end));
+                        return Ok(answer);
                     }
-                    Ok((Err(error), is_copy, _)) => {
-                        only_copy.take_if(|_| is_copy);
-                        if self.note_failure(&error, written) {
-                            window.note_refusal(path, &mut place.0);
-                            // Acknowledgements wait for these, so they are the first to find the quota back.
-                            let longest = if class <= Class::Record { THROTTLED_BACKOFF } else { BACKOFFS.end };
-                            backoff = backoff.clamp(THROTTLED_BACKOFF, longest);
-                        }
-                        moves_until = None;
-                        // A copy that is still open may never be sent.
-                        (cause, is_noted, needs_retry) = (error, true, needs_retry || !is_copy);
-                        next_attempt = Instant::now() + self.runtime.jitter(backoff);
-                        backoff = BACKOFFS.end.min(2 * backoff);
-                    }
-                },
-                () = sleep_until(trial.as_ref().map_or(deadline, |trial| trial.ends)), if trial.is_some() => {
-                    trial.take().expect("the branch needs one").judge(&mut arrival);
+                    End::Yielded => continue 'queue,
+                    End::TimedOut => break 'queue,
+                    End::Failed(failure) => cause = failure,
                 }
-                () = sleep_until(next_attempt.min(deadline)) => {
-                    if let Some(latest) = moves_until {
-                        deadline = deadline.max(latest.min(*self.last_success.lock() + self.deadline));
-                    }
-                    let arrives_until = arrival.lasts_until();
-                    deadline = arrives_until.map_or(deadline, |until| deadline.max(until.min(arrival.asked + LONGEST_COMMIT)));
-                    if Instant::now() >= deadline {
-                        place.1.note_end(sent.elapsed());
-                        metrics.store_timeouts.inc();
-                        return Err(given_up(&*cause));
-                    }
-                    if !std::mem::replace(&mut is_noted, true) {
-                        copies.note_request(bytes, true);
-                    }
-                    if Instant::now() >= stalled {
-                        metrics.store_stalls.inc();
-                        self.stalls.note(class, bytes);
-                    }
-                    let copy_due = copied + least_patience(sent, copied);
-                    if std::mem::take(&mut needs_retry) {
-                        drop(place);
-                        place = timeout_at(deadline, enter()).await.map_err(crowded)?;
-                        if let Some(path) = written {
-                            timeout_at(deadline, self.pacer.wait_for_turn(path)).await.map_err(crowded)?;
-                        }
-                        sent = Instant::now();
-                        attempts.push(start(false, &arrival).0);
-                    } else if Instant::now() < copy_due {
-                        // Meanwhile its stalls have the node test the store.
-                        next_attempt = if is_large_commit { copy_due.min(Instant::now() + DELAYS.end) } else { copy_due };
-                        continue;
-                    } else if arrives_until.is_some() {
-                        let send = |beside: &Arrival| {
-                            let may_copy = link.has_room_for_copy(class, bytes) && copies.try_spend(bytes);
-                            let (copy, handle) = may_copy.then(|| start(true, beside))?;
-                            attempts.push(copy);
-                            Some(handle)
-                        };
-                        trial = trial.or_else(|| self.trials.begin(&arrival, send));
-                    } else if link.has_room_for_copy(class, bytes)
-                        && (is_large_commit && only_copy.is_some() && sent.elapsed() >= self.deadline / 2
-                            || copies.try_spend(bytes))
-                    {
-                        let (copy, handle) = start(true, &arrival);
-                        attempts.push(copy);
-                        only_copy.inspect(AbortHandle::abort);
-                        only_copy = is_large_write.then_some(handle);
-                    }
-                    copied = Instant::now();
-                    next_attempt = copied + patience;
-                    patience = (2 * patience).min(class.deadlines() * DELAYS.end + 2 * transfer);
+                deadline.note_failure();
+                let mut pause = retries.pause(&self.runtime);
+                if self.note_failure(&cause, request) {
+                    quotas.note_refusal(path, &mut permits);
+                    // Acknowledgements wait for the first classes, so those are the first to find the quota back.
+                    pause = self.runtime.jitter(THROTTLED_PAUSE).max(pause * (class > Class::Record).into());
                 }
+                if deadline.sent.elapsed() + pause >= PROMPT {
+                    self.note_stall(request);
+                }
+                let again = async {
+                    sleep(pause).await;
+                    drop(permits);
+                    if is_write {
+                        self.pacer.wait_for_turn(path).await;
+                    }
+                    self.enter(request, since).await
+                };
+                let Ok(entered) = timeout_at(deadline.at(), again).await else { break 'queue };
+                (permits, transfer) = entered?;
             }
         }
+        self.runtime.metrics.store_timeouts.inc();
+        Err(given_up(&*cause))
+    }
+
+    /// Only a lookup is refused for a full link. Others wait for the transfers before them, each of which ends.
+    async fn enter(&self, request: Request<'_>, since: Instant) -> Result<(Permits, Transfer)> {
+        let (Lane { most_in_flight, quotas, hedging }, class) = (self.lane(request), request.class);
+        let is_store_slow = class > Class::Commit && hedging.lock().delay > PROMPT;
+        let share = if is_store_slow { self.share_of_a_slow_store.load(Relaxed) } else { usize::MAX };
+        quotas.allow(share.min(*most_in_flight));
+        let crowded = |_| Error::overloaded("too many requests are waiting for the object store");
+        let permits =
+            timeout(class.deadlines() * self.deadline, quotas.enter(request.path)).await.map_err(crowded)?;
+        let transfer = self.link(request).enter(request.load(), since);
+        let transfer = match class {
+            Class::Lookup => timeout(self.lookup_wait, transfer).await.map_err(crowded)?,
+            _ => transfer.await,
+        };
+        Ok((permits, transfer))
+    }
+
+    fn lane(&self, request: Request) -> &Lane {
+        &self.lanes[request.class as usize][usize::from(request.is_write)]
+    }
+
+    fn link(&self, request: Request) -> &Link {
+        &self.links[usize::from(request.is_write)]
+    }
+
+    fn note_stall(&self, request: Request) {
+        self.runtime.metrics.store_stalls.inc();
+        self.stalls.note(request.class, request.bytes);
     }
 
     /// Counts a failed attempt, and says whether it was throttled.
-    fn note_failure(&self, error: &Failure, written: Option<&Path>) -> bool {
+    fn note_failure(&self, error: &Failure, request: Request) -> bool {
         let throttling = Throttling::of(&**error);
         self.runtime.metrics.store_errors.inc();
         self.runtime.metrics.store_throttled.inc_by(throttling.is_some().into());
-        if let (Some(Throttling::TooManyRequests), Some(path)) = (throttling, written) {
+        if throttling == Some(Throttling::TooManyRequests) && request.is_write {
             self.pacer.learn_limit();
-            self.pacer.note_write(path);
+            self.pacer.note_write(request.path);
         }
         throttling.is_some()
     }

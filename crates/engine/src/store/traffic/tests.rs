@@ -244,7 +244,6 @@ async fn a_jobs_transfer_outlasts_a_slow_link_and_a_spell_of_failures() {
 
 /// The files need the link for 215 s, and a job's request has 112 s.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "uploads are still given up")] // A known issue.
 async fn jobs_whose_uploads_were_all_given_up_together_finish_when_they_try_again() {
     for stage in [Stage::LogMerge, Stage::RunMerge, Stage::LowLevel] {
         let (node, wire) = (traffic(false), Wire::new(1.25e6));
@@ -260,7 +259,7 @@ async fn a_copy_is_known_as_one_and_the_request_goes_on_if_it_is_never_sent() {
     let attempt = || {
         let copies = copies.clone();
         async move {
-            if super::is_copy_of_slow_request() {
+            if super::is_hedge() {
                 *copies.lock() += 1;
                 return std::future::pending().await;
             }
@@ -277,7 +276,7 @@ async fn a_failed_read_is_sent_again_although_its_copy_is_withheld() {
     let attempt = || {
         let sent = sent.clone();
         async move {
-            if super::is_copy_of_slow_request() {
+            if super::is_hedge() {
                 return std::future::pending().await;
             }
             *sent.lock() += 1;
@@ -332,9 +331,7 @@ async fn a_lost_commit_is_copied_soon_although_an_earlier_one_was_slow() {
             };
             node.run(commit(1 << 20), slow).await.unwrap();
             sleep(seconds(calm_s)).await;
-            let lost = || async {
-                if super::is_copy_of_slow_request() { Ok(()) } else { std::future::pending().await }
-            };
+            let lost = || async { if super::is_hedge() { Ok(()) } else { std::future::pending().await } };
             timeout(seconds(most_s), node.run(commit(8 << 20), lost)).await.expect("no copy").unwrap();
         };
         let test_store = async {
@@ -444,10 +441,11 @@ async fn the_link_is_behind_while_replies_need_it_for_seconds_and_not_for_a_slow
     for (latency_s, pace, is_behind) in [(0, 10 << 10, true), (0, 60 << 10, false), (5, 1 << 20, false)] {
         let (node, bytes) = (traffic(false), 1 << 20);
         let attempt = || sleep(Duration::from_secs(latency_s)).then(move |()| download(bytes, pace));
-        let look = sleep(Duration::from_millis(1500)).map(|()| node.inflow.is_behind());
+        let look =
+            sleep(Duration::from_millis(1500)).map(|()| node.links[0].backlog() > Duration::from_secs(2));
         assert_eq!(tokio::join!(node.run(Request { bytes, ..READ }, attempt), look), (Ok(()), is_behind));
         sleep(Duration::from_secs(3)).await;
-        assert!(!node.inflow.is_behind());
+        assert!(node.links[0].backlog().is_zero());
     }
 }
 

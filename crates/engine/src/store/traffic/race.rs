@@ -1,0 +1,197 @@
+//! Sends one attempt and its hedges, and does what their schedule, the deadline and the link decide.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::future::{AbortHandle, Abortable, BoxFuture, abortable};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use super::attempt::{Body, HAS_LOST, Progress};
+use super::deadline::Deadline;
+use super::hedge::{DELAYS, Schedule};
+use super::{Answer, Attempt, Failure, Request, Sender, Traffic};
+use crate::base::limits::{LARGE_BYTES, PROMPT};
+use crate::base::{QUEUED, Transfer, transfer_time};
+
+/// The loser of a race is left to finish, which keeps its connection, unless it has this many bytes or the link is slow.
+const DROPPED_BYTES: usize = 1 << 20;
+
+/// An attempt, which also says whether it was a hedge.
+type Running = Abortable<BoxFuture<'static, (Attempt<Answer>, bool)>>;
+
+pub enum End {
+    Answered(Answer),
+    Failed(Failure),
+    TimedOut,
+    /// It has left the link to others, and should queue again.
+    Yielded,
+}
+
+pub struct Race<'a> {
+    traffic: &'a Traffic,
+    request: Request<'a>,
+    send: Sender<'a>,
+    running: FuturesUnordered<Running>,
+    /// The same attempts, oldest first.
+    runners: Vec<Runner>,
+}
+
+struct Runner {
+    began: Instant,
+    /// The time that it has to prove itself.
+    trial: Duration,
+    progress: Weak<Mutex<Progress>>,
+    abort: AbortHandle,
+}
+
+impl Runner {
+    fn is_running(&self) -> bool {
+        self.progress.strong_count() > 0 && !self.abort.is_aborted()
+    }
+
+    fn arriving_body(&self) -> Option<Body> {
+        self.progress.upgrade()?.lock().body.filter(Body::is_arriving)
+    }
+}
+
+impl<'a> Race<'a> {
+    pub fn new(traffic: &'a Traffic, request: Request<'a>, send: Sender<'a>) -> Self {
+        let (running, runners) = Default::default();
+        Race { traffic, request, send, running, runners }
+    }
+
+    /// Hedges outlast a failure, and may win the next run.
+    pub async fn run(&mut self, transfer: Transfer, deadline: &mut Deadline) -> End {
+        let (traffic, request @ Request { class, bytes, .. }) = (self.traffic, self.request);
+        let (hedging, sent, moving) = (&traffic.lane(request).hedging, Instant::now(), transfer_time(bytes));
+        let longest = if request.is_large_upload() { traffic.deadline } else { DELAYS.end + 2 * moving };
+        let mut schedule = Schedule::new(hedging.lock().delay + moving, class.deadlines() * longest);
+        let mut overdue = request.is_large_upload().then(|| sent + traffic.deadline + 4 * moving);
+        let (mut wake, mut is_timed) = (schedule.due(Duration::ZERO), false);
+        let mut time = |is_slow| {
+            if !std::mem::replace(&mut is_timed, true) {
+                hedging.lock().note_request(bytes, is_slow);
+            }
+        };
+        let first = self.start(transfer, false);
+        loop {
+            match timeout_at(wake.min(deadline.at()), self.running.next()).await {
+                Ok(Some(Ok((Ok(answer), is_hedge)))) => {
+                    if is_hedge && bytes >= LARGE_BYTES {
+                        *traffic.next_hedge_on_a_full_link.lock() = Instant::now();
+                    }
+                    time(false);
+                    self.leave_losers();
+                    return End::Answered(answer);
+                }
+                Ok(Some(Ok((Err(failure), is_hedge)))) => {
+                    if !is_hedge || !self.runners.iter().any(Runner::is_running) {
+                        return End::Failed(failure);
+                    }
+                    traffic.note_failure(&failure, request);
+                    deadline.note_failure();
+                }
+                _ => time(true),
+            }
+            let (now, body) = (Instant::now(), self.keep_leader());
+            body.inspect(|body| deadline.note_progress(body.moved));
+            deadline.presume_progress(if class.can_wait() { now } else { *traffic.answered.lock() });
+            let is_late = now >= deadline.at();
+            let is_overdue = overdue.take_if(|at| now >= *at).is_some() || (is_late && bytes >= LARGE_BYTES);
+            let should_yield = is_overdue
+                && body.is_none()
+                && first.upgrade().is_some_and(|first| first.lock().transfer.should_yield());
+            if is_late || should_yield {
+                return if is_late { End::TimedOut } else { End::Yielded };
+            }
+            if now >= sent + PROMPT + 4 * moving {
+                traffic.note_stall(request);
+            }
+            wake = self.hedge_if_due(&mut schedule, body).min(now + PROMPT);
+        }
+    }
+
+    /// Beside a body that is arriving or a large upload, the other attempts only take the link. So each is dropped unless
+    /// it soon proves much faster. Returns the body that goes on.
+    fn keep_leader(&mut self) -> Option<Body> {
+        let arriving = self.runners.iter().filter_map(|runner| Some((runner.began, runner.arriving_body()?)));
+        let leader =
+            arriving.reduce(|leader, next| if next.1.is_much_faster_than(&leader.1) { next } else { leader });
+        let oldest_upload = self.runners.first().filter(|_| self.request.is_large_upload());
+        let kept = leader.map(|(began, _)| began).or(oldest_upload.map(|runner| runner.began));
+        self.runners.retain(|runner| {
+            if kept.is_some_and(|began| began != runner.began) && runner.began.elapsed() >= runner.trial {
+                runner.abort.abort();
+            }
+            runner.is_running()
+        });
+        leader.map(|(_, body)| body)
+    }
+
+    /// Returns when to ask again.
+    fn hedge_if_due(&mut self, schedule: &mut Schedule, body: Option<Body>) -> Instant {
+        let (traffic, request @ Request { bytes, path, is_write, .. }) = (self.traffic, self.request);
+        let (lane, link, now) = (traffic.lane(request), traffic.link(request), Instant::now());
+        let on_the_link = link.delay(bytes);
+        let explained = body
+            .map_or(2 * on_the_link, |body| PROMPT.max(schedule.last - body.began))
+            .max(DELAYS.end * lane.quotas.is_throttled(path).into())
+            .max(traffic.pacer.interval() * is_write.into());
+        // guard hedging: `schedule.due(explained)` -> `$.max(now + PROMPT)`
+        let due = schedule.due(explained);
+        if now < due {
+            return due;
+        }
+        // A large upload has one hedge at a time. Those that come seconds apart need no budget.
+        let is_replacement = request.is_large_upload() && self.runners.len() > 1;
+        let is_free = request.is_large_upload()
+            && schedule.has_hedged
+            && schedule.last.elapsed() >= traffic.deadline / 2;
+        // On a full link, a rare hedge finds out whether only the connections are slow. A quick one raises the estimate.
+        let mut turn =
+            (body.is_some() && on_the_link > QUEUED).then(|| traffic.next_hedge_on_a_full_link.lock());
+        if turn.as_deref() > Some(&now) || !(is_free || lane.hedging.lock().try_spend(bytes)) {
+            return now + (now - schedule.last);
+        }
+        if let Some(mut turn) = turn.take() {
+            *turn = now + 5 * PROMPT;
+        }
+        self.runners.pop_if(|_| is_replacement).inspect(|last| last.abort.abort());
+        self.start(link.force(request.load()), true);
+        schedule.note_hedge();
+        schedule.due(Duration::ZERO)
+    }
+
+    fn start(&mut self, transfer: Transfer, is_hedge: bool) -> Weak<Mutex<Progress>> {
+        let (metrics, Request { path, bytes, is_write, .. }) = (&self.traffic.runtime.metrics, self.request);
+        metrics.store_hedges.inc_by(u64::from(is_hedge));
+        metrics.store_hedged_bytes.inc_by(bytes as u64 * u64::from(is_hedge));
+        if is_write {
+            self.traffic.pacer.note_write(path);
+        }
+        let progress = Progress::new(transfer, is_hedge);
+        let watched = Arc::downgrade(&progress);
+        let attempt = Progress::watch(progress, (self.send)()).map(move |outcome| (outcome, is_hedge));
+        let (attempt, abort) = abortable(attempt.boxed());
+        self.running.push(attempt);
+        let upload =
+            (2 * transfer_time(bytes)).max(self.traffic.link(self.request).delay(bytes)) * is_write.into();
+        let trial = PROMPT + 2 * (self.traffic.lane(self.request).hedging.lock().delay + upload);
+        self.runners.push(Runner { began: Instant::now(), trial, progress: watched.clone(), abort });
+        watched
+    }
+
+    fn leave_losers(&mut self) {
+        let (traffic, bytes) = (self.traffic, self.request.bytes);
+        if !self.running.is_empty()
+            && bytes < DROPPED_BYTES
+            && traffic.link(self.request).delay(bytes) < PROMPT
+        {
+            let losers = std::mem::take(&mut self.running);
+            traffic.runtime.spawn(HAS_LOST.scope((), timeout(traffic.deadline, losers.count())));
+        }
+    }
+}
