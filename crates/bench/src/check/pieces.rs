@@ -7,6 +7,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use rootline_protocol::Format;
+use tokio::time::Instant;
 use twox_hash::XxHash3_128;
 
 use super::Stretch;
@@ -89,12 +90,20 @@ pub struct Intake<'a> {
     cutter: Result<Cutter>,
     body: Body,
     pub received_bytes: u64,
+    /// When the reply's headers had come.
+    pub began: Instant,
 }
 
 impl Pieces {
     pub fn intake(&self, kinds: Kinds, format: Format) -> Intake<'_> {
         let body = Body { kinds, format, pieces: Vec::new(), new_bytes: 0 };
-        Intake { known: self, cutter: Ok(Cutter::new(format)), body, received_bytes: 0 }
+        Intake {
+            known: self,
+            cutter: Ok(Cutter::new(format)),
+            body,
+            received_bytes: 0,
+            began: Instant::now(),
+        }
     }
 }
 

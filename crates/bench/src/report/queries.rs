@@ -1,5 +1,6 @@
 //! Sums up the queriers' answers as they come.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::{PhaseReport, Spread};
@@ -9,10 +10,16 @@ use crate::tree::Kinds;
 /// S3's price for one read.
 pub const GET_DOLLARS: f64 = 0.4e-6;
 
+/// Enough for the slowest hundredth of a million answers.
+const SLOWEST_KEPT: usize = 10_000;
+
 /// Latency and store cost.
 #[derive(Default)]
 pub struct Costs {
     latency_ms: Spread,
+    first_byte_ms: Spread,
+    /// By their latency's bits, which sort as it does, and then by their start's.
+    slowest: BTreeMap<(u64, u64), Answer>,
     rounds: Spread,
     reads: Spread,
     sums: Sums,
@@ -38,6 +45,11 @@ impl Costs {
 
     fn add(&mut self, answer: &Answer) {
         self.latency_ms.add(answer.latency_ms);
+        self.first_byte_ms.add(answer.first_byte_ms);
+        self.slowest.insert((answer.latency_ms.to_bits(), answer.start_s.to_bits()), *answer);
+        if self.slowest.len() > SLOWEST_KEPT {
+            self.slowest.pop_first();
+        }
         self.rounds.add(answer.cost.rounds.into());
         self.reads.add(answer.cost.reads as f64);
         self.sums.depth += answer.depth as f64;
@@ -141,6 +153,7 @@ impl PhaseReport {
     /// Adds rows that begin with `name`.
     pub fn answers(&mut self, name: &str, costs: &Costs) {
         self.percentiles(format!("{name}_ms"), &costs.latency_ms);
+        self.percentiles(format!("{name}_first_byte_ms"), &costs.first_byte_ms);
         self.percentiles(format!("{name}_rounds"), &costs.rounds);
         self.percentiles(format!("{name}_reads"), &costs.reads);
         let (sums, count) = (&costs.sums, costs.latency_ms.count());
@@ -153,6 +166,18 @@ impl PhaseReport {
                 ("store_reads", sums.store_reads / count),
                 ("retries", sums.retries / count),
                 ("dollars_per_thousand", sums.store_reads / count * 1e3 * GET_DOLLARS),
+            ],
+        );
+        let slowest = costs.slowest.values().rev().take((count / 100.0).ceil() as usize);
+        let mean = |of: fn(&Answer) -> f64| slowest.clone().map(of).sum::<f64>() / slowest.len() as f64;
+        self.row(
+            format!("{name}_slowest_percent"),
+            [
+                ("ms", mean(|answer| answer.latency_ms)),
+                ("first_byte_ms", mean(|answer| answer.first_byte_ms)),
+                ("rounds", mean(|answer| answer.cost.rounds.into())),
+                ("reply_bytes", mean(|answer| answer.reply_bytes as f64)),
+                ("store_bytes", mean(|answer| answer.cost.bytes as f64)),
             ],
         );
     }

@@ -24,6 +24,8 @@ pub struct Answer {
     /// From the start of the phase.
     pub start_s: f64,
     pub latency_ms: f64,
+    /// The part of that before the reply began. Through Python it is all of it.
+    pub first_byte_ms: f64,
     /// How long its querier then stood still, because too many answers were not checked yet.
     pub held_s: f64,
     pub retries: u32,
@@ -133,14 +135,14 @@ impl Queriers {
         let intake = || self.checker.pieces.intake(kinds, self.format);
         let no_path = || format!("no path to node {id}, which is acknowledged");
         let asked = Instant::now();
-        let ((answered, summary, body), retries, reply_bytes) = match readers {
-            Some(readers) => (readers.path(id, kinds).await.with_context(no_path)?, 0, 0),
+        let ((answered, summary, body), began, retries, reply_bytes) = match readers {
+            Some(readers) => (readers.path(id, kinds).await.with_context(no_path)?, None, 0, 0),
             None => {
                 let reply = client.path_raw_into(&self.name, id, &query, self.format, intake).await;
                 let (answered, reply) = (Instant::now(), reply.with_context(no_path)?);
-                let reply_bytes = reply.chunks.received_bytes;
+                let (began, reply_bytes) = (reply.chunks.began, reply.chunks.received_bytes);
                 let body = reply.chunks.finish().with_context(|| wrong_path(&tree, node))?;
-                ((answered, reply.summary, body), reply.retries, reply_bytes)
+                ((answered, reply.summary, body), Some(began), reply.retries, reply_bytes)
             }
         };
         self.checker.submit(&tree, node, &summary, body).with_context(|| wrong_path(&tree, node))?;
@@ -149,6 +151,7 @@ impl Queriers {
             kinds,
             start_s: (asked - start).as_secs_f64(),
             latency_ms: (answered - asked).as_secs_f64() * 1e3,
+            first_byte_ms: (began.unwrap_or(answered) - asked).as_secs_f64() * 1e3,
             held_s: 0.0,
             retries,
             depth: summary.nodes.saturating_sub(1),
