@@ -8,6 +8,7 @@ pub(crate) mod compact;
 mod frames;
 mod last_schema;
 mod plain;
+mod progression;
 mod read;
 mod schema;
 mod sizes;

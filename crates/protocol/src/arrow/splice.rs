@@ -3,12 +3,15 @@
 //! Arrow compresses each buffer by itself, and a message's header says where each one lies. So replies with
 //! different filters can share the same ids and keys, and only need a header of their own.
 
+use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Int64Type, UInt32Type, UInt64Type};
 use arrow_array::{Array, RecordBatch};
+use arrow_buffer::Buffer as PlainBuffer;
+use arrow_data::ArrayData;
 use arrow_ipc::{
     BodyCompression, BodyCompressionArgs, Buffer, CompressionType, FieldNode, Message, MessageArgs,
 };
@@ -18,7 +21,7 @@ use bytes::Bytes;
 use flatbuffers::FlatBufferBuilder;
 
 use super::frames::{Frames, PREFIX};
-use super::{compact, schema, write};
+use super::{compact, progression, schema, write};
 use crate::payloads::put_event;
 use crate::{Format, NodeId, Payloads, Rows, limits};
 
@@ -78,7 +81,33 @@ impl Columns {
         };
         let batch = RecordBatch::try_new(schema, arrays).expect("every column has one entry a node");
         let message = write::compressed_message(&batch).into();
-        Columns::cut(message, |fields, buffers| Some((0..fields, 0..buffers))).expect("it was just encoded")
+        let columns = Columns::cut(message, |fields, buffers| Some((0..fields, 0..buffers)));
+        let mut plain = Vec::new();
+        batch.columns().iter().for_each(|column| list_buffers(&column.to_data(), &mut plain));
+        columns.expect("it was just encoded").with_progressions(&plain)
+    }
+
+    /// Replaces each buffer that is smaller as a [`progression`], given all as they were before compression.
+    fn with_progressions(mut self, plain: &[PlainBuffer]) -> Columns {
+        assert_eq!(plain.len(), self.buffers.len(), "a message has every array's buffers");
+        let shorter = |(plain, buffer): (&PlainBuffer, &Buffer)| {
+            let stored = &self.body[buffer.offset() as usize..][..buffer.length() as usize];
+            let length = (plain.len() as u64).to_le_bytes();
+            let other = progression::compress(plain).map(|frame| [&length[..], &frame].concat());
+            other.filter(|other| other.len() < stored.len()).map_or(Cow::Borrowed(stored), Cow::Owned)
+        };
+        let all: Vec<Cow<[u8]>> = plain.iter().zip(&self.buffers).map(shorter).collect();
+        if all.iter().any(|bytes| matches!(bytes, Cow::Owned(_))) {
+            let mut body =
+                Vec::with_capacity(all.iter().map(|bytes| bytes.len().next_multiple_of(ALIGNMENT)).sum());
+            for (buffer, bytes) in self.buffers.iter_mut().zip(all) {
+                *buffer = Buffer::new(body.len() as i64, bytes.len() as i64);
+                body.extend_from_slice(&bytes);
+                body.resize(body.len().next_multiple_of(ALIGNMENT), 0);
+            }
+            self.body = body.into();
+        }
+        self
     }
 
     /// Takes a group out of a message in standard Arrow that has all the groups, only ids and keys, or only events.
@@ -222,4 +251,11 @@ impl Columns {
         )
         .ok()
     }
+}
+
+/// In the order of a message. An empty one stands for the bits that mark nulls.
+fn list_buffers(array: &ArrayData, all: &mut Vec<PlainBuffer>) {
+    all.push(PlainBuffer::default());
+    all.extend_from_slice(array.buffers());
+    array.child_data().iter().for_each(|child| list_buffers(child, all));
 }
