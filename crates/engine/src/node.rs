@@ -503,8 +503,8 @@ impl Node {
                 Ok(self.0.ingest.bundles.answer(bundle, |request| self.answer_owner(request)).await)
             }
             Request::Ancestries { .. } | Request::ConfirmLog(_) => self.answer_owner(request).await,
-            Request::Tail { partition, epoch, from, with_keys } => {
-                Ok(self.0.ingest.tail(partition, epoch, from, with_keys).map_or(Reply::Done, Reply::Tail))
+            Request::Tail { partition, epoch, from, heads } => {
+                Ok(self.0.ingest.tail(partition, epoch, from, &heads).map_or(Reply::Done, Reply::Tail))
             }
             Request::Release { partition, epoch } => {
                 Ok(Reply::Released(self.0.storage.logs.release(partition, epoch).await))

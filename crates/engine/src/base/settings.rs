@@ -316,7 +316,7 @@ impl Settings {
         let percents: [u64; 11] = match role {
             // Less would not hold the logs of a few partitions, so a small node merges only when no compact node does.
             Role::Ingest if self.memory_bytes >= 100 * self.full_run_bytes => {
-                [3, 22, 4, 2, 1, 2, 8, 23, 9, 17, 0]
+                [3, 20, 4, 2, 1, 2, 8, 23, 9, 17, 0]
             }
             Role::Ingest => [8, 20, 5, 2, 1, 4, 19, 23, 0, 12, 0],
             Role::Query => [12, 0, 5, 4, 3, 43, 26, 5, 0, 0, 0],

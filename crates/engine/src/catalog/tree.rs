@@ -268,6 +268,14 @@ impl Tree {
         }
     }
 
+    /// The head of the block that holds `id`, if this node or the partition's owner has it in memory.
+    pub async fn recent_head(&self, id: NodeId, with_keys: bool, trace: &Trace) -> Result<Option<Arc<Head>>> {
+        match (self.storage.cached_head(self.id, id), self.known_partition_of(id)) {
+            (None, Some(number)) => self.partition(number).head_from_owner(id, with_keys, trace).await,
+            (head, _) => Ok(head),
+        }
+    }
+
     /// Renews in the background the manifests that a path is likely to need, so that it does not meet
     /// them one round after another.
     pub fn renew_manifests(&self, trace: &Trace) {

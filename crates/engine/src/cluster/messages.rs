@@ -53,12 +53,13 @@ pub enum Request {
         url: String,
         call: Bytes,
     },
-    /// To an owner: the pieces of its epoch from this one on.
+    /// To an owner: the indexes of its epoch's pieces from this one on. If `heads` are wanted, the indexes come
+    /// only if one of those lies in such a piece.
     Tail {
         partition: PartitionKey,
         epoch: u64,
         from: u64,
-        with_keys: bool,
+        heads: Vec<WantedHead>,
     },
     /// From a compact node that the job would make so busy, in percent, to another.
     Offer {
@@ -92,6 +93,8 @@ pub enum Request {
 pub struct Tail {
     /// Consecutive, from the slot that was asked for. None if the owner no longer has that one at hand.
     pub slots: Vec<SlotStart>,
+    /// Those that were wanted and are at hand.
+    pub heads: Vec<RecentHead>,
     /// The first piece that it has not committed.
     pub end: u64,
     /// The slots of its log before this one are saved, and hold no later piece.
@@ -102,19 +105,26 @@ pub struct Tail {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SlotStart {
-    /// The piece's index and heads, as they are stored.
-    pub bytes: Bytes,
+    /// The piece up to the end of its index, as it is stored.
+    pub index: Bytes,
     /// Where the piece lies in its log.
     pub slot: u64,
     pub extent: Extent,
-    /// Each block's frame of keys, which may be empty. There are none unless they are asked for.
-    pub keys: Vec<Bytes>,
 }
 
-impl SlotStart {
-    pub fn byte_len(&self) -> usize {
-        self.bytes.len() + self.keys.iter().map(|frame| size_of::<Bytes>() + frame.len()).sum::<usize>()
-    }
+/// That of the block which holds `id`.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct WantedHead {
+    pub id: NodeId,
+    pub with_keys: bool,
+}
+
+/// A block's frames as they are stored, and the number of its piece.
+#[derive(Serialize, Deserialize)]
+pub struct RecentHead {
+    pub piece: u64,
+    pub head: Bytes,
+    pub keys: Option<Bytes>,
 }
 
 /// A change to one partition's log.

@@ -32,7 +32,7 @@ mod timing;
 
 pub use crate::base::limits::LARGE_BYTES as LARGE_FORWARD_BYTES;
 pub use membership::Membership;
-pub use messages::{Address, Call, Command, Nudge, Reply, Request, SlotStart, Tail};
+pub use messages::{Address, Call, Command, Nudge, RecentHead, Reply, Request, SlotStart, Tail, WantedHead};
 use messenger::Messenger;
 pub use messenger::ask_from_outside;
 pub use roster::Roster;

@@ -41,7 +41,7 @@ use tokio::time::timeout;
 
 use crate::base::{Budget, Flights, Trace};
 use crate::catalog::{Catalog, Tree};
-use crate::cluster::{Command, Membership, Tail};
+use crate::cluster::{Command, Membership, Tail, WantedHead};
 use crate::format::names::PartitionKey;
 use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
@@ -165,9 +165,9 @@ impl Ingest {
     }
 
     /// Answers [`crate::cluster::Request::Tail`], if this node has been the owner.
-    pub fn tail(&self, key: PartitionKey, epoch: u64, from: u64, with_keys: bool) -> Option<Tail> {
+    pub fn tail(&self, key: PartitionKey, epoch: u64, from: u64, heads: &[WantedHead]) -> Option<Tail> {
         let owner = self.owners.lock().get(&key).cloned();
-        owner.filter(|owner| owner.is_working())?.tail(epoch, from, with_keys)
+        owner.filter(|owner| owner.is_working())?.tail(epoch, from, heads)
     }
 
     pub fn owned(&self) -> Vec<(Arc<Tree>, u16)> {

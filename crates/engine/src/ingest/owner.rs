@@ -30,7 +30,7 @@ use super::stream::{Stream, Turn, Waited};
 use crate::base::fault::broken_links;
 use crate::base::{Caller, Trace, id};
 use crate::catalog::{Tree, note_name, unknown_tree};
-use crate::cluster::Tail;
+use crate::cluster::{Tail, WantedHead};
 use crate::format::file::Item;
 use crate::jobs::Nudger;
 use crate::lsm::Partition;
@@ -114,7 +114,7 @@ impl Owner {
         streams.retain(|_, (stream, used)| used.elapsed() < kept_for || !is_settled(stream));
         drop(streams);
         self.slow_changes.forget_old();
-        self.pieces.epoch.forget_old(self.partition.known().manifest.floor);
+        self.pieces.epoch.forget_old(&self.partition);
         // An idle epoch keeps its log from being collected, and a reader without its owner has to read all slots since.
         let kept_for = idle_after.max(self.tree.storage.settings.store_deadline);
         let is_in_use = Arc::strong_count(self) > 1 || self.last_used.lock().elapsed() < kept_for;
@@ -206,9 +206,9 @@ impl Owner {
     }
 
     /// The starts of the newest pieces, if this owner has that `epoch`.
-    pub fn tail(&self, epoch: u64, from: u64, with_keys: bool) -> Option<Tail> {
+    pub fn tail(&self, epoch: u64, from: u64, heads: &[WantedHead]) -> Option<Tail> {
         let own = &self.pieces.epoch;
-        (own.tenure.key.id == epoch).then(|| own.tail(from, with_keys))
+        (own.tenure.key.id == epoch).then(|| own.tail(from, heads))
     }
 
     /// Whether an earlier attempt's outcome is also this one's.

@@ -11,11 +11,11 @@ use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Payloads, Result};
 use tokio::time::Instant;
 
-use super::{Body, BodyPart, Partition, Slot, Source, View};
+use super::{Body, BodyPart, Partition, Source, View};
 use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Trace, id};
 use crate::format::block::Head;
-use crate::format::file::{BlockEntry, Extent};
+use crate::format::file::{BlockEntry, Extent, Index};
 use crate::format::names::FileKey;
 use crate::store::Fetched;
 
@@ -57,12 +57,15 @@ impl Partition {
                 return Ok(Some(head));
             }
             let Some(at) = self.locate(id, trace).await? else { return Ok(None) };
+            let keys = at.entry.keys().filter(|_| wants_keys(&at.entry));
             match cached() {
                 Some(head) => Ok(Some(head)),
-                None => self
-                    .read_head(at, at.entry.keys().filter(|_| wants_keys(&at.entry)), trace)
-                    .await
-                    .map(Some),
+                None if at.file.name.place().is_some()
+                    && let Some(head) = self.head_from_owner(id, keys.is_some(), trace).await? =>
+                {
+                    Ok(Some(head))
+                }
+                None => self.read_head(at, keys, trace).await.map(Some),
             }
         };
         self.despite_compaction(trace, read).await
@@ -133,12 +136,12 @@ impl Partition {
         if let Some(location) = self.entry_up_to(&view, id, trace).await?.filter(holds) {
             return Ok(Some(location));
         }
-        *self.node_sought.lock() = Some(Instant::now());
         self.replace_stale_manifest(trace).await?;
         self.ask_owner(trace).await?;
-        if let Some(location) = in_tail(&self.known(), id).filter(holds) {
+        if let Some(location) = self.entry_up_to(&self.known(), id, trace).await?.filter(holds) {
             return Ok(Some(location));
         }
+        *self.node_sought.lock() = Some(Instant::now());
         // guard freshness-of-nodes: add `if view.end() > 0 { return Ok(None); }`
         let arrival = async {
             loop {
@@ -185,17 +188,26 @@ impl Partition {
     }
 }
 
-/// Searches from both ends, since an old node would otherwise be sought in every slot.
 fn in_tail(view: &View, id: NodeId) -> Option<Location> {
-    let at = |slot: &Slot, &entry| Location { file: view.file_of(slot), entry };
-    let (mut slots, mut best) = (view.tail.iter(), None);
-    while let Some(newest) = slots.next_back() {
-        if let Some(entry) = newest.index.around(id).0 {
-            return Some(at(newest, entry));
+    let (slot, &entry) = last_entry_up_to(&view.tail, |slot| &slot.index, id)?;
+    Some(Location { file: view.file_of(slot), entry })
+}
+
+/// The last entry of `id`'s stream that starts at or before `id`, in consecutive `pieces`. It searches from both ends,
+/// since an old node would otherwise be sought in every piece.
+pub(super) fn last_entry_up_to<T>(
+    pieces: &[T],
+    index: fn(&T) -> &Index,
+    id: NodeId,
+) -> Option<(&T, &BlockEntry)> {
+    let (mut pieces, mut best) = (pieces.iter(), None);
+    while let Some(newest) = pieces.next_back() {
+        if let Some(entry) = index(newest).around(id).0 {
+            return Some((newest, entry));
         }
-        let Some(oldest) = slots.next() else { break };
-        let (before, after) = oldest.index.around(id);
-        best = before.map(|entry| at(oldest, entry)).or(best);
+        let Some(oldest) = pieces.next() else { break };
+        let (before, after) = index(oldest).around(id);
+        best = before.map(|entry| (oldest, entry)).or(best);
         if after.is_some() {
             break;
         }

@@ -93,7 +93,7 @@ impl Partition {
             let mut probes: FuturesOrdered<_> = (next..end.min(next + window)).map(probe).collect();
             while let Some(found) = probes.next().await {
                 match found {
-                    Ok(Some(StoredSlot { slot, start })) if self.take_slot(&slot, &start, &[]) => next += 1,
+                    Ok(Some(StoredSlot { slot, start })) if self.take_slot(&slot, &start) => next += 1,
                     found => return (next, found.map(drop)),
                 }
             }

@@ -14,8 +14,8 @@ use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
+use super::follower::OwnersWord;
 use super::partition::unless_closed;
-use super::tail::OwnersWord;
 use super::{Partition, Slot, View};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
@@ -324,7 +324,7 @@ impl Partition {
             for (slot, read) in slots.clone().zip(join_all(slots.clone().map(read).collect_vec()).await) {
                 let fault = match read {
                     Ok(None) => continue,
-                    Ok(Some((piece, start))) if self.take_slot(&piece, &start, &[]) => {
+                    Ok(Some((piece, start))) if self.take_slot(&piece, &start) => {
                         next = next.max(piece.header.number + 1);
                         continue;
                     }

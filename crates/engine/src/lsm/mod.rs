@@ -13,6 +13,7 @@ mod epochs;
 mod file_blocks;
 mod folder;
 mod follow;
+mod follower;
 mod give_up;
 pub mod kinds;
 mod lost_manifest;

@@ -11,20 +11,21 @@ use tokio::time::Instant;
 
 use super::continuity::Continuity;
 use super::follow::{Cursor, Reached};
+use super::follower::Follower;
 use super::lost_manifest::{self, Unwritten};
-use super::tail::Follower;
 use super::{Slot, View};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Refresher, Trace};
 use crate::format::block::Head;
+use crate::format::file::BlockEntry;
 use crate::format::manifest::Manifest;
 use crate::format::names::PartitionKey;
 use crate::lsm::Storage;
 
 /// How long after a lookup in the log further ones are expected.
-pub(super) const BUSY_FOR: Duration = Duration::from_secs(6);
+const BUSY_FOR: Duration = Duration::from_secs(6);
 
 pub struct Partition {
     pub storage: Arc<Storage>,
@@ -166,15 +167,13 @@ impl Partition {
         is_passed
     }
 
-    /// The same for one that was read. If the view takes it, it may keep the heads in its `start` too, with
-    /// their `keys`.
-    pub(super) fn take_slot(self: &Arc<Self>, slot: &Arc<Slot>, start: &Bytes, keys: &[Bytes]) -> bool {
+    /// The same for one that was read. If the view takes it, it may keep the heads in its `start` too.
+    pub(super) fn take_slot(self: &Arc<Self>, slot: &Arc<Slot>, start: &Bytes) -> bool {
         let view = self.known();
         if self.follows_heads() && view.epoch_before(slot.header.number) == Some(slot.header.follows()) {
-            let heads = slot.index.blocks.iter().enumerate().filter_map(|(at, block)| {
-                let head = Head::decode_from(slot.file, &block.head.within(start, slot.offset)?);
-                Some(head?.with_keys(keys.get(at)))
-            });
+            let decode =
+                |block: &BlockEntry| Head::decode_from(slot.file, &block.head.within(start, slot.offset)?);
+            let heads = slot.index.blocks.iter().filter_map(decode);
             heads.for_each(|head| self.storage.heads.insert(self.key.tree, Arc::new(head)));
         }
         drop(view);

@@ -4,10 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Role};
-use tokio::time::Instant;
 
+use super::follower::Owners;
 use super::{BlockCache, ParentBlock};
 use crate::base::metrics::Metrics;
 use crate::base::{Budget, Environment, Flights, Runtime, Settings};
@@ -18,7 +17,7 @@ use crate::log::Logs;
 use crate::store::{Cache, Store, Stored, Witness};
 
 /// The starts of recent slots get one part in this many of the memory.
-const RECENT_SLOTS_SHARE: u64 = 50;
+const RECENT_SLOTS_SHARE: u64 = 16;
 const SPARES_SHARE: u64 = 32;
 
 pub struct Storage {
@@ -35,8 +34,7 @@ pub struct Storage {
     pub whole_slots: Option<Budget>,
     /// For objects that are kept until it is clear that no restore has overtaken a request, to be put back if one has.
     pub spares: Budget,
-    /// When a query last wanted keys.
-    pub(super) keys_sought: Mutex<Option<Instant>>,
+    pub(super) owners: Owners,
     pub(super) heads: BlockCache<Arc<Head>>,
     pub(super) head_reads: Flights<(FileKey, NodeId), Arc<Head>>,
     /// The blocks that this node has committed, and those whose heads were needed again for a parent. A head that is read
@@ -63,7 +61,7 @@ impl Storage {
             recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),
             whole_slots: (shares.logs > 0).then(|| Budget::new(shares.logs)),
             spares: Budget::new(settings.memory_bytes / SPARES_SHARE),
-            keys_sought: Mutex::default(),
+            owners: Owners::default(),
             heads: BlockCache::new(shares.heads),
             head_reads: Flights::default(),
             parents: BlockCache::new(shares.parents),
@@ -112,11 +110,6 @@ impl Storage {
                 |Stored(file, _)| matches!(file.folder, Folder::Partition(key) if is_forgotten(key.tree)),
             );
         }
-    }
-
-    /// For a while, the heads that owners send come with their keys.
-    pub fn follow_keys(&self) {
-        *self.keys_sought.lock() = Some(Instant::now());
     }
 
     /// The block must be committed.

@@ -1,44 +1,37 @@
-//! A partition's newest pieces from its owner, in one call where the store would take a read for each slot of the log.
+//! What an owner keeps of its newest pieces, for other nodes to ask for: their indexes, and their blocks' heads and keys.
 //!
-//! They are committed, so they are as good as if they had been read. The owner also knows where in its log the next may lie, and whether
-//! any is on its way. It may have been replaced, which the manifest then shows.
+//! It keeps them until about when the levels have them. So the end of a fresh path needs no index of a run that was just merged.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join;
+use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::Result;
 use tokio::time::Instant;
 
-use super::continuity::TRUSTED_FOR;
-use super::partition::BUSY_FOR;
+use super::blocks::last_entry_up_to;
 use super::{Partition, Slot, Tenure};
-use crate::base::fault::Outcome;
-use crate::base::{Refresher, Reservation, Trace};
-use crate::cluster::{Reply, Request, SlotStart, Tail};
-use crate::format::epoch::{Home, LoggedEpoch};
-use crate::format::file::{BlockEntry, Extent, File, Prelude};
+use crate::base::Reservation;
+use crate::cluster::{RecentHead, SlotStart, Tail, WantedHead};
+use crate::format::file::{BlockEntry, Extent, File, Index, Prelude};
 use crate::format::names::FileName;
 use crate::format::slot::Mark;
 
-/// About what the store would take.
-const OWNER_PATIENCE: Duration = Duration::from_millis(80);
-/// An owner that did not answer is left alone for this long.
-const SHUNNED_FOR: Duration = Duration::from_secs(3);
-/// A slot is at hand for longer than it waits for its merge.
+/// A piece is at hand for longer than it waits for its merge.
 const KEPT_FOR: Duration = Duration::from_secs(120);
-/// Readers go by manifests that are up to this old, so a slot outlasts its merge.
-const KEPT_AFTER_MERGE: Duration = Duration::from_secs(4);
-const REPLY_BYTES: usize = 8 << 20;
-/// Only the newest slots come with their heads, so that a reader that has just come waits for few bytes.
-const HEADS_BYTES: usize = 1 << 20;
+/// For one that is merged, depending on free memory. Readers go by manifests that are as old as the least, and the
+/// levels seldom lag by more than the most.
+const KEPT_IF_MERGED: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(20)];
+/// Of a reply's indexes, and of its heads.
+const REPLY_BYTES: usize = 4 << 20;
+/// Bounds the work and the reply of one call.
+const MOST_HEADS: usize = 256;
 
-/// The owner's side: its epoch, and the starts of the pieces that it has committed lately.
+/// An owner's epoch, and the pieces that it has committed lately.
 pub struct OwnEpoch {
     pub tenure: Tenure,
     /// A slot that came after the epoch has been saved, so the log's mark stands for the epoch too.
@@ -48,10 +41,20 @@ pub struct OwnEpoch {
 
 struct Recent {
     /// The last is the piece before `end`.
-    slots: VecDeque<(SlotStart, Instant, Reservation)>,
+    slots: VecDeque<(Arc<Kept>, Instant, Reservation)>,
     end: u64,
     /// The slots of the pieces from there on.
     seats: VecDeque<u64>,
+}
+
+struct Kept {
+    number: u64,
+    start: SlotStart,
+    index: Arc<Index>,
+    /// The piece up to the end of its heads.
+    heads: Bytes,
+    /// For each block, if any has its keys apart.
+    keys: Vec<Option<Bytes>>,
 }
 
 impl OwnEpoch {
@@ -74,11 +77,12 @@ impl OwnEpoch {
 
     /// Adds the next piece, once it is committed with this `extent` of its `slot`. False if the partition does not take it.
     pub fn add(&self, partition: &Arc<Partition>, file: File, slot: u64, extent: Extent) -> bool {
-        let (storage, start) = (&partition.storage, start_of(&file, slot, extent));
+        let (storage, heads_end) = (&partition.storage, file.heads_end() as usize);
         let number = file.index.slot.as_ref().expect("a piece has a header").number;
         let name = FileName::Piece(number, self.tenure.logged.log.at(slot));
         let memory = storage.whole_slots.as_ref().and_then(|budget| budget.try_reserve(extent.len.into()));
         let piece = Slot::new(file.index, &file.bytes, name, extent).expect("it was just made");
+        let kept = Arc::new(Kept::of(&piece, slot, &file.bytes, heads_end));
         if !partition
             .install_slot(&Arc::new(Slot { whole: memory.map(|memory| (file.bytes, memory)), ..piece }))
         {
@@ -93,8 +97,8 @@ impl OwnEpoch {
         state.end += 1;
         // Older ones make room for it.
         loop {
-            if let Some(memory) = storage.recent_slots.try_reserve(start.byte_len() as u64) {
-                state.slots.push_back((start, Instant::now(), memory));
+            if let Some(memory) = storage.recent_slots.try_reserve(kept.memory_bytes() as u64) {
+                state.slots.push_back((kept, Instant::now(), memory));
                 return true;
             } else if state.slots.pop_front().is_none() {
                 return true;
@@ -102,11 +106,15 @@ impl OwnEpoch {
         }
     }
 
-    pub fn forget_old(&self, floor: u64) {
+    pub fn forget_old(&self, partition: &Partition) {
+        let (floor, budget) = (partition.known().manifest.floor, &partition.storage.recent_slots);
+        let [least, most] = KEPT_IF_MERGED;
+        let kept_if_merged =
+            || KEPT_FOR.mul_f64(budget.free_bytes() as f64 / budget.bytes().max(1) as f64).clamp(least, most);
         let Recent { slots, end, .. } = &mut *self.state.lock();
         while let Some((_, committed, _)) = slots.front() {
             let is_merged = *end - (slots.len() as u64) < floor;
-            if committed.elapsed() < if is_merged { KEPT_AFTER_MERGE } else { KEPT_FOR } {
+            if committed.elapsed() < if is_merged { kept_if_merged() } else { KEPT_FOR } {
                 break;
             }
             slots.pop_front();
@@ -114,60 +122,76 @@ impl OwnEpoch {
         slots.shrink_to(2 * slots.len());
     }
 
-    /// The starts of the pieces from this `number` on.
-    pub fn tail(&self, number: u64, with_keys: bool) -> Tail {
+    /// Answers [`crate::cluster::Request::Tail`].
+    pub fn tail(&self, from: u64, wanted: &[WantedHead]) -> Tail {
         let saved = self.tenure.writer.saved();
-        let (Recent { slots, end, seats }, mut bytes) = (&*self.state.lock(), 0);
-        let older = number.checked_sub(end - slots.len() as u64).map_or(slots.len(), |older| older as usize);
-        let fits = |start: &SlotStart| {
-            bytes += start.byte_len();
-            bytes <= REPLY_BYTES
+        let state = self.state.lock();
+        let (end, is_complete) = (state.end, state.seats.is_empty());
+        let cursor = state.seats.front().map_or(saved, |&seat| seat.min(saved));
+        let of_use = state
+            .slots
+            .iter()
+            .map(|(kept, ..)| kept)
+            .filter(|kept| kept.number >= from || !wanted.is_empty());
+        let pieces = of_use.cloned().collect_vec();
+        drop(state);
+
+        let find = |&WantedHead { id, with_keys }| {
+            let (piece, block) = last_entry_up_to(&pieces, |piece| &piece.index, id)?;
+            block.ids().contains(&id).then_some((piece, block, with_keys))
         };
-        let size = |start: &SlotStart| if with_keys { start.byte_len() } else { start.bytes.len() };
-        let mut newer: usize = slots.iter().skip(older).map(|(start, ..)| size(start)).sum();
-        let wanted = slots.iter().skip(older).map(|(start, ..)| {
-            newer -= size(start);
-            let without_heads = Prelude::decode(&start.bytes).filter(|_| newer > HEADS_BYTES);
-            let end = without_heads.map_or(start.bytes.len(), |prelude| prelude.index_end as usize);
-            let keys = if with_keys && without_heads.is_none() { start.keys.clone() } else { Vec::new() };
-            SlotStart { bytes: start.bytes.slice(..end), keys, ..*start }
-        });
-        let (slots, cursor) =
-            (wanted.take_while(fits).collect(), seats.front().map_or(saved, |&seat| seat.min(saved)));
-        Tail { slots, end: *end, cursor, is_complete: seats.is_empty() }
+        let found = wanted.iter().take(MOST_HEADS).filter_map(find);
+        let found = found.unique_by(|(_, block, with_keys)| (block.first_id, *with_keys));
+        let heads = found.filter_map(|(piece, block, with_keys)| piece.head(block, with_keys));
+        let heads =
+            up_to_reply_bytes(heads, |head| head.head.len() + head.keys.as_ref().map_or(0, Bytes::len));
+
+        let are_needed = wanted.is_empty() || heads.iter().any(|head| head.piece >= from);
+        let starts = pieces.iter().skip_while(|piece| piece.number != from || !are_needed);
+        let slots = up_to_reply_bytes(starts.map(|piece| piece.start.clone()), |start| start.index.len());
+        Tail { slots, heads, end, cursor, is_complete }
     }
 }
 
-fn start_of(file: &File, slot: u64, extent: Extent) -> SlotStart {
-    let keys =
-        |block: &BlockEntry| block.keys()?.within(&file.bytes, 0).map(|frame| Bytes::copy_from_slice(&frame));
-    let (blocks, has_keys) =
-        (file.index.blocks.iter(), file.index.blocks.iter().any(|block| block.keys().is_some()));
-    SlotStart {
-        bytes: Bytes::copy_from_slice(&file.bytes[..file.heads_end() as usize]),
-        keys: blocks.filter(|_| has_keys).map(|block| keys(block).unwrap_or_default()).collect(),
-        slot,
-        extent,
+fn up_to_reply_bytes<T>(all: impl Iterator<Item = T>, size: impl Fn(&T) -> usize) -> Vec<T> {
+    let mut bytes = 0;
+    let fits = |one: &T| {
+        bytes += size(one);
+        bytes <= REPLY_BYTES
+    };
+    all.take_while(fits).collect()
+}
+
+impl Kept {
+    /// Copies what it keeps, so that the rest of the piece's `bytes` is freed.
+    fn of(piece: &Slot, slot: u64, bytes: &Bytes, heads_end: usize) -> Kept {
+        let heads = Bytes::copy_from_slice(&bytes[..heads_end]);
+        let index_end = Prelude::decode(&heads).expect("it was just made").index_end as usize;
+        let keys =
+            |block: &BlockEntry| Some(Bytes::copy_from_slice(&block.keys()?.within(bytes, piece.offset)?));
+        let has_keys = piece.index.blocks.iter().any(|block| block.keys().is_some());
+        Kept {
+            number: piece.header.number,
+            start: SlotStart { index: heads.slice(..index_end), slot, extent: piece.extent() },
+            index: piece.index.clone(),
+            heads,
+            keys: piece.index.blocks.iter().filter(|_| has_keys).map(keys).collect(),
+        }
     }
-}
 
-/// An owner has committed the pieces of this epoch before `end`.
-#[derive(Clone, Copy)]
-pub(super) struct OwnersWord {
-    pub epoch: u64,
-    pub end: u64,
-    /// No other is on its way.
-    pub is_complete: bool,
-}
+    fn memory_bytes(&self) -> usize {
+        let keys = self.keys.iter().flatten().map(Bytes::len).sum::<usize>() + size_of_val(&self.keys[..]);
+        size_of::<Kept>() + self.heads.len() + self.index.memory_bytes() + keys
+    }
 
-/// The reader's side.
-#[derive(Default)]
-pub(super) struct Follower {
-    own: Mutex<Weak<OwnEpoch>>,
-    calls: Refresher<Option<OwnersWord>>,
-    failed: Mutex<Option<Instant>>,
-    /// When the store last turned out to have a slot that the owner gave.
-    checked: Mutex<Option<Instant>>,
+    fn head(&self, block: &BlockEntry, with_keys: bool) -> Option<RecentHead> {
+        let position = self.index.blocks.partition_point(|other| other.first_id < block.first_id);
+        Some(RecentHead {
+            piece: self.number,
+            head: block.head.within(&self.heads, self.start.extent.start)?,
+            keys: self.keys.get(position).filter(|_| with_keys).cloned().flatten(),
+        })
+    }
 }
 
 impl Partition {
@@ -183,85 +207,5 @@ impl Partition {
 
     fn covered_epoch(&self) -> Option<Arc<OwnEpoch>> {
         self.follower.own.lock().upgrade().filter(|own| own.is_covered.load(SeqCst) && own.tenure.is_held())
-    }
-
-    /// Extends the view by what the owner has at hand. `None` unless the view then has all that it has committed.
-    pub(super) async fn ask_owner(self: &Arc<Self>, trace: &Trace) -> Result<Option<OwnersWord>> {
-        self.follower.calls.fresh(&self.storage.runtime, trace, |trace| self.clone().take_tail(trace)).await
-    }
-
-    async fn take_tail(self: Arc<Self>, trace: Trace) -> Outcome<Option<OwnersWord>> {
-        let view = self.known();
-        let Home::Log(open @ LoggedEpoch { end: None, .. }) = view.manifest.log.home_of(view.end()) else {
-            return Ok(None);
-        };
-        if self.cursor(&open, |_| {}).is_being_ended {
-            return Ok(None);
-        }
-        let Some(Tail { slots, end, cursor, is_complete }) = self.call_owner(&open, view.end()).await else {
-            return Ok(None);
-        };
-        drop(view);
-        if !self.take_starts(&open, slots, &trace).await? || self.known().end() < end {
-            self.cursor(&open, |_| {}).reader.note_counted(cursor);
-            return Ok(None);
-        }
-        self.cursor(&open, |known| known.slot = known.slot.max(cursor));
-        // guard tail-is-no-proof: `is_complete` -> `$: true`
-        Ok(Some(OwnersWord { epoch: open.epoch.id, end, is_complete }))
-    }
-
-    async fn take_starts(
-        self: &Arc<Self>,
-        open: &LoggedEpoch,
-        slots: Vec<SlotStart>,
-        trace: &Trace,
-    ) -> Result<bool> {
-        let decode = |start: &SlotStart| Slot::in_log(&start.bytes, open.log.at(start.slot), start.extent);
-        let decoded: Vec<_> = slots.iter().map_while(decode).collect();
-        let Some(last) = decoded.last() else { return Ok(true) };
-
-        // The owner may not have noticed yet that the store was restored.
-        let (began, beside) = (Instant::now(), trace.fork());
-        let is_stored = async {
-            if self.follower.checked.lock().is_some_and(|checked| checked.elapsed() < TRUSTED_FOR) {
-                return Ok(true);
-            }
-            let is_stored = self.still_has(last, false, &beside).await?;
-            *self.follower.checked.lock() = is_stored.then_some(began);
-            Result::<_>::Ok(is_stored)
-        };
-        // guard tail-is-stored: add `let is_stored = async { is_stored.await.map(|_: bool| true) };`
-        let (true, ()) = try_join(is_stored, self.check_last_slot(&trace.fork())).await? else {
-            return Ok(false);
-        };
-        Ok(decoded
-            .into_iter()
-            .zip(slots)
-            .all(|(slot, start)| self.take_slot(&Arc::new(slot), &start.bytes, &start.keys)))
-    }
-
-    async fn call_owner(&self, open: &LoggedEpoch, from: u64) -> Option<Tail> {
-        let (Follower { own, failed, .. }, epoch) = (&self.follower, open.epoch.id);
-        if open.log.writer == self.storage.witness.id {
-            let own =
-                own.lock().upgrade().filter(|own| own.tenure.key.id == epoch && own.tenure.is_held())?;
-            return Some(own.tail(from, false));
-        } else if failed.lock().is_some_and(|failed| failed.elapsed() < SHUNNED_FOR) {
-            return None;
-        }
-        let membership = self.storage.membership.get()?.upgrade()?;
-        let roster = membership.roster();
-        let owner = roster.member(open.log.writer)?;
-        let with_keys = self.storage.keys_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR);
-        let request = Request::Tail { partition: self.key, epoch, from, with_keys };
-        match membership.messenger.ask(owner, request, OWNER_PATIENCE).await {
-            Ok(Reply::Tail(tail)) => Some(tail),
-            Ok(_) => None,
-            Err(_) => {
-                *failed.lock() = Some(Instant::now());
-                None
-            }
-        }
     }
 }

@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{BoxFuture, RemoteHandle, join_all, poll_immediate};
 use futures::stream::FuturesUnordered;
@@ -40,14 +42,18 @@ pub async fn find(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Found> {
 
 /// The same for a question that is about to read the node through this selector.
 pub async fn find_for(tree: &Tree, id: NodeId, selector: Option<&Selector>, trace: &Trace) -> Result<Found> {
-    if selector.is_some_and(|selector| selector.keys != Keys::None) {
-        tree.storage.follow_keys();
-    }
-    let head = tree.head_beside_keys(id, wants_keys(selector), trace).await?;
+    let head = match tree.recent_head(id, wants_any_keys(selector), trace).await? {
+        None => tree.head_beside_keys(id, wants_keys(selector), trace).await?,
+        head => head,
+    };
     let head =
         head.ok_or_else(|| Code::UnknownNode.error(format!("the tree {} has no node {id}", tree.name)))?;
     let depth = head.topology.depth(id).ok_or_else(|| broken_links(id))?;
     Ok(Found { link: Link { depth, id }, head })
+}
+
+fn wants_any_keys(selector: Option<&Selector>) -> bool {
+    selector.is_some_and(|selector| selector.keys != Keys::None)
 }
 
 fn wants_keys(selector: Option<&Selector>) -> impl Fn(&BlockEntry) -> bool {
@@ -140,6 +146,7 @@ impl<'a> Resolver<'a> {
     }
 
     async fn run(mut self) -> Result<Vec<Piece>> {
+        let old_below = &AtomicU32::new(0);
         let (path, mut lookups) = (self.path, FuturesUnordered::new());
         let (mut answer, mut rounds) = (Answer::Block(path.leaf.clone()), self.trace.rounds());
         let mut found_in = rounds;
@@ -160,7 +167,7 @@ impl<'a> Resolver<'a> {
                 self.spans_asked += usize::from(matches!(lookup, Lookup::Span(_)));
                 let prefetch = path.prefetch.filter(|_| self.depths.contains(&lookup.depth()));
                 lookups.push(async move {
-                    (look_up(Path { prefetch, ..path }, lookup, &trace).await, trace.rounds())
+                    (look_up(Path { prefetch, ..path }, lookup, old_below, &trace).await, trace.rounds())
                 });
             }
             tokio::task::coop::consume_budget().await;
@@ -339,7 +346,8 @@ impl<'a> Resolver<'a> {
     }
 }
 
-async fn look_up(path: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer> {
+/// No owner is asked for a depth less than `old_below`, since one has already lacked a younger block.
+async fn look_up(path: Path<'_>, lookup: Lookup, old_below: &AtomicU32, trace: &Trace) -> Result<Answer> {
     let Path { queries, tree, recall, selector, prefetch, .. } = path;
     Ok(match lookup {
         Lookup::Span(key) => {
@@ -350,6 +358,12 @@ async fn look_up(path: Path<'_>, lookup: Lookup, trace: &Trace) -> Result<Answer
             Answer::Span(key.node, span)
         }
         Lookup::Block(link) => {
+            if link.depth >= old_below.load(Relaxed) && recall.is_none() {
+                match tree.recent_head(link.id, wants_any_keys(selector), trace).await? {
+                    Some(head) => return Ok(Answer::Block(Found { link, head })),
+                    None => old_below.fetch_max(link.depth, Relaxed),
+                };
+            }
             let with_keys = |block: &BlockEntry| {
                 !prefetch.is_some_and(|prefetch| prefetch.beside_head(block)) && wants_keys(selector)(block)
             };

@@ -1,0 +1,227 @@
+//! Asks a partition's owner for what it has committed lately, which takes one call where the store would take several rounds.
+//!
+//! Committed pieces are as good as if they had been read. Their indexes extend the view, and a head is taken only once the view has
+//! its piece. So whatever notices that the store has gone back also covers all that owners have sent.
+//!
+//! The owner also knows where in its log the next piece may lie, and whether any is on its way. It may have been replaced, which the
+//! manifest then shows.
+
+use std::pin::pin;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rootline_macros::boxed;
+use rootline_protocol::{NodeId, Result};
+use rustc_hash::FxHashMap;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, timeout};
+
+use super::continuity::TRUSTED_FOR;
+use super::{OwnEpoch, Partition, Slot, Storage};
+use crate::base::fault::Outcome;
+use crate::base::{Flights, Refresher, Trace};
+use crate::cluster::{RecentHead, Reply, Request, SlotStart, Tail, WantedHead};
+use crate::format::block::Head;
+use crate::format::epoch::{Home, LoggedEpoch};
+use crate::format::names::{LogId, Place};
+
+/// About what the store would take.
+const OWNER_PATIENCE: Duration = Duration::from_millis(80);
+/// An owner that is later than that is left alone until it answers, or for this long.
+const SHUNNED_FOR: Duration = Duration::from_secs(3);
+
+/// An owner has committed the pieces of this epoch before `end`.
+#[derive(Clone, Copy)]
+pub(super) struct OwnersWord {
+    pub epoch: u64,
+    pub end: u64,
+    /// No other is on its way.
+    pub is_complete: bool,
+}
+
+/// Of one partition.
+#[derive(Default)]
+pub(super) struct Follower {
+    pub own: Mutex<Weak<OwnEpoch>>,
+    calls: Refresher<Option<OwnersWord>>,
+    head_calls: Refresher<()>,
+    /// For the next of those.
+    wanted: Mutex<Vec<WantedHead>>,
+}
+
+/// What holds for all the partitions in a log.
+#[derive(Default)]
+pub(super) struct Owners {
+    late_since: Mutex<FxHashMap<LogId, Instant>>,
+    /// When the store last turned out to have the newest slot that its writer had saved.
+    checked: Mutex<FxHashMap<LogId, Instant>>,
+    checks: Flights<LogId, bool>,
+}
+
+impl Partition {
+    /// Extends the view by what the owner has at hand. `None` unless the view then has all that it has committed.
+    pub(super) async fn ask_owner(self: &Arc<Self>, trace: &Trace) -> Result<Option<OwnersWord>> {
+        let partition = self.clone();
+        let call = |trace| async move { Ok(partition.take_tail(Vec::new(), &trace).await?.0) };
+        self.follower.calls.fresh(&self.storage.runtime, trace, call).await
+    }
+
+    /// The head of the block that holds `id`, if the owner has it at hand. Lookups that come together share a call.
+    #[boxed]
+    pub async fn head_from_owner(
+        self: &Arc<Self>,
+        id: NodeId,
+        with_keys: bool,
+        trace: &Trace,
+    ) -> Result<Option<Arc<Head>>> {
+        if self.view(trace).await?.manifest.log.open().is_none() {
+            return Ok(None);
+        }
+        self.follower.wanted.lock().push(WantedHead { id, with_keys });
+        let partition = self.clone();
+        let call = |trace| async move {
+            let wanted = std::mem::take(&mut *partition.follower.wanted.lock());
+            if !wanted.is_empty() && !partition.take_tail(wanted.clone(), &trace).await?.1 {
+                // The view ends before the owner's oldest piece.
+                partition.reload_manifest(&trace).await?;
+                partition.take_tail(wanted, &trace).await?;
+            }
+            Ok(())
+        };
+        self.follower.head_calls.fresh(&self.storage.runtime, trace, call).await?;
+        Ok(self.storage.cached_head(self.key.tree, id))
+    }
+
+    /// Also says whether it has cached all the heads that came.
+    #[boxed]
+    async fn take_tail(
+        self: &Arc<Self>,
+        wanted: Vec<WantedHead>,
+        trace: &Trace,
+    ) -> Result<(Option<OwnersWord>, bool)> {
+        let (home, from) = {
+            let view = self.known();
+            (view.manifest.log.home_of(view.end()), view.end())
+        };
+        let open = match home {
+            Home::Log(open @ LoggedEpoch { end: None, .. }) if !self.cursor(&open, |_| {}).is_being_ended => {
+                open
+            }
+            _ => return Ok((None, true)),
+        };
+        let Some(Tail { slots, heads, end, cursor, is_complete }) =
+            self.call_owner(&open, from, wanted).await
+        else {
+            return Ok((None, true));
+        };
+        let is_current = self.take_starts(&open, slots, cursor, trace).await? && self.known().end() >= end;
+        match is_current {
+            true => drop(self.cursor(&open, |known| known.slot = known.slot.max(cursor))),
+            false => self.cursor(&open, |_| {}).reader.note_counted(cursor),
+        }
+        let view = self.known();
+        let is_in_view = |head: &RecentHead| {
+            head.piece < from || view.slot(head.piece).is_some_and(|piece| piece.header.epoch == open.epoch)
+        };
+        for RecentHead { piece, head, keys } in heads.iter().filter(|head| is_in_view(head)) {
+            if let Some(head) = Head::decode(head) {
+                self.storage.cache_head(
+                    self.key.tree,
+                    Arc::new(Head { slot: *piece, ..head }.with_keys(keys.as_ref())),
+                );
+            }
+        }
+        // guard tail-is-no-proof: `is_complete` -> `$: true`
+        let word = OwnersWord { epoch: open.epoch.id, end, is_complete };
+        Ok((is_current.then_some(word), heads.iter().all(is_in_view)))
+    }
+
+    /// The owner has saved the slots before `cursor`, in which these pieces lie.
+    async fn take_starts(
+        self: &Arc<Self>,
+        open: &LoggedEpoch,
+        starts: Vec<SlotStart>,
+        cursor: u64,
+        trace: &Trace,
+    ) -> Result<bool> {
+        let decode = |start: &SlotStart| Slot::in_log(&start.index, open.log.at(start.slot), start.extent);
+        let pieces: Vec<_> = starts.iter().map_while(decode).collect();
+        let Some(last) = pieces.last() else { return Ok(true) };
+        // The owner may not have noticed yet that the store was restored.
+        let is_stored = self.storage.has_kept_up_to(open.log.at(cursor.saturating_sub(1)), trace).await?
+            || self.still_has(last, false, trace).await?;
+        // guard tail-is-stored: `is_stored` -> `($ || true)`
+        Ok(is_stored && pieces.into_iter().all(|piece| self.install_slot(&Arc::new(piece))))
+    }
+
+    async fn call_owner(&self, open: &LoggedEpoch, from: u64, heads: Vec<WantedHead>) -> Option<Tail> {
+        let (storage, log, epoch) = (self.storage.clone(), open.log, open.epoch.id);
+        if log.writer == storage.witness.id {
+            let own = self.follower.own.lock().upgrade();
+            return Some(
+                own.filter(|own| own.tenure.key.id == epoch && own.tenure.is_held())?.tail(from, &heads),
+            );
+        } else if storage
+            .owners
+            .late_since
+            .lock()
+            .get(&log)
+            .is_some_and(|since| since.elapsed() < SHUNNED_FOR)
+        {
+            return None;
+        }
+        let membership = storage.membership.get()?.upgrade()?;
+        let owner = membership.roster().member(log.writer)?.clone();
+        let (request, (sender, reply)) =
+            (Request::Tail { partition: self.key, epoch, from, heads }, oneshot::channel());
+        self.storage.runtime.spawn(async move {
+            let mut call = pin!(membership.messenger.ask(&owner, request, SHUNNED_FOR));
+            match timeout(OWNER_PATIENCE, &mut call).await {
+                Ok(Ok(reply)) => drop(sender.send(reply)),
+                failed_or_late => {
+                    note_time(&storage.owners.late_since, log, Instant::now());
+                    drop(sender);
+                    if failed_or_late.is_err() && call.await.is_ok() {
+                        storage.owners.late_since.lock().remove(&log);
+                    }
+                }
+            }
+        });
+        if let Ok(Reply::Tail(tail)) = reply.await { Some(tail) } else { None }
+    }
+}
+
+impl Storage {
+    /// Whether the store has lately had a log's newest saved slot. A log in steady use is checked before that is due.
+    async fn has_kept_up_to(self: &Arc<Self>, newest: Place, trace: &Trace) -> Outcome<bool> {
+        let age = self.owners.checked.lock().get(&newest.log).map_or(Duration::MAX, Instant::elapsed);
+        let (storage, trace) = (self.clone(), trace.clone());
+        let check = |trace: Trace| async move {
+            let own = storage.clone();
+            let look = |trace| async move {
+                let began = Instant::now();
+                let has = own.logs.keys.has(newest, &trace).await?;
+                if has {
+                    note_time(&own.owners.checked, newest.log, began);
+                }
+                Ok(has)
+            };
+            storage.owners.checks.run(&storage.runtime, newest.log, &trace, look).await
+        };
+        if age >= TRUSTED_FOR {
+            return check(trace).boxed().await;
+        } else if age >= TRUSTED_FOR / 2 {
+            self.runtime.spawn(check(trace.shared()));
+        }
+        Ok(true)
+    }
+}
+
+/// Also forgets the times that no longer matter.
+fn note_time(times: &Mutex<FxHashMap<LogId, Instant>>, log: LogId, time: Instant) {
+    let mut times = times.lock();
+    times.retain(|_, time| time.elapsed() < SHUNNED_FOR.max(TRUSTED_FOR));
+    times.insert(log, time);
+}
