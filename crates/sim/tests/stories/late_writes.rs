@@ -15,6 +15,11 @@ fn patient() -> Settings {
     Settings { store_deadline: Duration::from_secs(30), ..Settings::tiny() }
 }
 
+/// Any two small runs are merged, whatever their sizes, so a log's first file is sure to become garbage.
+fn merging_all() -> Settings {
+    Settings { smallest_tier_bytes: 1 << 20, ..patient() }
+}
+
 #[test]
 fn a_merges_late_file_is_collected_although_its_node_is_killed() {
     for is_still_retired in [false, true] {
@@ -74,7 +79,7 @@ fn a_write_that_its_copy_has_overtaken_is_collected_again() {
     for object in [Object::Slot, Object::Data] {
         story(|world| async move {
             // As by default, a tree stays open for longer than a request.
-            let settings = Settings { idle_after: Duration::from_secs(120), ..patient() };
+            let settings = Settings { idle_after: Duration::from_secs(120), ..merging_all() };
             let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
             let mut pen = Pen::start(&tree, 5).await;
             fall_silent(&cluster).await;
