@@ -16,8 +16,8 @@ use crate::base::fault::Outcome;
 use crate::base::runtime::Runtime;
 use crate::base::sync::Mutex;
 
-/// The result, and the rounds that it took.
-type Landing<V> = Shared<oneshot::Receiver<(Outcome<V>, u32)>>;
+/// The result, and what it cost.
+type Landing<V> = Shared<oneshot::Receiver<(Outcome<V>, Trace)>>;
 
 pub struct Flights<K, V> {
     running: Arc<Mutex<FxHashMap<K, Landing<V>>>>,
@@ -46,9 +46,9 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
         let mut work = Some(work);
         let mut start = |trace| work.take().expect("a flight starts once")(trace).boxed();
         let landing = self.join(runtime, key, trace, &mut start);
-        let (result, rounds) =
+        let (result, strand) =
             landing.await.map_err(|_| Error::unavailable("a shared read was abandoned"))?;
-        trace.add_rounds(rounds);
+        trace.join(&strand);
         result
     }
 
@@ -74,11 +74,11 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
             runtime.spawn(async move {
                 let result = std::panic::AssertUnwindSafe(work).catch_unwind().await;
                 // guard race-in-flights (races): `running.lock().remove(&key); result.map(|result|
-                //   sender.send((result, strand.rounds())).is_ok())`
-                //   -> `drop(result.map(|result| sender.send((result, strand.rounds())).is_ok()));
+                //   sender.send((result, strand)).is_ok())`
+                //   -> `drop(result.map(|result| sender.send((result, strand)).is_ok()));
                 //   running.lock().remove(&key);`
                 running.lock().remove(&key);
-                result.map(|result| sender.send((result, strand.rounds())).is_ok())
+                result.map(|result| sender.send((result, strand)).is_ok())
             });
         }
         landing

@@ -102,6 +102,8 @@ pub struct Settings {
 
     /// A node that meets a tree of up to this size reads its runs whole, side by side.
     pub small_tree_bytes: u64,
+    /// A leaf's head is read with up to so many before it. No path has many more blocks below its marked anchor.
+    pub heads_with_leaf: usize,
     /// A manifest in use is reread this often.
     pub manifest_refresh: Duration,
     /// A tree's descriptor is trusted this long, so that reads stop within 10 s of a drop.
@@ -240,6 +242,7 @@ impl Settings {
             share_bytes: 64 * MIB,
             largest_span_bytes: 16 * MIB,
             small_tree_bytes: 4 * MIB,
+            heads_with_leaf: 80,
             manifest_refresh: Duration::from_secs(1),
             descriptor_lifetime: Duration::from_secs(6),
             housekeeping_interval: Duration::from_millis(500),
@@ -303,6 +306,7 @@ impl Settings {
             share_bytes: 16 << 10,
             largest_span_bytes: 16 << 10,
             small_tree_bytes: 0,
+            heads_with_leaf: 4,
             ..Settings::for_memory(256 * MIB)
         }
     }

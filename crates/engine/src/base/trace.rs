@@ -16,6 +16,8 @@ struct Strand {
     totals: Arc<Totals>,
     rounds: AtomicU32,
     parent: Option<Trace>,
+    /// The rounds of its request before the shared work that it is part of.
+    before: u32,
 }
 
 #[derive(Default)]
@@ -35,12 +37,23 @@ impl Trace {
             totals: self.0.totals.clone(),
             rounds: rounds.into(),
             parent: Some(self.clone()),
+            before: self.0.before,
         }))
     }
 
-    /// For work that other requests may join: its reads count here, and each waiter adds its rounds.
+    /// For work that other requests may join: its reads count here, and each waiter [`Self::join`]s it.
     pub fn shared(&self) -> Trace {
-        Trace(Arc::new(Strand { totals: self.0.totals.clone(), ..Strand::default() }))
+        Trace(Arc::new(Strand { totals: self.0.totals.clone(), before: self.end(), ..Strand::default() }))
+    }
+
+    /// After waiting for `shared` work. What this request began earlier has gone on beside its other rounds.
+    pub fn join(&self, shared: &Trace) {
+        let is_own = Arc::ptr_eq(&self.0.totals, &shared.0.totals);
+        self.add_rounds(if is_own { shared.end().saturating_sub(self.end()) } else { shared.rounds() });
+    }
+
+    fn end(&self) -> u32 {
+        self.0.before + self.rounds()
     }
 
     pub fn rounds(&self) -> u32 {

@@ -57,6 +57,11 @@ pub fn frame(mut bytes: Vec<u8>) -> Vec<u8> {
     bytes
 }
 
+/// For caching what may be a slice of a much larger buffer. It is copied only if it is.
+pub fn detached(bytes: bytes::Bytes) -> bytes::Bytes {
+    Vec::from(bytes).into_boxed_slice().into()
+}
+
 /// A frame's contents, if its checksum matches.
 pub fn unframe(frame: &[u8]) -> Option<&[u8]> {
     let (contents, checksum) = frame.split_last_chunk()?;

@@ -11,13 +11,12 @@
 //! lies within the ends. The snapshot is the greatest such part of them: a slot goes, with those after it, while
 //! one of its nodes has a parent in a slot that is out. Here partition 1 is cut back to 4.
 //!
-//! Only slots that were not known before the reading began can go. Their parents are all within a second reading,
-//! so the check needs nothing but the few slots around the ends.
+//! That is rare, and each slot's ties show it, so one reading mostly suffices. Otherwise the logs are read twice more. Only slots that
+//! the first reading lacked can go. Their parents are all within the third, so the check needs only the few slots around the ends.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -29,11 +28,11 @@ use serde::{Deserialize, Serialize};
 use super::Tree;
 use crate::base::fault::broken_links;
 use crate::base::{Trace, id};
+use crate::format::file::BlockEntry;
 use crate::format::tally::Tally;
+use crate::format::ties::Tie;
 use crate::lsm::{Region, RegionFile, StampedHead, View};
 
-/// Views that were proven this lately leave few slots to check, and save a proof.
-const RECENT: Duration = Duration::from_millis(400);
 const FILES_IN_FLIGHT: usize = 128;
 
 /// For each partition, the first slot that is not held. Partitions that came later hold nothing.
@@ -99,28 +98,31 @@ pub(super) struct Commit {
 impl Tree {
     #[boxed]
     pub async fn snapshot(&self, trace: &Trace) -> Result<Snapshot> {
+        let mut earlier = None;
         let (known, views) = loop {
-            let partitions = (0..self.partition_count()).map(|number| self.partition(number)).collect_vec();
-            if !partitions.iter().all(|partition| partition.was_followed_within(RECENT)) {
-                self.prove_all(trace).await?;
-            }
-            let known = Cut::of(&partitions.iter().map(|partition| partition.known()).collect_vec());
+            let partitions = (0..self.partition_count()).map(|number| self.partition(number));
+            let known = Cut::of(&partitions.map(|partition| partition.known()).collect_vec());
             // A parent may be in a partition that this node has not heard of.
             let (views, _) = try_join(self.prove_all(trace), self.is_still_live()).await?;
-            if usize::from(self.partition_count()) == partitions.len() {
-                break (known, views);
+            // The newest slots may have nodes of a bank that is newer than that look at the descriptor.
+            // guard banks-of-a-snapshot: if $ && false
+            if self.may_have_new_banks(&views, &known) {
+                self.is_still_live().await?;
             }
+            if usize::from(self.partition_count()) == views.len() {
+                let whole = self.has_all_parents(&views).then(|| Cut::of(&views));
+                if let Some(known) = whole.or(earlier) {
+                    break (known, views);
+                }
+            }
+            earlier = Some(Cut::of(&views));
         };
         let (mut cut, mut nodes) =
             (Cut::of(&views), views.iter().map(|view| view.tallies().map(Tally::nodes).sum::<u64>()).sum());
         // guard snapshot-without-orphans: if $ && nodes == 0
         if cut != known {
             let later = async {
-                // The newest slots may have nodes of a bank that is newer than the last look at the descriptor.
-                // guard banks-of-a-snapshot: `let (later, _) = try_join(self.prove_all(trace),
-                //   self.is_still_live())`
-                //   -> `let later = self.prove_all(trace)`
-                let (later, _) = try_join(self.prove_all(trace), self.is_still_live()).await?;
+                let later = self.prove_all(trace).await?;
                 self.commits(Cut::of(&later).regions_since(&cut, self), false).await
             };
             let (doubtful, out) =
@@ -131,6 +133,23 @@ impl Tree {
         }
         self.check_ties(&views, &cut, trace).await?;
         Ok(Snapshot { cut, nodes, views })
+    }
+
+    fn may_have_new_banks(&self, views: &[Arc<View>], known: &Cut) -> bool {
+        let is_new = |block: &BlockEntry| self.known_partition_of(block.first_id).is_none();
+        views.iter().any(|view| {
+            let mut slots = known.end(view.key.number)..view.end();
+            slots.any(|number| view.slot(number).is_none_or(|slot| slot.index.blocks.iter().any(is_new)))
+        })
+    }
+
+    /// Whether the ties show that no parent lies past the end of its partition's view.
+    fn has_all_parents(&self, views: &[Arc<View>]) -> bool {
+        let cut = Cut::of(views);
+        let is_within =
+            |tie: Tie| self.known_partition_of(tie.parent).is_some_and(|at| tie.slot < cut.end(at));
+        let is_tied = |view: &View| view.tail.iter().all(|slot| !slot.index.lacks_ties);
+        views.iter().all(|view| is_tied(view) && view.ties_before(view.end()).all(is_within))
     }
 
     /// Of the slots before these `ends` of partitions. `None` if the views at hand do not hold them all.

@@ -23,16 +23,15 @@ use crate::base::{Trace, id};
 use crate::cluster::Roster;
 use crate::format::block::Head;
 use crate::format::descriptor::{Banks, Descriptor, State};
-use crate::format::file::BlockEntry;
 use crate::format::levels::LevelsManifest;
 use crate::format::life::Life;
 use crate::format::names::{self, Folder, PartitionKey};
 use crate::format::roster::Member;
-use crate::lsm::{Partition, Storage, View};
+use crate::lsm::{Partition, Storage, View, WithHead};
 use crate::skiptree::{Levels, StoredLevels};
 
-/// A path touches a few dozen partitions at most, so reading ahead pays only in a tree with no more.
-const RENEWED_TOGETHER: usize = 64;
+/// The end of a path may well touch so many partitions. In a tree with more, it reads only the manifests that it needs.
+const READ_TOGETHER: usize = 8;
 const DOUBT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One incarnation of a tree.
@@ -249,21 +248,21 @@ impl Tree {
 
     /// The head of the block that holds `id`. `None` proves that no such node was committed when the call began.
     pub async fn head(&self, id: NodeId, trace: &Trace) -> Result<Option<Arc<Head>>> {
-        self.head_beside_keys(id, |_| false, trace).await
+        self.head_with(id, WithHead::NOTHING, trace).await
     }
 
-    /// As [`Partition::head_beside_keys`].
-    pub async fn head_beside_keys(
+    /// As [`Partition::head_with`].
+    pub async fn head_with(
         &self,
         id: NodeId,
-        wants_keys: impl Fn(&BlockEntry) -> bool,
+        with: WithHead<'_>,
         trace: &Trace,
     ) -> Result<Option<Arc<Head>>> {
         if let Some(head) = self.storage.cached_head(self.id, id) {
             return Ok(Some(head));
         }
         match self.find_partition(id, trace).await? {
-            Some(partition) => partition.head_beside_keys(id, wants_keys, trace).await,
+            Some(partition) => partition.head_with(id, with, trace).await,
             None => Ok(None),
         }
     }
@@ -276,10 +275,11 @@ impl Tree {
         }
     }
 
-    /// Renews in the background the manifests that a path is likely to need, so that it does not meet
-    /// them one round after another.
+    /// On a node that has not lately read a path of the tree, reads its manifests in the background, so that a path does
+    /// not meet them one round after another. From then on each is renewed only by its use.
     pub fn renew_manifests(&self, trace: &Trace) {
-        let all = Some(0..self.partition_count()).filter(|all| all.len() <= RENEWED_TOGETHER);
+        let all = Some(0..self.partition_count())
+            .filter(|all| all.len() <= READ_TOGETHER && self.levels_manifest.is_stale());
         all.into_iter().flatten().for_each(|number| self.partition(number).renew_manifest(trace));
         self.levels_manifest.renew(trace);
     }
@@ -289,7 +289,7 @@ impl Tree {
         // No one request should take much longer than its first byte.
         let (count, bytes) = (self.partition_count(), self.storage.settings.small_tree_bytes);
         let most = bytes / u64::from(count).max(4);
-        if most > 0 && usize::from(count) <= RENEWED_TOGETHER {
+        if most > 0 && usize::from(count) <= READ_TOGETHER {
             let read = async |number, trace: Trace| self.partition(number).read_if_small(most, &trace).await;
             join_all((0..count).map(|number| read(number, trace.fork())).collect::<Vec<_>>()).await;
         }

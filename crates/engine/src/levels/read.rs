@@ -15,7 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::span::{FrameName, Span, SpanName, usable};
 use crate::base::fault::{Fault, Outcome};
-use crate::base::wire::unframe;
+use crate::base::wire::{detached, unframe};
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::format::names::Folder;
@@ -41,6 +41,9 @@ pub struct Spans<K> {
     /// By tree, the files that were last found damaged. A repair replaces the rows that name them.
     damaged: RwLock<VecDeque<(u64, u64)>>,
 }
+
+/// Is told of each span whose head had to be read, as soon as that has come.
+pub type WhenRead<'a> = &'a (dyn Fn(&SpanCopy, &Arc<Span>, &Trace) + Sync);
 
 /// What is read of a span before its body.
 #[derive(Clone, Copy)]
@@ -148,8 +151,8 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
         Ok(None)
     }
 
-    pub fn is_open(&self, tree: &Tree, copy: &SpanCopy) -> bool {
-        self.heads.get::<Span>(&SpanName::of(tree, copy)).is_some()
+    pub fn opened(&self, tree: &Tree, copy: &SpanCopy) -> Option<Arc<Span>> {
+        self.heads.get(&SpanName::of(tree, copy))
     }
 
     /// The spans in `copies`. One that is damaged is `None`. With each head that is read, these `keys` of its span
@@ -160,9 +163,10 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
         tree: &Tree,
         copies: &[SpanCopy],
         keys: Keys,
+        when_read: WhenRead<'_>,
         trace: &Trace,
     ) -> Result<Vec<Option<Arc<Span>>>> {
-        let mut spans = copies.iter().map(|copy| self.heads.get(&SpanName::of(tree, copy))).collect_vec();
+        let mut spans = copies.iter().map(|copy| self.opened(tree, copy)).collect_vec();
         let (mut wanted, mut unwanted) = (Vec::new(), Vec::new());
         for (copy, _) in copies.iter().zip(&spans).filter(|(_, span)| span.is_none()) {
             let own = copy.keys(keys).map(|place| FrameName(tree.id, place));
@@ -178,7 +182,8 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
         // guard unwanted-keys: `unwanted.partition_point(|keys| keys < place)` -> `0`
         let side = |place: &Place| (place.file, unwanted.partition_point(|keys| keys < place));
         let requests = store::neighbours(&wanted, JOB_GAP_BYTES, |(place, ..)| (side(place), place.extent));
-        let reads = requests.map(|frames| self.read_fronts(tree, frames, trace.fork())).collect_vec();
+        let reads =
+            requests.map(|frames| self.read_fronts(tree, frames, when_read, trace.fork())).collect_vec();
         let read = try_join_all(reads).await?.into_iter().flatten().flatten();
         let read: FxHashMap<_, _> = read.map(|span| (span.name, span)).collect();
         for (copy, span) in copies.iter().zip(&mut spans).filter(|(_, span)| span.is_none()) {
@@ -191,9 +196,7 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
     pub async fn frame(&self, tree: &Tree, place: Place, trace: &Trace) -> Outcome<Bytes> {
         let read = |trace| {
             let (store, path) = (tree.storage.store.clone(), Folder::Levels(tree.id).data(place.file).path());
-            // Copied, because what was read may be a slice of a much larger buffer.
-            let verify =
-                |read: Fetched| unframe(&read.bytes).is_some().then(|| Bytes::copy_from_slice(&read.bytes));
+            let verify = |read: Fetched| unframe(&read.bytes).is_some().then(|| detached(read.bytes));
             async move { store.read(&path, place.extent, &trace, verify).await }
         };
         Ok(Bytes::clone(&*self.frames.get_or_load(FrameName(tree.id, place).into(), trace, read).await?))
@@ -225,6 +228,7 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
         &self,
         tree: &Tree,
         frames: &[(Place, Front, &SpanCopy)],
+        when_read: WhenRead<'_>,
         trace: Trace,
     ) -> Result<Vec<Option<Arc<Span>>>> {
         let (first, last) = (frames[0].0, frames[frames.len() - 1].0);
@@ -249,7 +253,7 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
             store.read(&file, whole, &strand, decode).await
         };
         let read = read.boxed().shared();
-        let open = async |(at, &(_, name, _)): (usize, &(Place, Front, &SpanCopy))| {
+        let open = async |(at, &(_, name, copy)): (usize, &(Place, Front, &SpanCopy)), trace: Trace| {
             let load = |trace: Trace| {
                 read.clone().map(move |opened| {
                     trace.add_rounds(1);
@@ -259,11 +263,12 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
             let opened = match name {
                 Front::Head(name) => {
                     let load = |trace| load(trace).map_ok(Opened::into_head);
-                    self.heads.get_or_load(name, &trace.fork(), load).await.map(Some)
+                    let span = self.heads.get_or_load(name, &trace, load).await;
+                    span.inspect(|span| when_read(copy, span, &trace)).map(Some)
                 }
                 Front::Keys(name) => {
                     let load = |trace| load(trace).map_ok(Opened::into_keys);
-                    self.frames.get_or_load(name.into(), &trace.fork(), load).await.map(|_| None)
+                    self.frames.get_or_load(name.into(), &trace, load).await.map(|_| None)
                 }
             };
             let opened = usable(tree, opened)?;
@@ -272,7 +277,7 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
             }
             Ok(opened.flatten())
         };
-        try_join_all(frames.iter().enumerate().map(open).collect_vec()).await
+        try_join_all(frames.iter().enumerate().map(|frame| open(frame, trace.fork())).collect_vec()).await
     }
 }
 

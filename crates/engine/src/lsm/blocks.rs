@@ -11,13 +11,32 @@ use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Payloads, Result};
 use tokio::time::Instant;
 
-use super::{Body, BodyPart, Partition, Source, View};
+use super::{Body, BodyPart, Partition, Source, Storage, View};
 use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Trace, id};
 use crate::format::block::Head;
 use crate::format::file::{BlockEntry, Extent, Index};
 use crate::format::names::FileKey;
-use crate::store::Fetched;
+use crate::store::{Fetched, Stored};
+
+/// They add about a millisecond to a read.
+const EARLIER_HEADS_BYTES: u32 = 96 << 10;
+
+/// What is read in the same round as a head, if that must be read.
+#[derive(Clone, Copy)]
+pub struct WithHead<'a> {
+    pub keys: &'a (dyn Fn(&BlockEntry) -> bool + Sync),
+    /// Up to so many of its stream's heads before it.
+    pub earlier_heads: usize,
+}
+
+impl<'a> WithHead<'a> {
+    pub const NOTHING: Self = WithHead::keys(&|_| false);
+
+    pub const fn keys(keys: &'a (dyn Fn(&BlockEntry) -> bool + Sync)) -> Self {
+        WithHead { keys, earlier_heads: 0 }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub struct Location {
@@ -41,14 +60,13 @@ impl BlockPayloads {
 impl Partition {
     /// The head of the block that holds `id`. `None` proves that no such node was committed when the call began.
     pub async fn head(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Result<Option<Arc<Head>>> {
-        self.head_beside_keys(id, |_| false, trace).await
+        self.head_with(id, WithHead::NOTHING, trace).await
     }
 
-    /// The same. If the head must be read, so are the block's keys in the same round, where they are wanted.
-    pub async fn head_beside_keys(
+    pub async fn head_with(
         self: &Arc<Self>,
         id: NodeId,
-        wants_keys: impl Fn(&BlockEntry) -> bool,
+        with: WithHead<'_>,
         trace: &Trace,
     ) -> Result<Option<Arc<Head>>> {
         let read = || async {
@@ -57,7 +75,7 @@ impl Partition {
                 return Ok(Some(head));
             }
             let Some(at) = self.locate(id, trace).await? else { return Ok(None) };
-            let keys = at.entry.keys().filter(|_| wants_keys(&at.entry));
+            let keys = at.entry.keys().filter(|_| (with.keys)(&at.entry));
             match cached() {
                 Some(head) => Ok(Some(head)),
                 None if at.file.name.place().is_some()
@@ -65,7 +83,9 @@ impl Partition {
                 {
                     Ok(Some(head))
                 }
-                None => self.read_head(at, keys, trace).await.map(Some),
+                None => {
+                    self.read_head(at, self.with_earlier(at, with.earlier_heads), keys, trace).await.map(Some)
+                }
             }
         };
         self.despite_compaction(trace, read).await
@@ -164,27 +184,57 @@ impl Partition {
         Ok(self.entry_up_to(&view, id, trace).await?.filter(holds))
     }
 
-    async fn read_head(&self, at: Location, keys: Option<Extent>, trace: &Trace) -> Outcome<Arc<Head>> {
+    /// This block, after up to `most` that precede it in its stream and in its run's file.
+    fn with_earlier(&self, Location { file, entry }: Location, most: usize) -> Vec<BlockEntry> {
+        let index = self.storage.indexes.get::<Index>(&Stored(file, 0));
+        let all = index.as_ref().map_or(&[][..], |index| &index.blocks);
+        let before = &all[..all.partition_point(|block| block.first_id < entry.first_id)];
+        let is_near = |block: &&BlockEntry| {
+            id::same_stream(block.first_id, entry.first_id)
+                && block.head.through(entry.head).len <= EARLIER_HEADS_BYTES
+        };
+        let near = before.iter().rev().take(most).take_while(is_near).count();
+        [&before[before.len() - near..], &[entry]].concat()
+    }
+
+    /// Caches the heads of all these `blocks`, which lie in order.
+    #[boxed]
+    async fn read_head(
+        &self,
+        at: Location,
+        blocks: Vec<BlockEntry>,
+        keys: Option<Extent>,
+        trace: &Trace,
+    ) -> Outcome<Arc<Head>> {
         let Location { file, entry } = at;
-        let read = |trace: Trace| {
-            let storage = self.storage.clone();
-            async move {
-                let (store, path, for_head, for_keys) =
-                    (&storage.store, &file.path(), trace.fork(), trace.fork());
-                let decode = |read: Fetched| {
-                    Head::decode_from(file.name, &read.bytes).filter(|head| head.ids() == entry.ids())
+        let (storage, whole) = (self.storage.clone(), blocks[0].head.through(blocks[blocks.len() - 1].head));
+        let read = |trace: Trace| async move {
+            let decode = |read: Fetched| {
+                let head = |block: &BlockEntry| {
+                    let head = Head::decode_from(file.name, &block.head.within(&read.bytes, whole.start)?)?;
+                    (head.ids() == block.ids()).then(|| Arc::new(head))
                 };
-                // Whoever needs them meets any failure again.
-                let keys = async {
-                    Box::pin(store.read(path, keys?, &for_keys, |read| Some(read.bytes))).await.ok()
-                };
-                let (head, keys) = join(store.read(path, entry.head, &for_head, decode), keys).await;
-                let head = Arc::new(head?.with_keys(keys.as_ref()));
-                storage.heads.insert(file.folder.tree(), head.clone());
+                Some(blocks.iter().filter_map(head).collect::<Arc<[_]>>()).filter(|heads| !heads.is_empty())
+            };
+            let heads = storage.store.read(&file.path(), whole, &trace, decode).await?;
+            heads.iter().for_each(|head| storage.heads.insert(file.folder.tree(), head.clone()));
+            Ok(heads)
+        };
+        let (Storage { head_reads, bodies, store, runtime, .. }, for_heads, for_keys) =
+            (&*self.storage, trace.fork(), trace.fork());
+        // Whoever needs them meets any failure again.
+        let frame = async { bodies.frame(store, file, keys?, &for_keys).await.ok() };
+        let (heads, frame) = join(head_reads.run(runtime, (file, whole), &for_heads, read), frame).await;
+        match (heads?.iter().find(|head| head.ids() == entry.ids()), frame) {
+            (Some(head), None) => Ok(head.clone()),
+            (Some(head), keys) => {
+                let head = Arc::new(Head { keys, ..Head::clone(head) });
+                self.storage.heads.insert(self.key.tree, head.clone());
                 Ok(head)
             }
-        };
-        self.storage.head_reads.run(&self.storage.runtime, (file, entry.first_id), trace, read).await
+            // Alone, it is read until it is sound or known to be damaged.
+            (None, _) => self.read_head(at, vec![entry], keys, trace).await,
+        }
     }
 }
 

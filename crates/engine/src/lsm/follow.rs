@@ -12,7 +12,6 @@ use futures::future::{join, join_all, try_join};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
-use tokio::time::Instant;
 
 use super::follower::OwnersWord;
 use super::partition::unless_closed;
@@ -173,12 +172,10 @@ impl Partition {
         let read = |trace: Trace| {
             let partition = self.clone();
             async move {
-                let began = Instant::now();
                 // guard last-slot-of-readers: `partition.check_last_slot(&trace.fork())` -> `std::future::ready(Ok(()))`
                 let (reached, ()) =
                     try_join(partition.read_to_end(&trace.fork()), partition.check_last_slot(&trace.fork()))
                         .await?;
-                *partition.log_followed.lock() = Some(began);
                 Ok(reached)
             }
         };

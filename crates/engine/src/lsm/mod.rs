@@ -32,6 +32,7 @@ mod tail;
 mod view;
 
 pub use block_cache::{BlockCache, ParentBlock};
+pub use blocks::WithHead;
 pub use body::{Body, BodyPart};
 pub use bulk::{Section, Visit, Visitor};
 pub use epochs::Tenure;

@@ -41,8 +41,6 @@ pub struct Partition {
     pub(super) cursor: Mutex<Option<Cursor>>,
     pub(super) continuity: Continuity,
     pub(super) follower: Follower,
-    /// When the last reading that has reached the log's end began.
-    pub(super) log_followed: Mutex<Option<Instant>>,
     /// When a lookup last sought a node in the log.
     pub(super) node_sought: Mutex<Option<Instant>>,
 }
@@ -72,7 +70,6 @@ impl Partition {
             continuity: Continuity::default(),
             cursor: Mutex::default(),
             follower: Follower::default(),
-            log_followed: Mutex::default(),
             node_sought: Mutex::default(),
         })
     }
@@ -121,10 +118,6 @@ impl Partition {
             self.load_manifest(trace).await?;
         }
         Ok(())
-    }
-
-    pub fn was_followed_within(&self, time: Duration) -> bool {
-        self.log_followed.lock().is_some_and(|at| at.elapsed() < time)
     }
 
     /// Reads the manifest as of now.

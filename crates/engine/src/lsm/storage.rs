@@ -12,6 +12,7 @@ use crate::base::metrics::Metrics;
 use crate::base::{Budget, Environment, Flights, Runtime, Settings};
 use crate::cluster::Membership;
 use crate::format::block::Head;
+use crate::format::file::Extent;
 use crate::format::names::{FileKey, Folder};
 use crate::log::Logs;
 use crate::store::{Cache, Store, Stored, Witness};
@@ -36,7 +37,7 @@ pub struct Storage {
     pub spares: Budget,
     pub(super) owners: Owners,
     pub(super) heads: BlockCache<Arc<Head>>,
-    pub(super) head_reads: Flights<(FileKey, NodeId), Arc<Head>>,
+    pub(super) head_reads: Flights<(FileKey, Extent), Arc<[Arc<Head>]>>,
     /// The blocks that this node has committed, and those whose heads were needed again for a parent. A head that is read
     /// once does not push these out.
     parents: BlockCache<ParentBlock>,

@@ -23,9 +23,9 @@ use crate::format::slot::Mark;
 
 /// A piece is at hand for longer than it waits for its merge.
 const KEPT_FOR: Duration = Duration::from_secs(120);
-/// For one that is merged, depending on free memory. Readers go by manifests that are as old as the least, and the
-/// levels seldom lag by more than the most.
-const KEPT_IF_MERGED: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(20)];
+/// For one that is merged, depending on free memory. Readers go by manifests that are as old as the least, and a
+/// slow writer's path may take the most to reach the levels.
+const KEPT_IF_MERGED: [Duration; 2] = [Duration::from_secs(4), Duration::from_secs(60)];
 /// Of a reply's indexes, and of its heads.
 const REPLY_BYTES: usize = 4 << 20;
 /// Bounds the work and the reply of one call.

@@ -15,6 +15,7 @@ use crate::admission::{Need, Permit, ReadAhead, Room};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::levels;
+use crate::lsm::WithHead;
 use crate::store::Cached;
 
 pub enum Loaded {
@@ -170,7 +171,7 @@ async fn read_stay(
         if head.is_none() && wants.kinds.is_some() {
             let with_keys = |block: &_| question.selector.wants_keys_with_head(block);
             head = Some(
-                Box::pin(tree.head_beside_keys(id, with_keys, &trace))
+                Box::pin(tree.head_with(id, WithHead::keys(&with_keys), &trace))
                     .await?
                     .ok_or_else(|| broken_links(id))?,
             );

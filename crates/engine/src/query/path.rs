@@ -148,10 +148,10 @@ async fn prove(
     let is_cold = tree.levels_manifest.is_stale();
     tree.renew_manifests(trace);
     levels::read_ahead(&tree, trace);
-    let selector = Selector::of(query);
+    let (selector, beside) = (Selector::of(query), trace.shared());
     let leaf = tokio::select! {
         biased;
-        never = tree.read_if_small(trace).then(|()| pending()), if is_cold => never,
+        never = tree.read_if_small(&beside).then(|()| pending()), if is_cold => never,
         leaf = find_for(&tree, leaf, Some(&selector), trace) => leaf?,
     };
     let depths = query.from_depth.unwrap_or(0)..leaf.link.depth.min(query.to_depth.unwrap_or(u32::MAX)) + 1;

@@ -1,6 +1,7 @@
 //! Starts to read a path's events while its other pieces are still being found, so that they add no round.
 //!
 //! It only fills the caches, and only with as much as those can keep. Whoever needs what it reads meets any failure again.
+//! Its reads count for the query, but its rounds only if the query comes to wait for them.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -41,22 +42,22 @@ impl Prefetch {
     }
 
     /// For the block around `id`.
-    pub fn after_head(&self, id: NodeId, head: &Head) {
+    pub fn after_head(&self, id: NodeId, head: &Head, trace: &Trace) {
         if let Some(part) = self.events_of(head).filter(|_| head.contents.bytes <= GUESSED_BYTES) {
-            self.body(id, part, head.contents.bytes);
+            self.body(id, part, head.contents.bytes, trace);
         }
     }
 
     /// For a block whose head is about to be read. Says whether it reads the block's events, and with them its keys.
-    pub fn beside_head(&self, block: &BlockEntry) -> bool {
+    pub fn beside_head(&self, block: &BlockEntry, trace: &Trace) -> bool {
         let (guess, bytes) = (*self.guess.lock(), block.body.len as usize);
         let part = guess.filter(|_| bytes <= GUESSED_BYTES && !block.may_be_in_digest());
-        part.is_some_and(|part| self.body(block.first_id, part, bytes))
+        part.is_some_and(|part| self.body(block.first_id, part, bytes, trace))
     }
 
     /// For a span whose head is about to be read. The highest level's copies are not worth it.
-    pub fn beside_span_head(&self, copy: &SpanCopy) {
-        let (question, body, trace) = (self.question.clone(), copy.body, self.trace());
+    pub fn beside_span_head(&self, copy: &SpanCopy, trace: &Trace) {
+        let (question, body, trace) = (self.question.clone(), copy.body, trace.shared());
         // Only the head of a long copy says where its frames of events are.
         if self.guess.lock().is_some()
             && !is_long(question.tree.stored_levels(), copy.held.len(), copy.weight as usize)
@@ -66,25 +67,20 @@ impl Prefetch {
         }
     }
 
-    pub fn after_span_head(&self, span: Arc<Span>, depths: Range<u32>) {
+    pub fn after_span_head(&self, span: Arc<Span>, depths: Range<u32>, trace: &Trace) {
         let mut recipe = Recipe::new(&self.question, &Step { depths, source: Source::Span(span.clone()) });
         if let bytes @ 1.. = recipe.span_needs(&span).stored_bytes() {
-            let trace = self.trace();
+            let trace = trace.shared();
             self.start(bytes, async move { recipe.read_span(&span, &trace).await });
         }
-    }
-
-    /// Its reads count for the query, but its rounds only if the query comes to wait for them.
-    fn trace(&self) -> Trace {
-        self.question.trace.shared()
     }
 
     fn events_of(&self, head: &Head) -> Option<BodyPart> {
         self.question.selector.wants().beside(Some(head)).filter(|&part| part != BodyPart::Keys)
     }
 
-    fn body(&self, id: NodeId, part: BodyPart, bytes: usize) -> bool {
-        let (tree, trace) = (self.question.tree.clone(), self.trace());
+    fn body(&self, id: NodeId, part: BodyPart, bytes: usize, trace: &Trace) -> bool {
+        let (tree, trace) = (self.question.tree.clone(), trace.shared());
         self.start(bytes, async move { tree.partition_of(id, &trace).await?.body(id, part, &trace).await })
     }
 

@@ -17,7 +17,7 @@ use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::levels::{Span, SpanName};
-use crate::lsm::BlockCache;
+use crate::lsm::{BlockCache, WithHead};
 use crate::skiptree::SpanKey;
 use crate::store::{Cache, Cached};
 
@@ -59,17 +59,17 @@ impl Recall {
         self.heads.insert(tree.id, head.clone());
     }
 
-    /// As [`Tree::head_beside_keys`].
+    /// As [`Tree::head_with`].
     pub async fn head(
         &self,
         tree: &Tree,
         id: NodeId,
-        wants_keys: impl Fn(&BlockEntry) -> bool,
+        wants_keys: impl Fn(&BlockEntry) -> bool + Sync,
         trace: &Trace,
     ) -> Result<Option<Arc<Head>>> {
         match self.cached_head(tree, id) {
             None => Ok(tree
-                .head_beside_keys(id, wants_keys, trace)
+                .head_with(id, WithHead::keys(&wants_keys), trace)
                 .await?
                 .inspect(|head| self.keep_head(tree, head))),
             head => Ok(head),
@@ -105,7 +105,9 @@ impl Recall {
         let mut all = rows.iter().map(kept).collect_vec();
         let (positions, unread): (Vec<_>, Vec<_>) =
             rows.iter().cloned().enumerate().filter(|(at, _)| all[*at].is_none()).unzip();
-        for (at, span) in positions.into_iter().zip(spans.open(tree, &unread, keys, trace).await?) {
+        for (at, span) in
+            positions.into_iter().zip(spans.open(tree, &unread, keys, &|_, _, _| {}, trace).await?)
+        {
             all[at] = span.inspect(|span| drop(self.spans.insert(span.name, span.clone())));
         }
         Ok(all)

@@ -26,7 +26,7 @@ use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::levels::Span;
-use crate::lsm::BodyPart;
+use crate::lsm::{BodyPart, WithHead};
 use crate::skiptree::{Coverage, Descent, Link, Lookup, STORED_LEVELS};
 
 /// A node that is known to exist.
@@ -42,8 +42,11 @@ pub async fn find(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Found> {
 
 /// The same for a question that is about to read the node through this selector.
 pub async fn find_for(tree: &Tree, id: NodeId, selector: Option<&Selector>, trace: &Trace) -> Result<Found> {
+    // A writer mostly extends its own nodes, so the path's next blocks are probably those before the leaf's.
+    let earlier_heads = selector.map_or(0, |_| tree.storage.settings.heads_with_leaf);
+    let with = WithHead { keys: &wants_keys(selector), earlier_heads };
     let head = match tree.recent_head(id, wants_any_keys(selector), trace).await? {
-        None => tree.head_beside_keys(id, wants_keys(selector), trace).await?,
+        None => tree.head_with(id, with, trace).await?,
         head => head,
     };
     let head =
@@ -120,8 +123,8 @@ struct Resolver<'a> {
     opening: Option<RemoteHandle<Result<Opened>>>,
     /// Reads of blocks' keys into the cache.
     keys: Vec<RemoteHandle<()>>,
-    /// The blocks that `prefetch` has not been told of, each with one of its nodes.
-    found: Vec<(NodeId, Arc<Head>)>,
+    /// The blocks that `prefetch` has not been told of, each with one of its nodes and the round that found it.
+    found: Vec<(NodeId, Arc<Head>, u32)>,
 }
 
 impl<'a> Resolver<'a> {
@@ -195,7 +198,7 @@ impl<'a> Resolver<'a> {
             self.read_keys(link.id, head, rounds);
             if let Some(prefetch) = self.path.prefetch {
                 prefetch.learn_from(head);
-                self.found.push((link.id, head.clone()));
+                self.found.push((link.id, head.clone(), rounds));
             }
         }
         self.descent.learn_blocks(entry.links());
@@ -260,8 +263,8 @@ impl<'a> Resolver<'a> {
 
     /// Only when there is something to wait for. Otherwise the path's parts are probably cached.
     fn prefetch_blocks(&mut self) {
-        for ((id, head), prefetch) in self.found.drain(..).cartesian_product(self.path.prefetch) {
-            prefetch.after_head(id, &head);
+        for ((id, head, rounds), prefetch) in self.found.drain(..).cartesian_product(self.path.prefetch) {
+            prefetch.after_head(id, &head, &self.trace.fork_at(rounds));
         }
     }
 
@@ -270,9 +273,9 @@ impl<'a> Resolver<'a> {
         let Path { queries, tree, prefetch: Some(prefetch), .. } = self.path else { return };
         let is_high = |copy: &&SpanCopy| tree.stored_levels().reaches(STORED_LEVELS - 1, copy.last_id);
         let near = copies.iter().rev().take_while(|copy| !is_high(copy));
-        for copy in near.filter(|copy| !queries.spans.is_open(tree, copy)) {
+        for copy in near.filter(|copy| queries.spans.opened(tree, copy).is_none()) {
             self.prefetch_blocks();
-            prefetch.beside_span_head(copy);
+            prefetch.beside_span_head(copy, &self.trace.fork_at(self.spans_found_in));
         }
     }
 
@@ -286,16 +289,18 @@ impl<'a> Resolver<'a> {
                 return;
             }
             self.prefetch_spans(&copies);
-            let (trace, prefetch) = (self.trace.fork_at(self.spans_found_in), self.path.prefetch.cloned());
-            let open = async move {
-                let spans = queries.spans.open(&tree, &copies, keys, &trace).await?;
-                for (copy, span) in copies.into_iter().zip(&spans) {
-                    if let (Some(prefetch), Some(span)) = (&prefetch, span) {
-                        prefetch.after_span_head(span.clone(), copy.used);
-                    }
+            for (copy, prefetch) in copies.iter().cartesian_product(self.path.prefetch) {
+                if let Some(span) = queries.spans.opened(&tree, copy) {
+                    prefetch.after_span_head(
+                        span,
+                        copy.used.clone(),
+                        &self.trace.fork_at(self.spans_found_in),
+                    );
                 }
-                Ok(spans)
-            };
+            }
+            let (trace, prefetch) = (self.trace.fork_at(self.spans_found_in), self.path.prefetch.cloned());
+            let open =
+                async move { open_spans(&queries, &tree, &copies, keys, prefetch.as_ref(), &trace).await };
             self.opening = Some(self.path.tree.storage.runtime.spawn_child(open));
         }
     }
@@ -322,7 +327,7 @@ impl<'a> Resolver<'a> {
         let spans = match (self.opening, recall) {
             (Some(opening), _) => opening.await?,
             (None, Some(recall)) => Box::pin(recall.open(&queries.spans, tree, &rows, keys, trace)).await?,
-            (None, None) => queries.spans.open(tree, &rows, keys, trace).await?,
+            (None, None) => open_spans(queries, tree, &rows, keys, self.path.prefetch, trace).await?,
         };
         join_all(self.keys).await;
         for (depths, span) in rows.into_iter().map(|row| row.used).zip(spans) {
@@ -346,6 +351,21 @@ impl<'a> Resolver<'a> {
     }
 }
 
+/// A span's events are read as soon as its own head has come.
+async fn open_spans(
+    queries: &Queries,
+    tree: &Tree,
+    copies: &[SpanCopy],
+    keys: Keys,
+    prefetch: Option<&Arc<Prefetch>>,
+    trace: &Trace,
+) -> Result<Opened> {
+    let when_read = |copy: &SpanCopy, span: &Arc<Span>, trace: &Trace| {
+        prefetch.inspect(|prefetch| prefetch.after_span_head(span.clone(), copy.used.clone(), trace));
+    };
+    queries.spans.open(tree, copies, keys, &when_read, trace).await
+}
+
 /// No owner is asked for a depth less than `old_below`, since one has already lacked a younger block.
 async fn look_up(path: Path<'_>, lookup: Lookup, old_below: &AtomicU32, trace: &Trace) -> Result<Answer> {
     let Path { queries, tree, recall, selector, prefetch, .. } = path;
@@ -365,11 +385,12 @@ async fn look_up(path: Path<'_>, lookup: Lookup, old_below: &AtomicU32, trace: &
                 };
             }
             let with_keys = |block: &BlockEntry| {
-                !prefetch.is_some_and(|prefetch| prefetch.beside_head(block)) && wants_keys(selector)(block)
+                !prefetch.is_some_and(|prefetch| prefetch.beside_head(block, trace))
+                    && wants_keys(selector)(block)
             };
             let head = match recall {
                 Some(recall) => recall.head(tree, link.id, with_keys, trace).await?,
-                None => tree.head_beside_keys(link.id, with_keys, trace).await?,
+                None => tree.head_with(link.id, WithHead::keys(&with_keys), trace).await?,
             };
             Answer::Block(Found { link, head: head.ok_or_else(|| broken_links(link.id))? })
         }

@@ -12,7 +12,7 @@ use rustc_hash::FxBuildHasher;
 use super::{Fetched, Store};
 use crate::base::fault::Outcome;
 use crate::base::runtime::Runtime;
-use crate::base::wire::unframe;
+use crate::base::wire::{detached, unframe};
 use crate::base::{Flights, Trace};
 use crate::format::file::{Extent, Index};
 use crate::format::names::FileKey;
@@ -144,9 +144,7 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static> Cache<K> {
 impl Cache {
     /// A frame of a file, verified but left as it is stored.
     pub async fn frame(&self, store: &Store, file: FileKey, extent: Extent, trace: &Trace) -> Outcome<Bytes> {
-        // Copied, because what was read may be a slice of a much larger buffer.
-        let verify =
-            |read: Fetched| unframe(&read.bytes).is_some().then(|| Bytes::copy_from_slice(&read.bytes));
+        let verify = |read: Fetched| unframe(&read.bytes).is_some().then(|| detached(read.bytes));
         Ok(Bytes::clone(&*self.read(store, file, extent, trace, verify).await?))
     }
 

@@ -53,6 +53,8 @@ pub struct Network {
     isolated: Mutex<Vec<(String, Trap)>>,
     /// Since the story began.
     pub calls: Mutex<u64>,
+    /// What other nodes have sent to each node since then.
+    pub bytes_to: Mutex<BTreeMap<String, usize>>,
 }
 
 impl Network {
@@ -153,6 +155,7 @@ impl Peers for PeerClient {
 }
 
 async fn cross_links(world: &World, from: &str, to: &str, bytes: usize) {
+    *world.network.bytes_to.lock().entry(to.into()).or_default() += bytes;
     world.network.links.carry(from, Direction::Out, bytes).await;
     world.network.links.carry(to, Direction::In, bytes).await;
 }

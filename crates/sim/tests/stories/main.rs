@@ -43,6 +43,7 @@ mod merging;
 mod named_streams;
 mod overtaken;
 mod parents;
+mod path_costs;
 mod properties;
 mod publishing;
 mod reads;

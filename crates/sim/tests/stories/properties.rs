@@ -148,6 +148,7 @@ fn lookups_take_a_logarithmic_number_of_rounds() {
             page_rows: 1024,
             anchor_spacing: u32::MAX / 4,
             lookups_in_flight: 2048,
+            heads_with_leaf: 0,
             ..Settings::tiny()
         };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;

@@ -1,0 +1,150 @@
+//! A query pays for what it touches, in few rounds.
+
+use std::time::Duration;
+
+use rootline_engine::{Node, Settings};
+use rootline_protocol::{EventFilter, Format, NodeId, PathQuery, PathSummary, SearchQuery};
+use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
+use rootline_sim::world::{Request, SlowKeys, World};
+use rootline_sim::{Cluster, Tree};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::kit::*;
+
+fn settings() -> Settings {
+    Settings { small_tree_bytes: 0, ..Settings::for_memory(256 << 20) }
+}
+
+/// One batch of nodes with keys and logs that do not compress.
+async fn write_keyed(pen: &mut Pen, nodes: u64) -> NodeId {
+    let start = pen.tree.model.lock().next_id(pen.stream);
+    for id in start..start + nodes {
+        let (key, mut payload) =
+            (format!("{:032x}", xxh3_128(&id.to_le_bytes())), rootline_protocol::Payloads::default());
+        payload
+            .push(Some(&key), [rootline_protocol::Event { kind: "log", time: None, body: key.as_bytes() }]);
+        pen.tip = Some(pen.tree.model.lock().add(pen.stream, pen.tip, payload));
+    }
+    pen.send(start..start + nodes).await;
+    pen.leaf()
+}
+
+async fn faults_to(tree: &Tree, leaf: NodeId) -> PathSummary {
+    let query = PathQuery { filter: EventFilter::of_kinds(["fault"]), ..PathQuery::default() };
+    tree.narrowed_path("query-0", leaf, &query, Format::Arrow).await.unwrap()
+}
+
+async fn requests_for<T>(world: &World, question: impl Future<Output = T>) -> Vec<Request> {
+    let mut requests = world.store.requests_during(async { drop(question.await) }).await;
+    requests.retain(|request| request.is_from("query-0"));
+    requests
+}
+
+#[test]
+fn an_owner_sends_a_fresh_paths_own_heads_and_keys_and_no_others() {
+    story(|world| async move {
+        let (_cluster, tree) = scene_with(&world, [1, 1, 0], settings()).await;
+        let (mut asked, mut other) = (Pen::open(&tree, "ingest-0").await, Pen::open(&tree, "ingest-0").await);
+        let received = || world.network.bytes_to.lock()["query-0"];
+        let mut bytes = 0;
+        for _ in 0..5 {
+            write_keyed(&mut other, 4000).await;
+            let (leaf, before) = (write_keyed(&mut asked, 200).await, received());
+            faults_to(&tree, leaf).await;
+            bytes += received() - before;
+        }
+        let own_keys = 5 * 200 * 16;
+        assert!((own_keys..2 * own_keys).contains(&bytes), "{bytes} bytes");
+    });
+}
+
+#[test]
+fn the_end_of_a_fresh_path_needs_no_run_although_it_is_merged() {
+    story(|world| async move {
+        let merges = Duration::from_millis(500);
+        let settings = Settings { light_merge_interval: merges, longest_merge_wait: merges, ..settings() };
+        let (_cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::open(&tree, "ingest-0").await;
+        for _ in 0..8 {
+            wait(1.0).await;
+            write_keyed(&mut pen, 300).await;
+        }
+        assert!(!world.stored(Object::Data).is_empty());
+        let requests = requests_for(&world, faults_to(&tree, pen.leaf())).await;
+        assert_eq!(reads_of(&requests, Object::Data), 0);
+
+        tree.cluster.kill("ingest-0");
+        tree.cluster.restart("query-0").await;
+        let requests = requests_for(&world, faults_to(&tree, pen.leaf())).await;
+        assert!(reads_of(&requests, Object::Data) > 0);
+    });
+}
+
+#[test]
+fn a_path_costs_no_more_for_partitions_that_it_does_not_touch() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, settings(), [2, 1, 1]).await;
+        wait(2.0).await;
+        let mut costs = Vec::new();
+        for (name, partitions) in [("narrow", 1), ("usual", 8), ("wide", 48)] {
+            let tree = Tree::create(&cluster, name, partitions).await;
+            let leaf = write_keyed(&mut Pen::open(&tree, "ingest-0").await, 300).await;
+            let cold = requests_for(&world, faults_to(&tree, leaf)).await;
+            let steady = async {
+                for _ in 0..4 {
+                    wait(1.5).await;
+                    faults_to(&tree, leaf).await;
+                }
+                wait(0.5).await;
+            };
+            wait(0.5).await;
+            costs
+                .push([cold, requests_for(&world, steady).await].map(|all| reads_of(&all, Object::Manifest)));
+        }
+        let [narrow, usual, wide] = costs[..] else { unreachable!() };
+        assert!(wide[0] <= narrow[0] + 1 && wide[1].max(usual[1]) <= narrow[1] + 2, "{costs:?}");
+    });
+}
+
+#[test]
+fn a_cold_path_of_one_writer_takes_six_rounds_and_its_header_counts_them() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) =
+            scene_with(&world, [1, 1, 1], Settings { block_nodes: 256, ..settings() }).await;
+        let mut pen = Pen::open(&tree, "ingest-0").await;
+        for _ in 0..6 {
+            write_keyed(&mut pen, 10_000).await;
+        }
+        fall_silent(&cluster).await;
+        cluster.restart("query-0").await;
+        wait(2.0).await;
+        let delay = Duration::from_millis(300);
+        world.store.faults.lock().latency_ms = 0;
+        world.store.faults.lock().slow_keys = Some(SlowKeys { one_in: 1, salt: 0, delay });
+        let began = world.now();
+        let rounds = faults_to(&tree, pen.leaf()).await.cost.rounds;
+        assert_eq!(rounds, (world.now() - began).div_duration_f64(delay).round() as u32);
+        assert!(rounds <= 6, "{rounds} rounds");
+    });
+}
+
+#[test]
+fn a_snapshot_reads_each_log_once_if_that_shows_no_child_without_its_parent() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, settings(), [1, 1, 0]).await;
+        wait(2.0).await;
+        let tree = Tree::create(&cluster, "main", 2).await;
+        let (mut first, mut second) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+        let search = || async {
+            let search = |node: Node| async move { node.search("main", SearchQuery::default()).await };
+            cluster.call("query-0", search).await.unwrap()
+        };
+        search().await;
+        second.tip = Some(first.write(5).await);
+        second.write(5).await;
+        wait(0.6).await;
+        let reads = reads_of(&requests_for(&world, search()).await, Object::Manifest);
+        assert!((2..=3).contains(&reads), "{reads} reads of two manifests");
+    });
+}
