@@ -22,6 +22,10 @@ impl Budget {
         Budget { free: Arc::new(Semaphore::new(units as usize)), units }
     }
 
+    pub fn free_bytes(&self) -> u64 {
+        self.free.available_permits() as u64 * UNIT
+    }
+
     pub fn bytes(&self) -> u64 {
         u64::from(self.units) * UNIT
     }
