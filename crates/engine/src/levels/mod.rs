@@ -40,4 +40,4 @@ pub use builder::Builder;
 pub use progress::{behind_since_ms, cursor};
 pub use read::{Reach, Spans, files, read_ahead, rows};
 pub use repair::Repairer;
-pub use span::{FrameName, Span, SpanName, usable};
+pub use span::{Frame, FrameName, Span, SpanName, usable};

@@ -13,9 +13,8 @@ use rootline_macros::boxed;
 use rootline_protocol::{Keys, NodeId, Result};
 use rustc_hash::FxHashMap;
 
-use super::span::{FrameName, Span, SpanName, usable};
+use super::span::{Frame, FrameName, Span, SpanName, usable};
 use crate::base::fault::{Fault, Outcome};
-use crate::base::wire::{detached, unframe};
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::format::names::Folder;
@@ -55,7 +54,7 @@ enum Front {
 #[derive(Clone)]
 enum Opened {
     Head(Span),
-    Keys(Bytes),
+    Keys(Frame),
 }
 
 pub fn files(tree: &Tree) -> Files {
@@ -170,7 +169,7 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
         let (mut wanted, mut unwanted) = (Vec::new(), Vec::new());
         for (copy, _) in copies.iter().zip(&spans).filter(|(_, span)| span.is_none()) {
             let own = copy.keys(keys).map(|place| FrameName(tree.id, place));
-            let own = own.filter(|&name| self.frames.get::<Bytes>(&name.into()).is_none());
+            let own = own.filter(|&name| self.frames.get::<Frame>(&name.into()).is_none());
             wanted.push((copy.head, Front::Head(SpanName::of(tree, copy)), copy));
             wanted.extend(own.map(|name| (name.1, Front::Keys(name), copy)));
             unwanted.extend(copy.keys(Keys::All).filter(|&all| Some(all) != copy.keys(keys)));
@@ -196,10 +195,10 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
     pub async fn frame(&self, tree: &Tree, place: Place, trace: &Trace) -> Outcome<Bytes> {
         let read = |trace| {
             let (store, path) = (tree.storage.store.clone(), Folder::Levels(tree.id).data(place.file).path());
-            let verify = |read: Fetched| unframe(&read.bytes).is_some().then(|| detached(read.bytes));
+            let verify = |read: Fetched| Frame::new(read.bytes);
             async move { store.read(&path, place.extent, &trace, verify).await }
         };
-        Ok(Bytes::clone(&*self.frames.get_or_load(FrameName(tree.id, place).into(), trace, read).await?))
+        Ok(self.frames.get_or_load(FrameName(tree.id, place).into(), trace, read).await?.bytes.clone())
     }
 
     /// For a span whose body or keys are damaged, since a repair gives it another place.
@@ -242,10 +241,7 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
                     let frame = place.extent.within(&read.bytes, whole.start)?;
                     match name {
                         Front::Head(name) => Some(Opened::Head(Span::open(name.tree, copy, &frame)?)),
-                        // Copied, so that the rest of what was read is freed.
-                        Front::Keys(..) => {
-                            unframe(&frame).map(|_| Opened::Keys(Bytes::copy_from_slice(&frame)))
-                        }
+                        Front::Keys(..) => Frame::new(frame).map(Opened::Keys),
                     }
                 };
                 owned.iter().map(open).collect::<Option<Vec<_>>>().map(Arc::new)
@@ -286,7 +282,7 @@ impl Opened {
         if let Opened::Head(span) = self { span } else { unreachable!("it was opened as its name says") }
     }
 
-    fn into_keys(self) -> Bytes {
+    fn into_keys(self) -> Frame {
         if let Opened::Keys(frame) = self { frame } else { unreachable!("it was opened as its name says") }
     }
 }
@@ -294,6 +290,13 @@ impl Opened {
 impl Cached for SpanRow {
     fn weight(&self) -> usize {
         self.memory_bytes()
+    }
+}
+
+impl Cached for Frame {
+    fn weight(&self) -> usize {
+        // With the lists of its columns' buffers.
+        2 * size_of::<Frame>() + self.bytes.len()
     }
 }
 

@@ -1,8 +1,13 @@
 //! A stored span, as a query holds it.
 
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use rootline_protocol::reply::{Columns, Group};
 use rootline_protocol::{EventFilter, Keys, NodeId};
 
 use crate::base::fault::{Fault, Outcome};
+use crate::base::wire::{detached, unframe};
 use crate::catalog::Tree;
 use crate::format::file::Extent;
 use crate::format::names::Folder;
@@ -36,6 +41,26 @@ impl SpanName {
 /// A tree, and a frame in its levels. Copies of one span may store it differently.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct FrameName(pub u64, pub Place);
+
+/// A span's keys or events, verified and as they are stored.
+#[derive(Clone)]
+pub struct Frame {
+    pub bytes: Bytes,
+    /// By group, once it has been cut out.
+    columns: [OnceLock<Option<Columns>>; 3],
+}
+
+impl Frame {
+    pub(super) fn new(bytes: Bytes) -> Option<Frame> {
+        unframe(&bytes)?;
+        Some(Frame { bytes: detached(bytes), columns: Default::default() })
+    }
+
+    /// As [`SpanHead::columns`].
+    pub fn columns(&self, head: &SpanHead, group: Group) -> Option<Columns> {
+        self.columns[group as usize].get_or_init(|| head.columns(&self.bytes, group)).clone()
+    }
+}
 
 #[derive(Clone)]
 pub struct Span {

@@ -7,7 +7,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use rootline_protocol::reply::{self, Columns, Group};
 use rootline_protocol::{Format, Keys, Result, Rows};
 
@@ -20,7 +19,7 @@ use crate::admission::Permit;
 use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
 use crate::format::span_row::Place;
-use crate::levels::{FrameName, Span};
+use crate::levels::{Frame, FrameName, Span};
 
 /// Events exist this many times while they are encoded: decoded, selected, and as they are sent.
 const COPIES: usize = 4;
@@ -70,8 +69,8 @@ impl Recipe {
             let stored = stored[group as usize];
             let columns = match stored.zip(recipe.span()) {
                 Some((place, span)) => {
-                    let frame = cache.get::<Bytes>(&FrameName(question.tree.id, place).into());
-                    frame.and_then(|frame| span.head.columns(&frame, group))
+                    let frame = cache.get::<Frame>(&FrameName(question.tree.id, place).into());
+                    frame.and_then(|frame| frame.columns(&span.head, group))
                 }
                 None => cache.get(&recipe.key_of(group)).as_deref().cloned(),
             };

@@ -26,6 +26,8 @@ use crate::payloads::put_event;
 use crate::{Format, NodeId, Payloads, Rows, limits};
 
 const ALIGNMENT: usize = 8;
+/// Of all three groups, in the compact format.
+const MOST_BUFFERS: usize = 20;
 
 /// Neighbouring columns of a path's reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,9 +63,9 @@ impl Group {
 #[derive(Clone, Debug)]
 pub struct Columns {
     rows: i64,
-    fields: Vec<FieldNode>,
+    fields: Arc<[FieldNode]>,
     /// Within `body`, whose length is a multiple of the alignment.
-    buffers: Vec<Buffer>,
+    buffers: Arc<[Buffer]>,
     body: Bytes,
 }
 
@@ -96,11 +98,11 @@ impl Columns {
             let other = progression::compress(plain).map(|frame| [&length[..], &frame].concat());
             other.filter(|other| other.len() < stored.len()).map_or(Cow::Borrowed(stored), Cow::Owned)
         };
-        let all: Vec<Cow<[u8]>> = plain.iter().zip(&self.buffers).map(shorter).collect();
+        let all: Vec<Cow<[u8]>> = plain.iter().zip(self.buffers.iter()).map(shorter).collect();
         if all.iter().any(|bytes| matches!(bytes, Cow::Owned(_))) {
             let mut body =
                 Vec::with_capacity(all.iter().map(|bytes| bytes.len().next_multiple_of(ALIGNMENT)).sum());
-            for (buffer, bytes) in self.buffers.iter_mut().zip(all) {
+            for (buffer, bytes) in Arc::make_mut(&mut self.buffers).iter_mut().zip(all) {
                 *buffer = Buffer::new(body.len() as i64, bytes.len() as i64);
                 body.extend_from_slice(&bytes);
                 body.resize(body.len().next_multiple_of(ALIGNMENT), 0);
@@ -164,7 +166,8 @@ impl Columns {
     /// If they differ in their number of rows.
     pub fn join(groups: &[&Columns]) -> Vec<Bytes> {
         assert!(groups.iter().all(|group| group.rows == groups[0].rows), "the columns are of other rows");
-        let (mut fields, mut buffers, mut body_bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut fields, mut buffers, mut body_bytes) =
+            (Vec::with_capacity(MOST_BUFFERS), Vec::with_capacity(MOST_BUFFERS), 0);
         for group in groups {
             fields.extend_from_slice(&group.fields);
             let moved = |buffer: &Buffer| Buffer::new(buffer.offset() + body_bytes, buffer.length());
