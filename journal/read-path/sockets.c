@@ -19,9 +19,9 @@ static int file, sndbuf, lowat, write_kib = 256, read_kib = 400, uses_sendfile;
 static atomic_long bytes, sender_us, receiver_us;
 static atomic_int stop;
 
-static long cpu_us(void) {
+static long us(clockid_t clock) {
     struct timespec t;
-    clock_gettime(CLOCK_THREAD_CPUTIME_ID, &t);
+    clock_gettime(clock, &t);
     return t.tv_sec * 1000000 + t.tv_nsec / 1000;
 }
 
@@ -31,7 +31,7 @@ static void *sender(void *socket) {
         if ((uses_sendfile ? sendfile((long)socket, file, &from, step) : write((long)socket, trunk + at, step)) < 0) abort();
     }
     close((long)socket);
-    sender_us += cpu_us();
+    sender_us += us(CLOCK_THREAD_CPUTIME_ID);
     return 0;
 }
 
@@ -40,7 +40,7 @@ static void *receiver(void *socket) {
     long total = 0;
     for (long n; (n = read((long)socket, buffer, read_kib << 10)) > 0;) total += n;
     bytes += total;
-    receiver_us += cpu_us();
+    receiver_us += us(CLOCK_THREAD_CPUTIME_ID);
     return 0;
 }
 
@@ -59,6 +59,7 @@ int main(int argc, char **argv) {
     socklen_t length = sizeof address;
     if (bind(listener, (void *)&address, length) || listen(listener, 999)) abort();
     getsockname(listener, (void *)&address, &length);
+    long began = us(CLOCK_MONOTONIC);
     pthread_t threads[2 * pairs];
     for (int i = 0; i < pairs; i++) {
         long in = socket(AF_INET, SOCK_STREAM, 0);
@@ -73,5 +74,5 @@ int main(int argc, char **argv) {
     }
     sleep(1), stop = 1;
     for (int i = 0; i < 2 * pairs; i++) pthread_join(threads[i], 0);
-    printf(": %.1f GB/s, ms/MB %.2f + %.2f\n", bytes / 1e9, sender_us * 1e3 / bytes, receiver_us * 1e3 / bytes);
+    printf(": %.1f GB/s, ms/MB %.2f + %.2f\n", bytes / 1e3 / (us(CLOCK_MONOTONIC) - began), sender_us * 1e3 / bytes, receiver_us * 1e3 / bytes);
 }
