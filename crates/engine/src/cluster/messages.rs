@@ -8,6 +8,7 @@ use rootline_protocol::{Batch, Error, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
+use crate::format::exchange::{Parcel, Task};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::record::Record;
@@ -66,6 +67,8 @@ pub enum Request {
         nudge: Nudge,
         load: usize,
     },
+    /// From a compact node to another: do this part of my job in the levels.
+    Task(Task),
     /// From an owner that merges its own log, to the keeper.
     Runs {
         tree: String,
@@ -231,6 +234,8 @@ pub enum Reply {
     Member(Member),
     Tail(Tail),
     Turn(bool),
+    /// To a task.
+    Parcels(Vec<Parcel>),
     /// To a trial.
     Took(Duration),
     /// To a request to call a node.

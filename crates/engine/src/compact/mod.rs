@@ -28,6 +28,7 @@ use own_logs::OwnLogs;
 use parking_lot::Mutex;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
+use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
 use tokio::time::{Instant, sleep};
 use visit::Visit;
@@ -37,6 +38,7 @@ use crate::base::{Shares, Trace};
 use crate::catalog::{Catalog, Tree, lifecycle, unknown_tree};
 use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
+use crate::format::exchange::{Parcel, Task};
 use crate::format::names::{self, LogId, PartitionKey};
 use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect};
 use crate::levels::Builder;
@@ -226,6 +228,13 @@ impl Compactor {
                 }
             }
         }
+    }
+
+    /// Does a part of another node's job in the levels.
+    #[boxed]
+    pub async fn perform(self: &Arc<Self>, task: Task) -> Result<Vec<Parcel>> {
+        let tree = self.open_recent(&task.tree, task.incarnation).await?;
+        self.levels.perform(tree, task).await
     }
 
     pub fn collect_own_logs(self: &Arc<Self>) {

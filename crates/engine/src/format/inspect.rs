@@ -44,10 +44,11 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| Count::decode(&object).map(|count| format!("{count:?}\n")))
         .or_else(|| LevelsManifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| {
-            NodeList::decode(&object).map(|list| format!("{} nodes that wait for spans\n", list.0.len()))
+            NodeList::decode(&object).map(|list| format!("{} nodes that wait for spans\n", list.nodes.len()))
         })
         .or_else(|| ProjectRecord::decode(&object).map(|project| format!("{project:#?}\n")))
         .or_else(|| BugTable::decode(&object).map(|table| table.describe()))
+        .or_else(|| object.starts_with(super::exchange::HEADER).then(|| "parcels of an exchange\n".into()))
         .or_else(|| super::span_file::describe(&object))
         .or_else(|| super::table::describe(&object))
         .or_else(|| describe_slot(&object))

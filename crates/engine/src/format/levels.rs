@@ -2,13 +2,17 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
+use super::after_header;
+use super::exchange::Delivery;
 use super::jobs::Jobs;
-use super::record::{Record, Versioned};
+use super::record::{Record, Versioned, framed};
 use super::span_row::SpanRow;
 use super::table::{Merge, Table};
+use crate::base::wire::unframe;
 use crate::skiptree::{Link, STORED_LEVELS};
 
 /// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
@@ -135,7 +139,20 @@ impl Work {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NodeList(pub Vec<Link>);
+pub struct NodeList {
+    pub nodes: Vec<Link>,
+    /// What an exchange has gathered for them, and the files of all its parcels. These two may follow the nodes.
+    #[serde(skip)]
+    pub deliveries: Vec<Delivery>,
+    #[serde(skip)]
+    pub parcel_files: Range<u64>,
+}
+
+impl From<Vec<Link>> for NodeList {
+    fn from(nodes: Vec<Link>) -> Self {
+        NodeList { nodes, deliveries: Vec::new(), parcel_files: 0..0 }
+    }
+}
 
 impl Record for LevelsManifest {
     const MAGIC: [u8; 4] = *b"RLLM";
@@ -150,4 +167,16 @@ impl Versioned for LevelsManifest {
 
 impl Record for NodeList {
     const MAGIC: [u8; 4] = *b"RLNL";
+
+    fn encode(&self) -> Bytes {
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.deliveries, &self.parcel_files))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let fields = after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?;
+        let (nodes, rest) = postcard::take_from_bytes(fields).ok()?;
+        let (deliveries, parcel_files) =
+            if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).ok()? };
+        Some(NodeList { nodes, deliveries, parcel_files })
+    }
 }

@@ -8,6 +8,7 @@ pub mod contents;
 pub mod descriptor;
 pub mod epoch;
 pub mod excerpt;
+pub mod exchange;
 pub mod file;
 pub mod inspect;
 pub mod jobs;

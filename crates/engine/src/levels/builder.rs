@@ -12,14 +12,15 @@ use rootline_protocol::{Result, Role};
 use tokio::time::Instant;
 
 use super::behind_since_ms;
-use super::build::{Job, MARK_BYTES, Memory};
+use super::build::{Crew, Job, MARK_BYTES, Memory};
 use super::put_off::Retries;
 use super::read::files;
 use super::root::Output;
 use super::schedule::{Schedule, free_slots};
-use crate::base::Trace;
+use crate::base::{Stage, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
+use crate::format::exchange::{Parcel, Task};
 use crate::format::jobs::Claim;
 use crate::format::levels::{LevelsManifest, Work};
 use crate::format::manifest::Run;
@@ -99,6 +100,15 @@ impl Builder {
         result.map(|()| shift.until_retry)
     }
 
+    pub async fn perform(&self, tree: Arc<Tree>, task: Task) -> Result<Vec<Parcel>> {
+        tree.storage.store.doubt_damage_for(tree.storage.settings.damage_patience);
+        tree.storage
+            .runtime
+            .clone()
+            .in_stage(Stage::LowLevel, Job::perform(tree, self.memory.clone(), task))
+            .await
+    }
+
     async fn survey(&self, tree: &Tree) -> Result<Survey> {
         let trace = &Trace::default();
         let (views, manifest) = tokio::try_join!(tree.manifests(), tree.levels_manifest.reload(trace))?;
@@ -131,12 +141,12 @@ impl Builder {
             Writer::new(Files { is_lossy: true, ..files(tree) }, claim.job),
         );
         let memory = self.memory.clone();
-        let members = self.membership.roster().count(Role::Compact);
+        let crew = Crew::new(self.membership.clone());
         async move {
             let (began, name) = (Instant::now(), tree.name.clone());
             let level = claim.work.level();
             let built = match claim.work {
-                Work::Window(window) => Job::new(tree, writer, memory).take_window(&window, members).await?,
+                Work::Window(window) => Job::new(tree, writer, memory).take_window(&window, &crew).await?,
                 Work::Lists { level, files } => {
                     let lists = levels[level].waiting.iter().filter(|list| files.contains(&list.file));
                     Job::new(tree, writer, memory).take_lists(level, lists.cloned().collect()).await?
@@ -186,13 +196,14 @@ impl Planner<LevelsManifest> for Shift<'_> {
         let newest = views.iter().filter_map(|view| view.manifest.runs.last());
         let full = newest.filter(|run| run.bytes() >= storage.settings.full_run_bytes);
         let fill = full.map(|run| run.fill().min(storage.settings.light_merge_interval)).max();
+        let roster = builder.membership.roster();
         let schedule = Schedule {
             settings: &storage.settings,
             member: me,
             cores: builder.load.cores,
             other_jobs: builder.load.jobs(),
             runs: &runs,
-            window_bytes: builder.memory.held.bytes(),
+            window_bytes: builder.memory.held.bytes() * roster.count(Role::Compact).max(1) as u64,
             is_quiet: is_far_behind || quiet >= storage.settings.window_interval,
             has_ended: quiet >= storage.settings.window_interval + fill.unwrap_or_default(),
         };
@@ -205,7 +216,6 @@ impl Planner<LevelsManifest> for Shift<'_> {
         if driver.settle(&manifest, is_done) {
             return Ok(None);
         }
-        let roster = builder.membership.roster();
         let idler = |manifest: &LevelsManifest| {
             let peers = roster.serving().iter().filter(|peer| peer.role == Role::Compact && peer.id != me);
             schedule.idler(manifest, peers.map(|peer| peer.id))

@@ -1,5 +1,6 @@
 //! What the levels' manifest takes in from a job, and which files it needs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::build::Built;
@@ -18,6 +19,13 @@ pub enum Output {
     Merged(Merged<SpanRow>),
     /// With the count and the bytes of the span files that turned out to be gone.
     Repaired(Box<Built>, [u64; 2]),
+}
+
+impl LevelsManifest {
+    /// Whether a share still waits that the job which wrote this file has left.
+    fn awaits_parcels(&self, file: u64) -> bool {
+        self.levels[0].waiting.iter().any(|list| names::job_of(list.file) == names::job_of(file))
+    }
 }
 
 impl Root for LevelsManifest {
@@ -65,6 +73,9 @@ impl Root for LevelsManifest {
                     files.iter().partition(|file| built.unread_lists.contains(file));
                 self.levels[level].waiting.retain(|list| !read.contains(&list.file));
                 self.jobs.discard_files(read);
+                let used_up = built.parcel_files.iter().filter(|files| !self.awaits_parcels(files.start));
+                let used_up = BTreeSet::from_iter(used_up.cloned().flatten());
+                self.jobs.discard_files(used_up);
                 left.extend(unread.into_iter().map(|file| Work::Lists { level, files: vec![file] }));
             }
             Work::Merge { .. } => unreachable!("a merge builds no span"),
@@ -106,7 +117,7 @@ impl Root for LevelsManifest {
             level.table.segments().any(|segment| FileName::Data(segment.name) == file)
                 || level.waiting.iter().any(|list| FileName::Data(list.file) == file)
         };
-        self.levels.iter().any(names_it)
+        self.levels.iter().any(names_it) || matches!(file, FileName::Data(name) if self.awaits_parcels(name))
     }
 
     async fn needs(&self, files: &Files, file: FileName, _: u64) -> Outcome<bool> {

@@ -285,26 +285,6 @@ fn one_window_is_shared_among_the_builders_and_a_slow_one_does_less() {
 }
 
 #[test]
-fn a_window_is_not_cut_if_each_share_would_read_all_its_blocks() {
-    stories(0..2, |world| async move {
-        // Each block holds a step of eight lineages, and their next steps are in another stream.
-        let braid = async |pens: &mut [Pen]| {
-            let mut tips = [None; 8];
-            for step in 0..400 {
-                let pen = &mut pens[step % 16];
-                for tip in &mut tips {
-                    pen.tip = *tip;
-                    *tip = Some(pen.number(1).start);
-                }
-                pen.send(tips[0].unwrap()..tips[7].unwrap() + 1).await;
-            }
-        };
-        let copied = copied_of_one_window(&world, braid).await;
-        assert_eq!(copied.iter().filter(|&&own| own > 0).count(), 1, "{copied:?}");
-    });
-}
-
-#[test]
 fn appends_go_on_however_long_building_is_stuck() {
     let ways: [fn(&Request) -> bool; 3] = [
         |request| request.writes(Object::Spans),

@@ -14,7 +14,7 @@ use rootline_sim::world::{Mishap, Request, World};
 use crate::kit::*;
 
 /// Blocks that hold a whole batch and are never joined, and stretches of three trails.
-fn settings() -> Settings {
+pub fn settings() -> Settings {
     Settings {
         block_nodes: 32,
         block_bytes: 1 << 20,

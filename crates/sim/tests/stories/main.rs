@@ -17,6 +17,7 @@ mod commits;
 mod cut_off_compactors;
 mod damage;
 mod damaged_drops;
+mod exchange;
 mod fencing;
 mod freshness;
 mod hand_overs;

@@ -46,12 +46,21 @@ struct Position {
 }
 
 impl Job {
-    /// `room` is the memory that it may use beside the ids.
-    pub(super) async fn climb(&self, stretches: &Arc<Vec<Stretch>>, room: u64) -> Result<Climbed> {
+    /// Adds to what is `known`. `room` is the memory that it may use beside the ids.
+    pub(super) async fn climb(
+        &self,
+        stretches: &Arc<Vec<Stretch>>,
+        known: Climbed,
+        room: u64,
+    ) -> Result<Climbed> {
         let (all, stored) = (stretches.clone(), self.stored);
         let count = stretches.iter().map(|stretch| stretch.depths().len()).sum();
+        // The tops' blocks lie among those of the first pass.
+        let tops = stretches.iter().filter_map(|stretch| Some((stretch.top?.id, None)));
+        let mut tops = tops.filter(|(top, _)| !known.tops.contains_key(top)).collect_vec();
         let start = move || {
-            let (mut ids, mut end) = (vec![UNKNOWN; count], 0);
+            let (Climbed { mut ids, tops }, mut end) = (known, 0);
+            ids.resize(count, UNKNOWN);
             for stretch in all.iter() {
                 end += stretch.depths().len();
                 for link in stretch.known.iter().chain(stretch.ends()) {
@@ -60,11 +69,9 @@ impl Job {
             }
             let most_pages = room as usize / size_of::<[u16; PAGE_IDS]>();
             let steps = Steps { pages: FxHashMap::default(), most_pages };
-            Arc::new(Mutex::new((Climbed { ids, tops: FxHashMap::default() }, steps)))
+            Arc::new(Mutex::new((Climbed { ids, tops }, steps)))
         };
         let climbed = self.runtime().compute(count * size_of::<NodeId>(), start).await;
-        // The tops' blocks lie among those of the first pass.
-        let mut tops = stretches.iter().filter_map(|stretch| Some((stretch.top?.id, None))).collect_vec();
         let mut asked = vec![false; count];
         loop {
             let (known, all, mut edges) = (climbed.clone(), stretches.clone(), std::mem::take(&mut tops));
@@ -150,10 +157,7 @@ fn look_up(visits: &[Visit<Option<Position>>], stored: StoredLevels) -> Found {
         steps.push((head.ids().start, head.topology.steps()));
         for &(id, position) in visit.wanted {
             let Some(Position { index, depth, first_depth }) = position else {
-                let whole = head.topology.ancestry(id, stored.levels).filter(|ancestry| !ancestry.is_thin);
-                tops.extend(
-                    whole.map(|ancestry| (id, Above::of(&ancestry, visit, &head, stored).without_trail())),
-                );
+                tops.extend(Above::of_top(id, visit, &head, stored).map(|top| (id, top)));
                 continue;
             };
             let Some((entry, ids)) = head.topology.follow(Link { depth, id }) else { continue };

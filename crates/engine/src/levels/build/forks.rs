@@ -18,7 +18,7 @@ use super::{Job, USUAL_NODE_BYTES};
 use crate::format::span_row::SpanCopy;
 
 /// Sharing costs each of their queries another read, so a few siblings rather copy, unless the trunk is heavy.
-const SHARERS: usize = 8;
+pub const SHARERS: usize = 8;
 /// Nor is it worth less than one part in this many of a usual span.
 const LEAST_SHARE: u64 = 8;
 

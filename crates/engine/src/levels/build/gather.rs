@@ -30,6 +30,8 @@ pub struct Order {
     pub is_compressed: bool,
     /// It gives buckets up to stay within so many bytes of payloads.
     pub room: u64,
+    /// These are at hand already.
+    pub received: Arc<Bucket>,
 }
 
 /// Some payloads of one bucket, with the index of each.
@@ -59,7 +61,10 @@ struct Kept {
 }
 
 /// One bucket's payloads, by index.
+#[derive(Default)]
 pub struct Bucket {
+    /// It has what the chunks lack.
+    received: Option<Arc<Bucket>>,
     chunks: Vec<Chunk>,
     first: u32,
     /// A chunk, and a position in it.
@@ -84,6 +89,10 @@ impl Job {
                 buckets.kept.lock().shrink_to(order.room / (done + 1) * done);
             }
             let (indexes, buckets) = (order.buckets[..buckets.kept()].concat(), buckets.clone());
+            let indexes = order.received.lacking(indexes);
+            if indexes.is_empty() {
+                break;
+            }
             self.visit_bodies(&order.ids, indexes, range, move |visit| buckets.deal(visit)).await?;
         }
         let full = std::mem::take(&mut buckets.kept.lock().chunks);
@@ -113,7 +122,12 @@ impl Job {
         self.visit_blocks(Section::Body, wanted, move |visits| visits.iter().try_for_each(&visit)).await
     }
 
-    pub(super) async fn open_bucket(&self, chunks: Vec<Chunk>, indexes: Range<u32>) -> Bucket {
+    pub(super) async fn open_bucket(
+        &self,
+        chunks: Vec<Chunk>,
+        indexes: Range<u32>,
+        received: Option<Arc<Bucket>>,
+    ) -> Bucket {
         let expand = |mut chunk: Chunk| {
             self.runtime().start_computing(event_bytes(&chunk.frame).unwrap_or(0) as usize, move || {
                 let frame = std::mem::take(&mut chunk.frame);
@@ -131,7 +145,7 @@ impl Job {
                     places[(index - indexes.start) as usize] = (number, position);
                 }
             }
-            Bucket { chunks, first: indexes.start, places }
+            Bucket { received, chunks, first: indexes.start, places }
         };
         self.runtime().compute(usize::MAX, index).await
     }
@@ -151,6 +165,10 @@ fn even_ranges(ids: &[NodeId], count: usize) -> Vec<Range<NodeId>> {
 }
 
 impl Chunk {
+    pub fn of(indexes: Vec<u32>, payloads: Payloads) -> Self {
+        Chunk { indexes, payloads, frame: Vec::new() }
+    }
+
     fn bytes(&self) -> u64 {
         (self.frame.len() + self.payloads.byte_len()) as u64
     }
@@ -236,9 +254,26 @@ impl Buckets {
 }
 
 impl Bucket {
+    fn place(&self, index: u32) -> Option<(&Chunk, usize)> {
+        let &(chunk, at) = self.places.get(index.checked_sub(self.first)? as usize)?;
+        Some((self.chunks.get(chunk as usize)?, at as usize))
+    }
+
     fn nodes(&self, indexes: &Range<u32>) -> impl Iterator<Item = Option<Payload<'_>>> {
-        let places = &self.places[(indexes.start - self.first) as usize..(indexes.end - self.first) as usize];
-        places.iter().map(|&(chunk, at)| Some(self.chunks.get(chunk as usize)?.payloads.get(at as usize)))
+        indexes.clone().map(|index| {
+            let (chunk, at) = self.place(index).or_else(|| self.received.as_ref()?.place(index))?;
+            Some(chunk.payloads.get(at))
+        })
+    }
+
+    fn lacking(&self, indexes: Vec<Range<u32>>) -> Vec<Range<u32>> {
+        if self.chunks.is_empty() {
+            return indexes;
+        }
+        let lacking = indexes.into_iter().flatten().filter(|&index| self.place(index).is_none());
+        let join =
+            |a: Range<u32>, b: Range<u32>| if a.end == b.start { Ok(a.start..b.end) } else { Err((a, b)) };
+        lacking.map(|index| index..index + 1).coalesce(join).collect()
     }
 
     pub fn weight(&self, indexes: &Range<u32>) -> u64 {

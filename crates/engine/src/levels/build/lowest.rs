@@ -10,11 +10,13 @@ use rustc_hash::FxHashSet;
 
 use super::climb::{Climbed, UNKNOWN};
 use super::copy::{Copies, Draft, Nodes};
+use super::exchange::Received;
 use super::forks::Forks;
-use super::gather::{Chunk, Order};
+use super::gather::{Bucket, Chunk, Order};
 use super::stretches::{Above, Sizes, Stretch, join};
 use super::weights::Weights;
 use super::{Job, even_parts};
+use crate::format::exchange::Delivery;
 use crate::format::span_row::SpanRow;
 use crate::skiptree::{Link, STORED_LEVELS};
 
@@ -22,7 +24,7 @@ use crate::skiptree::{Link, STORED_LEVELS};
 const STRETCH_BYTES: u64 = 400;
 const NODE_BYTES: u64 = 12;
 /// One is encoded while the next is opened.
-const BUCKETS_IN_FLIGHT: usize = 2;
+pub const BUCKETS_IN_FLIGHT: usize = 2;
 /// However little memory there is, a copy may be one part in this many of the largest.
 const LEAST_COPY_SHARE: u64 = 4;
 
@@ -48,13 +50,12 @@ enum Sizing {
 impl Job {
     pub(super) async fn build_lowest(&self, nodes: Vec<Link>) -> Result<()> {
         let stretches = self.stretches(nodes).await?;
-        let room = self.memory.held.bytes() - BUCKETS_IN_FLIGHT as u64 * self.memory.bucket_bytes();
         // Where paths move, another part would read nearly all the blocks again. Payloads often compress better in
         // their buckets than in their blocks, and if they do not, a second pass over the bodies costs no more.
         let hope = |stretch: &Stretch| {
             bytes(stretch, stretch.sizes.compressed / if stretch.moved_ms.is_some() { 2 } else { 1 })
         };
-        for stretches in even_parts(stretches, room, hope) {
+        for stretches in even_parts(stretches, self.room(), hope) {
             let (stored, work) = (self.stored, size_of_val(&stretches[..]));
             let arrange = move || {
                 let mut stretches = join(stretches, stored);
@@ -62,15 +63,27 @@ impl Job {
                 stretches.sort_unstable_by_key(|stretch| (stretch.cell, stretch.end.id));
                 Arc::new(stretches)
             };
-            let stretches = self.runtime().compute(work, arrange).await;
-            match self.copy_stretches(&stretches, room, Sizing::Guessed).await {
-                Err(error) if error.code == Code::TooLarge => {
-                    self.copy_stretches(&stretches, room, Sizing::Measured).await?
-                }
-                copied => copied?,
-            }
+            self.copy_arranged(&self.runtime().compute(work, arrange).await, None).await?;
         }
         Ok(())
+    }
+
+    pub(super) async fn copy_arranged(
+        &self,
+        stretches: &Arc<Vec<Stretch>>,
+        delivery: Option<&Delivery>,
+    ) -> Result<()> {
+        match self.copy_stretches(stretches, delivery, Sizing::Guessed).await {
+            Err(error) if error.code == Code::TooLarge => {
+                self.copy_stretches(stretches, None, Sizing::Measured).await
+            }
+            copied => copied,
+        }
+    }
+
+    /// For the nodes that wait to be copied.
+    fn room(&self) -> u64 {
+        self.memory.held.bytes() - BUCKETS_IN_FLIGHT as u64 * self.memory.bucket_bytes()
     }
 
     /// The most that is encoded in one piece, unless it is one node.
@@ -78,21 +91,36 @@ impl Job {
         self.memory.bucket_bytes().max(self.tree.storage.settings.largest_span_bytes / LEAST_COPY_SHARE)
     }
 
-    async fn copy_stretches(&self, stretches: &Arc<Vec<Stretch>>, room: u64, sizing: Sizing) -> Result<()> {
+    async fn copy_stretches(
+        &self,
+        stretches: &Arc<Vec<Stretch>>,
+        delivery: Option<&Delivery>,
+        sizing: Sizing,
+    ) -> Result<()> {
+        let room = self.room();
         let total = |each: fn(Sizes) -> u32| {
             stretches.iter().map(|stretch| bytes(stretch, each(stretch.sizes))).sum::<u64>()
         };
-        let is_long = |stretch: &Stretch| bytes(stretch, stretch.sizes.plain) > self.draft_bytes();
+        let is_long = |stretch: &Stretch| stretch.plain_bytes() > self.draft_bytes();
         let sizing = if stretches.iter().any(is_long) { Sizing::Measured } else { sizing };
         let (plain, in_flight) = (total(|sizes| sizes.plain), BUCKETS_IN_FLIGHT as u64 * self.draft_bytes());
         let guess = if plain > room { total(|sizes| sizes.compressed).min(room) } else { plain };
         // Half of it is for payloads beyond the guess.
         let spare = if sizing == Sizing::Guessed { plain.min(in_flight) } else { 2 * in_flight };
-        let _memory = self.memory.held.reserve(guess + spare).await;
-        let payload_room = (guess + spare / 2).min(room).saturating_sub(total(|_| 0));
+        let delivery = delivery.filter(|_| sizing == Sizing::Guessed);
+        let delivered = delivery.map_or(0, |delivery| delivery.bytes);
+        let _memory = self.memory.held.reserve(guess.max(delivered) + spare).await;
+        let payload_room =
+            (guess.max(delivered) + spare / 2).min(room).saturating_sub(total(|_| 0) + delivered);
+        let nodes = stretches.iter().map(|stretch| stretch.depths().len()).sum();
+        let Received { climbed, payloads } = match delivery {
+            Some(delivery) => self.open_delivery(delivery, nodes).await?,
+            None => Received::default(),
+        };
 
         // The payloads' memory is free until then.
-        let (ids, spans) = self.cut(stretches, guess / 2).await?;
+        let climbed = self.climb(stretches, climbed, guess.saturating_sub(delivered) / 2).await?;
+        let (ids, spans) = self.cut(stretches, climbed).await;
         let spans = self.unbuilt(0, spans, |span| (span.rows[0].key, span.is_old)).await?;
         let weights = match sizing {
             Sizing::Guessed => None,
@@ -102,7 +130,7 @@ impl Job {
         };
         let (paths, forks, drafts) = self.draft(&ids, stretches, spans, weights.clone()).await;
         let copies = match weights {
-            None => self.copy_drafts(&ids, drafts, plain > room, payload_room).await?,
+            None => self.copy_drafts(&ids, drafts, plain > room, payload_room, payloads).await?,
             Some(weights) => self.copy_in_pieces(&ids, drafts, weights, payload_room).await?,
         };
         // What could not be read gets no row, by which `verify` tells it from a hole.
@@ -119,9 +147,8 @@ impl Job {
     }
 
     /// The ids of the stretches, and their spans, each once and as a path of its own.
-    async fn cut(&self, stretches: &Arc<Vec<Stretch>>, room: u64) -> Result<(Arc<Vec<NodeId>>, Vec<Path>)> {
-        let (Climbed { ids, tops }, stretches, stored) =
-            (self.climb(stretches, room).await?, stretches.clone(), self.stored);
+    async fn cut(&self, stretches: &Arc<Vec<Stretch>>, climbed: Climbed) -> (Arc<Vec<NodeId>>, Vec<Path>) {
+        let (Climbed { ids, tops }, stretches, stored) = (climbed, stretches.clone(), self.stored);
         let work = size_of_val(&ids[..]);
         let cut = move || {
             let (mut spans, mut seen, root) = (Vec::new(), FxHashSet::default(), Above::default());
@@ -154,7 +181,7 @@ impl Job {
         };
         let (ids, spans, hidden) = self.runtime().compute(work, cut).await;
         self.put_off(0, hidden);
-        Ok((ids, spans))
+        (ids, spans)
     }
 
     /// Joins the spans into paths, and cuts those at their forks. A path ends with a span of the highest
@@ -230,7 +257,7 @@ impl Job {
         };
         let (pieces, of_drafts) = self.runtime().compute(size_of_val(&ids[..]), cut).await;
         let is_compressed = pieces.iter().map(|piece| piece.weight).sum::<u64>() > room;
-        let mut copies = self.copy_drafts(ids, pieces, is_compressed, room).await?;
+        let mut copies = self.copy_drafts(ids, pieces, is_compressed, room, Arc::default()).await?;
         let join = |(draft, pieces): (usize, Range<usize>)| {
             Some((draft, pieces.map(|piece| copies.remove(&piece)).collect::<Option<Vec<_>>>()?.concat()))
         };
@@ -244,6 +271,7 @@ impl Job {
         drafts: Vec<Draft<Source>>,
         is_compressed: bool,
         room: u64,
+        received: Arc<Bucket>,
     ) -> Result<Copies> {
         let weight = |draft: &Draft<_>| draft.weight + NODE_BYTES * draft.depths.len() as u64;
         let (bucket_bytes, mut copies) = (self.memory.bucket_bytes(), Copies::default());
@@ -254,7 +282,8 @@ impl Job {
         };
         let copy = async |(mut drafts, chunks): (Vec<Draft<Source>>, Vec<Chunk>)| {
             let indexes = drafts[0].source.1.start..drafts[drafts.len() - 1].source.1.end;
-            let (ids, work, bucket) = (ids.clone(), indexes.len(), self.open_bucket(chunks, indexes).await);
+            let (ids, work, bucket) =
+                (ids.clone(), indexes.len(), self.open_bucket(chunks, indexes, Some(received.clone())).await);
             let weigh = move || {
                 drafts.iter_mut().for_each(|draft| draft.weight = bucket.weight(&draft.source.1));
                 (drafts, bucket)
@@ -272,13 +301,26 @@ impl Job {
             let indexes =
                 next.iter().map(|drafts| drafts.iter().map(|draft| draft.source.1.clone()).collect());
             let weights = next.iter().map(allowed).collect();
-            let order = Order { ids: ids.clone(), buckets: indexes.collect(), weights, is_compressed, room };
+            let order = Order {
+                ids: ids.clone(),
+                buckets: indexes.collect(),
+                weights,
+                is_compressed,
+                room,
+                received: received.clone(),
+            };
             let gathered = self.gather(order).await?;
             likely_to_fit = gathered.len() * if gathered.len() < next.len() { 1 } else { 2 };
             let made = buckets.drain(..gathered.len()).zip(gathered).map(&copy).collect_vec();
             copies.extend(stream::iter(made).buffer_unordered(BUCKETS_IN_FLIGHT).try_concat().await?);
         }
         Ok(copies)
+    }
+}
+
+impl Stretch {
+    pub fn plain_bytes(&self) -> u64 {
+        bytes(self, self.sizes.plain)
     }
 }
 

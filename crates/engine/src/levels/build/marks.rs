@@ -7,7 +7,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{Error, Result};
 
-use super::{Built, Job, even_parts};
+use super::shares::Division;
+use super::{Built, Crew, Job, even_parts};
 use crate::base::fault::Fault;
 use crate::base::{Trace, id};
 use crate::format::levels::Waiting;
@@ -28,7 +29,7 @@ struct Marks {
 
 impl Job {
     /// Builds the spans of the window's marks, or leaves them in lists if they are enough for several jobs.
-    pub async fn take_window(self, window: &[Range<u64>], members: usize) -> Result<Built> {
+    pub async fn take_window(self, window: &[Range<u64>], crew: &Crew) -> Result<Built> {
         let read = (0..).zip(window).map(|(number, slots)| self.marks(number, slots)).collect_vec();
         let marks: Vec<_> = stream::iter(read).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
         if marks.iter().any(Option::is_none) {
@@ -43,7 +44,8 @@ impl Job {
         let run_bytes: u64 = marks.iter().map(|marks| marks.run_bytes).sum();
         let anchors = marks.into_iter().flat_map(|marks| marks.anchors).collect_vec();
         let mut anchors = self.runtime().compute(usize::MAX, || by_period(anchors, 1)).await;
-        let (shares, most) = (self.shares(&anchors, members).await?, self.memory.held.bytes() / MARK_BYTES);
+        let Division { shares, exchanged_bytes } = self.divide(&anchors, run_bytes, crew.nodes()).await?;
+        let most = self.memory.held.bytes() / MARK_BYTES;
         if shares <= 1 {
             // If memory does not hold it all, parts that are apart in time share the fewest blocks.
             let periods =
@@ -55,7 +57,10 @@ impl Job {
         if jobs.len() <= 1 {
             self.build(0, jobs.pop().unwrap_or_default()).await?;
         } else {
-            let lists = try_join_all(jobs.into_iter().map(|nodes| self.write_list(nodes))).await?;
+            let lists = match exchanged_bytes {
+                Some(bytes) => self.exchange(jobs, bytes, crew).await?,
+                None => try_join_all(jobs.into_iter().map(|nodes| self.write_list(nodes.into()))).await?,
+            };
             self.built.lock().levels[0]
                 .waiting
                 .extend(lists.into_iter().map(|list| Waiting { since_ms, ..list }));

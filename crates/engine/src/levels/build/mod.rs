@@ -2,10 +2,13 @@
 //! into spans of the lowest level, `upper` joins those into higher ones, and `copy` writes them all,
 //! with what many share above their `forks` only once. Where sizes were guessed wrongly, `weights` measures them.
 //!
+//! Where each share would read all the blocks, an `exchange` reads them once for all.
+//!
 //! A job reads everything from the store and keeps nothing, so any node can run any job.
 
 mod climb;
 mod copy;
+mod exchange;
 mod forks;
 mod gather;
 mod lowest;
@@ -42,6 +45,7 @@ use crate::lsm::{Section, Visit, Visitor};
 use crate::skiptree::{Link, STORED_LEVELS, SpanKey, StoredLevels};
 use crate::store::Fetched;
 pub use copy::is_long;
+pub use exchange::Crew;
 pub use marks::{MARK_BYTES, by_period};
 pub use memory::Memory;
 pub use upper::{MOST_COPIES, parts_of};
@@ -57,6 +61,8 @@ pub struct Built {
     /// Of its window's slots and of its lists, those that damage has kept it from reading.
     pub unread_slots: Vec<Range<u64>>,
     pub unread_lists: Vec<u64>,
+    /// Of the exchanges that its lists stem from.
+    pub parcel_files: Vec<Range<u64>>,
 }
 
 /// What a job adds to one level.
@@ -109,9 +115,15 @@ impl Job {
                 tree.storage.store.read(&path, Extent::first(list.bytes), &Trace::default(), decode).await;
             let nodes = usable(tree, read)?;
             self.built.lock().unread_lists.extend(nodes.is_none().then_some(list.file));
-            Result::<_>::Ok(nodes.map_or(Vec::new(), |list| list.0))
+            Result::<_>::Ok(nodes)
         };
-        self.build(level, try_join_all(lists.iter().map(read).collect_vec()).await?.concat()).await?;
+        let (mut nodes, mut deliveries) = (Vec::new(), Vec::new());
+        for list in try_join_all(lists.iter().map(read).collect_vec()).await?.into_iter().flatten() {
+            nodes.extend(list.nodes);
+            deliveries.extend(list.deliveries);
+            self.built.lock().parcel_files.push(list.parcel_files);
+        }
+        self.build(level, self.receive(&deliveries, nodes).await?).await?;
         self.finish(lists.iter().filter_map(|list| list.since_ms).min()).await
     }
 
@@ -210,7 +222,7 @@ impl Job {
             let (promoted, gain, rows) = self.runtime().compute(usize::MAX, arrange).await;
             let list = async {
                 if !promoted.is_empty() {
-                    let list = Waiting { gain, since_ms, ..self.write_list(promoted).await? };
+                    let list = Waiting { gain, since_ms, ..self.write_list(promoted.into()).await? };
                     self.built.lock().levels[level + 1].waiting.push(list);
                 }
                 Ok(())
@@ -220,17 +232,19 @@ impl Job {
 
             let put_off = std::mem::take(&mut *self.put_off[level].lock());
             if !put_off.is_empty() {
-                let list = self.write_list(put_off.into_iter().sorted_unstable().dedup().collect()).await?;
+                let list = self
+                    .write_list(put_off.into_iter().sorted_unstable().dedup().collect_vec().into())
+                    .await?;
                 self.built.lock().levels[level].put_off = Some(Waiting { since_ms, ..list });
             }
         }
         Ok(self.built.into_inner())
     }
 
-    async fn write_list(&self, nodes: Vec<Link>) -> Result<Waiting> {
-        let (work, count) = (size_of_val(&nodes[..]), nodes.len() as u32);
+    async fn write_list(&self, list: NodeList) -> Result<Waiting> {
+        let (work, count) = (size_of_val(&list.nodes[..]), list.nodes.len() as u32);
         let encode = move |file| {
-            let list = NodeList(nodes).encode();
+            let list = list.encode();
             (Waiting { file, bytes: list.len() as u32, nodes: count, gain: 0, since_ms: None }, list)
         };
         self.writer.file(work, encode).await

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::Job;
 use crate::base::id;
@@ -28,27 +29,28 @@ const LINKED_ANCHORS: usize = 3;
 const OLD_MS: u64 = 300_000;
 
 /// What a node's block says of it.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Above {
     /// From the lowest stored level up.
     tower: Vec<Link>,
     anchors: Vec<Link>,
     /// With the starts.
     trail: Vec<Link>,
+    trail_start: Option<Link>,
     sizes: Sizes,
     written_ms: u64,
     pub is_old: bool,
 }
 
 /// Of a node's payload, on average in its block.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Sizes {
     pub plain: u32,
     pub compressed: u32,
 }
 
 /// The path from below `top` down to `end`, both of which belong to the lowest level.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Stretch {
     pub end: Link,
     pub top: Option<Link>,
@@ -58,6 +60,8 @@ pub struct Stretch {
     pub cell: Option<NodeId>,
     /// Some of the nodes between.
     pub known: Vec<Link>,
+    /// From here down, those are all at which it leaves a block.
+    pub trail_start: Option<Link>,
     pub sizes: Sizes,
     /// Of its end, unless its top is in the same stream.
     pub moved_ms: Option<u64>,
@@ -116,6 +120,7 @@ pub fn join(mut stretches: Vec<Stretch>, stored: StoredLevels) -> Vec<Stretch> {
                 above.joints.push(std::mem::replace(&mut above.end, end));
                 above.joints.extend(stretch.joints);
                 above.known.extend(stretch.known);
+                above.trail_start = stretch.trail_start;
                 above.sizes.plain = above.sizes.plain.max(stretch.sizes.plain);
                 above.sizes.compressed = above.sizes.compressed.max(stretch.sizes.compressed);
             }
@@ -169,8 +174,8 @@ impl Job {
                 let (top, cell) = (early.or(anchor), stored.nearest(1, &above.tower).map(|root| root.id));
                 let known = above.trail.iter().copied().filter(|&link| Some(link) > top).collect();
                 let moved_ms = top.filter(|top| !id::same_stream(top.id, end.id)).map(|_| above.written_ms);
-                let (joints, sizes) = (Vec::new(), above.sizes);
-                stretches.push(Stretch { end, top, joints, cell, known, sizes, moved_ms });
+                let (joints, sizes, trail_start) = (Vec::new(), above.sizes, above.trail_start);
+                stretches.push(Stretch { end, top, joints, cell, known, trail_start, sizes, moved_ms });
             }
         }
         let work = size_of_val(&stretches[..]);
@@ -219,13 +224,14 @@ impl Job {
 }
 
 impl Above {
-    pub fn of<N>(ancestry: &Ancestry, visit: &Visit<N>, head: &Head, stored: StoredLevels) -> Above {
+    fn of<N>(ancestry: &Ancestry, visit: &Visit<N>, head: &Head, stored: StoredLevels) -> Above {
         let each = |bytes: usize| bytes.div_ceil(head.topology.len()) as u32;
         let stamps = head.stamps.iter(head.topology.len(), Stamp::default());
         Above {
             tower: stored.links(0, &ancestry.tower, &[]),
             anchors: ancestry.anchors.to_vec(),
             trail: [&ancestry.starts[..], &ancestry.trail].concat(),
+            trail_start: ancestry.trail.first().copied(),
             // A chunk keeps where each payload ends.
             sizes: Sizes {
                 plain: each(head.contents.bytes) + 4,
@@ -236,7 +242,9 @@ impl Above {
         }
     }
 
-    pub fn without_trail(self) -> Above {
-        Above { trail: Vec::new(), ..self }
+    /// `None` if its ancestry is thin.
+    pub fn of_top<N>(id: NodeId, visit: &Visit<N>, head: &Head, stored: StoredLevels) -> Option<Above> {
+        let whole = head.topology.ancestry(id, stored.levels).filter(|ancestry| !ancestry.is_thin)?;
+        Some(Above { trail: Vec::new(), trail_start: None, ..Above::of(&whole, visit, head, stored) })
     }
 }

@@ -184,7 +184,7 @@ impl Job {
     }
 
     /// Damaged frames are left out.
-    async fn read(&self, mut places: Vec<Place>) -> Result<Frames> {
+    pub(super) async fn read(&self, mut places: Vec<Place>) -> Result<Frames> {
         places.sort_unstable();
         places.dedup();
         let read = async |places: &[Place]| {

@@ -1,5 +1,6 @@
 //! Writes the files of one job.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -39,6 +40,17 @@ impl Writer {
             values_numbered: names::FIRST_VALUE_FILE.into(),
             turns: Semaphore::new(FILES_IN_FLIGHT),
         }
+    }
+
+    /// The names of so many files that others write for this job.
+    pub fn name_files(&self, count: usize) -> Range<u64> {
+        let first = self.numbered.fetch_add(count, Ordering::Relaxed);
+        names::data_file(self.job, first)..names::data_file(self.job, first + count)
+    }
+
+    /// All so far, but for those that rows will point into.
+    pub fn files_named(&self) -> Range<u64> {
+        names::data_file(self.job, 0)..self.name_files(0).end
     }
 
     /// Writes the bytes that `encode` makes for a new file's name, which is about `bytes` of work.
@@ -83,7 +95,7 @@ impl Writer {
         debug_assert!(rows.is_sorted_by(|a, b| a.key() < b.key()));
         let TableSettings { page_rows, file_rows, .. } = self.settings::<R>();
         let (count, rows) = (rows.len(), Arc::new(rows));
-        let write = |part: std::ops::Range<usize>| {
+        let write = |part: Range<usize>| {
             let (rows, bytes) = (rows.clone(), size_of_val(&rows[part.clone()]));
             self.file(bytes, move |name| encode_file(name, &rows[part], page_rows, has_filters))
         };
@@ -116,7 +128,7 @@ impl Writer {
     }
 }
 
-fn even_parts(count: usize, most: usize) -> impl Iterator<Item = std::ops::Range<usize>> {
+fn even_parts(count: usize, most: usize) -> impl Iterator<Item = Range<usize>> {
     let parts = count.div_ceil(most);
     (0..parts).map(move |part| count * part / parts..count * (part + 1) / parts)
 }

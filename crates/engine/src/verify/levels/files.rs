@@ -142,7 +142,7 @@ pub async fn visit_lists(
                 });
                 match damage(tree.storage.store.read(&path, Extent::first(list.bytes), trace, decode).await)?
                 {
-                    Ok(nodes) => nodes.0.into_iter().for_each(|node| visit((level, node))),
+                    Ok(list) => list.nodes.into_iter().for_each(|node| visit((level, node))),
                     Err(fault) => faults.push((level, list.file, fault)),
                 }
             }
