@@ -257,7 +257,7 @@ impl Catalog {
         let lifetime = self.storage.settings.descriptor_lifetime;
         let mut open = self.open.lock();
         let opened = open.get_mut(name).filter(|opened| opened.confirmed.elapsed() < lifetime)?;
-        if opened.confirmed.elapsed() > lifetime / 3 && !std::mem::replace(&mut opened.renewing, true) {
+        if opened.confirmed.elapsed() > lifetime * 2 / 3 && !std::mem::replace(&mut opened.renewing, true) {
             let (catalog, name) = (self.clone(), name.to_owned());
             self.storage.runtime.spawn(async move { catalog.read(&name, &Trace::default()).await });
         }
