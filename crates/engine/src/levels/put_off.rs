@@ -4,9 +4,11 @@
 //! holds. All other work goes on as if it were done. Now and then a job tries it again, and that job's result replaces the claim.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::time::Duration;
 
 use itertools::Itertools;
+use rangemap::RangeSet;
 
 use crate::base::Settings;
 use crate::format::jobs::Claim;
@@ -18,6 +20,8 @@ use crate::skiptree::STORED_LEVELS;
 pub const NOBODY: MemberId = MemberId::MAX;
 /// With so many claims no window is cut. It bounds the manifest.
 const MOST_CLAIMS: usize = 64;
+/// Further windows are joined, so that no number of missing runs reaches that.
+const MOST_WINDOWS: usize = MOST_CLAIMS / 2;
 /// So many lists that were never tried are due at once, since a try mostly leaves one in their place.
 const MOST_LISTS: usize = 8;
 /// The pause doubles with each try, up to one part in this many of the patience with damage.
@@ -98,6 +102,43 @@ pub fn note(manifest: &mut LevelsManifest, done: &Work, left: impl IntoIterator<
     left.into_iter()
         .filter(|work| !is_dropped(work))
         .for_each(|work| manifest.jobs.claim(tries, NOBODY, work));
+    join_windows(manifest);
+}
+
+/// Joins the two that make the smallest window. A try then needs all its runs of a partition.
+fn join_windows(manifest: &mut LevelsManifest) {
+    let is_tried = |claim: &Claim<Work>| {
+        manifest.jobs.claims.iter().any(|job| job.holder != NOBODY && job.work == claim.work)
+    };
+    let windows = claims(manifest).filter_map(|claim| match &claim.work {
+        Work::Window(window) if !is_tried(claim) => Some((claim.job, window)),
+        _ => None,
+    });
+    let windows = windows.collect_vec();
+    if windows.len() <= MOST_WINDOWS {
+        return;
+    }
+    let done = as_if_done(manifest);
+    // It must hide no slots that are still to be taken.
+    let join = |both: [&Vec<Range<u64>>; 2]| {
+        let of_partition = |(partition, taken): (usize, &RangeSet<u64>)| {
+            let slots = both
+                .iter()
+                .filter_map(|window| window.get(partition).cloned())
+                .filter(|slots| !slots.is_empty());
+            let slots = slots.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end)).unwrap_or_default();
+            taken.gaps(&slots).next().is_none().then_some(slots.clone())
+        };
+        done.taken.iter().enumerate().map(of_partition).collect::<Option<Vec<_>>>()
+    };
+    let pairs = windows.iter().tuple_combinations().filter_map(|(a, b)| Some((a.0, b.0, join([a.1, b.1])?)));
+    let smallest =
+        pairs.min_by_key(|(.., window)| window.iter().map(|slots| slots.end - slots.start).sum::<u64>());
+    if let Some((one, other, window)) = smallest {
+        let joined = manifest.jobs.claims.extract_if(.., |claim| [one, other].contains(&claim.job));
+        let tries = joined.map(|claim| claim.token).max().unwrap_or(0);
+        manifest.jobs.claim(tries, NOBODY, Work::Window(window));
+    }
 }
 
 /// The manifest as it would be had nothing been put off.

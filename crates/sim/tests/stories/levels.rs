@@ -784,7 +784,6 @@ async fn beside_many_missing_runs(world: &Arc<World>) -> (Arc<Tree>, [NodeId; 2]
 }
 
 #[test]
-#[should_panic(expected = "the sound path has no spans")] // A known issue.
 fn the_levels_go_on_however_much_is_put_off() {
     stories(0..1, |world| async move {
         let (tree, [_, sound], _) = beside_many_missing_runs(&world).await;
@@ -797,7 +796,7 @@ fn levels_that_have_put_off_all_they_can_go_on_when_the_files_come_back() {
     stories(0..1, |world| async move {
         let (tree, leaves, put_back) = beside_many_missing_runs(&world).await;
         let manifest = world.inspect(&world.stored(Object::LevelsManifest)[0]);
-        assert!((64..70).contains(&manifest.matches("holder").count()), "{manifest}");
+        assert!((32..38).contains(&manifest.matches("holder").count()), "{manifest}");
         put_back.into_iter().for_each(|put_back| put_back());
         assert_intact(&tree).await;
         for leaf in leaves {
