@@ -79,11 +79,18 @@ impl Schedule<'_> {
         (0..STORED_LEVELS).rev().filter(has_room).find_map(lists).or_else(window)
     }
 
-    /// Those of the `others` that should take the next job before this member, the idlest first: any that have
-    /// no job, and if it has no room, all that may have.
+    /// Those of the `others` that should take the next job before this member, the idlest first: any that lack
+    /// their even part of the jobs while it has its own, and if it has no room, all that may have.
     pub fn idler(&self, manifest: &LevelsManifest, others: impl Iterator<Item = u64>) -> Vec<u64> {
         let (load, is_full) = (|member| manifest.builds_of(member).count(), self.build(manifest).is_none());
-        let idler = others.filter(|&member| is_full || load(member) == 0 && load(self.member) > 0);
+        let others = others.collect_vec();
+        let is_no_share = |work: &Work| matches!(work, Work::Window(_) | Work::Lists { level: 1.., .. });
+        let at_work = put_off::as_if_done(manifest);
+        let jobs = at_work.levels[0].waiting.len()
+            + at_work.jobs.claims.iter().filter(|claim| is_no_share(&claim.work)).count();
+        let part = jobs.div_ceil(others.len() + 1).max(1);
+        let idler =
+            others.into_iter().filter(|&member| is_full || load(member) < part && load(self.member) >= part);
         let idler = idler.sorted_by_key(|&member| load(member));
         idler
             .filter(|&member| Schedule { member, other_jobs: 0, ..*self }.build(manifest).is_some())

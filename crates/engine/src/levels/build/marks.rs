@@ -44,7 +44,7 @@ impl Job {
         let run_bytes: u64 = marks.iter().map(|marks| marks.run_bytes).sum();
         let anchors = marks.into_iter().flat_map(|marks| marks.anchors).collect_vec();
         let mut anchors = self.runtime().compute(usize::MAX, || by_period(anchors, 1)).await;
-        let Division { shares, exchanged_bytes } = self.divide(&anchors, run_bytes, crew.nodes()).await?;
+        let Division { shares, exchanged_bytes } = self.divide(&anchors, run_bytes, crew).await?;
         let most = self.memory.held.bytes() / MARK_BYTES;
         if shares <= 1 {
             // If memory does not hold it all, parts that are apart in time share the fewest blocks.

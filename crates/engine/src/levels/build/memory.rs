@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use crate::base::Budget;
 
-const BUFFERS_SHARE: u64 = 32;
+const BUFFERS_SHARE: u64 = 16;
 const SCRATCH_SHARE: u64 = 5;
 const BUCKETS_IN_MEMORY: u64 = 16;
 /// Payloads and files count their bytes in 32 bits, and a bucket may hold a few times what was guessed.

@@ -7,8 +7,8 @@
 use itertools::Itertools;
 use rootline_protocol::Result;
 
-use super::Job;
 use super::stretches::Stretch;
+use super::{Crew, Job};
 use crate::base::id;
 use crate::skiptree::Link;
 
@@ -30,9 +30,10 @@ pub struct Division {
 }
 
 impl Job {
-    /// How to cut these `anchors` by id. Shares grow with the `members`, so that together they
+    /// How to cut these `anchors` by id. Shares grow with the members, so that together they
     /// swap the manifest no more often.
-    pub(super) async fn divide(&self, anchors: &[Link], run_bytes: u64, members: usize) -> Result<Division> {
+    pub(super) async fn divide(&self, anchors: &[Link], run_bytes: u64, crew: &Crew) -> Result<Division> {
+        let members = crew.nodes();
         let by_id = |shares| Division { shares, exchanged_bytes: None };
         // The sample is looked up again by the job that builds it, so it must be a small part.
         if anchors.len() <= 4 * SAMPLED_MARKS {
@@ -63,7 +64,7 @@ impl Job {
             by_id(shares)
         } else if members > 1 && all + read > SHARES_WORTH_AN_EXCHANGE * settings.share_bytes {
             Division {
-                shares: shares.next_multiple_of(members).min(MOST_SHARES as usize),
+                shares: shares.next_multiple_of(members).min(crew.seats()).min(MOST_SHARES as usize),
                 exchanged_bytes: Some(all),
             }
         } else {

@@ -15,8 +15,8 @@ use crate::format::exchange::{Parcel, Step, Task};
 use crate::format::roster::Member;
 use crate::levels::build::Job;
 
-/// One computes while the other waits for the store.
-const TASKS_ON_A_NODE: usize = 2;
+/// A task waits for the store most of the time.
+const TASKS_ON_A_NODE: usize = 3;
 
 pub struct Crew {
     membership: Arc<Membership>,
@@ -36,7 +36,7 @@ impl Crew {
     }
 
     /// How many tasks it runs at once.
-    pub(super) fn seats(&self) -> usize {
+    pub fn seats(&self) -> usize {
         TASKS_ON_A_NODE * self.nodes()
     }
 
