@@ -12,7 +12,6 @@ mod logs;
 mod merge;
 mod own_logs;
 mod policy;
-mod stamina;
 mod summary;
 mod visit;
 

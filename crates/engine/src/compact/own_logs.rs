@@ -61,6 +61,7 @@ impl Compactor {
     /// Starts the merges that are due in the partitions that this node has `owned`.
     pub fn look_at_own_logs(self: &Arc<Self>, owned: &[(Arc<Tree>, u16)]) {
         let (storage, settings) = (&self.storage, &self.storage.settings);
+        self.load.watch_cpu(&storage.runtime, settings);
         let views = owned.iter().map(|(tree, number)| tree.partition(*number).known()).collect_vec();
         let count = views.iter().filter(|view| !view.tail.is_empty()).count();
         let mut logs = OwnLogs { count, due: BTreeMap::new() };

@@ -25,10 +25,13 @@ const CROWDED: usize = 66;
 /// An owner merges a log of this many slots, however small.
 const MOST_SLOTS: usize = 512;
 
-/// Whether a merge that [`log_merge`] has picked from a recent view can still be claimed.
-pub fn is_open(manifest: &Manifest, work: &Work) -> bool {
+/// Whether a merge that [`log_merge`] has picked from an earlier view can still be claimed.
+pub fn is_open(view: &View, work: &Work) -> bool {
+    let manifest = &view.manifest;
     let is_open = |slots: &Range<u64>| {
-        slots.start == manifest.floor && !slots.is_empty() && !manifest.is_claimed(slots)
+        slots.start == manifest.floor
+            && (slots.start + 1..=view.end()).contains(&slots.end)
+            && !manifest.is_claimed(slots)
     };
     !manifest.closed && matches!(work, Work::Merge(slots) if is_open(slots))
 }

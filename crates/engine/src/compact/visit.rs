@@ -21,13 +21,12 @@ use std::time::Duration;
 use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
-use super::stamina::Stamina;
 use super::{Chore, Compactor, jobs, policy};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::jobs::Claim;
 use crate::format::manifest::{Manifest, Work};
-use crate::jobs::{Driver, Pause, Planner, is_light, patience};
+use crate::jobs::{Driver, Pause, Planner, is_light};
 use crate::levels;
 use crate::lsm::{Partition, View};
 
@@ -50,8 +49,6 @@ pub struct Visit<'a> {
     /// The log's floor, and when another node last moved it. Its end, and since when that has been so.
     floor: (u64, Instant),
     end: (u64, Instant),
-    /// The floor, and since when an owner has left it to others.
-    waiting: (u64, Instant),
     /// The end of the slots that it has taken over.
     taken_over_to: u64,
     /// How many merges of the log this node has claimed, and the floor and the time of the last.
@@ -71,7 +68,8 @@ pub struct Visit<'a> {
     has_merged: bool,
     /// It has offered a job to others, or is a helper that has not looked for one yet.
     may_take_large_job: bool,
-    stamina: Stamina,
+    /// Since when it has been offering one.
+    offering_since: Option<Instant>,
 }
 
 impl Planner<Manifest> for Visit<'_> {
@@ -140,18 +138,25 @@ impl Planner<Manifest> for Visit<'_> {
         }
 
         let interval = self.log_interval(&view);
-        if duty == Duty::Owner && self.is_left_waiting(&view) {
-            self.stamina.stand_in();
+        if duty == Duty::Owner {
+            let is_own =
+                |claim: &Claim<Work>| claim.holder == me && policy::is_log_merge(&view.manifest, &claim.work);
+            let is_merging = view.manifest.jobs.claims.iter().any(is_own);
+            driver.standing.note_progress(
+                view.manifest.floor,
+                is_merging,
+                policy::is_filling(&view, settings),
+            );
         }
-        let is_alone = compactor.membership.roster().count(Role::Compact) == 0 || self.stamina.stands_in();
+        let is_alone = compactor.membership.roster().count(Role::Compact) == 0 || driver.standing.stands_in();
+        let is_resting = driver.standing.is_resting() || compactor.load.was_busy_lately();
         let is_small_owner = duty == Duty::Owner && storage.whole_slots.is_none();
         // Its pieces are so small that reading them would cost more than the whole merge.
         let is_slow_own_log =
             duty == Duty::Owner && !is_small_owner && !is_alone && !policy::is_fast(&view, settings);
         let takes_log = follows_log
             || is_slow_own_log
-            || duty == Duty::Owner
-                && (!self.stamina.watch_cpu(storage).is_resting() && !is_small_owner || is_alone);
+            || duty == Duty::Owner && (!is_resting && !is_small_owner || is_alone);
         if duty == Duty::Owner && !is_small_owner && !takes_log {
             compactor.outbox.nudge(tree, Some(number));
         }
@@ -176,7 +181,8 @@ impl Planner<Manifest> for Visit<'_> {
                 true => Some(Work::Merge(policy::first_slots(&view.under(manifest.clone()), room, settings))),
                 false => due.clone(),
             };
-            work.filter(|work| policy::is_open(manifest, work))
+            // A recovery may have given up pieces of the view.
+            work.filter(|work| policy::is_open(&view.under(manifest.clone()), work))
         };
         self.update(driver, duty, &view, log_merge).await?;
 
@@ -244,7 +250,6 @@ impl<'a> Visit<'a> {
             partition: tree.partition(number),
             floor: (0, now),
             end: (0, now),
-            waiting: (0, now),
             taken_over_to: 0,
             log_merges: 0,
             log_merge: None,
@@ -255,7 +260,7 @@ impl<'a> Visit<'a> {
             owes_levels: false,
             has_merged: false,
             may_take_large_job: !is_keeper,
-            stamina: Stamina::new(&tree.storage),
+            offering_since: None,
         }
     }
 
@@ -325,7 +330,7 @@ impl<'a> Visit<'a> {
         let has_offered = AtomicBool::new(false);
         let compact_nodes = roster.count(Role::Compact);
         // One that was slower than the log counts as twice as busy, whatever the cause.
-        let load_percent = compactor.load.percent_with_another() << usize::from(self.stamina.is_resting());
+        let load_percent = compactor.load.percent_with_another() << usize::from(driver.standing.is_resting());
         let is_large = |manifest: &Manifest, work: &Work| policy::is_large(manifest, view, work, settings);
         let next = |manifest: &Manifest| {
             let does_upkeep =
@@ -363,15 +368,18 @@ impl<'a> Visit<'a> {
             };
             if manifest.jobs.claims.iter().any(is_log_merge) {
                 // The same swap may have published its last one.
-                self.note_floor(&manifest);
+                self.note_floor(driver, &manifest);
                 self.is_asked = false;
                 (self.log_merges, self.log_merge) =
                     (self.log_merges + 1, Some((manifest.floor, Instant::now())));
             }
             partition.adopt_manifest(manifest, view, &Trace::default()).await?;
         }
-        self.may_take_large_job = duty == Duty::Keeper && has_offered.into_inner();
-        if self.may_take_large_job {
+        let offers = duty == Duty::Keeper && has_offered.into_inner();
+        self.offering_since = offers.then(|| self.offering_since.unwrap_or_else(Instant::now));
+        let patience = if driver.standing.is_resting() { settings.store_deadline } else { Duration::ZERO };
+        self.may_take_large_job = self.offering_since.is_some_and(|since| since.elapsed() >= patience);
+        if offers {
             compactor.outbox.offer(tree, Some(view.key.number), load_percent.max(HAS_ROOM_PERCENT + 1));
         }
         Ok(())
@@ -379,16 +387,15 @@ impl<'a> Visit<'a> {
 
     fn note_progress(&mut self, driver: &mut Driver<Manifest>, view: &View) {
         if driver.standing.note(&view.manifest) {
-            self.stamina.step_back();
             self.taken_over_to = 0;
         }
         if self.end.0 != view.end() {
             self.end = (view.end(), Instant::now());
         }
-        self.note_floor(&view.manifest);
+        self.note_floor(driver, &view.manifest);
     }
 
-    fn note_floor(&mut self, manifest: &Manifest) {
+    fn note_floor(&mut self, driver: &mut Driver<Manifest>, manifest: &Manifest) {
         let before = std::mem::replace(&mut self.floor.0, manifest.floor);
         if before == self.floor.0 {
             return;
@@ -396,24 +403,11 @@ impl<'a> Visit<'a> {
         let own = self.log_merge.filter(|&(floor, _)| floor == before).map(|(_, claimed)| claimed);
         self.has_merged = own.is_some();
         match own {
-            Some(claimed) => self.stamina.note_merge(claimed.elapsed() > policy::last_fill(manifest)),
+            Some(claimed) => driver.standing.note_own_job(claimed.elapsed() > policy::last_fill(manifest)),
             None if before > 0 => self.floor.1 = Instant::now(),
             None => {}
         }
         self.owes_levels = true;
-    }
-
-    /// Whether a log that is full enough has waited too long for others to merge it.
-    fn is_left_waiting(&mut self, view: &View) -> bool {
-        let (settings, floor) = (&self.tree.storage.settings, view.manifest.floor);
-        let is_own = |claim: &Claim<Work>| {
-            claim.holder == self.compactor.membership.me.id
-                && policy::is_log_merge(&view.manifest, &claim.work)
-        };
-        if self.waiting.0 != floor || view.manifest.jobs.claims.iter().any(is_own) {
-            self.waiting = (floor, Instant::now());
-        }
-        policy::is_filling(view, settings) && self.waiting.1.elapsed() >= patience(settings)
     }
 
     fn last_merged(&self) -> Instant {

@@ -22,5 +22,4 @@ pub use driver::{Driver, Interrupted, Pause, Planner};
 pub use gate::note_manifest;
 pub use load::Load;
 pub use nudger::{Nudger, Outbox, is_light, nudge_from_outside};
-pub use standing::patience;
 pub use worker::{Root, Worker};

@@ -1,4 +1,10 @@
-//! How long each of a root's jobs has been with its holder, however often that has claimed it anew.
+//! When a member takes a root's work from others, and when it leaves work to them. All times follow from one patience.
+//!
+//! | a member that | then |
+//! |---|---|
+//! | has seen a job stay with another for so long, however often that has claimed it anew | may take it over |
+//! | has seen its work left undone for so long | **stands in** for the others for a while |
+//! | has lost a job, or was too slow at one | **rests**: it leaves such jobs to others, for twice as long each time in a row |
 
 use std::time::Duration;
 
@@ -10,16 +16,28 @@ use crate::format::jobs::Claim;
 
 /// A member that a job was taken from waits so many times as long to take it back. So a slow job ends somewhere.
 const PATIENCE_GROWTH: u32 = 8;
+const REST_DOUBLINGS: u32 = 4;
 
-/// How long a node leaves work to another, while something waits for it.
-pub fn patience(settings: &Settings) -> Duration {
+fn patience(settings: &Settings) -> Duration {
     2 * settings.store_deadline
+}
+
+/// Long enough for another member to take a job over and finish it.
+pub fn first_rest(settings: &Settings) -> Duration {
+    2 * patience(settings)
 }
 
 pub struct Standing<T: Root> {
     me: u64,
     patience: Duration,
+    first_rest: Duration,
     jobs: Vec<Held<T::Work>>,
+    /// How far the work that it leaves to others has come, and since when.
+    progress: (u64, Instant),
+    stands_in_until: Instant,
+    rests_until: Instant,
+    /// How many jobs in a row it has lost or been slow at.
+    setbacks: u32,
 }
 
 struct Held<W> {
@@ -32,7 +50,17 @@ struct Held<W> {
 
 impl<T: Root> Standing<T> {
     pub fn new(me: u64, settings: &Settings) -> Self {
-        Standing { me, patience: patience(settings), jobs: Vec::new() }
+        let now = Instant::now();
+        Standing {
+            me,
+            patience: patience(settings),
+            first_rest: first_rest(settings),
+            jobs: Vec::new(),
+            progress: (0, now),
+            stands_in_until: now,
+            rests_until: now,
+            setbacks: 0,
+        }
     }
 
     /// Says whether another member has taken a job from this one.
@@ -52,7 +80,36 @@ impl<T: Root> Standing<T> {
             }
         };
         self.jobs = root.jobs().claims.iter().map(follow).collect();
+        if has_lost {
+            // The one that took it can work.
+            self.stands_in_until = Instant::now();
+            self.note_own_job(true);
+        }
         has_lost
+    }
+
+    pub fn note_own_job(&mut self, was_slow: bool) {
+        if was_slow {
+            self.rests_until = Instant::now() + self.first_rest * (1 << self.setbacks.min(REST_DOUBLINGS));
+        }
+        self.setbacks = if was_slow { self.setbacks + 1 } else { 0 };
+    }
+
+    /// For work that has come to this `position`, and that this member may be doing itself.
+    pub fn note_progress(&mut self, position: u64, is_at_it: bool, is_awaited: bool) {
+        if self.progress.0 != position || is_at_it {
+            self.progress = (position, Instant::now());
+        } else if is_awaited && self.progress.1.elapsed() >= self.patience {
+            self.stands_in_until = Instant::now() + PATIENCE_GROWTH * self.patience;
+        }
+    }
+
+    pub fn is_resting(&self) -> bool {
+        Instant::now() < self.rests_until
+    }
+
+    pub fn stands_in(&self) -> bool {
+        Instant::now() < self.stands_in_until
     }
 
     /// Whether another member has had this claim's job for too long.
