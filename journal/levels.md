@@ -91,7 +91,7 @@ then stored 0.78 after its load, on a tree of 12M nodes against 30M before, and 
 With 1, 2, 4 and 8 compact nodes of one core each, the clusters of 2 to 8 did not hold 225,000 nodes/s a node in *islands*: merge lag
 reached 40 s and appends were refused. Seconds of encoding stood in the one queue before each step of a log's merge. And the node that
 finished a job took all that followed from it, so CPU time ranged from 21 to 84 s in 100. The levels now have their own queue, and
-a member leaves jobs to those with fewer. [docs/scale.md](../docs/scale.md#compaction) has the result, at 180,000 a node; the first rate was not run again.
+a member leaves jobs to those with fewer. [the figures on many machines](scale-to-0.7.0.md#compaction) has the result, at 180,000 a node; the first rate was not run again.
 
 Spacing windows out by the number in work is wrong where a job's time is CPU and not reach: eight one-core nodes settle at a lag of 50 s, at
 half load. The cure would be to space them by the last job's measured rereading.

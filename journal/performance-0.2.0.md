@@ -2,7 +2,7 @@
 
 The performance page of 0.2.0, whose index was packs. [levels-against-0.2.0.md](levels-against-0.2.0.md) compares its successor.
 
-Figures from one machine, which also runs the store and the load. [Scale](../docs/scale.md) has those from many, and
+Figures from one machine, which also runs the store and the load. [Scale](scale-to-0.7.0.md) has those from many, and
 [Benchmark](../docs/benchmark.md) explains the shapes and phases. Misses are in bold. Every answer was checked in full, and none was wrong.
 
 The machines are otherwise idle virtual ones with 32 AMD EPYC cores and 125 GiB, and each figure is from one run, unless its section says otherwise.
@@ -118,7 +118,7 @@ The rows for 6M and more are from `d9086a5`, and the others from `a8ed9ad`. `sca
 | `islands`, 1.5M for 240 s | 1.50M | 0.23 s | 4.0 s | 17, 17, 18, 17 s | 4.8M, 172k, $2.84 | 3.5 GiB |
 | `scatter`, 1.5M for 300 s | 1.50M | **2.0 s** | **6.5 s** | **51, 129, 208, 285 s** | 808k, 162k, $1.18 | 3.8 GiB |
 
-[Scale](../docs/scale.md) has 20 minutes at 1.5M nodes/s, which need more than one disk.
+[Scale](scale-to-0.7.0.md) has 20 minutes at 1.5M nodes/s, which need more than one disk.
 
 **Old parents.** These are 30 s at 1.5M nodes/s on `old-forks`, loaded with 300M nodes, by nodes that have just started (`a8ed9ad`). Both kept the rate.
 

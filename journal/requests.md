@@ -48,7 +48,7 @@ A queueing model of one log with slots of 1 MB, writes only:
 | 600 | 90 | 1 | 24 | 360, 686 | |
 
 The first default was 160 ms: $1,886 and 273 ms in the simulation, before the levels' reads were joined. Real processes had been some 40 ms slower than
-the simulation, so it became 140. [Scale](../docs/scale.md#the-price-of-requests) has the grid of intervals and partitions.
+the simulation, so it became 140. [Scale](scale-to-0.7.0.md#the-price-of-requests) has the grid of intervals and partitions.
 
 A plain interval would cut a writer that waits for each acknowledgement from 20 batches a second to 7, and save nothing for each batch. A token bucket only
 puts that off. So a log looks at whether the second half of its wait gathered anything, and backs off if not. It does not wait on a store that writes in under 15 ms.

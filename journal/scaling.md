@@ -1,6 +1,6 @@
 # Scaling out
 
-The figures that stand are in [docs/scale.md](../docs/scale.md). This is what got in the way, in the order it was met: first on the
+The figures that stand are in [the figures on many machines](scale-to-0.7.0.md). This is what got in the way, in the order it was met: first on the
 way to 5 billion nodes, and from [Slow pairs](#slow-pairs-of-machines) on, to 30 billion.
 The machines were small virtual ones. Their traffic went through tunnels that used their own cores, and one connection
 moved 26 to 290 MB/s. The same loop took 0.21 to 0.66 s on different machines.

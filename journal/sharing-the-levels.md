@@ -97,7 +97,7 @@ The two minutes drained in 48 s, beside the full rate of appends. At that pace f
 
 Of the 27 s in `rerun`, about 5 are a run's fill, 2 its merge, and the rest the window's width and its shares. Its mean is about 20 s, so the most misses the target.
 
-[Scale](../docs/scale.md#from-one-compact-node-to-eight) has the rate from one node to eight. A backlog measures that more cheaply than a steady load: it is written once, and deleting the levels' manifest offers it again.
+[Scale](scale-to-0.7.0.md#from-one-compact-node-to-eight) has the rate from one node to eight. A backlog measures that more cheaply than a steady load: it is written once, and deleting the levels' manifest offers it again.
 The odd counts there are an accident. The script restarted one node for every count, until it was suspended as a restart loop.
 
 ## Wrong guesses

@@ -79,7 +79,7 @@ The figures of 0.3.0 are from earlier runs on other machines, with other generat
 ## After the second round of work
 
 [Ingest's CPU](ingest-cpu.md), [parents](finding-parents.md), [the rival](pull-against-push.md), [shares of the levels](sharing-the-levels.md) and [the balancer](balancing.md) have entries of their own. With all of them,
-12 of 16 runs kept 1.5M nodes/s, where 4 of 9 had. [Scale](../docs/scale.md#at-15m-nodess) has the table. Its rows for keyed `hubs` and for `old-forks` at the default memory are of a build with
+12 of 16 runs kept 1.5M nodes/s, where 4 of 9 had. [Scale](scale-to-0.7.0.md#at-15m-nodess) has the table. Its rows for keyed `hubs` and for `old-forks` at the default memory are of a build with
 [hurried commits](commit-protocol.md#hurried-commits). The other runs of those waves are in the entries on that and on the balancer. A run of keyed `sleepers` never began, because one generator's machine was lost.
 
 - The levels keep pace in `chains`, `search`, `hubs`, `old-forks`, `hops` and, in waves, `scatter`. They creep up in `rerun`, and fall behind in `islands`, `relay`, `shuffle` and the keyed forms of `hops`, `rerun` and `islands`.

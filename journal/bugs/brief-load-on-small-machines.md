@@ -1,6 +1,6 @@
 # The brief's load on small machines (open)
 
-**Found by** the runs of 0.4.0 on separate machines, which [docs/scale.md](../../docs/scale.md#compaction) gives.
+**Found by** the runs of 0.4.0 on separate machines, which [the figures on many machines](../scale-to-0.7.0.md#compaction) gives.
 
 **It shows** on three 4-core machines of each role. The levels fall behind in six shapes, four miss 1.5M nodes/s, the query p99 reaches 5.5 s in keyed `hops`, and `scatter` retries.
 At ten times the load refusals take up to 3.5 s. No answer is wrong.

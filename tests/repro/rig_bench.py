@@ -1,4 +1,4 @@
-"""The runs of docs/scale.md on one machine: two thirds of their machines, as pinned cores, under two thirds of their load."""
+"""The runs of journal/scale-to-0.7.0.md on one machine: two thirds of their machines, as pinned cores, under two thirds of their load."""
 
 from rig import *
 
