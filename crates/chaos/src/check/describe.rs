@@ -1,12 +1,14 @@
 //! A tree's totals lie between those of what must be saved and those of what may be.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::judge::Judge;
 use super::model::{Node, READ_GRACE, Stream, Tree};
 use super::promises::{Line, Promise};
 use crate::content::{Id, KINDS};
 use crate::history::{Micros, Totals};
+
+const MOST_CHOICES: usize = 3000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sums {
@@ -78,6 +80,31 @@ impl<'a> Growth<'a> {
         }
         (least, most)
     }
+
+    /// Whether the totals are those of whole batches, from the start of each stream. It gives up on too many choices.
+    fn has_batches(&self, line: Line, totals: &Totals) -> bool {
+        let counts = |sums: Sums| Vec::from_iter(sums.events.into_iter().chain([sums.nodes]));
+        let events = KINDS.map(|kind| totals.events_by_kind.get(kind).copied().unwrap_or(0));
+        let mut rests = BTreeSet::from([counts(Sums { nodes: totals.nodes, max_depth: 0, events })]);
+        for prefixes in self.0.values() {
+            let (sure, others) =
+                prefixes.split_at(prefixes.partition_point(|it| it.last.proven_before(line.start)));
+            let longer = others
+                .iter()
+                .take_while(|it| it.possible < line.end)
+                .filter(|it| it.last.possibly_last < line.end);
+            let choices =
+                longer.map(|it| it.sums).chain([sure.last().map_or_else(Sums::default, |it| it.sums)]);
+            let less = |rest: &Vec<u64>, sums| {
+                rest.iter().zip(counts(sums)).map(|(all, part)| all.checked_sub(part)).collect()
+            };
+            rests = choices.flat_map(|sums| rests.iter().filter_map(move |rest| less(rest, sums))).collect();
+            if rests.len() > MOST_CHOICES {
+                return true;
+            }
+        }
+        rests.contains(&counts(Sums::default()))
+    }
 }
 
 impl Judge<'_> {
@@ -85,14 +112,17 @@ impl Judge<'_> {
         let (least, most) = self.growth.bounds(self.tree, line.start, line.end);
         let events = |kind: &str| totals.events_by_kind.get(kind).copied().unwrap_or(0);
         let mut kinds = KINDS.into_iter().chain(totals.events_by_kind.keys().map(String::as_str));
+        let is_steady =
+            self.tree.streams.keys().all(|&stream| self.tree.stream_lasts_until(stream, line.end));
         let right = (least.nodes..=most.nodes).contains(&totals.nodes)
             && (least.max_depth..=most.max_depth).contains(&totals.max_depth.unwrap_or(0))
             && totals.nodes_by_level.first().unwrap_or(&0) == &totals.nodes
             && totals.nodes_by_level.is_sorted_by(|lower, upper| lower >= upper)
             && totals.partitions >= self.tree.least_partitions(line.start, line.end)
+            && (!is_steady || self.growth.has_batches(line, totals))
             && kinds.all(|kind| (least.events(kind)..=most.events(kind)).contains(&events(kind)));
         self.findings.require(Promise::Describe, right, line, || {
-            format!("{totals:?} is not within {least:?} to {most:?}")
+            format!("{totals:?} is not of whole batches within {least:?} to {most:?}")
         });
     }
 }

@@ -131,6 +131,9 @@ const LIES: &[(Promise, &str, Plot)] = &[
         s.call(Call::Ancestor { ids: vec![109, 204] }, ok(Reply::Ancestor(Some((102, 2)))))
     }),
     (CommonAncestor, "none", |s| s.call(Call::Ancestor { ids: vec![109, 204] }, ok(Reply::Ancestor(None)))),
+    (Describe, "a part of a batch", |s| {
+        totals_with(in_doubt(s), |all| (all.nodes, all.nodes_by_level[0]) = (16, 16))
+    }),
     (Describe, "too few", |s| totals_with(s, |totals| totals.nodes -= 1)),
     (Describe, "levels grow", |s| totals_with(s, |totals| totals.nodes_by_level.push(2))),
     (Describe, "growth is lost", |s| totals_with(s.call(Call::Create { partitions: 2 }, DONE), |_| {})),
