@@ -28,7 +28,7 @@ fn a_commit_that_needs_the_link_for_longer_than_the_stores_deadline_is_saved() {
     story(|world| async move {
         let (_, tree) = scene(&world, [1, 1, 1]).await;
         let pen = Pen::start(&tree, 5).await;
-        world.network.links.limit("ingest-0", Some(20_000));
+        world.network.links.limit("ingest-0", Some(10_000));
         // Its slot is written twice.
         tree.append("ingest-0", large_root(&tree, &pen, 60_000)).await.unwrap();
         let [sent, _] = world.network.links.carried("ingest-0");
