@@ -63,23 +63,34 @@ pub async fn recover(mut environment: Environment, name: &str, dry_run: bool) ->
         let tree = Catalog::new(storage).open(name, &Trace::default()).await?;
         for partition in (0..tree.partition_count()).filter(|_| !dry_run).map(|number| tree.partition(number))
         {
-            partition.rebuild_manifest(name).await?;
+            if !partition.rebuild_manifest(name).await? && partition.give_up_stray_files().await? {
+                let cause =
+                    format!("{} is missing, and only files of its merges are left", partition.key.manifest());
+                done.given_up.push(GivenUp {
+                    partition: partition.key.number,
+                    after_ms: None,
+                    readable_nodes: 0,
+                    cause,
+                });
+            }
         }
         let endings = plan(&tree).await?;
         let cuts = endings.iter().filter(|ending| ending.cause.is_some()).collect_vec();
         if dry_run {
             return Ok(Recovered { given_up: cuts.into_iter().map(Ending::given_up).collect(), ..done });
         }
-        let is_whole = cuts.is_empty();
+        let (is_whole, mut uncut) = (cuts.is_empty(), Vec::new());
         for ending in cuts {
             forget_restores_past(&tree, ending).await?;
             match tree.partition(ending.view.key.number).give_up_from(&ending.view, ending.end).await {
-                Err(error) if error.code == Code::Unavailable => tracing::warn!(%error, "looking again"),
+                Err(error) if error.code == Code::Unavailable => uncut.push(ending.view.key.number),
                 cut => done.given_up.push(cut.map(|()| ending.given_up())?),
             }
         }
+        // A stray may be all that shows a loss, until the manifest records it.
+        let numbers = (0..tree.partition_count()).filter(|number| !uncut.contains(number));
         let set_aside = async |number| tree.partition(number).set_strays_aside().await;
-        done.set_aside.extend(try_join_all((0..tree.partition_count()).map(set_aside)).await?.concat());
+        done.set_aside.extend(try_join_all(numbers.map(set_aside).collect_vec()).await?.concat());
         if is_whole {
             return finish(&tree, &endings, &environment, done).await;
         }

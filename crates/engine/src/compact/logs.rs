@@ -199,7 +199,7 @@ impl Collector<'_> {
             .take_while(|(since, _)| since.elapsed() >= grace)
             .last()
             .map_or(0, |&(_, end)| end);
-        let deletes = due > self.deleted[0] || self.deleted[0] > self.deleted[1];
+        let deletes = due > self.deleted[0] || self.deleted[0] > self.deleted[1] || self.deleted[0] == ALL;
         // A log that rests makes no more garbage, so its open epochs can wait until they end.
         let rests = needed_by_looks.is_some()
             && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written;

@@ -46,6 +46,9 @@ pub struct Epochs {
     /// The tree's name, by which a log's collector asks for a merge.
     pub tree: String,
     pub last_recovery: Option<Recovery>,
+    /// The last epoch that had a receipt when the manifest was lost and written again. A receipt that follows it, and that
+    /// the manifest lacks, came too late for anything to be acknowledged.
+    pub rebuilt_in: Option<u64>,
 }
 
 /// An operator has given up the partition's pieces from one on.

@@ -24,8 +24,8 @@ mod slow;
 mod stream;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bundles::Bundles;
@@ -58,8 +58,8 @@ pub struct Routed<T> {
     pub tree: u64,
 }
 
-/// A stream's first id, after the owner that has committed its opening.
-type Opened = (Arc<Owner>, NodeId);
+/// A stream's first id, after the owner that has committed its opening. It does not keep that owner's epoch open.
+type Opened = (Weak<Owner>, NodeId);
 
 pub struct Ingest {
     catalog: Arc<Catalog>,
@@ -151,7 +151,10 @@ impl Ingest {
     /// The stream may be in another of this node's partitions, if the caller of a slow opening has left it there.
     async fn open_here(self: &Arc<Self>, tree: Arc<Tree>, partition: u16) -> Result<NodeId> {
         // guard abandoned-openings-are-checked: `owner.is_still_stored().await` -> `Ok(owner.is_working())`
-        let is_stored = async |(owner, _): Opened| owner.is_still_stored().await;
+        let is_stored = async |(owner, _): Opened| match owner.upgrade() {
+            Some(owner) => owner.is_still_stored().await,
+            None => Ok(false),
+        };
         if let Some((_, first_id)) = self.slow_openings.take_abandoned(tree.id, is_stored).await? {
             return Ok(first_id);
         }
@@ -159,7 +162,7 @@ impl Ingest {
         let open = async move {
             let owner = ingest.owner(tree, partition).await?;
             let first_id = owner.prove(owner.open_stream(ingest.membership.digest()).await).await?;
-            Ok((owner, first_id))
+            Ok((Arc::downgrade(&owner), first_id))
         };
         Ok(self.slow_openings.run(&self.storage.runtime, id, open.boxed()).await?.1)
     }

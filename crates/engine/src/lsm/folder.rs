@@ -168,7 +168,16 @@ impl Partition {
         // guard earlier-receipts: `earlier.epoch.start < logged.epoch.start` -> `$ && false`
         let earlier = manifest.log.unmerged.iter().filter(|earlier| earlier.epoch.start < logged.epoch.start);
         let earlier = try_join_all(earlier.map(|earlier| self.ensure_receipt(earlier)));
-        try_join(self.store_receipt(logged), earlier).await.map(drop)
+        try_join(self.store_receipt(logged), earlier).await?;
+        // The manifest may have been lost meanwhile, and written again from the other receipts.
+        // guard manifest-after-a-receipt: `self.confirm_epoch(logged).await` -> `if false { $ } else { Ok(()) }`
+        if self.unwritten.may_be_rebuilt() { self.confirm_epoch(logged).await } else { Ok(()) }
+    }
+
+    async fn confirm_epoch(self: &Arc<Self>, logged: &LoggedEpoch) -> Result<()> {
+        self.reload_manifest(&Trace::default()).await?;
+        let gone = || Error::unavailable("the partition has gone on without this epoch");
+        self.known().manifest.log.find(logged.epoch.id).map(drop).ok_or_else(gone)
     }
 
     /// Whatever else has the key is of a history that was lost.
@@ -182,10 +191,7 @@ impl Partition {
             if found.content.as_ref().is_ok_and(|bytes| *bytes == receipt) {
                 break;
             }
-            self.reload_manifest(&Trace::default()).await?;
-            if self.known().manifest.log.find(logged.epoch.id).is_none() {
-                return Err(Error::unavailable("the partition has gone on without this epoch"));
-            }
+            self.confirm_epoch(logged).await?;
             is_written = store.replace(&path, found, receipt.clone()).await?;
         }
         Ok(())

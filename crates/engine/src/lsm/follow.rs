@@ -229,6 +229,10 @@ impl Partition {
         };
         let receipt = async {
             let found = self.read_slot(*end, &trace.fork()).await?;
+            // Any other is of a history that was lost, or was never acknowledged.
+            let view = self.known();
+            let last = view.epoch_before(*end).filter(|&id| Some(id) != view.manifest.log.rebuilt_in);
+            let found = found.filter(|found| Some(found.slot.header.follows()) == last);
             // guard receipts: `== SlotKind::Receipt` -> `$ && false`
             Ok(found
                 .filter(|found| found.slot.header.kind == SlotKind::Receipt)

@@ -4,9 +4,8 @@
 //! So a watermark, and *then* an earlier manifest or none, makes the partition `corrupt` until the newest is put back.
 //! Any later version is whole, and what it does not name is of no use.
 //!
-//! Format 4 kept no watermark. But a job is claimed in the manifest before it writes, so there a data file and
-//! *then* no manifest says the same. Unless nothing was collected: a store that has gone back to before the
-//! first merge may get a file that was on its way.
+//! A job is claimed in the manifest before it writes, so a data file and *then* no manifest says the same, also where the
+//! watermark is lost or format 4 kept none. Unless nothing was collected: then the log alone holds every node.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,23 +20,27 @@ use tokio::time::Instant;
 use super::{Partition, Storage};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
+use crate::format::epoch::Epochs;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileName};
+use crate::format::record::Record;
 use crate::format::watermark::Watermark;
 use crate::store::PAGE_OBJECTS;
 
 /// The manifest as of now. A node writes a lost one again if it can.
 pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
-    let seen = partition.known().manifest.clone();
+    let was_seen = partition.known().manifest.version > 0;
     let manifest = load_stored(partition, trace).await?;
-    let is_lost = manifest.version == 0 && (seen.version > 0 || partition.unwritten.has_receipt.load(SeqCst));
-    let name = partition.tree_name.get().unwrap_or(&seen.log.tree);
-    // guard rebuilding-a-manifest: `is_lost` -> `false && $`
-    if is_lost && partition.storage.membership.get().is_some() && partition.rebuild_manifest(name).await? {
-        return load_stored(partition, trace).await;
-    }
-    Ok(manifest)
+    let is_lost = manifest.version == 0 && (was_seen || partition.unwritten.has_receipt.load(SeqCst));
+    if is_lost && rebuild(partition).await? { load_stored(partition, trace).await } else { Ok(manifest) }
+}
+
+async fn rebuild(partition: &Partition) -> Result<bool> {
+    let (seen, is_node) = (partition.known(), partition.storage.membership.get().is_some());
+    // guard rebuilding-a-manifest: `is_node` -> `false && $`
+    Ok(is_node
+        && partition.rebuild_manifest(partition.tree_name.get().unwrap_or(&seen.manifest.log.tree)).await?)
 }
 
 async fn load_stored(partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
@@ -50,6 +53,7 @@ async fn load_stored(partition: &Partition, trace: &Trace) -> Outcome<Manifest> 
     let [one, other] = [trace.fork(), trace.fork()];
     let (mut manifest, Watermark { least, .. }): (Manifest, _) =
         try_join(storage.store.load(&path, &one), storage.store.load(&watermark, &other)).await?;
+    partition.unwritten.has_watermark.store(least > 0, SeqCst);
     if manifest.version < least {
         manifest = storage.store.load(&path, trace).await?;
     }
@@ -71,9 +75,14 @@ pub(super) struct Unwritten {
     listed: Mutex<Option<Instant>>,
     /// A reading has found a receipt that the manifest does not account for.
     has_receipt: AtomicBool,
+    has_watermark: AtomicBool,
 }
 
 impl Unwritten {
+    pub fn may_be_rebuilt(&self) -> bool {
+        !self.has_watermark.load(SeqCst)
+    }
+
     pub fn note_receipt(&self) {
         self.has_receipt.store(true, SeqCst);
     }
@@ -88,8 +97,7 @@ impl Unwritten {
             *self.listed.lock() = Some(began);
             return Ok(Manifest::default());
         }
-        let is_whole =
-            has_first_commit(partition, trace).await? || has_only_late_files(partition, trace).await?;
+        let is_whole = !rebuild(partition).await? && has_first_commit(partition, trace).await?;
         let manifest: Manifest = storage.store.load(&key.manifest(), trace).await?;
         // guard lost-manifests: `manifest.version > 0` -> `true`
         if manifest.version > 0 || is_whole {
@@ -111,20 +119,35 @@ async fn has_first_commit(partition: &Partition, trace: &Trace) -> Outcome<bool>
     Ok(false)
 }
 
-/// Jobs that are numbered by the clock came with the watermark. So if there are only theirs, with no watermark, nothing
-/// was collected. A listing says so, since a store that denies an object may still list it. A watermark that was on its way
-/// too allows no delete yet.
-#[boxed]
-async fn has_only_late_files(partition: &Partition, trace: &Trace) -> Result<bool> {
-    let key = partition.key;
-    let paths = listed(&partition.storage, key.folder().path(), PAGE_OBJECTS, trace).await?;
-    let mark: Watermark = partition.storage.store.load(&key.watermark(), trace).await?;
-    let is_late_or_slot = |path| match key.folder().file_at(path).map(|file| file.name) {
-        Some(FileName::Data(name)) => names::is_numbered_by_clock(name),
-        Some(FileName::Slot(_) | FileName::Piece(..)) => true,
-        None => *path == key.watermark() && mark.reached > 0 && mark.least == 0,
-    };
-    Ok(paths.len() < PAGE_OBJECTS && paths.iter().all(is_late_or_slot))
+impl Partition {
+    /// Gives a partition an empty manifest if it has only data files, as when a merge's upload has landed in a copy of the
+    /// store from before the first append. Says whether it has. A listing decides, since a store may list what it denies.
+    #[boxed]
+    pub async fn give_up_stray_files(&self) -> Result<bool> {
+        let (storage, key, trace) = (&self.storage, self.key, &Trace::default());
+        let paths = listed(storage, key.folder().path(), PAGE_OBJECTS, trace).await?;
+        // Jobs that are numbered by the clock came with the watermark.
+        let is_upload = |path: &&Path| {
+            let name = key.folder().file_at(path).map(|file| file.name);
+            matches!(name, Some(FileName::Data(name)) if names::is_numbered_by_clock(name))
+        };
+        let (uploads, others): (Vec<_>, Vec<_>) = paths.iter().partition(is_upload);
+        if uploads.is_empty()
+            || paths.len() == PAGE_OBJECTS
+            || !others.into_iter().all(|path| *path == key.watermark() || path.prefix_matches(&key.log()))
+            || storage.store.load::<Watermark>(&key.watermark(), trace).await?.least > 0
+            || has_first_commit(self, trace).await?
+        {
+            return Ok(false);
+        }
+        let last_recovery = Some(self.known().recovery_from(0, storage.runtime.unix_ms()));
+        let log = Epochs { folder_end: Some(0), last_recovery, ..Epochs::default() };
+        storage
+            .store
+            .create(&key.manifest(), Manifest { version: 1, log, ..Manifest::default() }.encode())
+            .await?;
+        Ok(true)
+    }
 }
 
 async fn listed(storage: &Storage, folder: Path, most: usize, trace: &Trace) -> Result<Vec<Path>> {

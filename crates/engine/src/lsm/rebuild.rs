@@ -39,7 +39,8 @@ impl Partition {
         if !is_whole || !self.is_live_as(name, &Trace::default()).await? {
             return Ok(false);
         }
-        let log = Epochs { folder_end, unmerged, tree: name.to_owned(), ..Epochs::default() };
+        let rebuilt_in = unmerged.last().map(|last| last.epoch.id);
+        let log = Epochs { folder_end, unmerged, rebuilt_in, tree: name.to_owned(), ..Epochs::default() };
         // Versions rise more slowly than the clock, so nodes that have seen the lost one take this one.
         let manifest = Manifest { version: storage.runtime.unix_ms(), log, ..Manifest::default() };
         storage.store.create(&path, manifest.encode()).await?;

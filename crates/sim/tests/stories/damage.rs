@@ -190,7 +190,7 @@ fn a_hole_in_a_log_gives_corrupt_and_no_shorter_log() {
             assert_corrupt(tree.describe("query-0").await, &hole[0]);
             assert_corrupt(tree.find_key("query-0", "any").await, &hole[0]);
             assert_corrupt(pen.attempt("ingest-0", 5).await.unwrap(), &hole[0]);
-            // A fence may have filled the hole, and later slots still vouch for it.
+            assert!(lost.iter().all(|key| !exists(&world, key)), "a fence has filled the hole");
             cluster.restart("query-0").await;
             assert_corrupt(tree.describe("query-0").await, &hole[0]);
 

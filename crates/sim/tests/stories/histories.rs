@@ -13,7 +13,7 @@ use rootline_sim::workload::{assert_no_garbage, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, Trap, Verb, World};
 
 use crate::kit::*;
-use crate::restores::Backup;
+use crate::restores::{Backup, recover};
 
 /// Garbage waits as long as it does in production.
 async fn with_grace(world: &Arc<World>) -> (Arc<Tree>, Pen) {
@@ -248,7 +248,7 @@ fn a_manifest_that_is_begun_again_gives_no_files_name_again() {
     });
 }
 
-/// A backup of format 3 has left no old fence, and a receipt may be lost. Only the watermark tells.
+/// A backup of format 3 has left no old fence, and no watermark.
 #[test]
 fn a_lost_manifest_gives_corrupt_although_only_its_files_are_left() {
     story(|world| async move {
@@ -258,7 +258,8 @@ fn a_lost_manifest_gives_corrupt_although_only_its_files_are_left() {
         wait(20.0).await;
         *cluster.excuses_corrupt.lock() = true;
         cluster.excuses_stops.store(true, Relaxed);
-        let lost = [Object::Manifest, Object::Slot, Object::FolderSlot].map(|object| world.stored(object));
+        let lost = [Object::Manifest, Object::Watermark, Object::Slot, Object::FolderSlot]
+            .map(|object| world.stored(object));
         lost.concat().iter().for_each(|key| world.store.bucket.lock().delete(key));
         cluster.restart_all().await;
         assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
@@ -285,8 +286,9 @@ fn a_job_whose_upload_a_restore_has_lost_is_not_published() {
     });
 }
 
+/// The store then has the same bytes as one that has lost all but a run's file.
 #[test]
-fn an_upload_that_lands_in_a_copy_from_before_the_first_append_is_no_damage() {
+fn an_upload_that_lands_in_a_copy_from_before_the_first_append_takes_a_recovery() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let (copy, upload) = (Backup::of(&tree), hold_write(&world, Object::Data, 0));
@@ -298,7 +300,7 @@ fn an_upload_that_lands_in_a_copy_from_before_the_first_append_is_no_damage() {
         upload.release();
         wait(1.0).await;
         assert!(exists(&world, &file));
-        cluster.restart_all().await;
+        assert!(recover(&tree).await);
         assert_eq!(tree.describe("query-0").await.unwrap().nodes, 0);
         Pen::start(&tree, 5).await.write_slowly(4).await;
         assert_intact(&tree).await;
@@ -329,4 +331,31 @@ fn a_delete_of_slots_that_a_restore_overtakes_costs_no_node() {
             assert_intact(&tree).await;
         });
     }
+}
+
+#[test]
+fn a_delete_of_a_runs_file_that_a_restore_overtakes_gives_corrupt_and_no_smaller_tree() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        let leaf = pen.write_alike(2, None, b"first").await;
+        fall_silent(&cluster).await;
+        let (copy, files) = (Backup::of(&tree), world.stored(Object::Data));
+        let deletes = hold(&world, "compact-0", move |request| {
+            request.verb == Verb::Delete && files.contains(&request.key.to_string())
+        });
+        pen.write_alike(2, None, b"merged with the first").await;
+        let file = deletes.sprung().await.key;
+        cluster.kill_all();
+        copy.restore_unwitnessed(&tree);
+        deletes.release();
+        wait(1.0).await;
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart_all().await;
+
+        assert_eq!(tree.describe("query-0").await.unwrap().nodes, 2);
+        let problems = cluster.verify("main").await.unwrap().problems;
+        assert!(problems.iter().any(|problem| problem.contains(file.as_ref())), "{problems:?}");
+        assert_eq!(tree.path("query-0", leaf).await.unwrap_err().code, Code::Corrupt);
+    });
 }

@@ -123,3 +123,24 @@ fn a_manifest_that_goes_back_to_before_an_empty_epoch_hides_no_later_one() {
         assert_verified(&tree).await;
     });
 }
+
+#[test]
+fn a_receipt_that_lands_after_its_manifest_was_written_again_loses_no_append_and_is_no_damage() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        cluster.restart("ingest-0").await;
+        let receipt = hold(&world, "ingest-0", |request| request.writes(Object::FolderSlot));
+        let batch = pen.number(5);
+        tokio::join!(biased; pen.send(batch), async {
+            receipt.sprung().await;
+            wait(0.1).await;
+            let key = lose_the_manifest(&world);
+            tree.describe("query-0").await.unwrap();
+            assert!(exists(&world, key));
+            receipt.release();
+        });
+        cluster.add(Role::Compact).await;
+        assert_intact(&tree).await;
+    });
+}

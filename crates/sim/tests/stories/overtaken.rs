@@ -273,7 +273,7 @@ fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
                 let ids = spared.number(2);
                 let batch = tree.model.lock().batch(ids);
                 let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
-                let _lost_or_refused = tokio::join!(biased; cluster.call(&spared.owner, append), async {
+                let (appended, ()) = tokio::join!(biased; cluster.call(&spared.owner, append), async {
                     held.sprung().await;
                     wait(0.1).await;
                     if is_killed {
@@ -283,7 +283,10 @@ fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
                     held.release();
                 });
                 wait(0.5).await;
-                recover(&tree).await;
+                assert!(
+                    recover(&tree).await || appended.is_err(),
+                    "an acknowledged append is lost unreported"
+                );
                 assert_eq!(persist(|| tree.describe("query-0")).await.unwrap().nodes, 10);
                 cluster.add(Role::Compact).await;
                 pen_in(&tree, 0).await.write_slowly(3).await;
@@ -406,8 +409,11 @@ fn a_receipt_that_a_restore_overtakes_takes_a_recovery_that_keeps_the_copy() {
             copy.restore_unwitnessed(&tree);
             *cluster.excuses_corrupt.lock() = true;
             receipt.release();
-            let _lost_or_refused = append.await;
-            // A receipt past the end shows only once the partition has come that far.
+            // A receipt past the end is of another history, and proves no loss.
+            assert!(
+                append.await.unwrap().is_err() || !lacks_more,
+                "an acknowledged append is lost unreported"
+            );
             assert_eq!(recover(&tree).await, !lacks_more);
             assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
             *cluster.excuses_corrupt.lock() = false;
@@ -468,6 +474,8 @@ fn a_copy_of_a_slot_that_lands_a_second_time_in_an_older_store_needs_no_recovery
                 *tree.model.lock() = model;
                 wait(delay).await;
                 first.release();
+                wait(8.0).await;
+                assert!(later_appends == 0 || cluster.has_stopped("ingest-0"));
 
                 assert!(!recover(&tree).await);
                 tree.path("query-0", leaf).await.unwrap();

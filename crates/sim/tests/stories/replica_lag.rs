@@ -86,15 +86,7 @@ fn restore_while_the_witness_meets(mishap: Mishap) {
             copy.restore_unwitnessed(&tree);
             outage.release();
             wait(2.0).await;
-            // A slot's second copy waits for a later look at the manifest.
-            assert!(
-                needed
-                    .iter()
-                    .flat_map(|key| world.copies_of(key).pop())
-                    .filter(|key| exists(&world, key))
-                    .count()
-                    == needed.len()
-            );
+            needed.iter().for_each(|key| assert!(exists(&world, key), "{key} was deleted"));
         });
     }
 }
