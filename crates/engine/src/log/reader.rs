@@ -7,7 +7,7 @@
 //! | the slot and nothing | counts once the other copy is there. A reader waits briefly, and then writes it |
 //! | the slot and a fence | is decided by the third key, which is offered the slot |
 //! | a fence, and no slot | is decided by the third key. Whoever ends the log offers that a fence once it has seen two |
-//! | nothing | is the end, unless a later slot vouches for it |
+//! | nothing | is the end, unless a later slot or fence vouches for it |
 //!
 //! So one lost object cannot undo a slot that was saved, nor bring one to life behind a fence.
 //!
@@ -30,6 +30,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::keys::{KEYS, Keys};
+use super::listing::Listed;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Refresher, Trace};
 use crate::format::file::Extent;
@@ -220,6 +221,7 @@ impl Reader {
             let copies = slots.sorted_unstable().dedup_with_count().collect_vec();
             let slots = copies.iter().map(|&(_, slot)| slot).collect_vec();
             let last = slots.last();
+            self.note_counted(first_fence(&listed));
             let count_whole_slots = || {
                 for &(_, slot) in copies.iter().filter(|&&(copies, _)| copies > 1) {
                     let _if_it_is_next = self.counted.compare_exchange(slot, slot + 1, SeqCst, SeqCst);
@@ -350,7 +352,11 @@ impl Reader {
     }
 
     async fn is_hole(self: Arc<Self>, end: u64, is_fenced: bool) -> Result<bool> {
-        let later = self.later_slots(end).await?;
+        let listed = self.list_near(end).await?;
+        if first_fence(&listed) > end && !is_fenced {
+            return Ok(true);
+        }
+        let later = slots_among(&listed);
         let is_listed = !is_fenced && later.first() == Some(&end);
         // Mostly it has just come. But a store with too few drives lists what it does not give.
         let is_denied = async { Ok(is_listed && !self.keys.has(self.log.at(end), &Trace::default()).await?) };
@@ -360,11 +366,13 @@ impl Reader {
 
     /// The first few that are stored from this one on.
     async fn later_slots(&self, from: u64) -> Result<Vec<u64>> {
+        Ok(slots_among(&self.list_near(from).await?))
+    }
+
+    async fn list_near(&self, from: u64) -> Result<Vec<Vec<Listed>>> {
         let trace = &Trace::default();
-        let list = |copy| self.keys.list(self.log, copy, from, NEAR_SLOTS as usize, trace);
-        let listed: [_; 2] = try_join(list(0), list(1)).await?.into();
-        let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
-        Ok(slots.sorted_unstable().dedup().collect())
+        try_join_all([0, 1].map(|copy| self.keys.list(self.log, copy, from, NEAR_SLOTS as usize, trace)))
+            .await
     }
 
     /// By any slot from the first that is `listed` on.
@@ -427,4 +435,15 @@ impl Reader {
             }
         }
     }
+}
+
+fn slots_among(listed: &[Vec<Listed>]) -> Vec<u64> {
+    let slots = listed.iter().flatten().filter(|key| !key.is_fence).map(|key| key.slot);
+    slots.sorted_unstable().dedup().collect()
+}
+
+/// A fence is offered only where all earlier slots count, so it vouches for them.
+fn first_fence(listed: &[Vec<Listed>]) -> u64 {
+    // guard fences-vouch: `key.is_fence` -> `$ && false`
+    listed.iter().flatten().filter(|key| key.is_fence).map(|key| key.slot).min().unwrap_or(0)
 }

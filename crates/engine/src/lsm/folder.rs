@@ -199,6 +199,27 @@ impl Partition {
 
     /// The same, where it is likely to be there. Once an epoch is merged, only its receipt says where it began.
     pub async fn ensure_receipt(self: &Arc<Self>, logged: &LoggedEpoch) -> Result<()> {
+        try_join(self.find_or_store_receipt(logged), self.ensure_merged_receipt(logged)).await.map(drop)
+    }
+
+    /// A store that has gone back may have the merge of an epoch, and lack the receipt that the merge wrote. The manifest
+    /// says all that matters of it, until the `next` epoch is merged.
+    #[boxed]
+    async fn ensure_merged_receipt(&self, next: &LoggedEpoch) -> Result<()> {
+        let (store, manifest) = (&self.storage.store, self.known().manifest.clone());
+        let path = self.key.slot(manifest.epoch.start).path();
+        // Any other has had a commit, whose owner wrote the receipt.
+        let was_empty = manifest.epoch.id != 0
+            && (manifest.epoch.id, manifest.epoch.start + 1) == (next.epoch.follows, next.epoch.start);
+        if was_empty && store.slot_nonce(&path, &Trace::default()).await == Ok(None) {
+            store
+                .create(&path, File::fence(manifest.epoch, SlotKind::Fence, manifest.floor_ms()).bytes)
+                .await?;
+        }
+        Ok(())
+    }
+
+    async fn find_or_store_receipt(self: &Arc<Self>, logged: &LoggedEpoch) -> Result<()> {
         match self
             .storage
             .store

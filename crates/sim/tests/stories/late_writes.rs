@@ -81,9 +81,12 @@ fn a_write_that_its_copy_has_overtaken_is_collected_again() {
             // As by default, a tree stays open for longer than a request.
             let settings = Settings { idle_after: Duration::from_secs(120), ..merging_all() };
             let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
-            let mut pen = Pen::start(&tree, 5).await;
+            let mut pen = Pen::open(&tree, "query-0").await;
+            pen.write_alike(5, None, b"first").await;
             fall_silent(&cluster).await;
             let first = world.store.trap_next(Mishap::SlowRequest, move |request| request.writes(object));
+            pen.write_alike(5, None, b"merged with the first").await;
+            first.sprung().await;
             pen.write_slowly(12).await;
             fall_silent(&cluster).await;
             let file = first.sprung().await.key;

@@ -13,7 +13,7 @@ use rootline_sim::world::{Mishap, Verb};
 use tokio::time::Instant;
 
 use crate::kit::*;
-use crate::restores::Backup;
+use crate::restores::{Backup, recover};
 
 /// A slot from after the copy has landed in it, and the copy has lost one of its own.
 #[test]
@@ -156,7 +156,7 @@ fn a_keeper_that_waits_for_the_lag_passes_a_nudge_on_to_the_levels() {
 }
 
 #[test]
-fn a_file_and_a_watermark_that_reach_a_copy_from_before_the_first_commit_are_no_damage() {
+fn a_file_and_a_watermark_that_reach_a_copy_from_before_the_first_commit_take_a_recovery() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let mut copy = world.store.bucket.lock().clone();
@@ -176,7 +176,7 @@ fn a_file_and_a_watermark_that_reach_a_copy_from_before_the_first_commit_are_no_
             copy.put(&key.into(), bytes, &Default::default(), 0).unwrap();
         }
         *world.store.bucket.lock() = copy;
-        cluster.restart_all().await;
+        assert!(recover(&tree).await);
         let describe = |node: Node| async move { node.describe_tree("main").await.map(drop) };
         persist(|| cluster.call("query-0", describe)).await.unwrap();
     });
