@@ -2,7 +2,7 @@
 
 Promise: a loss gives `corrupt`, never a shorter log.
 
-Expected: all six nodes, or an error.
+Expected: all six nodes. With --both, an error will do.
 --control deletes nothing, and --both deletes both copies."""
 
 from rig_store import *
@@ -25,4 +25,5 @@ for key in [] if "--control" in sys.argv else slots() - kept:
         call(store, "DELETE", "/rootline/" + key)
 c.start("ingest0"), c.start("query0")
 total = json.loads(call(query, "GET", "/v1/trees/t/counts")[1]).get("total")
-verdict(total not in (None, 6), f"counts give {total} of 6 acknowledged nodes with no error")
+allowed = (None, 6) if "--both" in sys.argv else (6,)
+verdict(total not in allowed, f"counts give {total} of 6 acknowledged nodes")

@@ -2,7 +2,7 @@
 
 Promise B1, B6 and R13 ("never a shorter log").
 
-Expected: all six nodes, or an error.
+Expected: all six nodes.
 --control deletes nothing."""
 
 from rig_store import *
@@ -26,6 +26,6 @@ status, body, _ = call(query, "GET", "/v1/trees/t/counts")
 total, path = json.loads(body).get("total"), call(query, "GET", f"/v1/trees/t/nodes/{a + 5}/path")[0]
 print(f"counts: {status} {total}; the last node's path: {path}; verify exits {c.verify('t')[0]}")
 verdict(
-    total not in (None, 6) or path == 404,
-    f"counts give {total} of 6 acknowledged nodes with no error, and the last one's path {path}",
+    total != 6 or path != 200,
+    f"counts give {total} of 6 acknowledged nodes, and the last one's path {path}",
 )

@@ -7,8 +7,10 @@ Cause: ingest/end.rs raises the record only on top of the recorder's own last ve
 A replaced owner's recorder goes on, and both write every 1.5 s, so each spoils the other's turn. That lasts until the old one sees its
 slots merged: with no compact node, for good.
 
-Expected: the idle tree writes nothing, and the loss of slots that are 20 s old gives an error.
+Expected: the idle tree writes nothing, and the loss of one copy of its last slots costs nothing.
 --control pauses no owner."""
+
+import re
 
 from rig_store import *
 
@@ -40,9 +42,17 @@ kept = slots()
 write(c.url(other), 2)
 time.sleep(10)
 
-before = set(objects(store))
+
+def versions():
+    listed = call(store, "GET", "/rootline?list-type=2")[1].decode()
+    found = re.findall(r"<Key>((?:trees/|log-).*?)</Key>.*?<ETag>(.*?)</ETag>", listed, re.DOTALL)
+    assert found
+    return set(found)
+
+
+before = versions()
 time.sleep(10)
-written = set(objects(store)) - before
+written = versions() - before
 print(f"written between 10 and 20 s after the last append: {written}")
 
 nodes = [*c.names("ingest"), "query0"]
@@ -56,6 +66,6 @@ status, body, _ = call(query, "GET", "/v1/trees/t/counts")
 total, path = json.loads(body).get("total"), call(query, "GET", f"/v1/trees/t/nodes/{a + count - 1}/path")[0]
 print(f"counts: {status} {total} of {count}; the last node's path: {path}; verify exits {c.verify('t')[0]}")
 verdict(
-    written or total not in (None, count) or path == 404,
+    written or total != count or path != 200,
     f"{len(written)} writes in 10 idle seconds; counts give {total} of {count} acknowledged nodes, and the last one's path {path}",
 )
