@@ -76,6 +76,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [A store that goes back in time](restores.md)
 - [Strays and holes](strays-and-holes.md)
 - [Accidents of the log, before and after its redesign](log-accidents.md)
+- [Making the shared log safe](log-recovery.md)
+- [Threats to each promise, and their tests](threats.md)
 - [Backups while appends go on](backups.md)
 - [One backup folder, several histories](backups-of-several-histories.md)
 

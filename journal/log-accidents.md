@@ -5,7 +5,7 @@ inject into a log, with the outcome that they assert. A test name with a folder 
 others are Rust tests, nearly all in `crates/sim/tests/stories`. Tests that only count requests or time are left out.
 
 The last column is from the ported tests. The names are those of 0.7.0, and the last section lists those that have changed.
-In all cases that are marked worse, two objects are lost or the store has gone back, but for the manifest before its first merge.
+In all cases that are marked worse, two objects are lost or the store has gone back.
 
 ## Writes that are late, repeated or of unknown fate
 
@@ -19,7 +19,7 @@ In all cases that are marked worse, two objects are lost or the store has gone b
 | A commit hangs while another partition gets a child of its node | `another_streams_node_is_no_parent_until_it_is_committed` | `unknown_parent` | Same |
 | A slow commit lands after a later one of another partition | `queries/newest_is_not_the_commit_that_came_last` | Open: `newest` names the wrong node | Appends that overlap have one order, by when they began. The script became a story |
 | All nodes die with batches in flight | `large_batches_in_flight_together_are_saved_in_order_even_across_a_crash` | Saved in order, or resent | Same |
-| A slot or a record lands after its collection | `a_write_that_its_copy_has_overtaken_is_collected_again`, `a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected`, `a_late_record_of_a_logs_end_is_collected`, `a_slot_that_a_stalled_owner_writes_again_into_a_dropped_tree_is_collected` | Collected again | Collected while its log is. Otherwise it stays, and no answer depends on it |
+| A slot or a record lands after its collection | `a_write_that_its_copy_has_overtaken_is_collected_again`, `a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected`, `a_late_record_of_a_logs_end_is_collected`, `a_slot_that_a_stalled_owner_writes_again_into_a_dropped_tree_is_collected` | Collected again | Collected with its log, or at the next change of members |
 | The store is out, once or again and again | `an_outage_gives_retryable_errors_and_no_answers`, `garbage_waits_for_the_lag_and_no_longer_however_often_the_store_is_out`, `stops/short_outages_keep_garbage_for_good` | Retryable errors. Slots are still collected | Same |
 
 ## Several owners
@@ -39,9 +39,9 @@ In all cases that are marked worse, two objects are lost or the store has gone b
 
 | accident | tests | 0.7.0 | new log |
 |---|---|---|---|
-| One slot is lost, and others follow it | `a_gap_near_a_busy_logs_end_gives_corrupt_and_costs_no_later_slot`, `a_hole_in_a_busy_log_gives_corrupt`, `a_hole_in_a_log_gives_corrupt_and_no_shorter_log`, `verify_names_a_slot_that_is_missing_from_the_middle_of_the_log`, `stored/gap_in_busy_log_reads_as_its_end`, `stored/old_log_with_a_gap_reads_as_its_end` | `corrupt`, also without witnesses. Whole once it is put back | **Better:** one copy costs nothing. Both: `corrupt`. **Worse:** a fence may take its place, and must be overwritten |
+| One slot is lost, and others follow it | `a_gap_near_a_busy_logs_end_gives_corrupt_and_costs_no_later_slot`, `a_hole_in_a_busy_log_gives_corrupt`, `a_hole_in_a_log_gives_corrupt_and_no_shorter_log`, `verify_names_a_slot_that_is_missing_from_the_middle_of_the_log`, `stored/gap_in_busy_log_reads_as_its_end`, `stored/old_log_with_a_gap_reads_as_its_end` | `corrupt`, also without witnesses. Whole once it is put back | **Better:** one copy costs nothing. Both: `corrupt`. Whole once they are put back |
 | Several neighbouring slots are lost | `a_wide_gap_gives_corrupt_to_a_reader_that_has_just_proven_the_log`, `stored/two_lost_slots_shorten_the_log` | `corrupt` | The same for both copies |
-| The last slots are lost, also at once after their acknowledgement | `the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it`, `the_loss_of_the_last_slot_shows_although_every_node_ends_at_its_acknowledgement`, `a_repair_leaves_the_record_of_a_lost_last_slot`, `stored/last_slots_lost_with_their_owner`, `stored/lost_last_slots_shorten_the_log`, `stored/repair_calls_a_shortened_log_sound`, `stored/repair_gives_up_acknowledged_nodes` | `corrupt`, and no repair hides it. Whole once they are put back | **Better:** one copy costs nothing. **Worse:** both copies show only once the epoch has ended, or while its writer lives |
+| The last slots are lost, also at once after their acknowledgement | `the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it`, `the_loss_of_the_last_slot_shows_although_every_node_ends_at_its_acknowledgement`, `a_repair_leaves_the_record_of_a_lost_last_slot`, `stored/last_slots_lost_with_their_owner`, `stored/lost_last_slots_shorten_the_log`, `stored/repair_calls_a_shortened_log_sound`, `stored/repair_gives_up_acknowledged_nodes` | `corrupt`, and no repair hides it. Whole once they are put back | **Better:** one copy costs nothing. **Worse:** the loss of both copies shows only once the log is fenced or the epoch has ended, or while its writer lives |
 | A restored tree loses its last slot or its manifest | `a_restored_tree_shows_the_loss_of_its_last_slot_or_its_manifest`, `stored/restored_tree_has_no_second_records` | `corrupt` | Same |
 | A lost slot comes back, also during a read | `a_log_is_merged_when_its_lost_slot_is_put_back`, `a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown` | Merged unasked. No node that was shown is hidden | Same |
 | A slot is damaged, cut short or longer | `a_damaged_slot_is_not_the_end_of_the_log`, `a_flipped_bit_anywhere_is_named_by_verify_and_never_changes_a_path`, `verify_names_a_file_with_bytes_after_its_last_frame`, `stored/verify_misses_bytes_after_a_slot` | `corrupt` where it is read. `verify` names it | **Better:** one copy costs nothing, and is repaired. Both: the same |
@@ -52,7 +52,7 @@ In all cases that are marked worse, two objects are lost or the store has gone b
 | The last merged fence is lost or damaged | `a_reader_goes_on_after_the_loss_of_the_last_merged_fence`, `a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node`, `a_repair_writes_a_damaged_newest_fence_again_and_keeps_its_bytes`, `verify_names_the_fence_or_the_name_that_stops_a_backup`, `stored/repair_leaves_a_damaged_newest_fence`, `stored/lost_old_fence_voids_tokens`, `stored/verify_misses_names_and_fences` | Readers go on. A repair writes it again | The same for a receipt |
 | An earlier merged fence is lost | `a_lost_fence_makes_a_token_corrupt_until_it_is_put_back_and_never_lost`, `a_fence_that_is_lost_among_others_is_named_by_verify_and_by_an_old_view`, `stored/lost_fence_refuses_tokens_and_backups`, `stops/lost_fence_stops_an_old_view`, `stored/verify_misses_a_lost_fence` | Older tokens and views get `corrupt`. `verify` names it | The same for a receipt. There are more of them, since idle epochs end |
 | The same, and the tree is backed up | `a_backup_keeps_a_fence_that_the_tree_has_lost`, `a_backup_fails_without_a_fence_until_that_is_put_back` | Sound if the backup had it. Otherwise status 0 and a damaged copy, which is now a failure | The backup fails |
-| The manifest is lost, also with the fences or just before a swap | `a_lost_manifest_gives_corrupt_and_costs_no_file`, `a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again`, `a_first_manifest_that_lands_in_a_lost_ones_place_gives_corrupt_and_costs_no_file`, `a_lost_manifest_gives_corrupt_although_only_its_files_are_left`, `fixed/lost_manifest_deletes_data`, `stored/lost_manifest_without_first_fence` | `corrupt`, and nothing is deleted. Whole once it is put back | Same. **Worse:** also before the first merge, when 0.7.0 needed no manifest |
+| The manifest is lost, also with the fences or just before a swap | `a_lost_manifest_gives_corrupt_and_costs_no_file`, `a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again`, `a_first_manifest_that_lands_in_a_lost_ones_place_gives_corrupt_and_costs_no_file`, `a_lost_manifest_gives_corrupt_although_only_its_files_are_left`, `fixed/lost_manifest_deletes_data`, `stored/lost_manifest_without_first_fence` | `corrupt`, and nothing is deleted. Whole once it is put back | Same. Until the first collection it costs nothing, as before: it is rebuilt from the receipts |
 | The manifest goes back alone | `a_manifest_that_has_gone_back_costs_no_later_file`, `a_manifest_that_has_gone_back_gives_corrupt_and_takes_no_append`, `stored/old_manifest_lets_merge_overwrite_data` | The same | Same |
 | A damaged tree is dropped under its writer, and restored | `a_damaged_tree_is_dropped_under_its_writer_and_restored`, `a_tree_whose_log_has_a_hole_can_be_dropped`, `a_tree_whose_manifest_is_lost_can_be_dropped`, `stored/damaged_tree_cannot_be_dropped_or_restored`, `stored/drop_at_a_hole_leaves_owner_writing` | No append is acknowledged after the drop | Same |
 | A witness is unreadable for a while, or for good | `a_witness_that_cannot_be_read_for_a_while_stops_no_node`, `a_node_whose_witness_is_damaged_for_good_leaves_its_partitions_to_another` | The node goes on, or stops and is replaced within 20 s | Same |
@@ -90,6 +90,7 @@ In all cases that are marked worse, two objects are lost or the store has gone b
 | The same in an older copy, and the collector lives | `files_that_overtaken_deletes_take_from_a_copy_are_put_back`, `a_delete_that_an_outage_has_held_up_spares_the_copy`, `no_delete_trusts_a_manifest_from_before_an_outage`, `no_delete_trusts_a_manifest_from_before_a_stall`, `stored/delete_overtaken_by_a_restore` | Not sent, or put back | The second copy stays |
 | The same, and the collector dies | `a_delete_that_a_restore_overtakes_gives_corrupt_and_no_smaller_tree`, `stored/delete_outlives_its_collector_in_an_old_copy` | Open: the nodes are lost, and the tree is `corrupt` | **Better:** a slot's second copy stays. A run's file is still lost |
 | A merge's swap or upload lands in the copy | `a_swap_that_a_restore_overtakes_publishes_no_file_that_the_copy_lacks`, `no_overtaken_swap_publishes_lost_files_whether_or_not_its_node_goes_on`, `stored/merge_publishes_a_file_that_a_restore_lost`, `stored/overtaken_swap_publishes_lost_files`, `stored/old_upload_overwrites_new_run`, `stored/revoked_job_number_deletes_live_run` | Whole | Same |
+| A merge's upload lands in a copy from before the partition's first append | `an_upload_that_lands_in_a_copy_from_before_the_first_append_is_no_damage`, `a_file_and_a_watermark_that_reach_a_copy_from_before_the_first_commit_are_no_damage` | The partition is empty | **Worse:** `corrupt` until `recover`. Both stories now end in `…a_recovery` |
 | A stream's name lands without its stream | `a_name_that_was_written_into_a_restored_copy_gives_a_stream_that_takes_appends`, `stored/name_outlives_its_stream_in_a_restore` | The name gets a new stream | Same |
 
 ## Repairs
