@@ -2,7 +2,7 @@
 //! once it is gone.
 //!
 //! A log loses its slots in order, up to the first that any of its epochs needs. A delete may be on its way when the store
-//! goes back to a copy that needs the slot. So the second copies go one pass after the first, and each pass reads the
+//! goes back to a copy that needs the slot. So a pass deletes only one key of each place, and each pass reads the
 //! manifests again. Fences stay, to stop a writer that has stalled.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -77,6 +77,13 @@ impl Compactor {
     }
 
     pub(super) async fn collect_log(&self, log: LogId) -> Result<()> {
+        // A write may have landed after its slot was collected. Or the store has gone back, so it is judged afresh.
+        while self.empty_log(log).await? && !self.storage.logs.keys.slots_of(log).await?.is_empty() {}
+        Ok(())
+    }
+
+    /// False if that has become another node's task.
+    async fn empty_log(&self, log: LogId) -> Result<bool> {
         let (storage, writer) = (&self.storage, self.storage.logs.writer(log));
         let (epochs, unneeded) = (BTreeMap::new(), VecDeque::new());
         let mut collector =
@@ -86,7 +93,7 @@ impl Compactor {
         loop {
             sleep(interval).await;
             if !self.collects(log) || storage.runtime.unless_stopped().is_err() {
-                return Ok(());
+                return Ok(false);
             }
             let pass = async {
                 if writer.is_none() && !is_read {
@@ -99,7 +106,8 @@ impl Compactor {
             match pass.await {
                 Ok(true) => {
                     storage.logs.forget(log);
-                    return Ok(());
+                    sleep(interval).await;
+                    return Ok(true);
                 }
                 Ok(false) => {}
                 Err(error) => tracing::warn!(%log, %error, "the collection of a log will go on"),
@@ -184,11 +192,6 @@ impl Collector<'_> {
 
     /// Says whether the whole log is gone.
     async fn pass(&mut self, writer: Option<&Writer>) -> Result<bool> {
-        if self.deleted == [ALL; KEYS] {
-            // A write that was sent twice, or a reader's second copy, may have landed after its slot was collected.
-            let counts = try_join_all((0..KEYS).map(|copy| self.delete(copy, 0..ALL))).await?;
-            return Ok(counts.iter().all(|&count| count == 0));
-        }
         let (written, needed_by_looks) = writer.map(Writer::review).unwrap_or_default();
         written.into_iter().for_each(|(key, written)| self.track(key, written.slots, written.is_open));
 
@@ -199,7 +202,7 @@ impl Collector<'_> {
             .take_while(|(since, _)| since.elapsed() >= grace)
             .last()
             .map_or(0, |&(_, end)| end);
-        let deletes = due > self.deleted[0] || self.deleted[0] > self.deleted[1] || self.deleted[0] == ALL;
+        let deletes = due > self.deleted[0] || self.deleted[0] > self.deleted[KEYS - 1];
         // A log that rests makes no more garbage, so its open epochs can wait until they end.
         let rests = needed_by_looks.is_some()
             && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written;
@@ -239,9 +242,9 @@ impl Collector<'_> {
             // guard watermarks-before-slots: drop
             self.note_manifests().await?;
             self.storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
-            // guard copies-are-deleted-apart: `self.deleted[0]` -> `due.max($)`
-            let second = self.deleted[0].min(unneeded);
-            for (copy, end) in [due.min(unneeded), second, second].into_iter().enumerate() {
+            // guard copies-are-deleted-apart: `self.deleted[0], self.deleted[1]` -> `due.max(self.deleted[0]), due.max(self.deleted[0])`
+            let ends = [due, self.deleted[0], self.deleted[1]];
+            for (copy, end) in ends.map(|end| end.min(unneeded)).into_iter().enumerate() {
                 self.storage
                     .runtime
                     .in_stage(Stage::Collection, self.delete(copy, self.deleted[copy]..end))
@@ -250,13 +253,13 @@ impl Collector<'_> {
             }
             self.unneeded.retain(|&(_, end)| end >= self.deleted[0]);
             let is_gone = |_: &EpochKey, tracked: &mut Tracked| {
-                tracked.needs == ALL && tracked.slots.1 < self.deleted[1]
+                tracked.needs == ALL && tracked.slots.1 < self.deleted[KEYS - 1]
             };
             for (key, _) in self.epochs.extract_if(.., is_gone) {
                 writer.inspect(|writer| writer.forget(key));
             }
         }
-        failure.map(|()| false)
+        failure.map(|()| self.deleted == [ALL; KEYS])
     }
 
     async fn note_manifests(&mut self) -> Result<()> {
@@ -310,9 +313,8 @@ impl Collector<'_> {
         Ok(ALL)
     }
 
-    /// Counts those that it has deleted.
-    async fn delete(&self, copy: usize, Range { start: mut from, end }: Range<u64>) -> Result<usize> {
-        let (Storage { logs, store, metrics, .. }, mut count) = (&**self.storage, 0);
+    async fn delete(&self, copy: usize, Range { start: mut from, end }: Range<u64>) -> Result<()> {
+        let Storage { logs, store, metrics, .. } = &**self.storage;
         while from < end {
             let page = logs.keys.list(self.log, copy, from, PAGE_OBJECTS, &Trace::default()).await?;
             // guard fences-stay: `!listed.is_fence && ` -> ``
@@ -321,8 +323,7 @@ impl Collector<'_> {
             store.delete(&dead).await?;
             metrics.collected_objects.inc_by(dead.len() as u64);
             from = page.get(PAGE_OBJECTS - 1).map_or(ALL, |last| last.slot + 1);
-            count += dead.len();
         }
-        Ok(count)
+        Ok(())
     }
 }

@@ -59,7 +59,7 @@ pub struct Reader {
     read_bytes: AtomicU32,
     ends: Refresher<End>,
     fences: Refresher<End>,
-    /// Told when a fence is about to be offered, or is found.
+    /// Told when a listing has shown how far the log has come.
     is_at_end: Notify,
 }
 
@@ -165,7 +165,6 @@ impl Reader {
                 loop {
                     // The writer may be dead, so nobody waits for its second copies.
                     let end = reader.find_distant_end(Duration::ZERO, &trace).await?;
-                    reader.is_at_end.notify_waiters();
                     if end.is_fenced {
                         return Ok(end);
                     } else if began.elapsed() > FENCE_PATIENCE {
@@ -233,6 +232,7 @@ impl Reader {
             }
             // The usual end of a dead writer's log needs no probes: two copies of each slot, and then nothing or three fences.
             let end = count_whole_slots();
+            self.is_at_end.notify_waiters();
             let rest = listed.iter().flatten().filter(|key| key.slot >= end).collect_vec();
             let is_fenced = rest.len() == KEYS && rest.iter().all(|key| key.is_fence && key.slot == end);
             if (rest.is_empty() || is_fenced) && listed.iter().all(|page| page.len() < PAGE_OBJECTS) {
@@ -260,6 +260,7 @@ impl Reader {
             // guard slots-in-the-third-key: `Key::Slot(_)` -> `$ if false`
             let verdict = match keys[KEYS - 1] {
                 Key::Slot(_) => Verdict::Counts,
+                _ if keys.iter().all(|key| matches!(key, Key::Fence)) => Verdict::Fenced,
                 _ => self.judge(slot, &mut keys[..KEYS - 1], patience, trace).await?,
             };
             match verdict {

@@ -133,7 +133,7 @@ impl Partition {
         self.manifest_reads.any(&self.storage.runtime, trace, |trace| self.clone().read_manifest(trace)).await
     }
 
-    fn install_manifest(self: &Arc<Self>, manifest: Manifest) {
+    fn install_manifest(self: &Arc<Self>, manifest: Manifest) -> Result<()> {
         if let Some((recovery, name)) = manifest.log.last_recovery.zip(self.tree_name.get()) {
             let gauge =
                 self.storage.metrics.tree_recovered_timestamp_seconds.get_or_create(&tree_label(name));
@@ -145,11 +145,15 @@ impl Partition {
         state.manifest_read = Some(Instant::now());
         if manifest.version > state.view.manifest.version {
             let view = state.view.under(manifest);
-            if view.end() > state.view.end() {
+            // A rebuilt manifest may follow a merge that the view has learned of since the read began.
+            if view.manifest.floor < state.view.manifest.floor && !view.manifest.closed {
+                return Err(self.storage.store.has_lost(&self.key.manifest()));
+            } else if view.end() > state.view.end() {
                 self.watch();
             }
             state.view = Arc::new(view);
         }
+        Ok(())
     }
 
     /// Does what [`View::extend`] does.
@@ -217,8 +221,7 @@ impl Partition {
         } else if manifest.version == 0 {
             manifest = self.unwritten.confirm(self, trace).await?;
         }
-        self.install_manifest(manifest);
-        Ok(())
+        Ok(self.install_manifest(manifest)?)
     }
 
     /// A node that is looking for recent nodes keeps the heads that come with a slot's index, which its next

@@ -359,3 +359,26 @@ fn a_delete_of_a_runs_file_that_a_restore_overtakes_gives_corrupt_and_no_smaller
         assert_eq!(tree.path("query-0", leaf).await.unwrap_err().code, Code::Corrupt);
     });
 }
+
+/// The store goes back just after the collector has deleted one of the keys of a dead node's last slots.
+#[test]
+fn a_collector_that_has_emptied_a_log_spares_a_copy_that_needs_it() {
+    for passes in 0..4 {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            Pen::start(&tree, 5).await;
+            let (copy, slot) = (Backup::of(&tree), world.commits().pop().unwrap());
+            cluster.restart("ingest-0").await;
+            cluster.add(Role::Compact).await;
+            while exists(&world, &slot) {
+                wait(0.01).await;
+            }
+            wait(0.2 + 0.5 * f64::from(passes)).await;
+            cluster.kill("query-0");
+            copy.restore_unwitnessed(&tree);
+            wait(20.0).await;
+            cluster.restart_all().await;
+            assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
+        });
+    }
+}
