@@ -33,8 +33,8 @@ use crate::store::Held;
 
 /// A writer that is well needs a commit or two. One that is not is soon suspended.
 const RELEASE_PATIENCE: Duration = Duration::from_secs(2);
-/// The seal of every drop, so that two nodes can finish one together.
-const CLOSING: u64 = u64::MAX;
+/// A drop's seal has these bits, so that two nodes can finish one together.
+const CLOSING: u64 = u64::MAX << 32;
 
 /// The right to add pieces to a partition. Dropping it gives that up, and the log's collector then ends the epoch.
 pub struct Tenure {
@@ -137,24 +137,33 @@ impl Partition {
     }
 
     /// For a tree that `is_dropped`: no epoch opens afterwards. The write replaces only a manifest that is younger than the drop.
-    pub async fn close<F: Future<Output = Result<()>>>(
+    pub async fn close<F: Future<Output = Result<()>> + Send + 'static>(
         self: &Arc<Self>,
-        is_dropped: impl Fn() -> F,
+        is_dropped: impl Fn() -> F + Sync,
     ) -> Result<()> {
-        self.reload_manifest(&Trace::default()).await?;
+        let (store, path, trace) = (&self.storage.store, self.key.manifest(), &Trace::default());
+        let is_announced = |manifest: &Manifest| manifest.log.seal & CLOSING == CLOSING;
+        self.reload_manifest(trace).await?;
         while !self.known().manifest.closed {
+            self.storage.runtime.unless_stopped()?;
+            let seen = self.known();
             let announce = |manifest: &mut Manifest| {
-                manifest.log.seal = if manifest.closed { manifest.log.seal } else { CLOSING };
+                if manifest.version < seen.manifest.version {
+                    return Err(has_moved_on());
+                } else if !manifest.closed && !is_announced(manifest) {
+                    manifest.log.seal = CLOSING | self.storage.runtime.random();
+                }
                 Ok(())
             };
-            self.swap_manifest(announce).await?;
-            // guard second-look-of-a-drop: drop
-            is_dropped().await?;
+            self.unless_moved_on(store.swap_anew(&path, announce).await).await?;
             let close = |manifest: &mut Manifest| {
-                manifest.closed |= manifest.log.seal == CLOSING;
+                manifest.closed |= is_announced(manifest);
                 Ok(())
             };
-            self.swap_manifest(close).await?;
+            // Another node's seal may have reached an older copy of the store, so each read is followed by a look.
+            // guard second-look-of-a-drop: `is_dropped()` -> `{ let _ = &is_dropped; ready(Ok(())) }`
+            let closed = store.swap_if(&path, close, |_, _| is_dropped()).await?;
+            self.adopt_manifest(closed, &seen, trace).await?;
         }
         Ok(())
     }

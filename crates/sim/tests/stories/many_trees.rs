@@ -130,6 +130,8 @@ fn what_a_restart_costs_does_not_grow_with_the_idle_trees() {
             requests.retain(|request| {
                 request.key.as_ref().contains("trees/") || request.concerns(Object::Descriptor)
             });
+            // The other owners end their idle epochs at about this time, restart or not.
+            requests.retain(|request| request.is_from(node) || !request.caller.starts_with("ingest"));
             println!("{} requests", requests.len());
             assert!(requests.len() < 1500, "{} requests", requests.len());
         });
