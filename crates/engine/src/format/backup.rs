@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::record::{Record, Versioned};
-use super::{after_header, upgrade};
+use super::{after_header, old};
 use crate::base::wire::unframe;
 
 /// It holds other records encoded, so that each is read as in a store, whichever version wrote it.
@@ -34,7 +34,7 @@ impl Record for BackupRecord {
     const VERSION: u16 = 5;
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        upgrade::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, [0u8; 4])
+        old::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, [0u8; 4])
     }
 }
 

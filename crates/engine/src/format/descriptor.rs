@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::life::Life;
 use super::record::{Record, Versioned, framed};
-use super::{after_header, upgrade};
+use super::{after_header, old};
 use crate::base::id::{self, BANKS};
 use crate::base::wire::unframe;
 
@@ -106,7 +106,7 @@ impl Record for Descriptor {
         let record = unframe(bytes)?;
         let fields = after_header(record, Self::MAGIC, Self::VERSION)?;
         let is_before = |version: u16| after_header(record, Self::MAGIC, version - 1).is_some();
-        let mut descriptor: Descriptor = upgrade::extended(fields, (Banks::default(), 0u64))?;
+        let mut descriptor: Descriptor = old::extended(fields, (Banks::default(), 0u64))?;
         if is_before(3) {
             descriptor.banks.partitions.extend(0..descriptor.current.partitions);
         }

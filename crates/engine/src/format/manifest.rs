@@ -17,7 +17,7 @@ use super::stamps::Stamp;
 use super::table::{self, Merge, Table};
 use super::tally::{KindCount, Sum, Tally};
 use super::ties::Ties;
-use super::{after_header, upgrade};
+use super::{after_header, old};
 use crate::base::Settings;
 use crate::base::wire::unframe;
 
@@ -192,8 +192,8 @@ impl Record for Manifest {
         let record = unframe(bytes)?;
         let (mut manifest, mut rest): (Manifest, &[u8]) =
             match [2, 3, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
-                [Some(fields), ..] => (upgrade::manifest(fields)?, &[]),
-                [_, Some(fields), _] => (upgrade::extended(fields, Epoch::default())?, &[]),
+                [Some(fields), ..] => (old::manifest(fields)?, &[]),
+                [_, Some(fields), _] => (old::extended(fields, Epoch::default())?, &[]),
                 [.., fields] => postcard::take_from_bytes(fields?).ok()?,
             };
         if !rest.is_empty() {

@@ -18,6 +18,7 @@ pub mod life;
 pub mod log_end;
 pub mod manifest;
 pub mod names;
+pub mod old;
 mod parts;
 pub mod project;
 pub mod record;
@@ -33,7 +34,6 @@ pub mod stream_name;
 pub mod table;
 pub mod tally;
 pub mod ties;
-pub mod upgrade;
 pub mod watermark;
 
 /// The version of the slots and files that this program writes.

@@ -17,10 +17,12 @@ mod follower;
 mod give_up;
 pub mod kinds;
 mod lost_manifest;
+mod old_log;
 mod partition;
 #[cfg(test)]
 mod races;
 mod rebuild;
+mod receipts;
 mod region;
 mod rows;
 pub mod run_writer;

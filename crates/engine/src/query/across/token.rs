@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use crate::base::Trace;
 use crate::base::wire::{frame, unframe};
 use crate::catalog::{Cut, History, Tree};
-use crate::format::upgrade::extended;
+use crate::format::old::extended;
 
 pub trait Token: Serialize + DeserializeOwned {
     /// Each partition that it rests on, with the slot before which it does.
