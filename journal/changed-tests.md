@@ -284,3 +284,28 @@ It ran five stories with their old fault or assertion put back. The rest was jud
 
 **As strict or stricter** are all the others. Most only follow the new keys, or lose both copies where they lost one. The bounds on acknowledgements are tighter, and a lost fence is tried at each of its three keys.
 The case that `a_child_that_outlives_its_parent_…` skips can no longer arise. `a_tree_whose_log_has_a_hole_…` restarts its owner, but `damaged_drops` still drops under a live one.
+
+## The rest of the work on format 8
+
+The same tester read every later change to an existing test, and compared the names of all tests and guards before and after. Pure additions are left out.
+
+**Of the weaker tests above,** most are as strict as before again, and both failures that they hid are fixed. These are still weaker:
+the seven stories that call `commits()`, `a_slot_that_a_stalled_owner_writes_again_…`, `a_gap_that_is_filled_during_a_proof_…`, `no_repair_gives_up_…`,
+`a_lost_roster_…` and `a_commit_makes_as_many_requests_…`. A late delete of a run's file has no story, but the seeds in which the store goes back cover it.
+
+| test | change | verdict |
+|---|---|---|
+| `batches_of_many_nodes_that_share_their_owners_slow_link_are_saved` | It is no longer expected to fail. Its batches are five times as large, and its link six times as fast inwards and twelve times outwards | **Another workload.** Run with the old one, it still fails. That one can no longer pass, since two copies need 120 s of the 90 allowed. The new one needs its link for 50 s, where the old needed 60 |
+| `an_upload_that_lands_in_a_copy_…`, `a_file_and_a_watermark_that_reach_a_copy_…` | They need `recover` | Weaker, as the design had accepted. It is the price of calling a run's files with no manifest `corrupt` again |
+| `no_later_parent_hides_a_lost_one` | The child is merged before its parent is lost | As strict. No merge takes an orphan any more, and a guard covers that |
+| `a_window_is_not_cut_if_each_share_would_read_all_its_blocks` | Deleted | It went with its behaviour, since such windows are now shared |
+| `levels_that_have_put_off_all_they_can_…` | It expects 32 waiting jobs, not 64 | As strict. That describes the set-up, and the missing runs are the same |
+| The unit tests of admission, patterns and large streams | Rewritten for the one queue, or replaced by a story | Each has a counterpart by name. Their bodies were not compared |
+| `the_alert_rules_and_the_manual_name_only_metrics_that_exist` | It skips the metric of recoveries | Slightly weaker, as it already was for the lags by tree |
+| `restores_follow_the_fields_of_format_6` | It builds the old bytes by hand | As strict for reading, which is all that is left of that format |
+| Two stories of `late_writes`; the tests of `Commits`, `ReadAhead`, the store's traffic and the trees' listing | New set-ups and signatures | As strict |
+| The audit of garbage, and the seeds that lose objects or go back | No slot may stay, a lost copy excuses nothing, and `corrupt` must match what `recover` gives up | Stricter |
+| Five tests and one script of known issues | They are no longer expected to fail | Stricter, and nothing else in them has changed |
+
+The tester also changed tests itself, and nobody else has checked that. It added to `rootline chaos` and [deleted the recorder](one-fault-checker.md), whose losses are listed there.
+The first run of `chaos` in `scripts/test` now leaves exactly two checks untried, both new and timed.
