@@ -41,7 +41,7 @@ In all cases that are marked worse, two objects are lost or the store has gone b
 |---|---|---|---|
 | One slot is lost, and others follow it | `a_gap_near_a_busy_logs_end_gives_corrupt_and_costs_no_later_slot`, `a_hole_in_a_busy_log_gives_corrupt`, `a_hole_in_a_log_gives_corrupt_and_no_shorter_log`, `verify_names_a_slot_that_is_missing_from_the_middle_of_the_log`, `stored/gap_in_busy_log_reads_as_its_end`, `stored/old_log_with_a_gap_reads_as_its_end` | `corrupt`, also without witnesses. Whole once it is put back | **Better:** one copy costs nothing. Both: `corrupt`. Whole once they are put back |
 | Several neighbouring slots are lost | `a_wide_gap_gives_corrupt_to_a_reader_that_has_just_proven_the_log`, `stored/two_lost_slots_shorten_the_log` | `corrupt` | The same for both copies |
-| The last slots are lost, also at once after their acknowledgement | `the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it`, `the_loss_of_the_last_slot_shows_although_every_node_ends_at_its_acknowledgement`, `a_repair_leaves_the_record_of_a_lost_last_slot`, `stored/last_slots_lost_with_their_owner`, `stored/lost_last_slots_shorten_the_log`, `stored/repair_calls_a_shortened_log_sound`, `stored/repair_gives_up_acknowledged_nodes` | `corrupt`, and no repair hides it. Whole once they are put back | **Better:** one copy costs nothing. **Worse:** the loss of both copies shows only once the log is fenced or the epoch has ended, or while its writer lives |
+| The last slots are lost, also at once after their acknowledgement | `the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it`, `the_loss_of_the_last_slot_shows_although_every_node_ends_at_its_acknowledgement`, `a_repair_leaves_the_record_of_a_lost_last_slot`, `stored/last_slots_lost_with_their_owner`, `stored/lost_last_slots_shorten_the_log`, `stored/repair_calls_a_shortened_log_sound`, `stored/repair_gives_up_acknowledged_nodes` | `corrupt`, and no repair hides it. Whole once they are put back | **Better:** one copy costs nothing. **Worse:** the loss of both copies shows only once the log is fenced or the epoch has ended, or while its writer lives. That exits, and leaves a record only if its next slot has landed |
 | A restored tree loses its last slot or its manifest | `a_restored_tree_shows_the_loss_of_its_last_slot_or_its_manifest`, `stored/restored_tree_has_no_second_records` | `corrupt` | Same |
 | A lost slot comes back, also during a read | `a_log_is_merged_when_its_lost_slot_is_put_back`, `a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown` | Merged unasked. No node that was shown is hidden | Same |
 | A slot is damaged, cut short or longer | `a_damaged_slot_is_not_the_end_of_the_log`, `a_flipped_bit_anywhere_is_named_by_verify_and_never_changes_a_path`, `verify_names_a_file_with_bytes_after_its_last_frame`, `stored/verify_misses_bytes_after_a_slot` | `corrupt` where it is read. `verify` names it | **Better:** one copy costs nothing, and is repaired. Both: the same |

@@ -113,8 +113,9 @@ def receipts(store, prefix=""):
 
 
 def lose(store, *slots):
-    """Deletes both copies of each. Returns what they held."""
-    kept = {key: call(store, "GET", "/rootline/" + key)[1] for slot in slots for key in copies_of(slot)}
+    """Deletes every copy of each. Returns what they held."""
+    keys = [key for key in objects(store) if is_slot(key) and place_of(key) in map(place_of, slots)]
+    kept = {key: call(store, "GET", "/rootline/" + key)[1] for key in keys}
     for key in kept:
         assert call(store, "DELETE", "/rootline/" + key)[0] == 204
     return kept
