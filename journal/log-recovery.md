@@ -25,11 +25,14 @@ A dead owner of 100 light trees, with 30 pieces each, would cost a read for each
 | problem | options | chosen |
 |---|---|---|
 | A log's marker could be deleted, or be missing from a copy, while slots still landed | Keep the marker and also list the logs now and then, or only list | Only list. It is one kind of object fewer, and costs one page for each log and folder in a sweep |
-| A restart beside 500 trees that were just written cost 5,144 requests in 45 s | End the dead log's epochs at once, never, or slowly | At a sweep's pace: 1,326 requests. Nothing waits for it, now that a fence vouches for the slots before it |
+| A restart beside 500 trees that were just written cost 5,144 requests in 45 s | End the dead log's epochs at once, never, or slowly | At a sweep's pace: 1,326 requests. Running owners still end their idle epochs all at once, for about 11 requests each, and the story leaves those out. Nothing waits for it, now that a fence vouches for the slots before it |
 | 13 requests for each tree's watermark | | The collector reads no watermarks, since a manifest that has gone back only makes it keep more. It is under 8 again |
 
-The audit excused any slot of a writer that some manifest named, and any late write. With no excuses, one seed in seven failed. The causes were a late write into a log that its running
+The audit excused any slot of a writer that some manifest named, and any late write. With no excuses, about one seed in ten failed. The causes were a late write into a log that its running
 writer had collected, a failed delete that left the collector waiting for ever, and an abandoned opening of a stream that held its epoch for ten minutes.
+
+Seed 3000200020170 lost acknowledged nodes. A collector's last pass deleted whatever it listed, to catch late writes, and the store had gone back just before. What is left is now judged afresh,
+and a pass deletes only one of a place's three keys.
 
 ## A lost manifest
 
@@ -43,6 +46,8 @@ In 0.7.0 a partition needed no manifest until its first collection. Now the mani
 
 My first version was unsafe. An owner could check its manifest, and have its receipt land only after that was lost and rebuilt without it. Seed 2000200011360 came near that.
 An owner now reads the manifest after its receipt, until the partition has a watermark. A rebuilt manifest records its last epoch, so that a late receipt is no damage.
+
+Seed 2000000000028 found a second flaw. A view took the rebuilt manifest after a later floor, and its cursor then skipped the merged pieces. A floor that goes back now stops the node.
 
 Two wrong answers turned up on the way:
 

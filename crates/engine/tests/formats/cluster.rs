@@ -39,7 +39,8 @@ impl Cluster {
             "v4" => 6000,
             "v5" => 11000,
             "v6" => 15000,
-            _ => 30000,
+            "v7" | "v7-accidents" => 30000,
+            _ => 50000,
         });
         copy(&LocalFileSystem::new_with_prefix(format!("{BUCKETS}/{bucket}")).unwrap(), &cluster.store).await;
         cluster

@@ -4,10 +4,11 @@
 mod answers;
 mod cluster;
 mod model;
+mod since_v4;
 mod ties;
 mod v1;
 mod v2;
 mod v3;
-mod v4_to_v7;
 mod v7_accidents;
+mod v8_accidents;
 mod write;

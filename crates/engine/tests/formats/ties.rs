@@ -11,7 +11,7 @@ use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::model::TREE;
-use crate::v4_to_v7::{UNTIL_SETTLED, settings};
+use crate::since_v4::{UNTIL_SETTLED, settings};
 
 type Objects = BTreeMap<String, Bytes>;
 

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::model::Model;
-use crate::v4_to_v7::UNTIL_SETTLED;
+use crate::since_v4::UNTIL_SETTLED;
 
 const BUCKET: &str = "v7-accidents";
 /// Each live tree with the length of its chain.
@@ -33,7 +33,7 @@ pub fn chain(stream: NodeId, nodes: usize) -> Model {
     model
 }
 
-async fn assert_chain(cluster: &Cluster, node: &Node, tree: &str, model: &Model) {
+pub async fn assert_chain(cluster: &Cluster, node: &Node, tree: &str, model: &Model) {
     let found = node.search(tree, SearchQuery::default()).await.unwrap().rows;
     assert!(found == model.forest(model.with_events(None), None), "{tree}");
     let found = verify(cluster.environment(), tree, VerifyOptions::default()).await.unwrap();

@@ -1,30 +1,35 @@
-//! How release 0.7.0 wrote the buckets of format 7, as a pattern for the next format's:
+//! How the buckets of format 8 were written, as a pattern for the next format's:
 //! `cargo test --workspace --test formats write:: -- --ignored --nocapture`.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::prefix::PrefixStore;
-use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use rootline_engine::{Node, Settings, VerifyOptions, back_up, inspect, restore, verify};
+use rootline_engine::{Node, Settings, back_up, recover, restore};
 use rootline_protocol::{NodeId, Role, SearchQuery};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
 use crate::model::TREE;
-use crate::v4_to_v7::{
+use crate::since_v4::{
     EARLIER_BACKUP, FIRST_PAGE, PAGED_AFTER, UNTIL_SETTLED, model, open_streams, settings,
 };
 use crate::v7_accidents::chain;
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(1);
 const RESTORED_AFTER: usize = 50;
 const NEVER: Duration = Duration::from_secs(36_000);
 
 fn without_merges() -> Settings {
-    Settings { merge_interval: NEVER, light_merge_interval: NEVER, log_bytes: 1 << 30, ..settings() }
+    Settings {
+        merge_interval: NEVER,
+        light_merge_interval: NEVER,
+        longest_merge_wait: NEVER,
+        idle_after: NEVER,
+        log_bytes: 1 << 30,
+        ..settings()
+    }
 }
 
 async fn start(cluster: &Cluster, settings: Settings) -> Node {
@@ -41,7 +46,7 @@ async fn start(cluster: &Cluster, settings: Settings) -> Node {
 #[tokio::test(start_paused = true)]
 #[ignore = "writes a bucket, which only its own format may do"]
 async fn the_tree() {
-    let mut cluster = Cluster::with_seed(20_000);
+    let mut cluster = Cluster::with_seed(40_000);
     let mut node = start(&cluster, settings()).await;
     node.create_tree(TREE, Some(4)).await.unwrap();
     let streams = open_streams(&node).await;
@@ -76,56 +81,42 @@ async fn the_tree() {
         node = start(&cluster, next_owners).await;
     }
     back_up(cluster.environment(), cluster.environment().store, TREE).await.unwrap();
-    cluster.write_files("v7").await;
+    cluster.write_files("v8").await;
 }
 
-/// [`crate::v7_accidents`] says what each tree has been through.
+/// [`crate::v8_accidents`] says what each tree has been through.
 #[tokio::test(start_paused = true)]
 #[ignore = "writes a bucket, which only its own format may do"]
 async fn the_accidents() {
-    let cluster = Cluster::with_seed(20_000);
+    let cluster = Cluster::with_seed(40_000);
     let node = start(&cluster, without_merges()).await;
-    node.create_tree("empty", Some(2)).await.unwrap();
-    for tree in ["dropped", "half-dropped"] {
-        create(&node, tree, 3).await;
-    }
+    create(&node, "dropped", 3).await;
     node.drop_tree("dropped", None).await.unwrap();
-    let stream = create(&node, "sealed", 3).await;
-    node.seal("sealed", stream).await.unwrap();
+    create(&node, "closed", 3).await;
+    node.close_tree("closed", None).await.unwrap();
+    create(&node, "rebuilt", 3).await;
+    let manifest = format!("trees/{:016x}/0/manifest", node.incarnation("rebuilt").await.unwrap());
+    create(&node, "third-key", 3).await;
+    let third = last_slot(&cluster).await;
+    create(&node, "one-copy", 3).await;
+    let single = last_slot(&cluster).await;
 
-    let stream = create(&node, "unrecorded", 2).await;
-    let (record, earlier) = last(&cluster, &node, "unrecorded", "ends/").await;
-    node.append("unrecorded", chain(stream, 3).batches[2].clone()).await.unwrap();
+    let cluster = cluster.after_a_crash().await;
+    let node = start(&cluster, without_merges()).await;
+    let stream = create(&node, "recovered", 4).await;
+    let lost = last_slot(&cluster).await;
+    node.append("recovered", chain(stream, 5).batches[4].clone()).await.unwrap();
 
-    create(&node, "voided", 4).await;
-    let (void, _) = last(&cluster, &node, "voided", "0/log/").await;
-    let (void_record, _) = last(&cluster, &node, "voided", "ends/").await;
-
-    let stream = create(&node, "stray", 3).await;
-    sleep(UNTIL_SETTLED).await;
-    let (mut slow, wait_put_per_call) = (cluster.environment(), 2 * LOOK_INTERVAL);
-    slow.store =
-        Arc::new(ThrottledStore::new(slow.store, ThrottleConfig { wait_put_per_call, ..Default::default() }));
-    let slow = Node::start(Role::Query, "http://slow".into(), slow, settings()).await.unwrap();
-    let dropping = tokio::spawn(async move { slow.drop_tree("half-dropped", None).await });
-    let copy = crash_once(&cluster, "catalog/half-dropped", "Dropping").await;
-    dropping.await.unwrap().unwrap();
-    for batch in &chain(stream, 5).batches[3..] {
-        sleep(UNTIL_SETTLED).await;
-        node.append("stray", batch.clone()).await.unwrap();
+    let cluster = cluster.after_a_crash().await;
+    let (store, key) = (cluster.environment().store, |copy, slot: &str| format!("log-{copy}/{slot}").into());
+    store.rename(&key('a', &third), &key('c', &third)).await.unwrap();
+    for key in [manifest.into(), key('b', &single), key('a', &lost), key('b', &lost)] {
+        store.delete(&key).await.unwrap();
     }
-    let (stray, bytes) = last(&cluster, &node, "stray", "0/log/").await;
-
-    let store = copy.environment().store;
-    store.put(&stray.into(), bytes.into()).await.unwrap();
-    store.put(&record.into(), earlier.into()).await.unwrap();
-    let lost = copy.keys().await.into_iter().take_while(|key| *key < void).last().unwrap();
-    for key in [lost, void_record] {
-        store.delete(&key.into()).await.unwrap();
+    for tree in ["rebuilt", "recovered"] {
+        println!("{:?}", recover(cluster.environment(), tree, false).await.unwrap());
     }
-    let repair = VerifyOptions { repair: true, ..VerifyOptions::default() };
-    println!("{:?}", verify(copy.environment(), "voided", repair).await.unwrap().repairs);
-    copy.write_files("v7-accidents").await;
+    cluster.write_files("v8-accidents").await;
 }
 
 async fn create(node: &Node, tree: &str, nodes: usize) -> NodeId {
@@ -137,20 +128,9 @@ async fn create(node: &Node, tree: &str, nodes: usize) -> NodeId {
     stream
 }
 
-/// The last object in a folder of the tree's.
-async fn last(cluster: &Cluster, node: &Node, tree: &str, folder: &str) -> (String, Bytes) {
-    let folder = format!("trees/{:016x}/{folder}", node.incarnation(tree).await.unwrap());
-    cluster.objects().await.into_iter().rfind(|(key, _)| key.starts_with(&folder)).unwrap()
-}
-
-async fn crash_once(cluster: &Cluster, key: &str, shows: &str) -> Cluster {
-    for _ in 0..1000 {
-        let copy = cluster.after_a_crash().await;
-        let object = copy.environment().store.get(&key.into()).await.unwrap().bytes().await.unwrap();
-        if inspect(object).unwrap().contains(shows) {
-            return copy;
-        }
-        sleep(LOOK_INTERVAL).await;
-    }
-    panic!("{key} never shows {shows}");
+/// The log and the number of the slot that was written last.
+async fn last_slot(cluster: &Cluster) -> String {
+    let listed: Vec<_> = cluster.environment().store.list(Some(&"log-a".into())).try_collect().await.unwrap();
+    let last = listed.into_iter().max_by_key(|object| object.last_modified).unwrap();
+    last.location.as_ref()["log-a/".len()..].to_owned()
 }

@@ -1,4 +1,4 @@
-//! The buckets of formats 4 to 7 hold the same tree, with named streams, several epochs in each log, keys that lie
+//! The buckets of formats 4 to 8 hold the same tree, with named streams, several epochs in each log, keys that lie
 //! apart, an archive, the levels and a backup.
 
 use std::sync::Arc;
@@ -46,7 +46,7 @@ const V6: Fixture = Fixture {
     tokens: &[(100, "s7O66-eLlyNrBAQJhYsyzw67dweCqRIjwkGo")],
 };
 
-/// It was restored once, and has had six owners. [`crate::write`] tells its history.
+/// It was restored once, and has had six owners.
 const V7: Fixture = Fixture {
     bucket: "v7",
     copys_seed: 32000,
@@ -61,6 +61,23 @@ const V7: Fixture = Fixture {
         (201, "sjbfA3oTCn4GUAQTFAQUAxQHmoebHo-iR-8EBJDXDzA"),
     ],
 };
+
+/// The same history, which [`crate::write`] tells, in the nodes' logs.
+const V8: Fixture = Fixture {
+    bucket: "v8",
+    copys_seed: 52000,
+    streams: [7638104959544704797, 7656119358054186781, 7602076162525740829],
+    tokens: &[
+        (75, "soeSvlfW5yOAlBAIAKSqik-KQkICr3DjF-m0q"),
+        (100, "soeSvlfW5yOAlBAIANjaik-KQkICr3DihNqDZ"),
+        (125, "soeSvlfW5yOAlBAUAQ0Pn9LiasYHMrlWTmhFm"),
+        (160, "soeSvlfW5yOAlBAUAVVaLuoyKqrXxrRAMIJTE"),
+        (180, "soeSvlfW5yOAlBAUAYGGk-Z3G3vyJ7aEBxhExtg"),
+        (185, "soeSvlfW5yOAlBAUAY2Ok-Z3G3vyJ7aEB5fSszg"),
+        (201, "soeSvlfW5yOAlBAUAbGzRzuLN65Stk3iGYQqj"),
+    ],
+};
+
 /// Format 7 gave these after [`PAGED_AFTER`] batches, in the middle of an unmerged log.
 const V7_CURSOR: &str = "cjbfA3oTCn4GUAQAEsQEFAK8Bxb6HyKD__98Ot9_ev7Tk8L_iAaMKc6o";
 const V7_PARTS: &[&str] = &[
@@ -146,7 +163,7 @@ fn since(token: &str) -> SearchQuery {
 macro_rules! test_each_format {
     ($($test:ident),*) => {$(
         mod $test {
-            test_each_format!($test: v4 V4, v5 V5, v6 V6, v7 V7);
+            test_each_format!($test: v4 V4, v5 V5, v6 V6, v7 V7, v8 V8);
         }
     )*};
     ($test:ident: $($name:ident $fixture:ident),*) => {$(
@@ -186,8 +203,8 @@ async fn every_kind_of_object_is_there_and_can_be_inspected(fixture: &Fixture) {
         ("/data/", "file of rows"),
         ("/data/", " of keys)"),
         ("/data/", "excerpt of"),
-        ("/log/", "Fence"),
-        ("/log/", "Commit"),
+        ("/log/", if fixture.bucket < "v8" { "Fence" } else { "Receipt" }),
+        (if fixture.bucket < "v8" { "/log/" } else { "log-a/" }, "Commit"),
         ("/levels/data/", ""),
         ("/streams/", ""),
         ("/snapshot", "a backup of"),
