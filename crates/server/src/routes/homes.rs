@@ -26,6 +26,8 @@ use crate::transport::peers::HttpPeers;
 pub const PEER_PATH_ROUTE: &str = "/v1/peer/path/{tree}";
 /// How often a node that waits for a home looks whether that is still a member.
 const GLANCE: Duration = Duration::from_millis(100);
+/// A home that is shutting down finishes its replies, which may pause for so long.
+const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 /// A home that could not be reached is left alone for so long.
 const SHUNNED_FOR: Duration = Duration::from_secs(30);
 
@@ -64,15 +66,20 @@ impl Relay {
             serde_json::to_vec(&Question { address, sender, leaf, held: held.into(), format }).ok()?;
         let route = format!("{}?{}", PEER_PATH_ROUTE.replace("{tree}", call.tree().ok()?), call.query());
         let home = Home { node: node.clone(), url: home, address };
-        let asked =
-            timeout(2 * PATIENCE, home.unless_gone(self.peers.stream(&home.url, &route, question.into())));
+        let asked = timeout(
+            2 * PATIENCE,
+            home.unless_gone(GLANCE, self.peers.stream(&home.url, &route, question.into())),
+        );
         let Ok(Ok(Some((reply, file)))) = asked.await else {
             self.shunned.lock().insert(home.url, Instant::now());
             return None;
         };
         let next_frame = async |(mut body, home, file): (Body, Home, _)| {
-            let frame =
-                home.unless_gone(body.frame()).await?.transpose().map_err(|error| body_error(&error))?;
+            let frame = home
+                .unless_gone(LONGEST_PAUSE, body.frame())
+                .await?
+                .transpose()
+                .map_err(|error| body_error(&error))?;
             Result::<_>::Ok(frame.map(|frame| (frame, (body, home, file))))
         };
         (reply.status() == StatusCode::OK)
@@ -87,12 +94,13 @@ struct Home {
 }
 
 impl Home {
-    /// Fails if the home is silent and no longer serves.
-    async fn unless_gone<T>(&self, next: impl Future<Output = T>) -> Result<T> {
-        let mut next = pin!(next);
+    /// Fails if the home has been `silent` for so long, and no longer serves.
+    async fn unless_gone<T>(&self, silent: Duration, next: impl Future<Output = T>) -> Result<T> {
+        let (mut next, began) = (pin!(next), Instant::now());
         loop {
             match timeout(GLANCE, &mut next).await {
                 Ok(next) => return Ok(next),
+                Err(_) if began.elapsed() < silent => {}
                 Err(_) if self.node.address_of(&self.url) == Some(self.address) => {}
                 Err(_) => return Err(Error::unavailable(format!("the node at {} has gone", self.url))),
             }
