@@ -1,0 +1,40 @@
+# One pool and one fair queue for all queries
+
+## The problem
+Each overload bug had been given a budget of its own. Queries had 6 lanes, 15 budgets, two turns for large answers, turns on a slow link, a queue for replies and one for compiling
+patterns, in five kinds of waiting list. Only the lanes knew about callers. The budgets were fixed slices, so any one load left most of the memory idle: a lone scan of logs
+could decode 61 MB at once out of 980, and so used little more than one core.
+
+## Options
+Only the last was built.
+
+| option | why not, or why |
+|---|---|
+| One semaphore, taken once for the whole query | A query's cost is unknown when it arrives, and its worst case is a 64 MiB node |
+| One semaphore, taken step by step | Queries that hold what they have read, and wait to encode it, deadlock |
+| One waiting list, with a higher watermark for each later stage | No deadlock. But a slow export or a regular expression holds its bytes for minutes, and busy readers keep the pool above the watermark for new queries |
+| **One pool, with a waiting list for each class and stage. Each may hold a share of what the others leave** | It is the rule by which a switch shares its buffer among ports. A lone load gets a third or half of the pool, and several leave some free. An empty list grants any request, and stages are taken in order, so nothing deadlocks |
+
+So there is one type, one pool and one rule, but not one waiting list. The turns at the sockets and for compiling patterns use the same type. The hope that this would
+delete much code was wrong: LINES. What went is the number of mechanisms and of tuned percentages. The door for appends and `ingest/room` still have their own code.
+
+The pool is 26% of a query node's engine, where the budgets summed to 35%. Since one load can now fill it, the old sum would have raised the peak.
+
+## What failed
+- **The first queue cost the main job a third of its rate:** 416 and 394 queries a second against 605 and 637, with a p99 of 0.81 and 1.10 s against 0.62 and 0.61. No test saw it. To find the
+  caller that holds the least, it looked at every waiter under its lock, three times for each 256 KiB sent. Waiters are now sorted by origin, and the search ends at an origin's first caller that holds nothing.
+- A question's private cache of ancestors was first counted as spare memory. On a node of 1 MiB it then got none, and a search took 13,179 requests in place of under 1,600.
+
+RESULTS
+
+## Large unions
+A union holds its pieces until its client has read them, so two of the largest kept out a third. More memory would only have moved that to the fourth. Now a union that is asked for its memory
+keeps 16 bytes of each piece, its last node and depths, and resolves it again when it is sent. Nothing changes while nobody waits. On a node of 64 MiB the largest answer is more than the queue's share, so there
+a second one still waits.
+
+## Memory under overload
+128 clients flooded a node of 256 MiB with one sort of call at a time, for 4 s. No sort took it past 190 MiB, but the mix took it to 275, with the old budgets and with the pool alike. Caches and pool
+explain 167. The program's own pages are 40, and the node had about 600 connections; the rest was not traced. The quarter of `--memory` that was meant to cover all that is too little on a small node. So 128 MiB of overhead now come out of the
+caches' part, up to 60% of it.
+
+MEMORY
