@@ -111,10 +111,7 @@ impl Judge<'_> {
             in_scope().for_each(|id| self.sighting(line, id, line.start, !lacks(id, &seen)));
             // These are proven by the reply itself.
             let top = if let Question::Export { under } = question { *under } else { None };
-            // A known issue: the snapshot of a node's children may be older than that node.
-            let subjects =
-                if matches!(question, Question::Children { .. }) { Vec::new() } else { question.subjects() };
-            let due = self.closure(line, ids.iter().copied().chain(subjects));
+            let due = self.closure(line, ids.iter().copied().chain(question.subjects()));
             let missing = Vec::from_iter(
                 in_scope()
                     .filter(|&id| (is_union || due.contains(&id) || Some(id) == top) && lacks(id, &seen)),

@@ -11,7 +11,7 @@ use futures::future::{BoxFuture, RemoteHandle, join_all, poll_immediate};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use itertools::Itertools;
-use rootline_protocol::{Code, Keys, NodeId, Result};
+use rootline_protocol::{Code, Error, Keys, NodeId, Result};
 
 use super::Queries;
 use super::allowance::Allowance;
@@ -49,10 +49,13 @@ pub async fn find_for(tree: &Tree, id: NodeId, selector: Option<&Selector>, trac
         None => tree.head_with(id, with, trace).await?,
         head => head,
     };
-    let head =
-        head.ok_or_else(|| Code::UnknownNode.error(format!("the tree {} has no node {id}", tree.name)))?;
+    let head = head.ok_or_else(|| unknown_node(tree, id))?;
     let depth = head.topology.depth(id).ok_or_else(|| broken_links(id))?;
     Ok(Found { link: Link { depth, id }, head })
+}
+
+pub fn unknown_node(tree: &Tree, id: NodeId) -> Error {
+    Code::UnknownNode.error(format!("the tree {} has no node {id}", tree.name))
 }
 
 fn wants_any_keys(selector: Option<&Selector>) -> bool {

@@ -93,6 +93,34 @@ fn a_snapshot_leaves_out_a_child_whose_parent_came_after_its_log_was_read() {
 }
 
 #[test]
+fn a_parent_that_comes_during_a_call_is_not_shown_without_the_child_of_its_batch() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pens = [Pen::open(&tree, "ingest-0").await, Pen::open(&tree, "ingest-0").await];
+        pens.sort_by_key(|pen| pen.stream);
+        let [lower, upper] = &mut pens;
+        tokio::join!(biased; lower.write(1), upper.write(1));
+        fall_silent(&cluster).await;
+        cluster.restart("query-0").await;
+
+        // Its id lies inside a file's range, so the look for it starts with that file.
+        let (parent, late) =
+            (lower.leaf() + 1, hold(&world, "query-0", |request| request.reads(Object::Data)));
+        let query = ChildrenQuery { filter: EventFilter::default(), limit: 10, cursor: None };
+        let ask = move |node: Node| async move { node.children("main", parent, query).await };
+        let append = async {
+            wait(1.0).await;
+            lower.write(2).await;
+            late.release();
+        };
+        match tokio::join!(biased; cluster.call("query-0", ask), append).0 {
+            Ok(page) => assert_eq!(page.rows.ids, [parent + 1]),
+            Err(error) => assert_eq!(error.code, Code::UnknownNode),
+        }
+    });
+}
+
+#[test]
 fn an_excluded_text_and_further_conditions_hold_in_blocks_and_in_the_levels() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;

@@ -20,9 +20,9 @@ use super::token::{CHILDREN, Token};
 use crate::base::Trace;
 use crate::catalog::{Cut, Tree};
 use crate::format::rows::Children;
-use crate::lsm::{Region, View};
+use crate::lsm::{FileBlocks, Region, View};
 use crate::query::Queries;
-use crate::query::resolve::find;
+use crate::query::resolve::{find, unknown_node};
 use crate::query::select::Selector;
 
 const ROWS_AT_ONCE: usize = 1024;
@@ -85,7 +85,15 @@ pub async fn children(
         let mut neighbours = vec![parent];
         neighbours.extend(partition.has_at_hand(parent + 1).await?.then_some(parent + 1));
         let (blocks, _) = partition.blocks_around(&neighbours, from, &slots).await?;
-        least.read(stream::iter(blocks).map(Ok).boxed()).await
+        // It was sought beside the snapshot, and may have come later.
+        let is_in_snapshot = async {
+            let (own, _) = partition.blocks_around(&[parent], parent, &slots).await?;
+            let mut heads = try_join_all(own.into_iter().map(FileBlocks::heads)).await?.into_iter().flatten();
+            // guard parent-in-the-snapshot: `query.cursor.is_some()` -> `true`
+            let is_known = query.cursor.is_some() || heads.any(|block| block.only(&[parent]).is_some());
+            is_known.then_some(()).ok_or_else(|| unknown_node(&tree, parent))
+        };
+        tokio::try_join!(biased; is_in_snapshot, least.read(stream::iter(blocks).map(Ok).boxed()))
     };
     let without_rows = async {
         let up_to = up_to.clone().await?;
