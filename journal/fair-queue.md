@@ -16,7 +16,7 @@ Only the last was built.
 | **One pool, with a waiting list for each class and stage. Each may hold a share of what the others leave** | It is the rule by which a switch shares its buffer among ports. A lone load gets a third or half of the pool, and several leave some free. An empty list grants any request, and stages are taken in order, so nothing deadlocks |
 
 So there is one type, one pool and one rule, but not one waiting list. The turns at the sockets and for compiling patterns use the same type. The hope that this would
-delete much code was wrong: LINES. What went is the number of mechanisms and of tuned percentages. The door for appends and `ingest/room` still have their own code.
+delete much code was wrong: these files had 1,242 lines without their tests, and have 1,355, of which 90 are the cure for large unions. What went is the number of mechanisms and of tuned percentages. The door for appends and `ingest/room` still have their own code.
 
 The pool is 26% of a query node's engine, where the budgets summed to 35%. Since one load can now fill it, the old sum would have raised the peak.
 
@@ -24,8 +24,6 @@ The pool is 26% of a query node's engine, where the budgets summed to 35%. Since
 - **The first queue cost the main job a third of its rate:** 416 and 394 queries a second against 605 and 637, with a p99 of 0.81 and 1.10 s against 0.62 and 0.61. No test saw it. To find the
   caller that holds the least, it looked at every waiter under its lock, three times for each 256 KiB sent. Waiters are now sorted by origin, and the search ends at an origin's first caller that holds nothing.
 - A question's private cache of ancestors was first counted as spare memory. On a node of 1 MiB it then got none, and a search took 13,179 requests in place of under 1,600.
-
-RESULTS
 
 ## Large unions
 A union holds its pieces until its client has read them, so two of the largest kept out a third. More memory would only have moved that to the fourth. Now a union that is asked for its memory
@@ -36,5 +34,3 @@ a second one still waits.
 128 clients flooded a node of 256 MiB with one sort of call at a time, for 4 s. No sort took it past 190 MiB, but the mix took it to 275, with the old budgets and with the pool alike. Caches and pool
 explain 167. The program's own pages are 40, and the node had about 600 connections; the rest was not traced. The quarter of `--memory` that was meant to cover all that is too little on a small node. So 128 MiB of overhead now come out of the
 caches' part, up to 60% of it.
-
-MEMORY
