@@ -13,6 +13,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Levels against windows and cells](levels-against-windows.md)
 - [The write path: one merge, and a copy only where it shortens a path](write-path.md)
 - [Pull against push, in the lowest level](pull-against-push.md)
+- [An exchange, so that all compact nodes share a window](exchange.md)
 - [Errands: spreading one tree's packing](errands.md)
 - [Sharing the levels among uneven machines](sharing-the-levels.md)
 - [Jobs count decoded bytes](jobs-count-decoded-bytes.md)
@@ -36,6 +37,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Compaction: tiered against levelled](compaction.md)
 - [A tree that ages](ageing.md)
 - [Light and idle trees](many-trees.md)
+- [Many machines, from 0.2.0 to 0.7.0](scale-to-0.7.0.md)
 - [Names that never come back, and one gate for deletes](names-and-deletes.md)
 
 ## Path queries

@@ -70,3 +70,37 @@ nobody appends to waits as long. That slows the queries for its newest nodes, an
 
 The outbox looked at its news once a second, so the first merge of every tree came a second late, which only a story about the sizes of reads noticed. It now wakes when news is due.
 Of the stories that then failed, four did so in one seed of 24 and one in one of 8. Any change in the order of requests picks new ones among such stories.
+
+## On the shared log
+
+Commits no longer grow with the trees, so the bill of many trees became compaction's. A keeper read each piece of a light log, up to 14 a second for each tree, and an owner reread each manifest every second.
+
+| option for a light log | requests for a merge of 500 pieces, in reads' worth (a write is 12.5) | |
+|---|---|---|
+| the keeper reads the pieces | about 570, and 400 more for its visit and the levels | as it was |
+| the keeper reads whole slots for all its trees | few, but every compact node reads every byte of every log | not built |
+| one file and one manifest for many trees | few, but a drop must rewrite other trees' files, and the format changes | not built |
+| **the owner merges from memory** | about 70. The keeper hears of every eighth | chosen |
+
+Memory bounds the wait. For the fewest merges in a given memory, a log's period must go with one over the root of its rate, which merging by bytes times age gives. An owner of up to 16 logs still merges early and
+tells of every run, since few trees are cheap anyway.
+
+`bill --nodes 3 --writers 2000 --batch-nodes 25 --batch-interval 1000`, with a slot every 70 ms. One tree cost $1,750 a month, of which commits were $1,600.
+
+| 1,000 uneven trees | a month | over one tree |
+|---|---|---|
+| owners merge, after a minute at most | $4,593 | 2.6 |
+| after two minutes | $3,419 | 1.95 |
+
+With processes, from `bench --phases fleet --rate 500k --writers 3000 --ingest 3 --compact 3`. These are single runs on a machine with a load of about 100. By then descriptors were renewed half as often,
+and the log had changed too.
+
+| | reads/s | writes/s | a month | acknowledgement p50 / p99, ms | cores of ingest / compact nodes |
+|---|---|---|---|---|---|
+| 1 tree, 40 s | 1,244 | 172 | $3,523 | 144 / 284 | 3.6 / 0.3 |
+| 1,000 trees, of which 103 ended, 240 s | 2,731 | 318 | $7,095 | 148 / 299 | 3.6 / 0.4 |
+
+That is 2.01 times, and flatters the fleet a little: in six minutes its lightest trees had not yet had a run merge or a job in the levels.
+The script with 100 trees counts 4.4 requests for an append in place of 22, but it ends before their first merge.
+
+**A restart is still not free.** The sweep costs the same whatever the number of trees, but it visits them all. It is also what finds late writes and deleted levels, so a list of the trees in work cannot replace it.

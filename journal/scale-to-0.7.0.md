@@ -227,7 +227,7 @@ one core, and so looked busier than it was. A partition takes about 1M nodes/s, 
 
 ## Overload
 
-![Nodes taken against load offered](../docs/images/overload.png)
+![Nodes taken against load offered](overload/overload.png)
 
 Three ingest machines of 2 cores were offered 1, 2, 5 and 10 times a load that they just take, for 35 s, by [`bench --phases surge`](../docs/benchmark.md).
 `journal/overload/draw.py` has the commands and draws the figure.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/images/overload.png from curve.csv. Needs matplotlib.
+"""Draws overload.png from curve.csv. Needs matplotlib.
 
 Each row is one run, in millions of nodes a second, with `surge_nodes_per_s` added over the generators:
 
@@ -28,4 +28,4 @@ for plot, (more, title) in zip(plots, TITLES.items(), strict=True):
     plot.set(title=title, xlabel="load offered, times the first", xticks=times, ylim=(0, None))
 plots[0].set_ylabel("million nodes/s taken")
 plots[0].legend(loc="lower right")
-figure.savefig(HERE.parent.parent / "docs/images/overload.png", dpi=110)
+figure.savefig(HERE / "overload.png", dpi=110)
