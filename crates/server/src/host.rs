@@ -8,6 +8,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rootline_engine::{Environment, Host, Peers, Rank};
+use rootline_protocol::Role;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -45,10 +46,12 @@ const LEAST_FOR_HUGE_PAGES: u64 = 2 << 30;
 static MOST_CORES: OnceLock<usize> = OnceLock::new();
 
 /// Keeps the allocator's overhead in proportion to the budget. Call it before any thread starts.
-pub fn fit_into(memory: u64) {
+///
+/// A query node fills its caches while clients wait, and with huge pages it would touch far more new memory than they need.
+pub fn fit_into(memory: u64, role: Role) {
     MOST_CORES.get_or_init(|| (memory / MEMORY_PER_CORE).max(2) as usize);
-    #[cfg(target_os = "linux")]
-    if memory < LEAST_FOR_HUGE_PAGES {
+    if memory < LEAST_FOR_HUGE_PAGES || role == Role::Query {
+        #[cfg(target_os = "linux")]
         let _ = rustix::thread::disable_transparent_huge_pages(true);
     }
 }

@@ -140,7 +140,7 @@ impl Args {
         if self.role == Role::Query {
             let _ = rustix::process::nice(8);
         }
-        host::fit_into(self.memory());
+        host::fit_into(self.memory(), self.role);
         let wanted = std::env::var("TOKIO_WORKER_THREADS").ok().and_then(|threads| threads.parse().ok());
         runtime.worker_threads(
             wanted.map_or(host::cores(), |threads: NonZero<usize>| threads.get().min(host::most_cores())),
