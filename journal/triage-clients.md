@@ -40,7 +40,7 @@ two bounds meet. `newest` is only checked to be a member, since it depends on th
 
 ## What the timings showed
 
-The [figures](../docs/performance.md#questions-across-the-tree) put the interfaces within noise of each other, as they should be, except for Python's 10,000 groups, which went
+The [figures](performance-0.7.0.md#questions-across-the-tree) put the interfaces within noise of each other, as they should be, except for Python's 10,000 groups, which went
 through a generic constructor; they are now built directly, and that was not timed again.
 
 The guess was that the export would be bound by Parquet encoding. Python, which encodes nothing, took the same 12 s: the query nodes, at low priority on a full machine, were the limit.
