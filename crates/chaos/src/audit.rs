@@ -161,7 +161,7 @@ impl Operator {
 
     pub async fn expect_success(&self, command: &[&str], bucket: &Bucket) -> anyhow::Result<bool> {
         let (held, said) = match self.tool(command, bucket, TOOL_TIME).await? {
-            Some((status, said)) => (status.success(), said),
+            Some((status, said)) => (status.success() && said.lines().all(is_harmless), said),
             None => (false, "it does not end".into()),
         };
         self.report(held, format!("{}: {said}", command[0]));
@@ -186,4 +186,9 @@ impl Operator {
     pub fn report(&self, held: bool, what: String) {
         self.recorder.record(&Entry::Audit { at: self.recorder.now(), held, what });
     }
+}
+
+/// A repair may write only a slot's copy or a part of the levels again.
+fn is_harmless(line: &str) -> bool {
+    !line.starts_with("repair: ") || line.contains("log-") || line.contains("level")
 }
