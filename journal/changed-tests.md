@@ -309,5 +309,3 @@ the seven stories that call `commits()`, `a_slot_that_a_stalled_owner_writes_aga
 
 The tester also changed tests itself, and nobody else has checked that. It added to `rootline chaos` and [deleted the recorder](one-fault-checker.md), whose losses are listed there.
 The first run of `chaos` in `scripts/test` now leaves exactly two checks untried, both new and timed.
-Its check `no-crashes` is **looser** in one case: a node that starts while a gateway answers its store's requests with a 4xx may refuse that store and exit with 1, as it does for a missing bucket.
-A slow machine made a restart fall into such a fault. The recorder had excused every exit of a node that had not served yet. Two doctored records show that a 502, or a later exit, still fails.

@@ -37,11 +37,6 @@ pub enum Entry {
         what: String,
         status: Option<i32>,
     },
-    /// A node that was starting has found its store unusable, and has ended with status 1.
-    RefusedStore {
-        at: Micros,
-        what: String,
-    },
     /// The store has lost what was written in this time.
     WentBack(Range<Micros>),
     /// The greedy callers have begun.

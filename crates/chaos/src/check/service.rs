@@ -1,7 +1,6 @@
 //! The promises that are about time, memory and processes, and not about any tree.
 
 use super::promises::{Findings, Promise, seconds};
-use crate::faults::Effect;
 use crate::history::{Entry, Fault, Harm, Micros, Problem, Refusal, SECOND};
 
 const REFUSAL_TIME: Micros = 2 * SECOND;
@@ -20,13 +19,6 @@ pub fn check(history: &[Entry], faults: &[&Fault], findings: &mut Findings) {
             Entry::Crashed { at, what, status } => {
                 let has_cause = *status == Some(1) && faults.iter().any(|fault| may_stop_nodes(fault, *at));
                 require(Promise::NoCrashes, has_cause, &|| format!("at {:.3} s, {what}", seconds(*at)));
-            }
-            Entry::RefusedStore { at, what } => {
-                require(
-                    Promise::NoCrashes,
-                    faults.iter().any(|fault| denies_the_bucket(fault, *at)),
-                    &|| what.clone(),
-                );
             }
             Entry::GaveUp { what, .. } => require(Promise::Resumes, false, &|| what.clone()),
             Entry::Audit { held, what, .. } => require(Promise::Sound, *held, &|| what.clone()),
@@ -68,13 +60,6 @@ fn may_stop_nodes(fault: &Fault, at: Micros) -> bool {
         ref other => matches!(other, Harm::RollBack(_)),
     };
     is_loss && (fault.start..fault.end + LOSS_ECHO).contains(&at)
-}
-
-/// A starting node takes a gateway's 4xx for a wrong bucket or wrong credentials, and ends rather than wait.
-fn denies_the_bucket(fault: &Fault, at: Micros) -> bool {
-    let Harm::Links { rules, .. } = &fault.harm else { return false };
-    rules.iter().any(|rule| matches!(rule.effect, Effect::Page(400..500)))
-        && (fault.start..fault.end + SECOND).contains(&at)
 }
 
 /// Any 429, with its call and the time that it took.

@@ -26,7 +26,7 @@ use crate::audit::Operator;
 use crate::bucket::Objects;
 use crate::history::{Entry, Fault, Harm, Recorder, SECOND, Victim};
 use crate::http::plain_client;
-pub use links::{Effect, Rule};
+pub use links::Rule;
 pub use losses::Loss;
 pub use network::Network;
 pub use plan::Family;
@@ -279,22 +279,8 @@ impl Injector {
         if self.cluster.lock().is_running(index) {
             return Ok(());
         }
-        let status = self.exit_status(index);
-        match self.refusal_of_store(index).filter(|_| status == Some(1)) {
-            Some(refusal) => self.recorder.record(&refusal),
-            None => self.report(index, "ended by itself", status),
-        }
+        self.report(index, "ended by itself", self.exit_status(index));
         self.respawn(index)
-    }
-
-    /// Its time is that of the log's last line, since another fault may have kept the end from being noticed.
-    fn refusal_of_store(&self, index: usize) -> Option<Entry> {
-        let path = self.cluster.lock().log(index);
-        let (log, age) =
-            (std::fs::read_to_string(&path).ok()?, path.metadata().ok()?.modified().ok()?.elapsed().ok()?);
-        let life = log.rsplit("listening on").next().filter(|life| !life.contains("serving role="))?;
-        let what = life.lines().find(|line| line.starts_with("error: cannot use this object store"))?.into();
-        Some(Entry::RefusedStore { at: self.recorder.now().saturating_sub(age.as_micros() as u64), what })
     }
 
     fn respawn(&self, index: usize) -> anyhow::Result<()> {

@@ -261,8 +261,6 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (OnceSeen, "a lost node stays in a cache", |s| {
         s.go_back().wait(10 * SECOND).call(path(114), whole(100..115)).call(path(114), unknown_node())
     }),
-    (NoCrashes, "an outage ends a start", |s| s.start_behind_gateway(502, SECOND)),
-    (NoCrashes, "a sound store is refused", |s| s.start_behind_gateway(404, 10 * SECOND)),
     (Resumes, "never answers", |s| s.note(Entry::GaveUp { at: 1, what: "append".into() })),
     (NoCrashes, "panic", |s| s.note(Entry::Crashed { at: 1, what: "ingest".into(), status: Some(1) })),
 ];

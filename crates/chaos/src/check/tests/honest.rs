@@ -190,8 +190,3 @@ fn counts_and_outcomes_past_the_limit_are_refused() {
     allowed(|s| across::too_large(s, 30_000, false, 4));
     allowed(|s| across::too_large(s, 30_000, true, 4));
 }
-
-#[test]
-fn a_node_need_not_start_while_its_bucket_is_denied() {
-    allowed(|s| s.start_behind_gateway(404, SECOND));
-}

@@ -97,15 +97,6 @@ impl Story {
         self.note(Entry::Crashed { at: self.now, what: "ingest".into(), status: Some(status) })
     }
 
-    /// A node refuses its store, so long after a gateway has begun to answer with this status.
-    pub fn start_behind_gateway(&mut self, status: u16, time: Micros) -> &mut Self {
-        let rules = serde_json::json!([
-            {"from": "nodes", "to": "store", "requests": "all", "percent": 100, "effect": {"page": status}}
-        ]);
-        self.fault(Harm::Links { name: "pages".into(), rules: serde_json::from_value(rules).unwrap() });
-        self.note(Entry::RefusedStore { at: self.now + time, what: "no bucket".into() })
-    }
-
     /// A greedy caller is refused after this time.
     pub fn shed(&mut self, time: Micros, retry_after_header: bool) -> &mut Self {
         let problem =
