@@ -52,6 +52,7 @@ About half of what an exchange writes is parcels. So twelve small nodes built ab
 
 The nodes were far from full while the lag rose. A trace showed shares of 0.6 s of CPU that took 2.2 s, in three waves, and reads that came at an even 100 MB/s. Four things then changed together: three tasks on a node
 in place of two, at most as many shares, twice the memory for reads in flight, and an even part of the shares for each node, where the last to look had taken all that were left.
+**They have not been timed.** On a busy machine the levels' threads get too little CPU for a lag to mean anything.
 
 ## What is left
 

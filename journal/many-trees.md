@@ -99,8 +99,12 @@ and the log had changed too.
 |---|---|---|---|---|---|
 | 1 tree, 40 s | 1,244 | 172 | $3,523 | 144 / 284 | 3.6 / 0.3 |
 | 1,000 trees, of which 103 ended, 240 s | 2,731 | 318 | $7,095 | 148 / 299 | 3.6 / 0.4 |
+| 1,000 trees on the shared log as it first was, 60 s. It took only 183,000 nodes/s | 11,048 | 208 | $15,106 | 47,000 / 63,000 | 1.9 / 1.6 |
 
 That is 2.01 times, and flatters the fleet a little: in six minutes its lightest trees had not yet had a run merge or a job in the levels.
 The script with 100 trees counts 4.4 requests for an append in place of 22, but it ends before their first merge.
+
+Commits are most of one tree's bill, so a longer `--commit-interval` makes the ratio worse: the fleet's extra $3.60 a tree stays. In a run with 333 trees, the keeper still merged about one light log in twenty,
+for 145 reads a second. I have not traced why.
 
 **A restart is still not free.** The sweep costs the same whatever the number of trees, but it visits them all. It is also what finds late writes and deleted levels, so a list of the trees in work cannot replace it.
