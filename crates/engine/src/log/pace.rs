@@ -17,10 +17,10 @@ const BUSY_SLOTS: u32 = 3;
 const FAST_WRITE: Duration = Duration::from_millis(15);
 /// After n waits in a row that gathered nothing, 2^n - 2 slots do not wait. A new log starts with a few.
 const FRUITLESS_WAITS: RangeInclusive<u32> = 4..=6;
-/// Unacknowledged slots. Beyond the least, as many are sent as were acknowledged `LATELY`. So a slow store gets more side by
-/// side, and a narrow link no more than it carries in that time.
+/// Unacknowledged slots. Beyond the least, twice as many are sent as were acknowledged `LATELY`. So a slow store gets more side by
+/// side, and a narrow link no more than it carries in a few seconds.
 const WINDOW: RangeInclusive<usize> = 4..=64;
-const LATELY: Duration = Duration::from_secs(3);
+const LATELY: Duration = Duration::from_secs(2);
 /// After this long without an acknowledgement the link may have narrowed, and the window begins anew.
 const STALL: Duration = Duration::from_secs(1);
 
@@ -79,7 +79,7 @@ impl Pace {
             }
             None => Duration::ZERO,
         };
-        let window = (WINDOW.start() + self.acknowledged.len()).min(*WINDOW.end());
+        let window = (WINDOW.start() + 2 * self.acknowledged.len()).min(*WINDOW.end());
         (self.in_flight.len() < window).then(|| last_cut + wait.max(LEAST_INTERVAL))
     }
 
