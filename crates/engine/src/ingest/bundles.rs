@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::base::Runtime;
+use crate::base::limits::STORE_DEADLINE;
 use crate::base::wire::{compress, decompress};
 use crate::cluster::{Membership, Reply, Request};
 use crate::format::roster::MemberId;
@@ -120,7 +121,8 @@ impl Bundles {
     async fn call(self: Arc<Self>, line: Line, waiting: Waiting) -> Option<()> {
         let ((bundle, askers), roster): ((_, Vec<_>), _) =
             (waiting.into_iter().unzip(), self.membership.roster());
-        let asked = self.membership.messenger.ask(roster.member(line.0)?, Request::Bundle(bundle), PATIENCE);
+        let patience = if line.1 { STORE_DEADLINE } else { PATIENCE };
+        let asked = self.membership.messenger.ask(roster.member(line.0)?, Request::Bundle(bundle), patience);
         let Ok(Reply::Bundle(replies)) = asked.await else {
             // Those that came meanwhile have waited too, so they fail with it.
             return self.take_waiting(line, false).map(drop);

@@ -128,7 +128,7 @@ async fn calls_and_reads_of_each(world: &Arc<World>, owners: usize) -> [f64; 2] 
     counts
 }
 
-/// Were each to ask all the others, it would make about 650 calls and 3,000 reads.
+/// Were each to read the last slots of all the others, that would be about 3,000 reads.
 #[test]
 fn an_owner_among_many_makes_few_calls_and_reads_for_parents() {
     stories(0..1, |world| async move {
