@@ -98,7 +98,7 @@ fn a_few_slow_keys_hold_few_appends_up() {
 fn a_store_that_is_slow_for_all_keys_still_takes_the_whole_load() {
     stories(0..2, |world| async move {
         let waits = waits_with(&world, SlowKeys { one_in: 1, salt: 0, delay: Duration::from_secs(1) }).await;
-        // A slot's write, and then the next slot's look for it.
-        assert!(waits[1] < 2500, "{waits:?}");
+        // A write and up to two reads. If slots queued, the waits would keep growing.
+        assert!(waits[1] < 5000.min(waits[0] * 5 / 4), "{waits:?}");
     });
 }

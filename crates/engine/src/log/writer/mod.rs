@@ -34,7 +34,7 @@ const BUSY_ENTRIES: usize = 48;
 const BUSY_BYTES: usize = 1 << 20;
 /// A slot that holds this part of the node's memory waits for no more, since appends would soon be refused.
 const MEMORY_IN_SLOTS: usize = 256;
-/// Appends are refused while a full slot has waited this long: they would outlast their clients' patience.
+/// Appends are refused while a full slot has waited this long behind others: they would outlast their clients' patience.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
 
 pub struct Writer {
@@ -87,6 +87,8 @@ struct Group {
 
 struct Sent {
     stage_began: Instant,
+    /// When it began to be gathered, if it is full.
+    full_since: Option<Instant>,
     acknowledged: oneshot::Sender<Acknowledged>,
     /// Once it is written twice.
     directory: Option<Directory>,
@@ -235,9 +237,10 @@ impl Writer {
     }
 
     pub fn is_congested(&self) -> bool {
-        let is_overdue =
-            |group: &Group| group.bytes >= self.full_bytes && group.began.elapsed() > LONGEST_QUEUE;
-        self.state.lock().waiting.front().is_some_and(is_overdue)
+        let state = self.state.lock();
+        let sent = state.sent.iter().skip(1).find_map(|sent| sent.full_since);
+        let waiting = state.waiting.front().filter(|group| group.bytes >= self.full_bytes);
+        sent.or(waiting.map(|group| group.began)).is_some_and(|began| began.elapsed() > LONGEST_QUEUE)
     }
 
     /// For its collector: the epochs that it has not been told to forget, and the first slot that its looks still need.
@@ -348,7 +351,7 @@ impl Writer {
 
     /// Cuts the first waiting slot, and returns its write.
     fn cut(self: &Arc<Self>, state: &mut State) -> BoxFuture<'static, Result<()>> {
-        let Group { began, waiting, pieces, marks, cut, acknowledged: (acknowledged, _), .. } =
+        let Group { bytes, began, waiting, pieces, marks, cut, acknowledged: (acknowledged, _), .. } =
             state.waiting.pop_front().expect("it waits");
         let (saved, reach, silence) =
             (state.commits.saved(), state.commits.mark().first, state.pace.note_cut(waiting));
@@ -356,7 +359,8 @@ impl Writer {
             Directory { place: self.id.at(state.commits.cut()), saved, reach, entries: Vec::new() };
         let marks = Arc::new(Marks { by_log: marks, are_kept: OnceCell::new() });
         let _or_nobody_waits = cut.0.send(Cut { saved, silence, marks });
-        let mut sent = Sent { stage_began: began, acknowledged, directory: None };
+        let full_since = (bytes >= self.full_bytes).then_some(began);
+        let mut sent = Sent { stage_began: began, full_since, acknowledged, directory: None };
         self.end_stage(&mut sent, "gather");
         state.sent.push_back(sent);
         self.clone().write(directory, pieces, silence).boxed()
