@@ -30,7 +30,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Reading untrusted Arrow](arrow-input.md)
 - [Who may acknowledge a batch](receipts-and-hints.md)
 - [Hand-overs: a batch waits for a parent that is not saved yet](hand-overs.md)
-- [The shared log: built, and not landed](shared-log-status.md)
+- [One log for each ingest node](shared-log.md)
 
 ## Compaction and age
 

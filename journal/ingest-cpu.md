@@ -108,3 +108,19 @@ In the keyed run the busiest machine was 7 to 16% idle. It seldom had to read a 
 
 Of 300 µs for a keyed batch on separate machines, ZSTD has 70, hyper and axum about 45, the scheduler 25, socket calls 20 and Arrow 18. Nothing else has over 10.
 Row pages pass through ZSTD four times or more, though their hashes are random, and packing their bits might save a tenth, by estimate, where there are keys. Beyond that it takes larger batches.
+
+## With the shared log: 2 µs a node is missed
+
+At 1.5M nodes/s on two owners, a keyed node of `search` costs 4.5 µs, against 4.3 to 4.8 in 0.7.0. Without keys both take 3.5, and keyed `hops` takes 3.6 against 4.0.
+These are the few runs that [ended](shared-log.md#against-070). The profile is flat: making blocks has a fifth, the log's merge a fifth, and the I/O threads the rest. ZSTD has 20% in all, and nothing else over 5%.
+
+I guessed that waking a thread for each append was the cost, since the model owner gained most by polling. So idle I/O threads slept until the next tick of 2 ms
+([the patch](rivals/coalesced-wakeups.patch)). One owner took 500,000 keyed nodes a second, and each pair ran side by side on a busy machine.
+
+| I/O threads | cores | with the tick |
+|---|---|---|
+| 32 | 1.88 | 1.79 |
+| 4 | 1.72 | 1.71 |
+| 2 | 1.59 | 1.57 |
+
+The p99 was worse in each pair, so it was not kept. Blocks and merges alone take 1.3 µs. So 2 µs needs clients that send finished blocks over one stream, which was not built.

@@ -19,9 +19,8 @@ These properties were set before the work began:
 ## The design
 
 ```
-logs/ID                     marks a log that still has slots to collect
 log-a/ID/N   log-b/ID/N     the two copies of the slot at place N, or fences
-log-c/ID/N                  decides a place whose two keys do not both hold the slot
+log-c/ID/N                  a copy in place of one that was slow or fenced, or the third fence
 trees/T/P/manifest          the partition's unmerged epochs: for each, its log, its anchor and its end
 trees/T/P/log/N             the receipt of the epoch that begins at piece N; and the slots of formats 1 to 7
 ```
@@ -30,12 +29,14 @@ A **slot** is a directory and one **piece** for each partition with work. A piec
 pieces are numbered as those were. So stamps, cuts, runs, ties and tokens are unchanged, and a backup can store a piece as an old slot.
 A log's id is its writer's member id and a serial number.
 
-**Commit** (`log/commits.rs` decides, `log/writer.rs` does the I/O). A slot is cut every 70 ms or when it is full, and eight may be in flight. It
-vouches for the slots that were saved when it was cut. Both keys are written with `If-None-Match`, and each request has its own nonce. Beside
-the write, once the slot before is saved, the writer looks for the last few slots. That set of places and nonces is a **mark**. An owner that gives out
-parents gives its mark with them, and the child's writer looks for that too, beside its own write. Until a slot that is younger than its epoch and its
+**Commit** (`log/commits.rs` and `log/pace.rs` decide, `log/writer/` does the I/O). A slot is cut every 140 ms, every 47 ms once it has 48 batches or 1 MiB, or when it is full. It
+vouches for the slots that were saved when it was cut. Two keys are written with `If-None-Match`, and each request has its own nonce. If the second takes 60 ms longer than the first, the third
+key is offered the slot, and any two save it. Beside the write, the writer looks for one copy of each of the last few slots. That set of places and nonces is a **mark**. An owner that gives out
+parents gives its mark with them, and the child's commit looks for that too, or asks that owner to. Until a slot that is younger than its epoch and its
 tree's banks has been saved, a piece also reads its manifest and its descriptor. So does one that follows 2 s of silence or was slow,
 since its log may have been fenced and the fences lost.
+
+Takeover, collection and recovery have changed since this was written: see [their own page](log-recovery.md).
 
 **Read** (`log/reader.rs`, `lsm/follow.rs`). A slot counts if two keys hold it, or if a later slot vouches for it. A reader that finds one copy waits briefly,
 and then writes the other. A partition's pieces lie in the slots from its epoch's **anchor** on, which is the place of the last merged piece or of the
@@ -66,17 +67,18 @@ does that while it lives, and a compact node afterwards. Fences stay.
 
 | model | states | each of these, if removed, gives a violation |
 |---|---|---|
-| one place with three keys, two judges and a lost object | 3,955 | the third key; the third fence; data beats a fence |
-| a writer with four slots, a rollback, and another node that checks its mark | 9,406,644 | a nonce for each request; the mark; the mark's reach |
+| one place whose writer takes any two of three keys, with two judges, a query and a lost object | 20,600 | the third key; the third fence; data beats a fence; a copy before the third is offered; probing the third key |
+| a writer with four slots and no limit on those in flight, a rollback, and another node that checks its mark | 11,801,397 | the look; a nonce for each request; the mark; reading the last saved slot; reading what had not landed before it; that slot having both copies |
 | a hand-over by fence or release, while the store or only the manifest goes back | 582 | waiting for the release; the seal; the second walk; the receipt; the look at a new epoch |
 
 They leave out collection by anchors, a rollback together with a lost object, and liveness.
-They also have four slots in flight, where the code has eight.
+The number of slots in flight is no longer part of the format, and the second model assumes none. Readers had inferred from a listed slot that all eight or more before it were saved. They
+now read that from its directory. `core_model.rs` still has the proposal's look, two keys and two slots in flight.
 
-## Measurements
+## The first measurements
 
 One 32-core machine, the stand-in store with S3's latencies, two ingest nodes, 20 s after 3M nodes of history. Each figure is from **one run**, of a version with four slots in flight
-that raced 40% of its writes against a copy. The second table has the present version.
+that raced 40% of its writes against a copy. The second table has the version that was merged.
 
 | workload | 0.7.0 | shared log | target |
 |---|---|---|---|
@@ -104,10 +106,108 @@ With eight slots in flight and 10% raced, on another such machine, at 1.5M nodes
 
 So `relay` keeps its rate here. The likely cause is the wider window, since four slots carried about what it had reached, but the two tables' runs differ in more than that.
 
-The miss in `search` stays, and smaller slots do not cure it. What is left is probably the order: a slot waits for the slower copy of every slot before it, and its look begins only
-when the one before is saved. The closer the slots, the more often that look adds a round. That is a guess, to be tested first by timing those stages.
+Smaller slots did not cure the miss in `search`. The next section says why.
 
-The rival, a log for each partition with one slot in flight, needs no other format. It was not built, so nothing here shows that the shared log is the faster of the two.
+## The roofline
+
+`shared-log/roofline.py` draws the stand-in's delays, and gives the CPU no time. A batch waits half an interval, then for its slot's bytes at 90 MB/s, then for the slower
+of two writes (58 ms at the median), and then for all earlier slots. Two ingest nodes at 1.5M nodes/s each write about 50 MB/s with keys, and about half of that without.
+
+| p50 / p99 in ms, at 50 MB/s | a slot every 70 ms | 50 ms | 35 ms |
+|---|---|---|---|
+| the look begins when the slot before is saved | 149 / 297 | 138 / 267 | 137 / 254 |
+| it reads each slot once that has one copy | 141 / 293 | 122 / 254 | 111 / 229 |
+| no look at all | 140 / 293 | 121 / 254 | 109 / 229 |
+| the second, with the third key | 139 / 277 | 121 / 252 | 111 / 232 |
+| one copy | 125 / 236 | 109 / 217 | 102 / 207 |
+| writes a second for each node, with the third key | 31 | 44 | 63 |
+
+So the old look took back what smaller slots gained. And with keys on two nodes, the targets exclude each other. A median of 120 ms needs about 40 ms between slots once the CPU is counted.
+Those slots' writes alone cost $1,400 a month, and with their reads and compaction the $2,000 are passed. I chose 47 ms, which gives up the bill sooner than the latency.
+
+## Against 0.7.0
+
+`shared-log/compare.py` on 32 cores: two ingest nodes, 1.5M nodes/s offered for 18 s, 8M nodes of history and a depth of 400,000. The releases took turns, three times each.
+**This measurement is poor.** My script hung in over half of the runs, because it started the load while the roster still named the nodes that had loaded the history. That is mended,
+but there was no time to run it again. It also ran two clusters at once, on 16 cores each. Every run that ended is here.
+
+| workload | 0.7.0: million nodes/s, p50 / p99, dollars an hour | shared log |
+|---|---|---|
+| `search`, no keys | 1.50, 250 / 497, 6.45 | 1.50, **126 / 237**, 3.28 |
+| in that run: from an append to its whole path at a query node | 180 / 448 ms | 136 / **246** ms |
+| in that run: 100 hand-overs among 8 streams | 33.0 s | **13.0 s** |
+| `search`, keys, 8 stores | 1.50, 481 / 835, 8.53; 1.50, 477 / 796, 8.67; 1.49, 468 / 775, 9.02 | 1.51, **147 / 274**, 5.23; and two starved runs |
+| `search`, keys, 1 store | none ended | two starved runs |
+| `hops`, keys | 1.07, 4,129 / 7,403, 5.98 | **1.50**, 142 / 272, 4.07 |
+| `shuffle`, keys | 1.45, 332 / 1,166, 7.04 | none ended |
+| `relay`, keys | none ended | none ended |
+
+The **starved** runs kept only 1.01M to 1.32M nodes/s, with medians of 1 to 5 s. They were the only times that both clusters worked at once, and the virtual machine waited about 120 s for its
+host's cores in each of those rounds. Encoding a slot took 58 to 76 ms in place of 6. No run of 0.7.0 met the same, so they do not show which release suffers more.
+
+The metric `log_slot_microseconds` times a slot's stages. These are means in ms:
+
+| | gather | encode | write | wait for earlier slots | look |
+|---|---|---|---|---|---|
+| no keys | 46 | 4 | 81 | 6 | 2 |
+| keys, 8 stores | 46 | 6 | 99 | 6 | 2 |
+
+A batch waits for half of the gathering. Nothing serial is left but the write. The medians are about 20 to 25 ms above the roofline, for encoding, parents and the stand-in's own work.
+
+## Each change by itself, and the rivals
+
+[A patch](rivals/commit-variants.patch) switches one thing at a time. These are single runs of the simulation, which has S3's latencies and gives the CPU no time: two owners, 1,000 writers,
+no keys. Dollars are for a month of the slots' writes and reads alone.
+
+| p50 / p99 in ms | 1.5M nodes/s in 8 partitions | 40,000 nodes/s | 1,000 trees, 4 batches a second each | 40,000 nodes/s, one key in 50 takes 2 s |
+|---|---|---|---|---|
+| **as built** | 116 / 210, $1,630 | 111 / 197 | 108 / 189, $1,420 | 131 / 4,394 |
+| the look waits until a slot is saved | 120 / 210, $1,580 | 117 / 211 | | |
+| no third key | 111 / 214, $1,590 | 109 / 208 | | 1,754 / 4,120 |
+| one copy | 111 / 212, $1,000 | 105 / 200 | 103 / 214, $760 | 2,518 / 4,939 |
+| a log for each partition, one slot at a time | 136 / 259, $2,950 | 132 / 246 | 70 / 182, $128,000 | 145 / 2,938 |
+
+- The earlier look gains 4 to 6 ms here. That is less than the roofline's 16, but this variant keeps the new rule that one read serves several looks.
+- The third key gains nothing on a healthy store. It is for slow keys. Two slow keys at one place still stall the log, which is the p99.
+- The second copy costs 5 ms and $630 a month. It stays, since without it one lost object loses acknowledged nodes.
+- The rival is slower and dearer for one tree, and ruinous for many. The patch flatters it, since it does not check parents in the node's other logs. It has the third key and the same pace.
+
+A trickle of 400 batches a second cost $1,105 a month with a slot every 70 ms. With 140 ms for light logs it costs $546, and takes 149 / 264 ms. It cost $645 in 0.7.0.
+
+If every request takes a second longer, a log that fills 15 slots a second keeps its rate, and acknowledges after 3.6 s. I had expected 2.3 s, for a write and then a read. A look may also wait
+for an earlier read of the same slot. Before reads were limited to one for each slot, and before the writer looked for those who ask, reads queued and it took 12 s.
+## Large clusters
+
+Each owner called every other for each tree. Worse, each of its slots read about six slots of every other log. At 32 owners that is some 3,000 reads a second for each, by calculation.
+Questions now go in bundles, along a ring with one hop for each octal digit of the distance. Past 24 reads, a slot asks the other logs' writers to look, and all who ask share those reads.
+
+In the simulation, with 800 batches a second at each owner, all of which fork from any other:
+
+| owners | calls a second for each | reads of slots a second for each | p50 / p99 |
+|---|---|---|---|
+| 4 | 371 | 199 | 120 / 214 |
+| 8 | 398 | 421 | 128 / 241 |
+| 16 | 450 | 174 | 200 / 279 |
+| 32 | 582 | 173 | 217 / 319 |
+
+The price is about 80 ms at the median from 16 owners on, for second hops and for the writers' looks. The old way was not run at those sizes, and the new one not on real processes.
+
+## Few heavy writers
+
+Sixteen writers in one partition reached 0.57M nodes/s. The commits kept up for nine seconds. Then the partition's merges, which run one at a time, were 512 MiB behind, and appends were refused.
+
+| option | verdict |
+|---|---|
+| Grow by load | Too late: an id names its partition, so a stream cannot move |
+| Merge one partition in parallel | It would still use one machine |
+| Eight partitions for every tree, as in 0.7.0 | At about $4 a month for each, 1,000 light trees miss their bill |
+| A partition for each of the first streams, while the node's open trees have fewer than 32 | Chosen. In a fuller cluster the problem remains |
+
+## Where it ends worse than 0.7.0
+
+[The table of accidents](log-accidents.md) has each case, and [the verdicts on changed tests](changed-tests.md#the-shared-log) the tests that were loosened.
+Commits upload twice the bytes. The upgrade stops all nodes, and under load the longest append then took 9.4 s.
+Property 5 holds for writes, but after 2 s of silence each piece also reads its manifest and descriptor.
 
 ## Wrong guesses
 
@@ -122,3 +222,7 @@ The rival, a log for each partition with one slot in flight, needs no other form
 | A merge may use the newest view | Its manifest then named the wrong epoch. It uses the view under the manifest that has its claim (seed 1000000000160) |
 | A slot that a look misses is lost | The node's own collector may have passed it, and the node stopped for nothing (seed 1000000000506) |
 | The look makes a check for lost fences needless | With all three keys of a fence lost, a stalled owner acknowledged nodes that nobody found |
+| A look may read either copy of a saved slot | If two of its keys were slow, one copy lay in a slow key. Each later look read it, and a stall of 2 s lasted 6. Looks now avoid a copy that came late |
+| A slot should store its mark's nonces | A repair writes a lost copy with a new nonce. After a later loss of the other, readers stopped for nothing. It stores only where the mark begins |
+| A window that follows the last seconds' acknowledgements suits any link | A link that narrowed got 30 slots at once. The window begins anew after a second with no acknowledgement |
+| The failure of `a_node_that_is_slow_from_its_load…` came from the log | It failed in 3 of 40 tellings. A coordinator that was replaced for being slow needed over 0.7 s to reach its successor, which took it for dead |

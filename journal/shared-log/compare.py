@@ -112,6 +112,13 @@ def measure(stack, folder):
         [start(stack, *serve, role) for _ in range(count)]
         for role, count in [("ingest", args.ingest), ("query", 2), ("compact", 2)]
     )
+
+    # Until the roster of a loaded history is replaced, it names nodes that are gone.
+    def is_member(url):
+        return url in call(ingest[0][0], "GET", "/v1/status")[1].decode()
+
+    assert wait_for(lambda: all(is_member(url) for url, _ in ingest + query), 30)
+    time.sleep(2)
     bench = [args.bench, "bench", "--tree=t", "--json", "--store-url", ",".join(stores), *options]
     bench += ["--url", ",".join(url for url, _ in ingest + query)]
     if not (args.loaded and has_history):
