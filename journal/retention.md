@@ -1,6 +1,7 @@
 # Letting campaigns end: close, prune and retain
 
-**This is a design. Only its last section is built.** Costs are estimates.
+**Close, the descriptor and the accounting are built. Prune and retain are a design here**, and their costs are estimates.
+The stored fields are in `format/life.rs`, and differ from those below: a closed tree stays `Live`, and closing ends its epochs without waiting for a merge.
 
 ## The problem
 
@@ -84,5 +85,3 @@ was not added, so errors only delay. That costs one swap for each tree with a po
 | A line for each drop, mark and change of rules | One before the change and one after, in the node's log, outside its limit on lines | Only one after: a drop takes effect although its client hangs up or its store's reply is lost. An object in the store for each change would survive a stalled log, but needs a reader and its own retention |
 | `trees --long` | The command describes 16 trees at a time. A description now has `last_write_ms` | One call for all trees, which would hold one node's admission for thousands of reads |
 | `backup --all` | One tree after another, going on past failures | Side by side. One backup already fills the link |
-
-`trees --long` lacks a tree's creation, state and policy, which wait for the descriptor's new version.
