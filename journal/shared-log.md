@@ -203,6 +203,13 @@ Sixteen writers in one partition reached 0.57M nodes/s. The commits kept up for 
 | Eight partitions for every tree, as in 0.7.0 | At about $4 a month for each, 1,000 light trees miss their bill |
 | A partition for each of the first streams, while the node's open trees have fewer than 32 | Chosen. In a fuller cluster the problem remains |
 
+On a machine that was overloaded by other work, the rate rose from 0.68M with 655 retries to 1.22M with none. `relay` kept only 0.63M there, with 66 ms to encode a slot.
+
+## Narrow links
+
+They were tried only in the simulation. On links of 20 kB/s, with nodes of 1 MiB, seed 1000000811691 took 106 s for one batch, against a limit of 90 s. The log went on, and nothing was lost.
+Each attempt went through another node, and after 10 to 20 s was refused for memory or for the link. That is not mended.
+
 ## Where it ends worse than 0.7.0
 
 [The table of accidents](log-accidents.md) has each case, and [the verdicts on changed tests](changed-tests.md#the-shared-log) the tests that were loosened.
