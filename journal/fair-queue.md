@@ -25,6 +25,19 @@ The pool is 26% of a query node's engine, where the budgets summed to 35%. Since
   caller that holds the least, it looked at every waiter under its lock, three times for each 256 KiB sent. Waiters are now sorted by origin, and the search ends at an origin's first caller that holds nothing.
 - A question's private cache of ancestors was first counted as spare memory. On a node of 1 MiB it then got none, and a search took 13,179 requests in place of under 1,600.
 
+- **Two simulations hung** with identical paths side by side, at 1 and 8 MiB of memory. By reading, a query that joined another's encoding kept its own permit in a future that nothing polled, while its earlier part waited
+  for that permit. The joiner now drops it at once. That is not proven to be the cause: a story of 100 such queries passed without the fix too, and seed 1000200020602 was not replayed with it.
+
+## The main job
+These are three alternating runs of `search` with 12M nodes, at the brief's load on 32 cores. The later build also has routing, the clients' probes and the log's changes of that day, and its runs lost more CPU to the host.
+
+| | p99, ms | queries a second | the host took, s |
+|---|---|---|---|
+| before | 434, 462, 445 | 736, 722, 768 | 7, 26, 1 |
+| after | 508, 461, 491 | 686, 704, 670 | 22, 14, 23 |
+
+The p99 was not to rise, and its median is 10% higher. These runs cannot say which change did that, or whether the host did. One suspect is that many callers now get 18 turns at the sockets, where they had 16.
+
 ## Large unions
 A union holds its pieces until its client has read them, so two of the largest kept out a third. More memory would only have moved that to the fourth. Now a union that is asked for its memory
 keeps 16 bytes of each piece, its last node and depths, and resolves it again when it is sent. Nothing changes while nobody waits. On a node of 64 MiB the largest answer is more than the queue's share, so there
@@ -34,3 +47,5 @@ a second one still waits.
 128 clients flooded a node of 256 MiB with one sort of call at a time, for 4 s. No sort took it past 190 MiB, but the mix took it to 275, with the old budgets and with the pool alike. Caches and pool
 explain 167. The program's own pages are 40, and the node had about 600 connections; the rest was not traced. The quarter of `--memory` that was meant to cover all that is too little on a small node. So 128 MiB of overhead now come out of the
 caches' part, up to 60% of it.
+
+In `rootline chaos --overload`, a debug build's peak fell from 316 to 285 MiB in single runs. So the node still passes its budget. At a load average of 100, 11 of 5,974 refusals took over 2 s, and the slowest 2.13.

@@ -20,3 +20,11 @@ Only the last missed. A frozen node resets no connection, and the Rust client ne
 
 Only the last was built. A client probes after 0.1 s of silence, and asks the other node 0.1 s later. Both waits grow with the query's age, so a long scan makes few probes and outlasts a short pause.
 A client with one URL, such as a load balancer's, gains nothing from this.
+
+## Afterwards
+| fault, one run each | calm p99, ms | during the fault |
+|---|---|---|
+| a query node is frozen | 444 | 944 |
+| an ingest node is killed | 455 | 1,061 |
+
+Both miss the target, at 2.1 and 2.3 times. A query that moves starts at the back of the other node's queue; sending its age along was not tried. The killed ingest node was not measured before, and was not traced.

@@ -30,6 +30,15 @@ The reads are those in the replies' headers. In the trial they left out the firs
 **The relay was chosen.** Its extra copy costs about 2 ms, far less than the miss that it saves, and it needs nothing from a client. A redirect would need the relay beside it for plain clients. Frames read the least,
 but a miss is mostly CPU: heads, short spans and rare kinds are decoded and encoded again on every node. The relay's price is that a relayed path crosses the network twice. On loopback that is cheap, and no real network was measured.
 
+The finished relay was then run against the same build without it, on 32 idle cores. There were 120 lineages of 400,000 nodes, four query nodes of 4 GiB, 200 queriers and 500,000 appends a second.
+
+| | p99, ms | queries a second | CPU, ms a query | MB read |
+|---|---|---|---|---|
+| none | 1,333, 1,463 | 346, 350 | 42, 34 | 2.8, 2.7 |
+| relay | 894, 907 | 490, 482 | 28, 29 | 0.56, 0.76 |
+
+An earlier run of all the rivals at that size lost much of its CPU to the host. There the relay and the redirect had the best rates, 234 and 237 a second against 190 for frames, but frames had the best p99, 1.7 s against 2.4 and 2.3.
+
 ## When to pass a path on
 Hashing every query would make the case that fits pay for the second hop, and would put a hot trunk on one node. So a node passes nothing on until its cache is full and it has had to read again
 a trunk that it had answered for. Until then the check is one comparison. Afterwards it still keeps the trunks that it has not lost, and any that would be an eighth of its home's work.

@@ -47,7 +47,6 @@ impl<K: Hash + Eq + Clone + Send + 'static, V: Clone + Send + Sync + 'static> Fl
         let mut start = |trace| work.take().expect("a flight starts once")(trace).boxed();
         let landing = self.join(runtime, key, trace, &mut start);
         // It may hold memory that others wait for, and this future may not be polled until they have it.
-        // guard joiners-hold-nothing: drop
         drop(work);
         let (result, strand) =
             landing.await.map_err(|_| Error::unavailable("a shared read was abandoned"))?;
