@@ -52,7 +52,7 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
     fits && refusal.retryable == retryable && !refusal.message.is_empty()
 }
 
-fn corrupts(fault: &Fault, line: Line) -> bool {
+pub fn corrupts(fault: &Fault, line: Line) -> bool {
     let echo = match &fault.harm {
         // One object can be unlucky on every reread.
         Harm::Store(faults) if faults.get("corrupt_read_rate").is_some() => CORRUPTION_ECHO,

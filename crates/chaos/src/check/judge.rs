@@ -10,13 +10,14 @@ use super::forest::Forest;
 use super::model::{READ_GRACE, Tree};
 use super::promises::{Findings, Line, Promise};
 use crate::content::Id;
-use crate::history::{Call, Filter, Micros, Outcome, Problem, Reply, Search};
+use crate::history::{Call, Fault, Filter, Micros, Outcome, Problem, Reply, Search};
 use crate::questions::{Answer, Paging, Question};
 
 pub struct Judge<'a> {
     pub tree: &'a Tree<'a>,
     pub findings: &'a mut Findings,
     pub healed: Micros,
+    pub faults: &'a [&'a Fault],
     pub keys: HashMap<&'a str, Vec<Id>>,
     /// For each filter searched so far, the saved nodes that match it, in id order.
     pub matches: HashMap<&'a Filter, Vec<Id>>,
@@ -27,13 +28,28 @@ pub struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    pub fn new(tree: &'a Tree<'a>, healed: Micros, findings: &'a mut Findings) -> Self {
+    pub fn new(
+        tree: &'a Tree<'a>,
+        healed: Micros,
+        faults: &'a [&'a Fault],
+        findings: &'a mut Findings,
+    ) -> Self {
         let mut keys = HashMap::<_, Vec<_>>::new();
         for (id, node) in tree.saved(..) {
             node.content.key.iter().for_each(|key| keys.entry(key.as_str()).or_default().push(id));
         }
         let (matches, followed) = Default::default();
-        Self { tree, findings, healed, keys, matches, growth: Growth::new(tree), followed, forest: None }
+        Self {
+            tree,
+            findings,
+            healed,
+            faults,
+            keys,
+            matches,
+            growth: Growth::new(tree),
+            followed,
+            forest: None,
+        }
     }
 
     pub fn forest(&mut self) -> Rc<Forest<'a>> {

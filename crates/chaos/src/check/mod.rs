@@ -59,7 +59,7 @@ pub fn check(history: &[Entry]) -> Findings {
             judge::listing(&tree, name, line, names.iter().any(|listed| listed == name), &mut findings);
         }
         check_read_back(&tree, healed, &mut findings);
-        let mut judge = Judge::new(&tree, healed, &mut findings);
+        let mut judge = Judge::new(&tree, healed, &faults, &mut findings);
         tree.lines.iter().for_each(|&line| judge.judge(line));
     }
     findings

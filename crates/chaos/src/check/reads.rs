@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::errors::corrupts;
 use super::judge::Judge;
 use super::model::Node;
 use super::promises::{Line, Promise};
@@ -50,8 +51,9 @@ impl<'a> Judge<'a> {
             let deepest = path.partition_point(|&(id, _)| leads_there(id)).saturating_sub(1);
             deepest.min(query.to_depth.unwrap_or(u32::MAX) as usize)
         };
-        // A held path may be ignored while either leaf is in doubt.
-        let is_known = |id| self.must_see(line, id, line.start);
+        // A held path may be ignored while either leaf is in doubt, or may be unreadable.
+        let is_sound = !self.faults.iter().any(|fault| corrupts(fault, line));
+        let is_known = |id| is_sound && self.must_see(line, id, line.start);
         let [first, latest] = [true, false].map(|is_sure| {
             let known = query.held.iter().filter(|&&id| !is_sure || is_known(id) && is_known(leaf));
             known.map(shared).max().unwrap_or(0)
