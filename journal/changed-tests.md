@@ -297,6 +297,8 @@ the seven stories that call `commits()`, `a_slot_that_a_stalled_owner_writes_aga
 |---|---|---|
 | `batches_of_many_nodes_that_share_their_owners_slow_link_are_saved` | It is no longer expected to fail. Its batches are five times as large, and its link six times as fast inwards and twelve times outwards | **Another workload.** Run with the old one, it still fails. That one can no longer pass, since two copies need 120 s of the 90 allowed. The new one needs its link for 50 s, where the old needed 60 |
 | `an_upload_that_lands_in_a_copy_…`, `a_file_and_a_watermark_that_reach_a_copy_…` | They need `recover` | Weaker, as the design had accepted. It is the price of calling a run's files with no manifest `corrupt` again |
+| `repair_calls_a_shortened_log_sound` | It is now expected to fail | **Weaker.** 0.7.0 passed it. The design had accepted that the loss of both copies of a last slot can be silent |
+| `collector_falls_behind_on_a_narrow_link` | It is no longer open. It runs for 140 s and not 80, compares with second 70 and not 40, and also bounds the collector's reads | **Its timing changed.** Steady growth still fails it, and the new bound tests the cause |
 | `no_later_parent_hides_a_lost_one` | The child is merged before its parent is lost | As strict. No merge takes an orphan any more, and a guard covers that |
 | `a_window_is_not_cut_if_each_share_would_read_all_its_blocks` | Deleted | It went with its behaviour, since such windows are now shared |
 | `levels_that_have_put_off_all_they_can_…` | It expects 32 waiting jobs, not 64 | As strict. That describes the set-up, and the missing runs are the same |

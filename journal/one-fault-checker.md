@@ -59,6 +59,24 @@ All are debug builds on a shared machine of 32 cores, at a load average of 15 to
 | | 111, `rollbacks` | 7 | 19,215 | held |
 | a40c2dfb | 112, `--heavy 150 --depth 70000 --backups` | 33 | 25,783 | held |
 | | 113, `--lose-copies --trees 30` | 16 | 15,653 | held |
-| | 2, in `scripts/test` | 11 | 8,362 | **Failed** `no-crashes`. A node had started behind a gateway's 404s, and refused its store. That is [now allowed](changed-tests.md) |
+| | 2, in `scripts/test` | 11 | 8,362 | **Failed** `no-crashes`. A node had started behind a gateway's 404s, and refused its store |
 | pruning, before it landed | 114, `--lose-copies --trees 30` | 13 | 17,721 | **Failed** `receipts`: a real bug, below. Also `closes`, whose check did not know of pruning |
 | | 115, `long` | 6 | 20,688 | the same two |
+| a7af7264 | 116, `rollbacks` | 4 | 9,127 | held |
+| | 117, `losses` | 6 | 29,886 | **Failed** `paths` once. A held path was ignored while a manifest was lost. The answer was whole, and is now allowed. Checked again, the same record passes |
+| | 118, `--lose-copies --backups --trees 24` | 30 | 32,826 | **Failed** `resumes`: a real bug, below. So the trees were not read back |
+| | 119, `groups,links --compact 0` | 16 | 12,295 | held |
+
+## What they found
+
+No run lost, changed or invented a node. Later commits have had no such run.
+
+| finding | state |
+|---|---|
+| A node that was saved during a call for its children was given none, although its own batch had one | fixed |
+| A node that starts behind a gateway's 404s exits, and says that the bucket does not exist | reported. The check first excused it, and that was undone: a gateway's page is an outage |
+| After a pruning, a seal's receipt names the new incarnation, which clients must refuse | fixed on pruning's branch, and not run again. The check `prunes` lands with that branch |
+| An ingest node refused paths for 80 s after the last fault, mostly after waiting 28 s for the store. Appends and openings through it stalled too | open |
+
+The last one came from `rootline chaos --seed 118 --seconds 130 --lose-copies --backups --writers 8 --readers 4 --trees 24 --relays 6`. The node's last fault had let it run for only 18% of every 50 ms, for 3 s.
+The other nodes read the same store at once. It recovered by itself. The untested guess is that the stutter lowered the node's estimate of its link's rate.
