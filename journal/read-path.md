@@ -43,14 +43,14 @@ A node that has just started needs five rounds at best: the descriptor, the mani
 | A snapshot is one proof if the ties show no missing parent, in place of three | a search during appends, ms: `islands`, `relay` | 757, 1,103 | 334, 494 |
 | The leaf's head brings those before it, a span's events follow its own head, and rounds are counted properly | reported rounds on the same `islands` data: faults, logs | 8, 9 | 7, 7 |
 | | their ms, medians of seven | 343, 337 | 363, 287: noise |
-| Only the manifests in use are renewed | reads a second for a tree of 8 partitions, of which a path uses one; by design, and held by a story | 8 | 1 |
+| Only the manifests in use are renewed | manifests read for four paths in one partition of 8, and of 48, in a story | 34, 194 | at most 7 |
 | No huge pages in query nodes | a cold burst's peak memory in three pairs of runs, GB | 1.00 to 1.06 | 0.67 to 0.73 |
 | | its p99, s | 6.2, 2.5, 1.5 | 3.6, 4.4, 1.9: noise |
 | A stored frame is cut into columns once | not measured alone; parsing was about 2.5% of a node's CPU | | |
 
-**Part of the fall in rounds is bookkeeping.** A query that waited for a read which it had itself begun earlier counted that read's rounds again. Traces of paths that reported 9 or 10 rounds show about 7. A story now holds the header against the elapsed time.
+**Part of the fall in rounds is bookkeeping.** A query that waited for a read which it had itself begun earlier counted that read's rounds again. Traces of paths that reported 9 or 10 rounds show about 7. A story now holds the header against the elapsed time. It passes without the leaf's earlier heads too, so their own gain is not shown.
 
-The few querying lineages of a large cluster should save more of the owners' bytes than these runs, in which one querier came to ask for a good part of all 400 writers.
+In these runs the querier came to ask about most of the 400 writers. The owners' bytes should fall further where a smaller share of the lineages is asked for.
 
 Ingest nodes' peak memory rose by about 0.3 GB in those runs. The later build also merges light logs from memory, and the two were not told apart. The budget for kept heads is 6% of the engine's memory, up from 2%, and the cache of parents gave up 2%.
 
