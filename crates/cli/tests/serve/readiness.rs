@@ -13,13 +13,14 @@ type Rule = fn(&Parts) -> Option<Refusal>;
 const DENIED: Refusal = (403, "AccessDenied");
 
 /// Each with a word of the advice.
-const REFUSALS: [(Rule, &str); 6] = [
+const REFUSALS: [(Rule, &str); 7] = [
     (|_| Some((400, "ExpiredToken")), "expired"),
     (|_| Some((301, "PermanentRedirect")), "AWS_REGION"),
     (|_| Some((400, "AuthorizationHeaderMalformed")), "AWS_REGION"),
     (|head| (head.method == "DELETE").then_some(DENIED), "deleting"),
     (|head| (head.method == "PUT").then_some(DENIED), "credentials"),
     (|head| head.uri.query().map(|_| DENIED), "listing"),
+    (|_| Some((404, "NoSuchBucket")), "create it first"),
 ];
 
 #[tokio::test(flavor = "multi_thread")]
@@ -31,6 +32,17 @@ async fn a_starting_node_that_is_refused_exits_with_the_cause() {
         assert!(said.lines().last().unwrap().contains(advice), "{said}");
     });
     join_all(cases).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_starting_node_waits_out_a_gateways_404() {
+    let store = Guarded::start().await;
+    store.refuse(|_| Some((404, "a gateway's own page")));
+    let mut node = Node::spawn(&mut store.serve()).await;
+    node.logged("404").await;
+    store.refuse(|_| None);
+    eventually("it is ready", async || node.health().await == 200).await;
+    node.save_path(1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

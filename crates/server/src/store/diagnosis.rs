@@ -18,7 +18,11 @@ pub fn diagnose(error: StoreError) -> Error {
     let cause = error.root_cause().to_string();
     let says = |words: &[&str]| words.iter().any(|word| cause.contains(word));
     let advice = match status.map(|status| status.as_u16()) {
-        _ if is_absent => "the bucket does not exist; create it first",
+        _ if is_absent && says(&["NoSuchBucket", "ContainerNotFound"]) => {
+            "the bucket does not exist; create it first"
+        }
+        // A gateway's own page, while its store is away.
+        _ if is_absent => return Error::unavailable(error.to_string()),
         _ if Throttling::of(&*error).is_some() => return Error::overloaded(error.to_string()),
         Some(400) if says(&["RequestTimeout", "IncompleteBody"]) => {
             return Error::unavailable(error.to_string());
