@@ -307,7 +307,7 @@ the seven stories that call `commits()`, `a_slot_that_a_stalled_owner_writes_aga
 | `restores_follow_the_fields_of_format_6` | It builds the old bytes by hand | As strict for reading, which is all that is left of that format |
 | Two stories of `late_writes`; the tests of `Commits`, `ReadAhead`, the store's traffic and the trees' listing | New set-ups and signatures | As strict |
 | The audit of garbage, and the seeds that lose objects or go back | No slot may stay, a lost copy excuses nothing, and `corrupt` must match what `recover` gives up | Stricter |
-| Five tests and one script of known issues | They are no longer expected to fail | Stricter, and nothing else in them has changed |
+| The other tests of known issues that were fixed | They are no longer expected to fail | Stricter, and nothing else in them has changed |
 
 The tester also changed tests itself, and nobody else has checked that. It added to `rootline chaos` and [deleted the recorder](one-fault-checker.md), whose losses are listed there.
 The first run of `chaos` in `scripts/test` now leaves exactly two checks untried, both new and timed.

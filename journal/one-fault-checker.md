@@ -79,4 +79,4 @@ No run lost, changed or invented a node. Later commits have had no such run.
 | An ingest node refused paths for 80 s after the last fault, mostly after waiting 28 s for the store. Appends and openings through it stalled too | open |
 
 The last one came from `rootline chaos --seed 118 --seconds 130 --lose-copies --backups --writers 8 --readers 4 --trees 24 --relays 6`. The node's last fault had let it run for only 18% of every 50 ms, for 3 s.
-The other nodes read the same store at once. It recovered by itself. The untested guess is that the stutter lowered the node's estimate of its link's rate.
+The other nodes read the same store at once. It recovered by itself. 28 s is how long a lookup waits for the link's limit, so the untested guess is that the stutter lowered the node's estimate of its link's rate.
