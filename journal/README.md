@@ -69,6 +69,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## The store
 
+- [One limit for a link](one-link-limit.md)
 - [One scheme for the store's traffic](store-traffic.md)
 - [Throttling, and one write a second to a name](throttling.md)
 - [Hot objects, and a full store](hot-objects.md)

@@ -1,0 +1,54 @@
+# One limit for a link
+
+## The problem
+
+Each bug on a slow link had got its own controller: a width for jobs, one for commits and one for lookups, a memory of the last slow commit, trials for copies of
+arriving bodies, an inflow meter, solo transfers for commands, and a width with samples for forwarded batches. All of them guessed at the link's rate, and none
+told the others. Two bugs were still open. A compact node's uploads below 20 Mbit/s timed out together for ever, and so did batches that several nodes forwarded to one slow owner.
+
+## The design
+
+`base/link.rs` keeps one estimate of the rate for each direction, and for the way to each owner. TCP shares a full link evenly, so a transfer of *b* bytes that took *t*
+beside an average of *n* transfers shows a rate of *nb/t*. One sample is enough, where halving a width from 256 MiB took eight. Three things follow from that estimate.
+
+- **The limit.** Each priority has a horizon: 4 s for commits, 2 s for lookups, 1 s for the log's merge, and 0.4 s for the rest. A transfer starts if the bytes of its own and higher priorities pass in that time.
+- **The hedge.** A request is hedged when it is slower than most in its lane, and has taken twice what the link explains. The percentiles and the budget are unchanged.
+- **Making way.** Nothing shows an upload's progress. After 7 s it bounds the rate from above, and uploads that such a link has no room for are dropped and queue again. This replaces both solo transfers and the forwards' samples.
+
+A slow transfer does not count if a later one has overtaken it, as in TCP's RACK. That keeps slow keys and lost connections from closing the link. The estimate expires when no transfer is slow.
+
+A sender cannot see the other senders to one owner. So a batch that is 10 s old goes on only while the owner gives its sender the turn.
+
+Throttling still has its own rule, since it counts requests and not bytes. It shares the queue, `base/limiter.rs`.
+
+## Results
+
+All are in simulated time.
+
+| case | before | after |
+|---|---|---|
+| 16 uploads of 16 MiB at 10 Mbit/s, which need 215 s | never end | end within the test's 430 s |
+| six nodes forward to one owner, whose link needs 50 s for them | never saved, with batches that needed 60 s | saved within the clients' 90 s |
+| commits, merges and endless derived work on 45 MB/s | the test's limits: 5, 26 and 8 MB/s, commits under 200 ms | 5.2, 26.3 and 13.1 MB/s; 120 ms |
+| a cold path with S3's latencies: p50, p99 of 600 | 429, 591 ms | 434, 578 ms |
+| the same while 2% of requests stall | 442, 593 ms | 448, 604 ms |
+| a commit of 10 kB: p50, p99 of 1,800 | 65, 164 ms | 63, 173 ms |
+| the same while 2% of requests stall | 68, 202 ms | 67, 195 ms |
+
+So the tails did not move. They were measured before the log gained its third key, with [this story](rivals/measure_tails.rs).
+
+## What failed
+
+| tried | what happened |
+|---|---|
+| Throttling by a small step for each success and refusal | 46 s and then 26 s for work that the quota allows in 20. The first second's refusals drove the limit too low, it was lifted for calm, and the next burst began that again. Setting it to what the store served takes 21.6 s, so that rule stayed |
+| An overdue upload's bound counts as a sample | It raised the estimate tenfold, and hid the true samples as overtaken. Commits used 59 to 67% of the link, and now over 75% |
+| *n* as the larger of the counts at a transfer's start and end | I blamed this for a link that kept opening, since the first to start and last to end seems to have been alone. A true average changed nothing there, and the cause was the next row |
+| A 404 is a quick transfer of the bytes that were asked for | Each look for a log's next slot opened a 20 kB/s link wide |
+| On a full link, one hedge at a time | With two transfers admitted, that is a third of the link. It is now one in 2.5 s |
+| Hedges of uploads run until they are replaced | Commits that needed 10 s took over 20. A hedge now has a short time to prove itself |
+| Lookups wait 7 or 14 s for the link | A scan whose reads need 15 s was refused every time, after using the link for 14. The old limit had hidden this behind a floor of 1 MiB |
+
+Scans still take turns while the link is behind. A scan sends all its reads in its first 100 ms, before anything is known of the link.
+
+Slow keys cannot be cured here, since a hedge goes to the same key. The log's third key is what avoids them.
