@@ -48,6 +48,8 @@ struct Capacity {
     latency: Duration,
     /// When the latest transfer began whose speed has counted.
     newest: Instant,
+    /// When bytes were last seen to arrive. `None` where transfers cannot be watched.
+    moved: Option<Instant>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,6 +97,7 @@ impl Link {
             connection_rate: FAST_CONNECTION,
             latency: Duration::ZERO,
             newest: Instant::now(),
+            moved: None,
         }))
     }
 
@@ -188,6 +191,7 @@ impl Transfer {
             let shared = by_bytes.min(usage.transfer_seconds - self.before.transfer_seconds);
             let load = (shared / began.elapsed().as_secs_f64()).max(1.0);
             let is_slow = on_the_link > QUEUED + transfer_time(bytes);
+            link.moved = arriving.map(|_| Instant::now()).or(link.moved);
             link.note(Sample { began, bytes, load, is_slow, is_bound }, do_others_wait);
         });
     }
@@ -215,7 +219,11 @@ impl Capacity {
     /// The horizon is a little over what one such transfer takes alone, so that slow connections fill a wide link.
     fn limit(&self, Load { priority, bytes }: Load) -> usize {
         let alone = (1.25 * bytes as f64 / self.connection_rate).min(LONG.as_secs_f64());
-        (self.rate() * (self.horizons[priority] + self.latency).as_secs_f64().max(alone)).ceil() as usize
+        // A link on which nothing arrives is not full. Its transfers wait for something else, such as their callers.
+        let is_idle =
+            self.moved.is_some_and(|moved| moved.elapsed() > 2 * PROMPT + self.latency.min(2 * PROMPT));
+        let rate = if is_idle { FAST_LINK } else { self.rate() };
+        (rate * (self.horizons[priority] + self.latency).as_secs_f64().max(alone)).ceil() as usize
     }
 
     /// How many bytes the link moves for each one of a transfer of this size.

@@ -456,3 +456,14 @@ async fn a_read_whose_body_always_breaks_off_is_given_up() {
     let read = timeout(Duration::from_secs(300), node.run(Request { bytes, ..READ }, attempt));
     assert!(read.await.expect("it goes on for ever").is_err());
 }
+
+/// A starved node makes one read look slow. Then a query reads ahead, and does not get to polling that read.
+#[tokio::test(start_paused = true)]
+async fn a_read_that_nobody_polls_holds_others_back_only_briefly() {
+    let (node, bytes) = (traffic(false), 100 << 10);
+    let read = |pace| node.run(Request { bytes, ..READ }, move || download(bytes, pace));
+    read(2 << 10).await.unwrap();
+    let mut neglected = Vec::from_iter((0..4).map(|_| Box::pin(read(bytes))));
+    assert!(neglected.iter_mut().all(|read| read.now_or_never().is_none()));
+    timeout(Duration::from_secs(2), read(bytes)).await.expect("it waits for an idle link").unwrap();
+}
