@@ -154,6 +154,20 @@ The metric `log_slot_microseconds` times a slot's stages. These are means in ms:
 
 A batch waits for half of the gathering. Nothing serial is left but the write. The medians are about 20 to 25 ms above the roofline, for encoding, parents and the stand-in's own work.
 
+## The final version, alone on a quiet machine
+
+One run each on 32 cores, with the store in memory and no run of 0.7.0 beside it. The depth is 400,000. CPU is both owners' seconds over the 30M nodes offered.
+
+    rootline bench --shape SHAPE --nodes 2M --writer-changes 50 --phases ingest --settle 1 --warmup 5 --seconds 15
+
+| with keys | million nodes/s | p50 / p99 | dollars an hour | ingest's µs a node |
+|---|---|---|---|---|
+| `search` | 1.50 | 141 / 267 | 3.71 | 3.6 |
+| `relay` | 1.50 | 146 / 270 | 3.94 | 6.0 |
+| `shuffle` | 1.50 | 156 / 303 | 5.17 | 6.4 |
+| `rerun` | 1.50 | 140 / 268 | 4.46 | 4.0 |
+| 16 writers in a new, shallow tree | 1.50 | 152 / 279 | 3.33 | 1.2 |
+
 ## Each change by itself, and the rivals
 
 [A patch](rivals/commit-variants.patch) switches one thing at a time. These are single runs of the simulation, which has S3's latencies and gives the CPU no time: two owners, 1,000 writers,
