@@ -28,7 +28,7 @@ admission. So **only the table of each change by itself says what these changes 
 | `sendfile` from memory | 5.6, 0.42 + 0.65 | 12.4, 0.48 + 0.75 |
 
 So the 7.3 GB/s that the earlier entry took for the machine's limit was only what our code reached. A reply of 9 MB costs the server 4.5 ms and the client 4.9. The 13 or so cores that queries and their clients get could carry 1,400 a second, for a mean of 0.14 s.
-The p99 has been about 1.9 times the mean, which puts its floor near 0.27 s. `islands` is now within twice that, and `shuffle` and `relay` are not.
+The p99 has been about 1.9 times the mean, which puts its floor near 0.27 s. `search` and `islands` are now just within twice that, and `shuffle` and `relay` are not.
 
 A node that has just started needs five rounds at best: the descriptor, the manifests, a file's index, the leaf's head, and the spans. A table of rows that is not read whole adds one, and so do common events.
 
@@ -57,6 +57,7 @@ Ingest nodes' peak memory rose by about 0.3 GB in those runs. The later build al
 ## After
 | | warm p50 / p99, ms | slowest 1% | cold burst | queries a second | CPU ms |
 |---|---|---|---|---|---|
+| `search`, without huge pages, on a later build | 238 / 509 | | 541 / not recorded / 632 | 768 | |
 | `islands`, without huge pages | 246 / 470 | 524 / 72 / 1.1 | 1,021 / 867 / 1,267 | 776 | 11 |
 | `shuffle` | 479 / 954 | 1,023 / 129 / 1.5 | 1,487 / 1,050 / 1,728 | 397 | 17 |
 | `relay` | 381 / 1,280 | 1,490 / 1,432 / 3.6 | 1,536 / 1,232 / 1,728 | 501 | 17 |
