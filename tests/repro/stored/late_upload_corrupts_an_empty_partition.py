@@ -6,7 +6,7 @@ deletes). The error asks for a manifest that the copy never had, and `verify --r
 Cause: lsm/lost_manifest.rs `is_uncollected` now takes an empty log for a collected one, so any data file without a manifest is a loss,
 although the partition has no watermark, so that nothing was collected. store/mod.rs `upload` repeats with no look at the witness.
 
-Expected: the copy's one node, if need be after `verify --repair`.
+Expected: the copy's one node, if need be after `rootline recover`.
 --control kills the compact node before the restore."""
 
 from rig_store import *
@@ -54,12 +54,12 @@ wait_for(lambda: compact.process.poll() is not None, 10)
 compact.process.kill()
 print("partition 1 of the copy has", [key for key in objects(store, "trees/") if "/1/" in key])
 
-print("verify --repair:", *run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", store))
+print(recover(store))
 for name in nodes:
     c.start(name)
 status, body, _ = call(query, "GET", "/v1/trees/t/counts")
 print("counts:", status, body[:150])
 verdict(
     status != 200 or json.loads(body)["total"] != 1,
-    f"counts of the restored tree give {status}, also after a repair",
+    f"counts of the restored tree give {status}, also after a recovery",
 )
