@@ -26,6 +26,8 @@ const SLOW: Duration = percent(REFUSAL_DEADLINE, 200);
 const LONGEST_WAIT: Duration = percent(COMMAND_DEADLINE, 50);
 /// After a slow one it may need nearly all, and would take the link for nothing.
 const WAIT_AFTER_SLOW: Duration = percent(LONG, 50);
+/// A younger batch may yet arrive in time for a slow commit, and dropping it would waste the link.
+const WITHOUT_TURN: Duration = COMMAND_DEADLINE.saturating_sub(LONG);
 
 #[derive(Default)]
 pub struct Forwards {
@@ -67,7 +69,7 @@ impl Forwards {
         let entered = timeout(patience(), enter).await.ok().filter(|_| asked.elapsed() <= patience());
         let (transfer, needs_turn) = entered.ok_or_else(too_slow)?;
         let keep_turn = async {
-            sleep(LONG * (!needs_turn).into()).await;
+            sleep(WITHOUT_TURN * (!needs_turn).into()).await;
             while has_turn().await {
                 sleep(HEARTBEAT).await;
             }
