@@ -311,3 +311,22 @@ the seven stories that call `commits()`, `a_slot_that_a_stalled_owner_writes_aga
 
 The tester also changed tests itself, and nobody else has checked that. It added to `rootline chaos` and [deleted the recorder](one-fault-checker.md), whose losses are listed there.
 The first run of `chaos` in `scripts/test` now leaves exactly two checks untried, both new and timed.
+
+## A further reading of those changes
+
+Another model, which wrote none of them, read these and ran nothing.
+
+| test | what changed | verdict |
+|---|---|---|
+| `late_upload_corrupts_an_empty_partition` | It runs `recover` in place of `verify --repair`. The fault and the demanded count are the same. | **Weaker.** It no longer checks that the sound copy can be read after a repair alone, without a command that may give data up. |
+| `a_store_that_is_slow_for_all_keys_…` | This new test was committed with a p90 limit of 2.5 s. Its author measured 4.1 s and raised the limit to 5 s. The p90 must now also be under 1.25 times the median. | **Weaker.** A failing fault test's limit was doubled, although the first was a guess. Steady waits of 2.5 to 5 s now pass. |
+| `collector_falls_behind_on_a_narrow_link` | It compares second 140 with second 70, not 80 with 40, and bounds the collector's reads. | **Weaker.** It no longer checks that the slots level off by second 40. Steady growth still fails it. |
+| `what_a_restart_costs_…` | The wait of 130 s is gone, but it leaves out the requests of ingest nodes that were not restarted. | **Weaker.** It no longer bounds what a restart costs the other ingest nodes. |
+| The simulation's network | A request that is given up on a limited link always stops, where half went on. `forwarded_batches_that_need_the_link_…` failed on the new code without this. | **Weaker**, with reason, since the real transport resets such a call. Nothing checks any more that batches are saved while abandoned requests still take up the link. |
+| The two unit tests of `admission/patterns.rs` | They were deleted. `a_caller_leaves_turns_for_its_origin_…` checks the same shares of turns. | **Weaker.** No unit test checks that a pattern with no turn gets a retryable refusal after 1.5 s. |
+| The two unit tests of large streams in `survey.rs` | The story `large_unions_that_wait_for_their_clients_…` replaces one. The other was deleted. | **Weaker.** Only a general test of the queues' shares shows that stalled streams keep no whole answer from its memory. |
+| The unit test of `Commits` | It was rewritten for the new look. | **Weaker.** It no longer checks the mark's nonces, or that the slots in flight are bounded. |
+| `an_answer_that_finds_no_room_…` and the other ported tests of admission | A young query now waits, and is refused at 1.5 s rather than at once. | As strict. The refusal must still come within the promised 2 s. |
+| `streams_are_spread_evenly_…` | Its old assertions now run beside a tree of 32 partitions. | As strict. |
+| `lookups_take_a_logarithmic_number_of_rounds` | It sets the new `heads_with_leaf` to 0. | As strict. |
+| `a_trickle_in_two_partitions_…`, `the_link_is_behind_…`, `ingest/races.rs`, and the unit tests of forwards, downloads, lines and query routes | They follow new defaults and signatures. | As strict. |
