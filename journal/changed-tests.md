@@ -330,3 +330,5 @@ Another model, which wrote none of them, read these and ran nothing.
 | `streams_are_spread_evenly_…` | Its old assertions now run beside a tree of 32 partitions. | As strict. |
 | `lookups_take_a_logarithmic_number_of_rounds` | It sets the new `heads_with_leaf` to 0. | As strict. |
 | `a_trickle_in_two_partitions_…`, `the_link_is_behind_…`, `ingest/races.rs`, and the unit tests of forwards, downloads, lines and query routes | They follow new defaults and signatures. | As strict. |
+
+The first limits of `a_store_that_is_slow_for_all_keys_…` and `what_a_restart_costs_…` now stand beside those tests, as expected failures.

@@ -116,6 +116,17 @@ fn a_light_log_is_merged_although_its_owner_dies_before_it_tells() {
 
 #[test]
 fn what_a_restart_costs_does_not_grow_with_the_idle_trees() {
+    restart_beside_idle_trees(false);
+}
+
+/// A known issue: the other owners end their idle epochs at about this time, restart or not.
+#[test]
+#[should_panic(expected = " requests")]
+fn trees_that_have_just_fallen_idle_cost_no_node_much() {
+    restart_beside_idle_trees(true);
+}
+
+fn restart_beside_idle_trees(counts_all_owners: bool) {
     for node in ["compact-0", "ingest-0"] {
         stories(0..1, |world| async move {
             let cluster = cluster_of(&world, [2, 1, 2]).await;
@@ -130,8 +141,9 @@ fn what_a_restart_costs_does_not_grow_with_the_idle_trees() {
             requests.retain(|request| {
                 request.key.as_ref().contains("trees/") || request.concerns(Object::Descriptor)
             });
-            // The other owners end their idle epochs at about this time, restart or not.
-            requests.retain(|request| request.is_from(node) || !request.caller.starts_with("ingest"));
+            requests.retain(|request| {
+                counts_all_owners || request.is_from(node) || !request.caller.starts_with("ingest")
+            });
             println!("{} requests", requests.len());
             assert!(requests.len() < 1500, "{} requests", requests.len());
         });

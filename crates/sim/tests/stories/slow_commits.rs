@@ -102,3 +102,12 @@ fn a_store_that_is_slow_for_all_keys_still_takes_the_whole_load() {
         assert!(waits[1] < 5000.min(waits[0] * 5 / 4), "{waits:?}");
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue")]
+fn a_commit_to_a_store_that_is_slow_for_all_keys_takes_about_two_requests_time() {
+    stories(0..1, |world| async move {
+        let waits = waits_with(&world, SlowKeys { one_in: 1, salt: 0, delay: Duration::from_secs(1) }).await;
+        assert!(waits[1] < 2500, "known issue: {waits:?}");
+    });
+}
