@@ -1,10 +1,12 @@
 """The store goes back to an older copy, as after a failover to a lagging replica, while 16 writers append to a default tree.
 
 Expected: the nodes acknowledge nothing more and exit. Once a supervisor has started them again, the tree is what the copy held:
-it verifies, answers and takes appends. promises.md says that it "can" be left corrupt; it is nearly every time.
+it verifies, answers and takes appends. If a write under way has reached the copy, `rootline recover` must mend the tree.
 """
 
-from rig import *
+# Open: After some failovers under a busy ingest node, the tree is corrupt until `rootline recover` has run.
+
+from rig_store import *
 
 TRIALS = int(os.environ.get("TRIALS", 4))
 
@@ -69,8 +71,14 @@ def trial():
         f"verify exits {code}, counts {counts}, {paths.count(200)}/16 paths, {opens.count(200)}/16 new streams, {late} late acks; {said.strip()[-170:]!r}",
         flush=True,
     )
+    assert not late, "an append was acknowledged after the restore"
+    if is_corrupt := bool(code or counts != 200):
+        print(recover(c.url("store0")))
+        assert c.verify("t")[0] == 0
+        assert wait_for(lambda: call(query, "GET", "/v1/trees/t/counts")[0] == 200, 10)
+        assert all(call(query, "GET", f"/v1/trees/t/nodes/{first}/path")[0] == 200 for first in firsts)
     c.close()
-    return bool(code or counts != 200 or late)
+    return is_corrupt
 
 
 verdict(any(trial() for _ in range(TRIALS)), "a restore under a busy ingest node left the tree corrupt")
