@@ -11,8 +11,9 @@
 //! | `format` | the bytes of every stored object. No I/O |
 //! | `store` | the object store with retries, hedging, caching and counting |
 //! | `cluster` | who is alive, who does what, and messages between nodes |
-//! | `log` | the commit protocol: each node's log, and its fences |
-//! | `lsm` | a partition's pieces and runs, and lookups by id or row |
+//! | `block_cache` | blocks in memory, by the ids that they hold |
+//! | `log` | the commit protocol: append, take over and read |
+//! | `lsm` | a partition's runs, and lookups by id or row |
 //! | `catalog` | trees, their lives, and snapshots |
 //! | `project` | the rules and marks that a project's trees share |
 //! | `jobs` | background work: requests for it, claims and collection |
@@ -29,6 +30,7 @@
 mod admission;
 mod backup;
 mod base;
+mod block_cache;
 mod catalog;
 mod cluster;
 mod compact;

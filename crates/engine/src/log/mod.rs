@@ -18,8 +18,10 @@ mod commits;
 mod keys;
 mod listing;
 mod pace;
+mod partition;
 mod pieces;
 mod reader;
+mod storage;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,7 +30,9 @@ use std::sync::{Arc, Weak};
 use futures::lock::OwnedMutexLockFuture;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
+pub use partition::{OwnEpoch, Partition, Slot, Tenure, View, last_entry_up_to};
 pub use reader::{End, Reader};
+pub use storage::Storage;
 pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
 
 use crate::base::Settings;

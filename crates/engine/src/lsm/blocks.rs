@@ -17,6 +17,7 @@ use crate::base::{Trace, id};
 use crate::format::block::Head;
 use crate::format::file::{BlockEntry, Extent, Index};
 use crate::format::names::FileKey;
+use crate::log::last_entry_up_to;
 use crate::store::{Fetched, Stored};
 
 /// They add about a millisecond to a read.
@@ -241,26 +242,4 @@ impl Partition {
 fn in_tail(view: &View, id: NodeId) -> Option<Location> {
     let (slot, &entry) = last_entry_up_to(&view.tail, |slot| &slot.index, id)?;
     Some(Location { file: view.file_of(slot), entry })
-}
-
-/// The last entry of `id`'s stream that starts at or before `id`, in consecutive `pieces`. It searches from both ends,
-/// since an old node would otherwise be sought in every piece.
-pub(super) fn last_entry_up_to<T>(
-    pieces: &[T],
-    index: fn(&T) -> &Index,
-    id: NodeId,
-) -> Option<(&T, &BlockEntry)> {
-    let (mut pieces, mut best) = (pieces.iter(), None);
-    while let Some(newest) = pieces.next_back() {
-        if let Some(entry) = index(newest).around(id).0 {
-            return Some((newest, entry));
-        }
-        let Some(oldest) = pieces.next() else { break };
-        let (before, after) = index(oldest).around(id);
-        best = before.map(|entry| (oldest, entry)).or(best);
-        if after.is_some() {
-            break;
-        }
-    }
-    best
 }

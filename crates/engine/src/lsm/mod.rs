@@ -4,43 +4,25 @@
 //! *absence* needs a proof that the view is fresh; [`Partition::prove`] gives it.
 
 mod archive;
-mod block_cache;
 mod blocks;
 mod body;
 mod bulk;
-mod continuity;
-mod epochs;
 mod file_blocks;
-mod folder;
-mod follow;
-mod follower;
-mod give_up;
 pub mod kinds;
-mod lost_manifest;
-mod old_log;
-mod partition;
-#[cfg(test)]
-mod races;
-mod rebuild;
-mod receipts;
 mod region;
 mod rows;
 pub mod run_writer;
 pub mod scan;
 mod small_runs;
-mod storage;
+mod source;
 pub mod table;
-mod tail;
-mod view;
 
-pub use block_cache::{BlockCache, ParentBlock};
 pub use blocks::WithHead;
 pub use body::{Body, BodyPart};
 pub use bulk::{Section, Visit, Visitor};
-pub use epochs::Tenure;
 pub use file_blocks::{FileBlocks, StampedHead};
-pub use partition::Partition;
 pub use region::{Region, RegionFile};
-pub use storage::Storage;
-pub use tail::OwnEpoch;
-pub use view::{Slot, Source, View};
+pub use source::Source;
+
+pub use crate::block_cache::{BlockCache, ParentBlock};
+pub use crate::log::{OwnEpoch, Partition, Slot, Storage, Tenure, View};

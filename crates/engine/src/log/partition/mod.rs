@@ -1,4 +1,19 @@
-//! Keeps a partition's [`View`] up to date, on demand.
+//! A partition's pieces, which pass through one log after another. Keeps its [`View`] of them up to date, on demand.
+
+mod continuity;
+mod epochs;
+mod folder;
+mod follow;
+mod follower;
+mod give_up;
+mod lost_manifest;
+mod old_log;
+#[cfg(test)]
+mod races;
+mod rebuild;
+mod receipts;
+mod tail;
+mod view;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -9,11 +24,15 @@ use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::continuity::Continuity;
-use super::follow::{Cursor, Reached};
-use super::follower::Follower;
-use super::lost_manifest::{self, Unwritten};
-use super::{Slot, View};
+use self::continuity::Continuity;
+pub use self::epochs::Tenure;
+use self::follow::{Cursor, Reached};
+use self::follower::Follower;
+pub(super) use self::follower::Owners;
+use self::lost_manifest::Unwritten;
+pub use self::tail::OwnEpoch;
+pub use self::view::{Slot, View, last_entry_up_to};
+use super::Storage;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
@@ -22,7 +41,6 @@ use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::manifest::Manifest;
 use crate::format::names::PartitionKey;
-use crate::lsm::Storage;
 
 /// How long after a lookup in the log further ones are expected.
 const BUSY_FOR: Duration = Duration::from_secs(6);
@@ -34,15 +52,15 @@ pub struct Partition {
     pub tree_name: OnceLock<String>,
     state: Mutex<State>,
     /// Told of each new slot.
-    pub(super) extended: Notify,
+    pub extended: Notify,
     manifest_reads: Refresher<()>,
-    pub(super) unwritten: Unwritten,
-    pub(super) log_reads: Refresher<Reached>,
-    pub(super) cursor: Mutex<Option<Cursor>>,
-    pub(super) continuity: Continuity,
-    pub(super) follower: Follower,
+    unwritten: Unwritten,
+    log_reads: Refresher<Reached>,
+    cursor: Mutex<Option<Cursor>>,
+    continuity: Continuity,
+    follower: Follower,
     /// When a lookup last sought a node in the log.
-    pub(super) node_sought: Mutex<Option<Instant>>,
+    pub node_sought: Mutex<Option<Instant>>,
 }
 
 struct State {
@@ -57,7 +75,7 @@ impl Partition {
         Partition::with_view(storage, Arc::new(View { key, manifest: Arc::default(), tail: Vec::new() }))
     }
 
-    pub(super) fn with_view(storage: Arc<Storage>, view: Arc<View>) -> Arc<Self> {
+    fn with_view(storage: Arc<Storage>, view: Arc<View>) -> Arc<Self> {
         Arc::new(Partition {
             storage,
             key: view.key,
@@ -113,7 +131,7 @@ impl Partition {
 
     /// The floor of an old manifest would have slots read that are merged by now.
     #[boxed]
-    pub(super) async fn replace_stale_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
+    pub async fn replace_stale_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
         if self.manifest_age() > 3 * self.storage.settings.manifest_refresh {
             self.load_manifest(trace).await?;
         }
@@ -157,7 +175,7 @@ impl Partition {
     }
 
     /// Does what [`View::extend`] does.
-    pub(super) fn install_slot(self: &Arc<Self>, slot: &Arc<Slot>) -> bool {
+    fn install_slot(self: &Arc<Self>, slot: &Arc<Slot>) -> bool {
         let is_passed = Arc::make_mut(&mut self.state.lock().view).extend(slot);
         self.extended.notify_waiters();
         self.watch();
@@ -165,7 +183,7 @@ impl Partition {
     }
 
     /// The same for one that was read. If the view takes it, it may keep the heads in its `start` too.
-    pub(super) fn take_slot(self: &Arc<Self>, slot: &Arc<Slot>, start: &Bytes) -> bool {
+    fn take_slot(self: &Arc<Self>, slot: &Arc<Slot>, start: &Bytes) -> bool {
         let view = self.known();
         if self.follows_heads() && view.epoch_before(slot.header.number) == Some(slot.header.follows()) {
             let decode =
@@ -226,11 +244,11 @@ impl Partition {
 
     /// A node that is looking for recent nodes keeps the heads that come with a slot's index, which its next
     /// lookups are about to need. They are a tenth of the log, so others leave them.
-    pub(super) fn follows_heads(&self) -> bool {
+    fn follows_heads(&self) -> bool {
         self.node_sought.lock().is_some_and(|at| at.elapsed() < BUSY_FOR)
     }
 }
 
-pub(super) fn unless_closed(view: Arc<View>) -> Result<Arc<View>> {
+fn unless_closed(view: Arc<View>) -> Result<Arc<View>> {
     if view.is_closed() { Err(Code::UnknownTree.error("the tree was dropped")) } else { Ok(view) }
 }

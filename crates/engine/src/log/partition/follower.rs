@@ -34,7 +34,7 @@ const SHUNNED_FOR: Duration = Duration::from_secs(3);
 
 /// An owner has committed the pieces of this epoch before `end`.
 #[derive(Clone, Copy)]
-pub(super) struct OwnersWord {
+pub struct OwnersWord {
     pub epoch: u64,
     pub end: u64,
     /// No other is on its way.
@@ -53,7 +53,7 @@ pub(super) struct Follower {
 
 /// What holds for all the partitions in a log.
 #[derive(Default)]
-pub(super) struct Owners {
+pub struct Owners {
     late_since: Mutex<FxHashMap<LogId, Instant>>,
     /// When the store last turned out to have the newest slot that its writer had saved.
     checked: Mutex<FxHashMap<LogId, Instant>>,
@@ -62,7 +62,7 @@ pub(super) struct Owners {
 
 impl Partition {
     /// Extends the view by what the owner has at hand. `None` unless the view then has all that it has committed.
-    pub(super) async fn ask_owner(self: &Arc<Self>, trace: &Trace) -> Result<Option<OwnersWord>> {
+    pub async fn ask_owner(self: &Arc<Self>, trace: &Trace) -> Result<Option<OwnersWord>> {
         let partition = self.clone();
         let call = |trace| async move { Ok(partition.take_tail(Vec::new(), &trace).await?.0) };
         self.follower.calls.fresh(&self.storage.runtime, trace, call).await

@@ -13,7 +13,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::blocks::last_entry_up_to;
+use super::view::last_entry_up_to;
 use super::{Partition, Slot, Tenure};
 use crate::base::Reservation;
 use crate::cluster::{RecentHead, SlotStart, Tail, WantedHead};

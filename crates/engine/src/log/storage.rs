@@ -1,4 +1,4 @@
-//! A node's way to stored files: the store, and the caches that only this folder reads through.
+//! A node's way to stored files: the store, the logs, and the caches that only `log` and `lsm` read through.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
@@ -6,15 +6,15 @@ use std::time::Duration;
 
 use rootline_protocol::{NodeId, Role};
 
-use super::follower::Owners;
-use super::{BlockCache, ParentBlock};
+use super::Logs;
+use super::partition::Owners;
 use crate::base::metrics::Metrics;
 use crate::base::{Budget, Environment, Flights, Runtime, Settings};
+use crate::block_cache::{BlockCache, ParentBlock};
 use crate::cluster::Membership;
 use crate::format::block::Head;
 use crate::format::file::Extent;
 use crate::format::names::{FileKey, Folder};
-use crate::log::Logs;
 use crate::store::{Cache, Store, Stored, Witness};
 
 /// The starts of recent slots get one part in this many of the memory.
@@ -36,15 +36,15 @@ pub struct Storage {
     /// For objects that are kept until it is clear that no restore has overtaken a request, to be put back if one has.
     pub spares: Budget,
     pub(super) owners: Owners,
-    pub(super) heads: BlockCache<Arc<Head>>,
-    pub(super) head_reads: Flights<(FileKey, Extent), Arc<[Arc<Head>]>>,
+    pub heads: BlockCache<Arc<Head>>,
+    pub head_reads: Flights<(FileKey, Extent), Arc<[Arc<Head>]>>,
     /// The blocks that this node has committed, and those whose heads were needed again for a parent. A head that is read
     /// once does not push these out.
     parents: BlockCache<ParentBlock>,
     /// File indexes and row pages: small, and needed before anything else can be read.
-    pub(super) indexes: Cache,
+    pub indexes: Cache,
     /// The bodies of blocks, as they are stored.
-    pub(super) bodies: Cache,
+    pub bodies: Cache,
 }
 
 impl Storage {

@@ -14,8 +14,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
 use super::follower::OwnersWord;
-use super::partition::unless_closed;
-use super::{Partition, Slot, View};
+use super::{Partition, Slot, View, unless_closed};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::epoch::{Home, LoggedEpoch};
@@ -46,7 +45,7 @@ pub(super) struct Cursor {
 
 /// Where a reading has stopped.
 #[derive(Clone)]
-pub(super) struct Reached {
+pub struct Reached {
     /// The first piece that it has not found, and where its manifest would have that.
     pub end: u64,
     pub home: Home,
@@ -167,7 +166,7 @@ impl Partition {
 
     /// Reads pieces until there is none. Proves nothing, but finds a recent node a round sooner.
     #[boxed]
-    pub(super) async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<Reached> {
+    pub async fn follow_log(self: &Arc<Self>, trace: &Trace) -> Result<Reached> {
         self.replace_stale_manifest(trace).await?;
         let read = |trace: Trace| {
             let partition = self.clone();
