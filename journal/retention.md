@@ -1,83 +1,85 @@
 # Letting campaigns end: close, prune and retain
 
-**Close, the descriptor and the accounting are built. Prune and retain are a design here**, and their costs are estimates.
-The stored fields are in `format/life.rs`, and differ from those below: a closed tree stays `Live`, and closing ends its epochs without waiting for a merge.
-
 ## The problem
 
-The user adds 130 billion nodes a day, and in a trial campaign 72% of the nodes lay on no crash's path. The only way to shed them is to copy
-the wanted paths into another tree. That changes every id, so links in tickets die, and a script that copies nothing and then drops the tree exits with 0.
+The user adds 130 billion nodes a day, and in a trial campaign 72% of the nodes lay on no crash's path. The only way to shed them was to copy
+the wanted paths into another tree. That changed every id, so links in tickets died, and a script that copied nothing and then dropped the tree exited with 0.
 
 ## What is stored
 
-One change of the descriptor carries all three commands. It is swapped, every node rereads it within seconds, and it outlives a drop.
-
-| field | meaning |
-|---|---|
-| `created_ms` | for `trees --long`. Unknown for older trees |
-| `state` | gains `Closing` and `Closed`, between `Live` and `Dropping` |
-| `generation` | the folder that holds the partitions and levels. 0 is today's |
-| `staged` | a pruning in progress: its generation, and the kinds and samples that it keeps |
-| `pruned` | the kinds that are whole, the samples' rates, and the counts of nodes and events before |
-| `policy` | `after`, and either drop or what to keep |
-
-The descriptor must get a new version, and not a trailer. An older node that passed a trailer over would take appends to a closed tree, and would collect a generation that it does not know.
+Version 8 of the descriptor adds a `Life`: the creation time, whether appends are open, the policy, the pruning under way, and the past ones.
+It is a new version and not a trailer, since an older node that passed it over would take appends to a closed tree.
+A closed tree stays `Live`, so none of the code that asks whether a tree exists had to change.
 
 ## Close
 
-A drop already has the step that is needed: it ends each log with a closing fence, after which no append can commit, not even a stalled owner's. So `close` is a drop's
-first two steps with another last one. `Closing` can be finished by anyone, as `Dropping` can. `Closed` is written only once every partition's floor is at its fence.
+The descriptor says `Closing`, each partition's open epoch is ended, and the descriptor says `Closed`. The manifests need no flag. A takeover reads the descriptor after it has
+sealed its manifest, so it either sees `Closing` or has a seal that the closer breaks.
 
-- An append that meets the fence rereads the descriptor and answers `closed`. A batch that is already saved must still get 200, or a writer whose reply was lost reports a loss that did not happen.
-- Growth and new banks are refused from `Closing` on, in the same swap, so no partition appears without a fence.
-- A closed tree's snapshot is its manifests. It needs no proof of a log's end, so its questions save two rounds.
-- There is no reopening. Pruning depends on that, and a campaign that goes on can copy its paths.
+A closed tree has no owners. Any node answers a writer from what is stored, after it has finished the close itself. So a saved batch whose reply was lost still gets 200,
+and `closed` always means that the batch is not saved. There is no reopening, since pruning depends on that.
 
 ## Prune
 
-1. **Findings first.** Bring the table of bugs to the final cut for each kind that is kept or sampled, and for `crash`. Copy it to `trees/ID/findings`, which is not derived, so
-   `verify` and backups cover it. A table names a cut and node ids but no file, so it needs no other change. Its samples join the kept nodes: 300 crashes of each bug and 1,500 controls.
-   Then `causes` reads the same histories before and after. It also follows controls to the ends of their runs, so those runs are kept too.
-   With other rules, kinds that were kept whole are counted again, and others are refused.
-2. **Mark.** The seeds are the nodes with kept events, from the excerpts. Marks spread to ancestors. A parent is always committed before its child, so one pass over the runs from the
-   newest to the oldest finds most, and a run that gains a mark after its turn is read again. A job takes one run, reads its heads, and writes its bitmap and, for each other partition, a sorted list of the parents that it needs.
-   Marks only grow, so jobs may be repeated or run twice. The pass ends when a round adds none. A dry run stops here.
-3. **Rewrite** each run's kept nodes into the staged generation. A job's sums of kept and removed nodes must add up to its input's. Blocks keep their ids and list their gaps.
-   Towers, trails and anchors name only ancestors, and all ancestors of a kept node are kept, so no link changes. Stamps stay, so `first` and `newest` do.
-4. **Build** the levels of that generation, and **verify** it, including that every kept node's parent is there.
-5. **Switch** by one swap of the descriptor. The old generation joins `retired`, and is collected as a dropped tree is, after `--replica-lag`.
+| decision | chosen | not chosen, and why |
+|---|---|---|
+| Where the kept nodes go | A new incarnation. Caches, tokens, the retry of a query and the collection of a dropped tree all go by that id already | A generation inside the tree's folder, which every key and cache would have had to learn |
+| Gaps | A block is cut at its gaps, so no reader changes | Blocks that list their gaps. They would be smaller for interleaved writers (see below), but every reader assumes consecutive ids |
+| Marking | Tasks reduce each run to chains of 24 bytes. One leader follows those from the newest run to the oldest | Rounds of jobs that exchange bitmaps through the store. A path that changes partition at every step needs a round for each few steps. A path query for each crash holds all their union in one node |
+| Sharing the work | Stateless calls from the leader to the least busy compact node | Claims in a manifest. They would let a new leader go on with a half-made copy, where now it starts again |
+| `removed` | An index row for each stream in each file says which ids were saved | A seal at each stream's end, which a task cannot know without a lookup for each stream |
+| Archive and levels | The usual jobs build them in the staged incarnation before the switch | After the switch, deep paths would be slow for minutes |
+| Bugs | Counted again if all crashes are kept, and otherwise stored first | |
+| Causes | Refused | Keeping the 1,500 controls and their runs, as first designed. In a small tree that keeps nearly everything, and users could not predict what stays |
 
-| case | answer |
-|---|---|
-| a crash at any step before the switch | the old generation is whole, and a staged one that no descriptor names is an orphan |
-| a path across the switch | it meets a collected file, rereads the descriptor, and finds the same nodes. If its leaf is removed it fails, and never ends short |
-| caches | a cached head may have removed nodes, so caches are keyed by generation |
-| a removed id | its stream's row says that it was saved, and no block holds it: `removed`. A missing ancestor of a kept node is `corrupt` |
-| a cursor or an export's part from before | refused, unless all its kinds were kept whole. Otherwise an export would be short without saying so |
-| a backup across the switch | begins again, as when it is outrun. The next backup loses the removed nodes, so `prune` says so when it asks |
-| counts and outcomes | exact for kinds that were kept whole, and refused for others |
-| a kind that the tree lacks | refused, since a typo would keep nothing |
-| pruning twice | allowed only for a subset of what was kept |
+Pruning a tree that is still written was never an option: an append may name a parent that is being removed, from any owner's cache. Deleting whole files frees nothing,
+since kept nodes lie in nearly all of them.
 
-The worst case for marking is one deep path that changes partition at every step, since each round then climbs only a few runs. The levels already list a trunk's ids in order, so seeds that are deep should be
-resolved as a union of paths, and only the rest by passes. That is the first thing to measure.
+Three checks stand between a bug and a loss. A rewrite compares each old block with its sum, and decodes each new block to compare payloads, parents and depths.
+A sweep must meet as many nodes as the manifests count. And the finished copy is read back and swept again, which must find every parent and keep every node.
 
-| not chosen | why |
-|---|---|
-| Pruning a tree that is still written | An append may name a parent that is being removed, from any owner's cache. That needs a barrier on the commit path |
-| Deleting whole files only | Kept nodes lie in nearly every file |
-| Marks of deletion that merges apply | Full runs are never merged again, and every query would pay for the marks |
-| A path query for each seed | A million crashes 400,000 deep share most of their paths, and a union holds them in one node's memory |
+Clocks only order the runs. If they were wrong, a parent is still needed when the sweep ends, and it starts again with that parent and a wider margin.
+
+The leader holds about two runs' outlines for each partition, 48 bytes for each run of the tree, and the ids of kept parents that lie further back. The last two do grow with the tree,
+the ids most where rollouts fork from old nodes. Past a quarter of the node's memory the pruning fails, and removes nothing. Spilling those ids is the next step.
 
 ## Retain
 
-The tree's keeper finds a policy in its sweep, and sleeps until the tree could be idle for long enough. Then it closes the tree, and drops or prunes it.
+The cluster's time never steps back, but it can step ahead for good, and so can the store's. So no difference of two timestamps decides.
+The keeper counts the tree's nodes, waits on its monotonic clock, counts again, and adds the wait to the descriptor. That costs 64 swaps in a policy's time, or one an hour.
+It closes the tree first, and counts once more. If an append got in, the tree stays closed and the time starts again.
 
-No wrong clock may expire a tree early. The cluster's time never steps back, but it can step ahead for good, and so can the store's. So no difference of two timestamps decides.
-The keeper instead counts idle time on its own monotonic clock, and now and then adds it to the descriptor, with the cut that it saw. A different cut resets the sum. A restart loses the part that
-was not added, so errors only delay. That costs one swap for each tree with a policy, 64 times in its period. After closing, the keeper checks that the cut is still the same. If an append came in between, the tree stays closed, and the count begins again.
+## Measurements
 
-## Accounting: what is built
+`retention/measure.sh`, with `--depth 50k --writer-changes 100 --writers 400`, a key on every node, two compact nodes of 2 GiB, and S3's latencies. These are **single runs** on a 32-core machine
+whose load average from other work was about 150, so CPU times say more than wall times. Each time includes a final wait of 6 s for other nodes' caches. The levels were still built without the exchange.
+
+| shape, nodes | kept kinds | nodes kept | bytes kept | ratio | dry run | prune | CPU | peak of each node |
+|---|---|---|---|---|---|---|---|---|
+| `search`, 10.7M | crash | 1.58% | 3.82% | **2.42** | 2.4 s | 13 s | 2.4 s | 241, 359 MiB |
+| `search`, 41.9M | crash | 1.51% | 3.00% | 1.98 | 3.4 s | 18 s | 8.8 s | 498, 442 MiB |
+| `search`, 10.7M | crash, fault | 37.2% | 56.4% | 1.52 | 2.4 s | 19 s | 11 s | 577, 557 MiB |
+| `old-forks`, 10.1M | crash, fault | 32.2% | 43.1% | 1.34 | 1.2 s | 17 s | 9.0 s | 535, 499 MiB |
+| `shuffle`, 10.1M | crash | 21.8% | 45.2% | **2.07** | 11 s | 56 s | 43 s | 1,030, 959 MiB |
+
+Against the targets:
+
+- **Bytes within twice the share of nodes:** met in three runs, and missed in two. The likely causes are that kept nodes are the trunks, which the levels store again, and that in `shuffle` every kept node becomes a block.
+  For the same reasons the dry run's estimate of the kept bytes is too low by that ratio.
+- **Faster than it was written:** at the brief's 1.5M nodes/s the largest tree takes 28 s to write, and it took 18 s to prune. From the first row to the second, 31M more nodes took 5 s more. The trees of 10M nodes miss it, since about 10 s are fixed.
+  `shuffle` would miss it at any size with two compact nodes.
+- **Memory that does not grow:** not shown. The peak rose from 359 to 498 MiB with four times the nodes, and trees this small do not fill the tasks' budgets. A unit test shows constant memory for the marking alone.
+- **A billion nodes** were not tried.
+
+## Wrong guesses
+
+| guess | what happened |
+|---|---|
+| The switch can always wait for the levels | A seed damaged their manifest in the copy, and the pruning never ended |
+| Stored bytes fall in step with the nodes | A kept node takes 1.3 to 2.4 times the average |
+| A parent that is needed at the end of two passes is lost | In the second pass it had been kept, and its child then asked for it again. A story with a clock set back by a day got `corrupt` for a sound tree |
+
+## Accounting
 
 | part | choice | rejected |
 |---|---|---|

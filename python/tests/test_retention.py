@@ -1,5 +1,7 @@
 """Campaigns end."""
 
+from datetime import timedelta
+
 import pytest
 
 import rootline
@@ -17,3 +19,28 @@ def test_a_closed_tree_stops_its_writers(client: rootline.Client, tree: rootline
     description = tree.describe()
     assert (description.state, description.nodes) == ("closed", 1)
     assert tree.path(root)["id"].to_pylist() == [root]
+
+
+def test_a_pruned_tree_keeps_the_paths_to_its_crashes(client: rootline.Client, tree: rootline.Tree) -> None:
+    with tree.writer() as writer:
+        root = writer.append(None, [("log", "boot")])
+        passed = writer.append(root, [("pass", "")])
+        crashed = writer.append(root, [("crash", "oops")])
+    before = tree.path(crashed)
+    tree.path(passed)
+    client.close_tree(tree.name)
+    for dry_run in (True, False):
+        assert tree.describe().nodes == 3
+        assert client.prune_tree(tree.name, keep="crash", dry_run=dry_run).nodes_kept == 2
+    assert tree.path(crashed).equals(before)
+    with pytest.raises(rootline.Removed):
+        tree.path(passed)
+
+
+def test_a_policy_needs_an_action_and_can_be_removed(client: rootline.Client, tree: rootline.Tree) -> None:
+    with pytest.raises(rootline.BadRequest):
+        client.retain_tree(tree.name, after=timedelta(days=7))
+    client.retain_tree(tree.name, after=timedelta(days=7), drop=True)
+    assert tree.describe().policy == {"after_s": 604_800, "drop": True, "keep": None}
+    client.retain_tree(tree.name, after=None)
+    assert tree.describe().policy is None

@@ -73,6 +73,10 @@ enum Command {
     Describe(Connected<trees::DescribeArgs>),
     /// End a tree's appends for good; it can still be read
     Close(Connected<retention::CloseArgs>),
+    /// Reduce a closed tree to the paths to some kinds of events; those nodes keep their ids
+    Prune(Connected<retention::PruneArgs>),
+    /// Have the cluster drop or prune a tree once it has been idle for some time
+    Retain(Connected<retention::RetainArgs>),
     /// Drop a tree for good
     Drop(Connected<trees::DropArgs>),
     /// Show the cluster's nodes, the partitions' owners and the lag
@@ -123,6 +127,8 @@ impl Command {
             Command::Trees(command) => command.run(leading, trees::list).await,
             Command::Describe(command) => command.run(leading, trees::describe).await,
             Command::Close(command) => command.run(leading, retention::close).await,
+            Command::Prune(command) => command.run(leading, retention::prune).await,
+            Command::Retain(command) => command.run(leading, retention::retain).await,
             Command::Drop(command) => command.run(leading, trees::drop).await,
             Command::Status(command) => command.run(leading, status::run).await,
             Command::Completions { shell } => print_completions(shell),

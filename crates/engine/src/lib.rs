@@ -25,6 +25,7 @@
 //! | `verify` | checking a whole tree |
 //! | `recover` | giving up appends that the store has lost |
 //! | `backup` | copying a snapshot of a tree to another bucket, and back |
+//! | `retention` | pruning closed trees, and expiring idle ones |
 //! | `node` | one of each, behind the engine's public face |
 
 mod admission;
@@ -44,6 +45,7 @@ mod node;
 mod project;
 mod query;
 mod recover;
+mod retention;
 mod skiptree;
 mod store;
 mod triage;

@@ -35,6 +35,7 @@ use crate::lsm::Storage;
 use crate::query::across::Chunks;
 use crate::query::{Fold, PathReply};
 use crate::query::{Queries, across, ancestor, describe, homes, keys, kinds, path};
+use crate::retention::Retention;
 use crate::store::{Cache, is_full};
 use crate::triage::Triage;
 
@@ -57,6 +58,7 @@ struct Parts {
     compactor: Arc<Compactor>,
     queries: Arc<Queries>,
     triage: Arc<Triage>,
+    retention: Arc<Retention>,
 }
 
 impl Node {
@@ -84,6 +86,13 @@ impl Node {
         let (catalog, outbox) =
             (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
         let queries = Queries::new(&storage, &shares);
+        let triage = Triage::new(
+            queries.clone(),
+            outbox.clone(),
+            Cache::new(shares.queries / 20, storage.runtime.clone()),
+        );
+        let compactor =
+            Compactor::new(storage.clone(), catalog.clone(), membership.clone(), outbox.clone(), &shares);
         let node = Node(Arc::new(Parts {
             ingest: Ingest::new(
                 storage.clone(),
@@ -92,20 +101,18 @@ impl Node {
                 outbox.clone(),
                 Budget::new(shares.appends),
             ),
-            triage: Triage::new(
-                queries.clone(),
-                outbox.clone(),
-                Cache::new(shares.queries / 20, storage.runtime.clone()),
-            ),
-            queries,
-            role,
-            compactor: Compactor::new(
+            retention: Retention::new(
                 storage.clone(),
                 catalog.clone(),
                 membership.clone(),
                 outbox.clone(),
-                &shares,
+                triage.clone(),
+                compactor.memory_of_levels(),
             ),
+            triage,
+            queries,
+            role,
+            compactor,
             storage,
             catalog,
             membership,
@@ -519,6 +526,7 @@ impl Node {
                 self.0.compactor.accept_runs(tree, partition);
                 Ok(Reply::Done)
             }
+            Request::PruningTask(task) => self.0.retention.run_task(task).await.map(Reply::PruningTask),
             Request::Liveness(message) => self.0.membership.answer(message),
             Request::Trial { bytes } => self.0.membership.stand_trial(bytes).await,
             Request::CallBack => self.0.membership.call_back(address.from).await,
@@ -561,6 +569,7 @@ impl Node {
                 catalog.opened(folder.tree()).inspect(|tree| outbox.nudge(tree, Some(number)));
             }
             if self.0.role == Role::Compact {
+                self.0.retention.keep_up();
                 self.0.triage.keep_up(catalog.all_opened(), membership);
             }
             catalog.forget_idle();

@@ -23,6 +23,7 @@ pub enum Code {
     Unavailable,
     ParentPending,
     Closed,
+    Removed,
 }
 
 impl Code {
@@ -33,6 +34,7 @@ impl Code {
             Code::Forbidden => 403,
             Code::UnknownTree | Code::UnknownNode => 404,
             Code::Conflict | Code::SequenceGap | Code::ParentPending | Code::Closed => 409,
+            Code::Removed => 410,
             Code::TooLarge => 413,
             Code::UnknownParent => 422,
             Code::Overloaded => 429,

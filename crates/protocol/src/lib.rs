@@ -42,7 +42,7 @@ pub use reports::{
     Role,
 };
 pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
-pub use retention::TreeState;
+pub use retention::{Keep, Policy, PruneRequest, PruneResult, PruneStatus, TreeState};
 pub use rules::{copies_target, copies_tree, parse_id, validate_node, validate_tree_name};
 pub use scope::Trees;
 pub use signature::{Rule, Rules, Signature};

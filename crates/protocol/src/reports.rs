@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{NodeId, Rows, TreeState};
+use crate::{NodeId, Policy, PruneStatus, Rows, TreeState};
 
 /// What a query cost at the object store.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -59,6 +59,11 @@ pub struct TreeDescription {
     pub bytes: u64,
     #[serde(default)]
     pub state: TreeState,
+    pub policy: Option<Policy>,
+    /// The last pruning that has removed nodes.
+    pub pruned: Option<PruneStatus>,
+    /// Why the last pruning has left the tree as it was.
+    pub prune_failure: Option<String>,
     /// In milliseconds since 1970. Null for a tree that was created by 0.7.0 or earlier.
     #[serde(default)]
     pub created_ms: Option<u64>,

@@ -33,6 +33,7 @@ pub enum Object {
     Rows,
     LevelsManifest,
     BugTable,
+    Findings,
     Project,
 }
 
@@ -47,6 +48,7 @@ impl Object {
             ["trees", _, "restored"] => Some(Object::RestoreClaim),
             ["used-names", _] => Some(Object::UsedName),
             ["trees", _, "names", _] => Some(Object::StreamNameCopy),
+            ["trees", _, "findings"] => Some(Object::Findings),
             ["projects", _] => Some(Object::Project),
             ["trees", _, "bugs", _] => Some(Object::BugTable),
             ["trees", _, "ends", _] => Some(Object::LogEnd),

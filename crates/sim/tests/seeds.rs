@@ -1,7 +1,9 @@
 //! The random simulation: a quick fixed set of seeds, and every seed that ever failed.
 //! `examples/sweep.rs` runs more.
 
-use rootline_sim::workload::{FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS};
+use rootline_sim::workload::{
+    FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS, SEEDS_WITH_PRUNING,
+};
 use rootline_sim::workload::{FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, run_seed};
 use rootline_sim::world::Ending;
 
@@ -71,6 +73,13 @@ fn seeds_of_every_sort_count_their_bugs_exactly() {
     let firsts = [0, FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_LOSSES, FIRST_SEED_THAT_GOES_BACK];
     let total = run(firsts.into_iter().flat_map(|first| (first + SEEDS_WITH_BUGS..).take(21)));
     assert!(total.bug_tables > 200, "{total:?}");
+}
+
+#[test]
+fn seeds_that_prune_a_tree_keep_exactly_its_kept_paths() {
+    run([0, FIRST_SEED_WITH_LARGE_EVENTS]
+        .into_iter()
+        .flat_map(|first| (first + SEEDS_WITH_PRUNING..).take(40)));
 }
 
 #[test]

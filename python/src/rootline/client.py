@@ -1,20 +1,26 @@
 """The connection to a cluster, and the calls that are not about one tree."""
 
+import json
+import math
 import os
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from datetime import timedelta
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 from urllib.parse import urlsplit
 
 from rootline import tokens
 from rootline.batch import exact_text
 from rootline.errors import BadRequest, RetryableError, UnknownTree
+from rootline.filters import Kinds, kind_names
 from rootline.held import HeldPaths
-from rootline.reports import MemberStatus, from_json
+from rootline.host import time
+from rootline.reports import MemberStatus, PruneResult, from_json
 from rootline.transport import Reply, Request, Transport
 from rootline.tree import Tree
 
 DEFAULT_URL = "http://127.0.0.1:7400"
+POLL_S = 0.5
 
 
 class Client:
@@ -80,6 +86,46 @@ class Client:
         path, incarnation = self._identify(name)
         self._transport.json("POST", f"{path}/close", incarnation=incarnation)
 
+    def prune_tree(
+        self,
+        name: str,
+        *,
+        keep: Kinds = None,
+        sample: Mapping[str, float] | None = None,
+        dry_run: bool = False,
+    ) -> PruneResult:
+        """Reduces a closed tree to the paths to events of the kinds in `keep`, and waits for that.
+
+        `sample={"pass": 0.01}` also keeps one in a hundred of that kind. Other nodes then raise `Removed`.
+        """
+        path, incarnation = self._identify(name)
+        request = {"keep": _keep(keep, sample), "dry_run": dry_run}
+        while True:
+            begun = self._send("POST", f"{path}/prune", incarnation, request)
+            while (status := self._transport.json("GET", f"{path}/prune")) == begun:
+                time.sleep(POLL_S)
+            # Otherwise someone else's request has taken its place.
+            if status and {**status, "result": None} == begun:
+                return from_json(PruneResult, status["result"])
+
+    def retain_tree(
+        self,
+        name: str,
+        *,
+        after: timedelta | None,
+        drop: bool = False,
+        keep: Kinds = None,
+        sample: Mapping[str, float] | None = None,
+    ) -> None:
+        """Has the cluster drop or prune the tree once it has had no append for so long. `None`: never."""
+        path, incarnation = self._identify(name)
+        if after is None:
+            self._transport.json("DELETE", f"{path}/policy", incarnation=incarnation)
+            return
+        kept = None if keep is None and sample is None else _keep(keep, sample)
+        policy = {"after_s": math.ceil(after.total_seconds()), "drop": drop, "keep": kept}
+        self._send("PUT", f"{path}/policy", incarnation, policy)
+
     def trees(self) -> list[str]:
         return list(self._transport.json("GET", "/v1/trees")["trees"])
 
@@ -97,11 +143,19 @@ class Client:
         path = f"/v1/trees/{self.tree(name).name}"
         return path, self._transport.json("GET", f"{path}/incarnation")["incarnation"]
 
+    def _send(self, method: str, path: str, incarnation: str, body: object) -> Any:
+        request = Request(method, path, {"incarnation": incarnation}, body=json.dumps(body).encode())
+        return self._transport.call(request, Reply.json)
+
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+
+def _keep(kinds: Kinds, sample: Mapping[str, float] | None) -> dict[str, Any]:
+    return {"kinds": kind_names(kinds) or [], "sample": dict(sample or {})}
 
 
 def _parse_urls(given: str | Sequence[str]) -> list[str]:

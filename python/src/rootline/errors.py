@@ -105,6 +105,12 @@ class Closed(FinalError):
     code = "closed"
 
 
+class Removed(FinalError):
+    """Pruning has removed the node, or nodes that the answer would need."""
+
+    code = "removed"
+
+
 class Corrupt(FinalError):
     code = "corrupt"
 

@@ -35,7 +35,21 @@ class TreeDescription:
     last_write_ms: int | None = None
     #: `None` for a tree that was created by 0.7.0 or earlier.
     created_ms: int | None = None
-    state: Literal["open", "closing", "closed"] = "open"
+    state: Literal["open", "closing", "closed", "pruning", "pruned"] = "open"
+    #: These two are as in the HTTP reply.
+    policy: dict[str, Any] | None = None
+    pruned: dict[str, Any] | None = None
+    #: Why the last pruning has left the tree as it was.
+    prune_failure: str | None = None
+
+
+@dataclass(frozen=True)
+class PruneResult:
+    nodes_before: int
+    nodes_kept: int
+    bytes_before: int
+    #: A dry run estimates it from the share of the nodes.
+    bytes_kept: int
 
 
 @dataclass(frozen=True)

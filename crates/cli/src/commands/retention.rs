@@ -1,9 +1,15 @@
-//! `rootline close`
+//! `rootline close`, `rootline prune` and `rootline retain`
 
-use anyhow::Result;
+use std::io::{self, IsTerminal};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::ArgGroup;
+use indicatif::{HumanBytes, HumanCount};
 use rootline_client::Client;
+use rootline_protocol::{Keep, Policy, PruneRequest, PruneResult};
 
-use crate::output::print;
+use crate::output::{ReportFormat, note, print, print_json};
 
 #[derive(clap::Args)]
 pub struct CloseArgs {
@@ -13,4 +19,141 @@ pub struct CloseArgs {
 pub async fn close(client: Client, CloseArgs { tree }: CloseArgs) -> Result<()> {
     client.close_tree(&tree).await?;
     print(format!("Closed {tree}."))
+}
+
+#[derive(clap::Args)]
+struct KeepArgs {
+    /// Keep the path to every event of these kinds
+    #[arg(long, value_name = "KINDS", value_delimiter = ',')]
+    keep: Vec<String>,
+    /// Also keep the paths to a share of a kind's events, such as pass=1%
+    #[arg(long, value_name = "KIND=N%", value_delimiter = ',', value_parser = parse_sample)]
+    sample: Vec<(String, f64)>,
+}
+
+impl From<KeepArgs> for Keep {
+    fn from(KeepArgs { keep, sample }: KeepArgs) -> Keep {
+        Keep { kinds: keep.into_iter().collect(), sample: sample.into_iter().collect() }
+    }
+}
+
+fn parse_sample(text: &str) -> Result<(String, f64)> {
+    let (kind, percent) =
+        text.strip_suffix('%').and_then(|text| text.rsplit_once('=')).context("write it like pass=1%")?;
+    let percent: f64 = percent.parse()?;
+    ensure!(percent > 0.0 && percent <= 100.0, "a share is over 0% and at most 100%");
+    Ok((kind.to_owned(), percent / 100.0))
+}
+
+#[derive(clap::Args)]
+#[command(group = ArgGroup::new("kept").args(["keep", "sample"]).required(true).multiple(true))]
+pub struct PruneArgs {
+    tree: String,
+    #[command(flatten)]
+    kinds: KeepArgs,
+    /// Only say what would be removed
+    #[arg(long)]
+    dry_run: bool,
+    /// Do not ask first
+    #[arg(short, long)]
+    yes: bool,
+    #[arg(short, long, default_value = "text")]
+    format: ReportFormat,
+}
+
+pub async fn prune(client: Client, PruneArgs { tree, kinds, dry_run, yes, format }: PruneArgs) -> Result<()> {
+    let (incarnation, keep) = (client.incarnation(&tree).await?, Keep::from(kinds));
+    let run = async |dry_run| {
+        client.prune_incarnation(&tree, incarnation, &PruneRequest { keep: keep.clone(), dry_run }).await
+    };
+    if !yes && !dry_run {
+        note(report(run(true).await?, true));
+        let question =
+            format!("Remove the other nodes from {tree} for good? Its next backup will lack them too.");
+        ensure!(is_confirmed(&question)?, "{tree} was not pruned; --yes skips the question");
+    }
+    let result = run(dry_run).await?;
+    match format {
+        ReportFormat::Text => print(report(result, dry_run)),
+        ReportFormat::Json => print_json(&result),
+    }
+}
+
+fn report(
+    PruneResult { nodes_before, nodes_kept, bytes_before, bytes_kept }: PruneResult,
+    is_dry_run: bool,
+) -> String {
+    let nodes = format!("{} of {} nodes", HumanCount(nodes_kept), HumanCount(nodes_before));
+    let bytes =
+        format!("{} of {}", HumanBytes(bytes_before.saturating_sub(bytes_kept)), HumanBytes(bytes_before));
+    match is_dry_run {
+        true => format!("This would keep {nodes}, and free up to {bytes}."),
+        false => format!("Kept {nodes}, which frees {bytes}."),
+    }
+}
+
+#[derive(clap::Args)]
+#[command(group = ArgGroup::new("end").args(["drop", "keep", "sample", "forever"]).required(true).multiple(true))]
+pub struct RetainArgs {
+    tree: String,
+    /// The time without an append, counted from now, such as 36h or 7d
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, required_unless_present = "forever")]
+    after: Option<Duration>,
+    /// Drop the tree then
+    #[arg(long, conflicts_with_all = ["keep", "sample"])]
+    drop: bool,
+    #[command(flatten)]
+    kinds: KeepArgs,
+    /// Remove the tree's policy
+    #[arg(long, conflicts_with_all = ["after", "drop", "keep", "sample"])]
+    forever: bool,
+    /// Do not ask first, as it does on a terminal
+    #[arg(short, long)]
+    yes: bool,
+}
+
+pub async fn retain(
+    client: Client,
+    RetainArgs { tree, after, drop, kinds, yes, .. }: RetainArgs,
+) -> Result<()> {
+    let incarnation = client.incarnation(&tree).await?;
+    let policy =
+        after.map(|after| Policy { after_s: after.as_secs(), drop, keep: (!drop).then(|| kinds.into()) });
+    let plan = describe_policy(policy.as_ref());
+    if let Some(policy) = &policy {
+        policy.validate()?;
+        if let Some(Keep { kinds, sample }) = &policy.keep {
+            for kind in client
+                .unknown_kinds(&tree, &kinds.iter().chain(sample.keys()).cloned().collect())
+                .await?
+                .keys()
+            {
+                note(format!(
+                    "warning: {tree} has no event of the kind {kind:?} yet, and is not pruned without one"
+                ));
+            }
+        }
+        let question = format!("Let the cluster delete nodes of {tree} for good ({plan})?");
+        ensure!(yes || !is_interactive() || is_confirmed(&question)?, "the policy was not set");
+    }
+    client.retain_incarnation(&tree, incarnation, policy.as_ref()).await?;
+    print(format!("The policy of {tree} is: {plan}."))
+}
+
+pub fn describe_policy(policy: Option<&Policy>) -> String {
+    let Some(Policy { after_s, keep, .. }) = policy else { return "keep".to_owned() };
+    let after = humantime::format_duration(Duration::from_secs(*after_s));
+    let Some(Keep { kinds, sample }) = keep else { return format!("drop after {after}") };
+    let sampled = sample.iter().map(|(kind, share)| format!("{kind}={}%", (share * 100.0) as f32));
+    format!("prune to {} after {after}", Vec::from_iter(kinds.iter().cloned().chain(sampled)).join(","))
+}
+
+pub fn is_interactive() -> bool {
+    io::stdin().is_terminal() && io::stderr().is_terminal()
+}
+
+pub fn is_confirmed(question: &str) -> Result<bool> {
+    note(format!("{question} [y/N]"));
+    let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
+    Ok(matches!(answer.trim(), "y" | "yes"))
 }

@@ -1,7 +1,6 @@
 //! `rootline trees`, `rootline describe` and `rootline drop`
 
 use std::cmp::Reverse;
-use std::io::{self, IsTerminal};
 
 use anyhow::{Result, ensure};
 use chrono::DateTime;
@@ -9,15 +8,16 @@ use futures::{StreamExt, stream};
 use indicatif::{HumanBytes, HumanCount};
 use rootline_client::Client;
 use rootline_protocol::json::TreeList;
-use rootline_protocol::{Code, TreeDescription, TreeState};
+use rootline_protocol::{Code, Policy, TreeDescription, TreeState};
 
+use super::retention::{describe_policy, is_confirmed, is_interactive};
 use crate::output::{ReportFormat, note, print, print_headed, print_json, print_table, seconds};
 
 const DESCRIPTIONS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct ListArgs {
-    /// Also show each tree's size, creation, last write and state
+    /// Also show each tree's size, creation, last write, state and policy
     #[arg(short, long)]
     long: bool,
     #[arg(short, long, default_value = "text")]
@@ -42,8 +42,19 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
     let (mut listed, mut failure) = (Vec::new(), None);
     while let Some((description, name)) = descriptions.next().await {
         match description {
-            Ok(TreeDescription { nodes, bytes, created_ms, last_write_ms, state, .. }) => {
-                listed.push(Listed { name, nodes, bytes, created_ms, last_write_ms, state })
+            Ok(TreeDescription {
+                nodes,
+                bytes,
+                created_ms,
+                last_write_ms,
+                state,
+                policy,
+                prune_failure,
+                ..
+            }) => {
+                prune_failure
+                    .inspect(|cause| note(format!("warning: the pruning of {name} has failed: {cause}")));
+                listed.push(Listed { name, nodes, bytes, created_ms, last_write_ms, state, policy })
             }
             Err(error) if error.code == Code::UnknownTree => {}
             Err(error) if error.is_retryable() => return Err(error.at(name).into()),
@@ -61,10 +72,11 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
             size,
             time(tree.created_ms),
             time(tree.last_write_ms),
-            tree.state.name().into(),
+            tree.state.name(),
+            describe_policy(tree.policy.as_ref()),
         ]
     };
-    let titles = ["tree", "nodes", "size", "created", "last write", "state"];
+    let titles = ["tree", "nodes", "size", "created", "last write", "state", "policy"];
     match format {
         ReportFormat::Text => print_headed(titles, listed.iter().map(row))?,
         ReportFormat::Json => print_json(&serde_json::json!({"trees": listed}))?,
@@ -85,6 +97,7 @@ struct Listed {
     created_ms: Option<u64>,
     last_write_ms: Option<u64>,
     state: TreeState,
+    policy: Option<Policy>,
 }
 
 #[derive(clap::Args)]
@@ -108,7 +121,8 @@ pub async fn describe(client: Client, DescribeArgs { tree, format }: DescribeArg
         ("files", HumanCount(description.files).to_string()),
         ("size", HumanBytes(description.bytes).to_string()),
         ("created", time(description.created_ms)),
-        ("state", description.state.name().into()),
+        ("state", description.state.name()),
+        ("policy", describe_policy(description.policy.as_ref())),
         ("merge lag", seconds(description.merge_lag_s)),
         ("pack lag", seconds(description.pack_lag_s)),
     ];
@@ -135,11 +149,8 @@ pub struct DropArgs {
 pub async fn drop(client: Client, DropArgs { tree, yes }: DropArgs) -> Result<()> {
     // Learned first, so that the answer cannot drop a tree that was created while the question stood.
     let incarnation = client.incarnation(&tree).await?;
-    if !yes && io::stdin().is_terminal() && io::stderr().is_terminal() {
-        note(format!("Drop {tree} and all its nodes for good? [y/N]"));
-        let answer = io::stdin().lines().next().transpose()?.unwrap_or_default().to_lowercase();
-        ensure!(matches!(answer.trim(), "y" | "yes"), "{tree} was not dropped");
-    }
+    let question = format!("Drop {tree} and all its nodes for good?");
+    ensure!(yes || !is_interactive() || is_confirmed(&question)?, "{tree} was not dropped");
     client.drop_incarnation(&tree, incarnation).await?;
     print(format!("Dropped {tree}."))
 }

@@ -1,6 +1,6 @@
 //! Campaigns end.
 
-use crate::support::{World, chain};
+use crate::support::{World, chain, eventually};
 
 #[tokio::test]
 async fn a_closed_tree_refuses_new_nodes_at_every_node_and_is_still_read() {
@@ -21,4 +21,55 @@ async fn a_closed_tree_refuses_new_nodes_at_every_node_and_is_still_read() {
     world.write("t.csv", "key,parent_key,kind,body\na,,log,x\n");
     program.fails(&["import", "t", "t.csv"], 1, &["is closed"]).await;
     program.fails(&["close", "other"], 1, &["no tree named other"]).await;
+}
+
+const CAMPAIGN: &str =
+    "key,parent_key,kind,body\nroot,,log,boot\nok,root,pass,\nslow,root,fault,disk\nbad,slow,crash,oops\n";
+
+#[tokio::test]
+async fn pruning_asks_first_and_keeps_each_kept_path_byte_for_byte() {
+    let world = World::start().await;
+    let (http, program) = (world.http(), world.program());
+    world.write("t.csv", CAMPAIGN);
+    program.ok(&["import", "t", "t.csv"]).await;
+    let id =
+        async |key| http.get(&format!("t/keys?key={key}")).await["ids"][0].as_str().unwrap().parse().unwrap();
+    let (passed, crashed, prune) =
+        (id("ok").await, id("bad").await, ["prune", "t", "--keep", "crash", "--yes"]);
+    let before = http.path("t", crashed, "").await.body;
+
+    let seal = format!("t/streams/{}/seal", http.open("t").await);
+    let receipt = http.call("POST", &seal).await.headers["rootline-receipt"].clone();
+
+    program.fails(&prune, 1, &["close it first"]).await;
+    program.ok(&["close", "t"]).await;
+    program.fails(&["prune", "t", "--keep", "crsh", "--yes"], 1, &["did you mean \"crash\""]).await;
+    program.fails(&["prune", "t", "--sample", "pass=1"], 2, &["pass=1%"]).await;
+    program.fails(&prune[..4], 1, &["would keep 3 of 4 nodes", "not pruned"]).await;
+    http.path("t", passed, "").await.assert_ok();
+
+    assert!(program.ok(&prune).await.starts_with("Kept 3 of 4 nodes"));
+    for http in world.every_node() {
+        assert_eq!(http.path("t", crashed, "").await.body, before);
+        assert_eq!(http.call("POST", &seal).await.headers["rootline-receipt"], receipt);
+        http.path("t", passed, "").await.refused(410, "removed");
+        http.call("GET", "t/counts?kinds=pass").await.refused(410, "removed");
+        assert_eq!(http.get("t/counts?kinds=crash").await["total"], 1);
+        assert_eq!(http.get("t").await["state"], "pruned");
+    }
+}
+
+#[tokio::test]
+async fn a_policy_is_listed_can_be_removed_and_drops_an_idle_tree() {
+    let world = World::start().await;
+    let (http, program) = (world.http(), world.program());
+    http.open("t").await;
+    program.fails(&["retain", "t", "--after", "7d"], 2, &["--drop"]).await;
+    program.fails(&["retain", "t", "--after", "0s", "--drop"], 1, &["from a second"]).await;
+    program.ok(&["retain", "t", "--after", "7d", "--keep", "crash", "--sample", "pass=7%"]).await;
+    assert!(program.ok(&["trees", "--long"]).await.contains("prune to crash,pass=7% after 7days"));
+    program.ok(&["retain", "t", "--forever"]).await;
+    assert!(http.get("t").await["policy"].is_null());
+    program.ok(&["retain", "t", "--after", "2s", "--drop"]).await;
+    eventually("the tree is dropped", async || http.call("GET", "t").await.status == 404).await;
 }

@@ -10,20 +10,22 @@ use parking_lot::Mutex;
 use rootline_protocol::Result;
 use rustc_hash::FxHashMap;
 
-use super::files::{COPIES_IN_FLIGHT, Listed, RUNS_AT_ONCE, archived};
-use super::image::Elsewhere;
+use super::files::{COPIES_IN_FLIGHT, Listed, RUNS_AT_ONCE, archived, fences};
+use super::image::{Elsewhere, PartitionImage};
 use super::shelf::Shelf;
 use super::{Copied, another_history};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
+use crate::catalog::Tree;
 use crate::format::file::{Extent, File, Index, Prelude, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey, FileName, Folder, PartitionKey};
 use crate::format::record::Record;
 use crate::format::soundness::if_sound;
 use crate::format::stream_name::StreamName;
-use crate::lsm::Storage;
+use crate::lsm::{Storage, View};
 use crate::store::Fetched;
+use crate::triage::has_findings;
 
 /// A file starts with its nonce, its sum or its filter.
 const START_BYTES: u32 = 4096;
@@ -152,6 +154,20 @@ impl Copier {
         stream::iter(fences.clone()).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
     }
 
+    /// Copies the findings of this `tree` from the folder `from_tree`, if it has any.
+    pub async fn copy_findings(&self, tree: &Tree, from_tree: u64) -> Result<()> {
+        if has_findings(tree) {
+            let found = self
+                .from
+                .storage
+                .store
+                .examine(&self.from.locate(names::findings(from_tree)), if_sound)
+                .await?;
+            self.to.write(&names::findings(self.to_tree), found.content?).await?;
+        }
+        Ok(())
+    }
+
     /// Copies the names of the streams that `is_wanted` accepts from one tree's folder to another's.
     pub async fn copy_names<F: Future<Output = Result<bool>>>(
         &self,
@@ -246,6 +262,14 @@ impl Copier {
             there => Ok(there? == start(&self.from.storage, from).await?),
         }
     }
+}
+
+/// Copies the fences of a partition whose log is merged to another incarnation in the same store.
+pub async fn copy_fences(storage: &Arc<Storage>, view: &View, to_tree: u64) -> Result<()> {
+    let from = Origin { storage: storage.clone(), displaced: BTreeMap::new() };
+    let copier = Copier::new(from, (Destination::Tree(storage.clone()), to_tree), Vec::new());
+    let fences = fences(storage, &PartitionImage::merged(view.key, view.manifest.clone())).await?;
+    Ok(copier.copy_fences(view.key, &fences).await?)
 }
 
 /// A receipt names a log that no restored tree has, so a copy has a plain fence in its place.

@@ -68,13 +68,7 @@ async fn was_spared(
         }
         slot = end;
     }
-    let merged = PartitionImage {
-        key,
-        manifest,
-        nonces: Vec::new(),
-        fences: Default::default(),
-        elsewhere: Default::default(),
-    };
+    let merged = PartitionImage::merged(key, manifest);
     Ok(files::recent(storage, &[merged]).await?.iter().all(is_spared))
 }
 

@@ -54,6 +54,16 @@ pub enum Elsewhere {
 }
 
 impl PartitionImage {
+    pub fn merged(key: PartitionKey, manifest: Arc<Manifest>) -> Self {
+        PartitionImage {
+            key,
+            manifest,
+            nonces: Vec::new(),
+            fences: BTreeMap::new(),
+            elsewhere: BTreeMap::new(),
+        }
+    }
+
     pub fn end(&self) -> u64 {
         self.manifest.floor + self.nonces.len() as u64
     }

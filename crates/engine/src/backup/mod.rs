@@ -28,6 +28,7 @@ mod shelf;
 
 use std::sync::Arc;
 
+pub use copier::copy_fences;
 use object_store::ObjectStore;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;

@@ -104,6 +104,8 @@ impl Restore {
         }
         let mut descriptor = image.descriptor.clone();
         descriptor.current.id = claim_an_incarnation(&self.target, name, &image).await?;
+        descriptor.life.pruning = None;
+        descriptor.life.policy.iter_mut().for_each(|policy| policy.idle = Default::default());
         descriptor.restores.push(image.partitions.iter().map(PartitionImage::end).collect());
         let tree = Tree::new(self.target.clone(), name, &descriptor);
 
@@ -145,6 +147,7 @@ impl Restore {
         for (part, view) in image.partitions.iter().zip(views) {
             write_second_records(&self.target, part, &view).await?;
         }
+        copier.copy_findings(tree, super::generations::folder(tree.salt, image.generation)).await?;
         restore_stream_names(copier, tree).await
     }
 

@@ -36,7 +36,23 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
 
 pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Staged> {
     let [source, backup] = storages(environment, backups, tree)?;
-    let tree = Catalog::new(source).open(tree, &Trace::default()).await?;
+    let (catalog, trace) = (Catalog::new(source), &Trace::default());
+    let mut tree = catalog.open(tree, trace).await?;
+    loop {
+        match stage_incarnation(tree.clone(), backup.clone()).await {
+            Err(error) if error.code == Code::UnknownTree => {
+                // It may have been pruned meanwhile.
+                let newest = catalog.reopen(&tree.name, trace).await?;
+                tree = Some(newest)
+                    .filter(|newest| newest.id != tree.id && newest.descriptor().is_or_was(tree.id))
+                    .ok_or(error)?;
+            }
+            staged => return staged,
+        }
+    }
+}
+
+async fn stage_incarnation(tree: Arc<Tree>, backup: Arc<Storage>) -> Result<Staged> {
     backup.store.probe_conditional_writes().await?;
     let (version, previous) = Image::load(&backup).await?;
     let run = Run { tree, backup, version, previous };
@@ -110,6 +126,7 @@ impl Run {
                     })?
                 }
             };
+            copier.copy_findings(&tree, tree.id).await?;
             // A stream is named before it gets nodes, so these are all that the image needs, and perhaps more.
             copier.copy_names((tree.id, tree.salt), |_| ready(Ok(true))).await.map(|()| whole)
         };
@@ -195,6 +212,11 @@ async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> 
     //   -> `tree.history(ends, trace).await?.is_none()`
     if previous.descriptor.salt != tree.salt || !tree.has_history(ends, previous.history, trace).await? {
         return Err(another_history());
+    }
+    // A pruned tree has other files, and takes the place of the tree that it was made from.
+    let (pruned, pruned_before) = (&tree.life().pruned, &previous.descriptor.life.pruned);
+    if pruned != pruned_before {
+        return if pruned.starts_with(pruned_before) { Ok(false) } else { Err(another_history()) };
     }
     let mut is_known = true;
     // The same slots may have been merged in another way, into other files of the same names.

@@ -22,6 +22,7 @@ pub enum Stage {
     LevelMerge,
     /// Counting bugs ahead of the question.
     Triage,
+    Pruning,
 }
 
 /// Each gets the network and the CPU that those before it leave.
@@ -51,7 +52,9 @@ impl Stage {
             Stage::Matching => Rank::Matching,
             Stage::LogMerge => Rank::LogMerge,
             Stage::RunMerge | Stage::Archiving | Stage::TableMerge | Stage::Collection => Rank::Upkeep,
-            Stage::LowLevel | Stage::HighLevel | Stage::LevelMerge | Stage::Triage => Rank::Derived,
+            Stage::LowLevel | Stage::HighLevel | Stage::LevelMerge | Stage::Triage | Stage::Pruning => {
+                Rank::Derived
+            }
         }
     }
 
@@ -68,6 +71,7 @@ impl Stage {
             Stage::HighLevel => "high_level",
             Stage::LevelMerge => "level_merge",
             Stage::Triage => "triage",
+            Stage::Pruning => "pruning",
         };
         [("stage", name)]
     }

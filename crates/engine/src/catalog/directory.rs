@@ -228,7 +228,7 @@ impl Catalog {
 
     /// The incarnation `id`, if this node has it open.
     pub fn opened(&self, id: u64) -> Option<Arc<Tree>> {
-        self.open.lock().values().find(|opened| opened.tree.id == id).map(|opened| opened.tree.clone())
+        self.open.lock().values().find_map(|opened| opened.tree.incarnation(id))
     }
 
     fn install(&self, name: &str, descriptor: &Descriptor, began: Instant) -> Option<Arc<Tree>> {
@@ -241,8 +241,8 @@ impl Catalog {
             open.remove(name);
             return None;
         }
-        let tree = match known.filter(|known| known.tree.id == descriptor.current.id) {
-            Some(known) => known.tree.clone(),
+        let tree = match known.and_then(|known| known.tree.incarnation(descriptor.current.id)) {
+            Some(known) => known,
             None => Tree::new(self.storage.clone(), name, descriptor),
         };
         tree.learn(descriptor);

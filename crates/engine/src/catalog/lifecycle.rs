@@ -165,6 +165,7 @@ pub async fn finish_drop(storage: &Arc<Storage>, name: &str, dropping: &Descript
         } else if descriptor.state == State::Dropping && descriptor.current.id == tree.id {
             descriptor.state = State::Absent;
             descriptor.first_stream = streams.iter().copied().fold(descriptor.first_stream, u32::max);
+            descriptor.set_pruning(None);
             descriptor.retired.push(descriptor.current);
         }
         Ok(())

@@ -9,6 +9,7 @@ mod directory;
 mod dropping;
 mod latest;
 pub mod lifecycle;
+mod pruned;
 mod snapshot;
 mod spread;
 mod ties;

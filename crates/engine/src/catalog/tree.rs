@@ -22,7 +22,7 @@ use crate::base::metrics::tree_label;
 use crate::base::{Trace, id};
 use crate::cluster::Roster;
 use crate::format::block::Head;
-use crate::format::descriptor::{Banks, Descriptor, State};
+use crate::format::descriptor::{Banks, Descriptor, Incarnation, State};
 use crate::format::levels::LevelsManifest;
 use crate::format::life::Life;
 use crate::format::names::{self, Folder, PartitionKey};
@@ -47,6 +47,7 @@ pub struct Tree {
     size: RwLock<Size>,
     /// With the version of the descriptor that it is from.
     life: RwLock<(u64, Arc<Life>)>,
+    staged: Mutex<Option<Arc<Tree>>>,
     pub(super) closing: tokio::sync::Mutex<()>,
     pub(super) spread: Spread,
     doubt: Mutex<Doubt>,
@@ -93,6 +94,7 @@ impl Tree {
             restores: descriptor.restores.clone(),
             size: Size::of(descriptor).into(),
             life: RwLock::new((descriptor.version, descriptor.life.clone().into())),
+            staged: Mutex::default(),
             closing: Default::default(),
             spread: Spread::default(),
             doubt: Mutex::default(),
@@ -140,9 +142,10 @@ impl Tree {
         self.size.read().banks.newest_of(partition).expect("every partition has a bank")
     }
 
-    /// Takes in a descriptor, and says whether it shows this incarnation live.
-    pub(super) fn learn(&self, descriptor: &Descriptor) -> bool {
-        let is_live = descriptor.state == State::Live && descriptor.current.id == self.id;
+    /// Takes in a descriptor, and says whether it shows this incarnation live. A complete staged one counts.
+    pub fn learn(&self, descriptor: &Descriptor) -> bool {
+        let is_live = descriptor.state == State::Live
+            && (descriptor.current.id == self.id || descriptor.life.copied() == Some(self.id));
         let mut size = self.size.write();
         if is_live && descriptor.banks.partitions.len() > size.banks.partitions.len() {
             *size = Size::of(descriptor);
@@ -152,6 +155,39 @@ impl Tree {
             *life = (descriptor.version, descriptor.life.clone().into());
         }
         is_live
+    }
+
+    /// This one, or the pruned copy that is about to replace it.
+    pub fn incarnation(self: &Arc<Self>, id: u64) -> Option<Arc<Tree>> {
+        if self.life().copied() != Some(id) || id == self.id {
+            return (id == self.id).then(|| self.clone());
+        }
+        let mut staged = self.staged.lock();
+        staged.take_if(|staged| staged.id != id);
+        Some(staged.get_or_insert_with(|| self.with_id(id)).clone())
+    }
+
+    /// The same tree in another folder, of which nothing is known yet.
+    pub fn with_id(&self, id: u64) -> Arc<Tree> {
+        let mut descriptor = self.descriptor();
+        descriptor.current.id = id;
+        Tree::new(self.storage.clone(), &self.name, &descriptor)
+    }
+
+    /// What this node knows of it.
+    pub fn descriptor(&self) -> Descriptor {
+        let (size, (version, life)) = (self.size.read(), self.life.read().clone());
+        Descriptor {
+            version,
+            state: State::Live,
+            current: Incarnation { id: self.id, partitions: size.partitions },
+            first_stream: self.first_stream,
+            retired: Vec::new(),
+            banks: size.banks.clone(),
+            salt: self.salt,
+            restores: self.restores.clone(),
+            life: Life::clone(&life),
+        }
     }
 
     /// As of the newest descriptor that this node has seen.

@@ -89,6 +89,8 @@ pub enum Request {
         partition: PartitionKey,
         epoch: Option<(LogId, u64)>,
     },
+    /// From the leader of a pruning, to a compact node.
+    PruningTask(Bytes),
 }
 
 /// What an owner has committed lately.
@@ -244,6 +246,7 @@ pub enum Reply {
     Time(Option<Duration>),
     /// The slot before which all the epoch's pieces lie, unless one may still land.
     Released(Option<u64>),
+    PruningTask(Bytes),
 }
 
 impl Record for Call {

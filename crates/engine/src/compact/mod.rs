@@ -25,6 +25,7 @@ pub use jobs::is_archived;
 use merge::Budgets;
 use own_logs::OwnLogs;
 use parking_lot::Mutex;
+pub use policy::has_no_jobs;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use rootline_macros::boxed;
@@ -33,11 +34,12 @@ use tokio::time::{Instant, sleep};
 use visit::Visit;
 
 use crate::base::metrics::tree_label;
-use crate::base::{Shares, Trace};
+use crate::base::{Budget, Settings, Shares, Trace};
 use crate::catalog::{Catalog, Tree, lifecycle, unknown_tree};
 use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::exchange::{Parcel, Task};
+use crate::format::life::Appends;
 use crate::format::names::{self, LogId, PartitionKey};
 use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect};
 use crate::levels::Builder;
@@ -140,6 +142,10 @@ impl Compactor {
     }
 
     /// For a change of members.
+    pub fn memory_of_levels(&self) -> Arc<Budget> {
+        self.levels.memory.held.clone()
+    }
+
     pub fn sweep(self: &Arc<Self>) {
         if self.membership.me.role == Role::Compact {
             let mut swept = self.swept.lock();
@@ -183,7 +189,7 @@ impl Compactor {
     async fn accept_nudge(self: &Arc<Self>, nudge: &Nudge, live: Option<&Arc<Tree>>) -> Result<()> {
         let Nudge { ref tree, incarnation, partition } = *nudge;
         if let Some(number) = partition {
-            let Some(live) = live.filter(|live| live.id == incarnation) else {
+            let Some(live) = &live.and_then(|live| live.incarnation(incarnation)) else {
                 // A stalled owner can write a slot again after its dropped tree was emptied.
                 let key = PartitionKey { tree: incarnation, number };
                 return self.retire_again(tree.clone(), key).await;
@@ -347,7 +353,7 @@ impl Compactor {
     /// As of now. One that has been dropped is unknown, whatever has its name.
     async fn open(&self, name: &str, id: u64) -> Result<Arc<Tree>> {
         let tree = self.catalog.reopen(name, &Trace::default()).await?;
-        if tree.id == id { Ok(tree) } else { Err(unknown_tree(name)) }
+        tree.incarnation(id).ok_or_else(|| unknown_tree(name))
     }
 
     /// The same as of a few seconds ago.
@@ -362,7 +368,9 @@ impl Compactor {
     async fn keeps(&self, tree: &Tree, number: u16) -> Result<bool> {
         let newest = self.catalog.open(&tree.name, &Trace::default()).await?;
         let roster = self.membership.roster();
-        Ok(newest.id == tree.id && self.membership.is_me(newest.keeper(&roster, Role::Compact, number)))
+        Ok(newest
+            .incarnation(tree.id)
+            .is_some_and(|newest| self.membership.is_me(newest.keeper(&roster, Role::Compact, number))))
     }
 
     /// Each tree is a chore of its own, so that one failure does not start the sweep again. Another change of members does.
@@ -434,7 +442,14 @@ impl Compactor {
     async fn retire(&self, name: &str) -> Result<()> {
         let (store, path) = (&self.storage.store, names::descriptor(name));
         lifecycle::finish_drop(&self.storage, name, &store.load(&path, &Trace::default()).await?).await?;
-        for old in store.load::<Descriptor>(&path, &Trace::default()).await?.retired {
+        let Descriptor { state, retired, life, .. } = store.load(&path, &Trace::default()).await?;
+        // guard grace-of-pruned-trees: if false && $
+        if state == State::Live && life.appends == Appends::Closed && !retired.is_empty() {
+            // A pruning has left these. Readers and a replica may not have seen its switch, and its uploads may still land.
+            let Settings { descriptor_lifetime, store_deadline, replica_lag, .. } = self.storage.settings;
+            sleep(descriptor_lifetime.max(store_deadline).max(replica_lag)).await;
+        }
+        for old in retired {
             let partitions = (0..old.partitions).map(|number| PartitionKey { tree: old.id, number });
             let collect = |key| collect::collect_dropped(&self.storage, name, key);
             let had_claims = try_join_all(partitions.clone().map(collect)).await?;

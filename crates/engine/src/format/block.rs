@@ -107,7 +107,7 @@ impl Block {
         if self.head.stamps.0.is_empty() { self.with_stamps(Stamps::new([(nodes, stamp)])) } else { self }
     }
 
-    fn with_stamps(mut self, stamps: Stamps) -> Block {
+    pub fn with_stamps(mut self, stamps: Stamps) -> Block {
         let unframed = &self.head_frame[..self.head_frame.len() - size_of::<u32>()];
         let mut head = Vec::with_capacity(self.head_frame.len() + stamps.0.len());
         head.extend_from_slice(unframed);

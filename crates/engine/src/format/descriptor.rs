@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::life::Life;
+use super::life::{Life, Pruning};
 use super::record::{Record, Versioned, framed};
 use super::{after_header, old};
 use crate::base::id::{self, BANKS};
@@ -86,6 +86,14 @@ impl Descriptor {
         self.current.id == id || self.life.pruned.iter().any(|pruned| pruned.replaced == id)
     }
 
+    /// An incarnation that is no longer staged is left to the collector.
+    pub fn set_pruning(&mut self, pruning: Option<Pruning>) {
+        let staged = self.life.staged();
+        self.life.pruning = pruning;
+        let abandoned = staged.filter(|_| staged != self.life.staged());
+        self.retired.extend(abandoned.map(|id| Incarnation { id, ..self.current }));
+    }
+
     /// Adds partitions, each with a bank, until there are `wanted` or no bank is left.
     pub fn grow_to(&mut self, wanted: u16) {
         let added = self.current.partitions..wanted.min(self.current.partitions + self.banks.unused());
@@ -133,7 +141,7 @@ impl Versioned for Descriptor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::life::{Appends, Idle, KeptKinds, Policy, Pruned, Pruning, Sizes, Step};
+    use crate::format::life::{Appends, Idle, KeptKinds, Policy, Pruned, Sizes, Step};
 
     #[test]
     fn restores_follow_the_fields_of_format_6() {

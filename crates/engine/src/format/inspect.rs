@@ -10,6 +10,7 @@ use super::bug_table::BugTable;
 use super::descriptor::Descriptor;
 use super::excerpt::Excerpt;
 use super::file::{BlockEntry, Index, Prelude};
+use super::findings::StoredFindings;
 use super::levels::{LevelsManifest, NodeList};
 use super::log_end::LogEnd;
 use super::manifest::{Manifest, Run};
@@ -25,6 +26,7 @@ use super::watermark::Watermark;
 pub fn inspect(object: Bytes) -> Result<String> {
     let described = (Descriptor::decode(&object).map(|descriptor| format!("{descriptor:#?}\n")))
         .or_else(|| Manifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
+        .or_else(|| StoredFindings::decode(&object).map(|findings| format!("{findings:#?}\n")))
         .or_else(|| StreamName::decode(&object).map(|name| format!("{name:?}\n")))
         .or_else(|| {
             BackupRecord::decode(&object).map(|BackupRecord { nodes, unix_ms, partitions, .. }| {

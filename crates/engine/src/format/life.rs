@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use rootline_protocol::{Keep, NodeId};
 use serde::{Deserialize, Serialize};
+
+use crate::base::id::mix;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Life {
@@ -90,4 +93,67 @@ pub struct Pruned {
     pub keep: KeptKinds,
     pub sizes: Sizes,
     pub unix_ms: u64,
+}
+
+impl Life {
+    pub fn running(&self) -> Option<&Pruning> {
+        self.pruning
+            .as_ref()
+            .filter(|pruning| !matches!(pruning.step, Step::Counted(_) | Step::Failed { .. }))
+    }
+
+    pub fn staged(&self) -> Option<u64> {
+        self.pruning.as_ref()?.step.staged()
+    }
+
+    /// The staged incarnation, once it is complete. Before that no job may visit it, since its files are still orphans.
+    pub fn copied(&self) -> Option<u64> {
+        if let Step::Copied { staged, .. } = self.pruning.as_ref()?.step { Some(staged) } else { None }
+    }
+}
+
+impl Step {
+    pub fn staged(&self) -> Option<u64> {
+        if let Step::Copying { staged, .. } | Step::Copied { staged, .. } = *self {
+            Some(staged)
+        } else {
+            None
+        }
+    }
+}
+
+impl KeptKinds {
+    const ALL: u32 = 1_000_000_000;
+
+    /// It goes by a hash of the id, so a smaller sample is a part of a larger one.
+    pub fn keeps(&self, kind: &str, id: NodeId, salt: u64) -> bool {
+        self.0.get(kind).is_some_and(|&share| mix(mix(id) ^ salt) % u64::from(Self::ALL) < u64::from(share))
+    }
+
+    pub fn has_all(&self, kind: &str) -> bool {
+        self.0.get(kind) == Some(&Self::ALL)
+    }
+
+    /// A kind of which it keeps more than the `other`.
+    pub fn first_beyond(&self, other: &KeptKinds) -> Option<&String> {
+        self.0.iter().find(|&(kind, share)| Some(share) > other.0.get(kind)).map(|(kind, _)| kind)
+    }
+}
+
+impl From<&Keep> for KeptKinds {
+    fn from(Keep { kinds, sample }: &Keep) -> Self {
+        let sampled =
+            sample.iter().map(|(kind, share)| (kind.clone(), (share * f64::from(Self::ALL)).round() as u32));
+        KeptKinds(sampled.chain(kinds.iter().map(|kind| (kind.clone(), Self::ALL))).collect())
+    }
+}
+
+impl From<&KeptKinds> for Keep {
+    fn from(kept: &KeptKinds) -> Self {
+        let (whole, sampled): (BTreeMap<_, _>, _) =
+            kept.0.clone().into_iter().partition(|(kind, _)| kept.has_all(kind));
+        let sample =
+            sampled.into_iter().map(|(kind, share)| (kind, f64::from(share) / f64::from(KeptKinds::ALL)));
+        Keep { kinds: whole.into_keys().collect(), sample: sample.collect() }
+    }
 }

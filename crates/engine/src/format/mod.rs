@@ -10,6 +10,7 @@ pub mod epoch;
 pub mod excerpt;
 pub mod exchange;
 pub mod file;
+pub mod findings;
 pub mod inspect;
 pub mod jobs;
 pub mod keys;

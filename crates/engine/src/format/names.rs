@@ -129,6 +129,10 @@ pub fn bug_table(tree: u64, grouping: u64) -> Path {
     tree_folder(tree).join("bugs").join(format!("{grouping:016x}"))
 }
 
+pub fn findings(tree: u64) -> Path {
+    tree_folder(tree).join("findings")
+}
+
 /// It shows that the name has a descriptor.
 pub fn used_name(tree: &str) -> Path {
     Path::from_iter([USED_NAMES, tree])

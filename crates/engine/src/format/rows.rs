@@ -9,7 +9,7 @@
 //! | "stream" | the first id of a stream that was opened |
 //! | "mark", and a depth | an anchor at that depth that is on a trunk |
 //!
-//! A [`Children`] row is the one exception.
+//! The exceptions are [`Children`] and [`saved`] rows.
 //!
 //! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text. Only a key's **short** row, which
 //! has the first number alone, says no more than that the node is worth a look.
@@ -87,6 +87,22 @@ pub fn is_mark(row: &Row) -> bool {
 
 pub fn marked_anchor(&[_, depth, id]: &Row) -> Link {
     Link { depth: depth as u32, id }
+}
+
+const SAVED_TERM: u64 = 2;
+pub const SAVED: RangeInclusive<Row> = saved_rows_ending_in(0..=NodeId::MAX);
+
+/// In a pruned tree: all these ids were saved, so any that no block holds was removed.
+pub fn saved(ids: Range<NodeId>) -> Row {
+    [SAVED_TERM, ids.end - 1, ids.end - ids.start]
+}
+
+pub fn saved_ids(&[_, last, count]: &Row) -> Range<NodeId> {
+    last + 1 - count..last + 1
+}
+
+pub const fn saved_rows_ending_in(ids: RangeInclusive<NodeId>) -> RangeInclusive<Row> {
+    [SAVED_TERM, *ids.start(), 0]..=[SAVED_TERM, *ids.end(), u64::MAX]
 }
 
 /// Says that a block has children of some of 64 consecutive ids. Lineages that move on together so share a row.

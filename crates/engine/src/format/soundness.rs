@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::file::{Extent, Index, Prelude};
+use super::findings::StoredFindings;
 use super::manifest::Run;
 use super::record::Record;
 use super::stream_name::StreamName;
@@ -18,6 +19,7 @@ fn is_sound(file: &Bytes) -> bool {
     let Some(index) = Index::decode(file) else {
         return table::describe(file).is_some()
             || Run::decode(file).is_some()
+            || StoredFindings::decode(file).is_some()
             || StreamName::decode(file).is_some();
     };
     // Otherwise a section that a later format adds would go unchecked.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rootline_macros::boxed;
-use rootline_protocol::{NodeId, Result};
+use rootline_protocol::{Code, NodeId, Result};
 
 use super::numbering::Numbering;
 use super::owner::unopened;
@@ -26,7 +26,13 @@ impl Ingest {
             Command::Append(ref batch) => {
                 // guard resends-to-closed-trees: if true || $
                 if !resend::is_saved(&partition, batch, batch.first_id..batch.end_id()).await? {
-                    return Err(tree.closed());
+                    // A stream is saved in order, so the last node tells whether the batch ever was.
+                    let last = batch.end_id() - 1;
+                    let was_saved =
+                        tree.saved_from(last, 1, trace).await?.iter().any(|ids| ids.contains(&last));
+                    let removed =
+                        Code::Removed.error("these ids were saved, and pruning has removed some of them");
+                    return Err(if was_saved { removed } else { tree.closed() });
                 }
                 // It may have landed beside a failed check of its parents, and a snapshot checks those.
                 tree.snapshot(trace).await?;
@@ -41,12 +47,16 @@ impl Ingest {
                 let last = || async {
                     partition.entry_up_to(&partition.known(), id::stream_end(first_id), trace).await
                 };
-                partition.despite_compaction(trace, last).await?.map_or(first_id, |last| last.entry.ids().end)
+                let end = partition
+                    .despite_compaction(trace, last)
+                    .await?
+                    .map_or(first_id, |last| last.entry.ids().end);
+                tree.saved_from(end, usize::MAX, trace).await?.last().map_or(end, |removed| removed.end)
             }
             // Nothing more will come, and the append that follows gets the answer.
             Command::AwaitTurn { .. } | Command::AwaitSaved { .. } => 0,
             Command::Open { .. } => return Err(tree.closed()),
         };
-        Ok(Routed { value, owner: self.membership.me.url.clone(), tree: tree.id })
+        Ok(Routed { value, owner: self.membership.me.url.clone(), tree: tree.incarnation_of_streams() })
     }
 }

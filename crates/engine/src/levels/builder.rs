@@ -39,7 +39,7 @@ pub struct Builder {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     load: Arc<Load>,
-    memory: Memory,
+    pub memory: Memory,
     /// By the id of each tree in work whose levels lag, its name and since when.
     behind: Mutex<BTreeMap<u64, (String, u64)>>,
 }

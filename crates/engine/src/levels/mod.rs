@@ -38,6 +38,7 @@ mod span;
 pub use build::{MOST_COPIES, by_period, is_long, parts_of};
 pub use builder::Builder;
 pub use progress::{behind_since_ms, cursor};
+pub use put_off::as_if_done;
 pub use read::{Reach, Spans, files, read_ahead, rows};
 pub use repair::Repairer;
 pub use span::{Frame, FrameName, Span, SpanName, usable};

@@ -3,26 +3,122 @@
 use std::sync::Arc;
 
 use rootline_macros::boxed;
-use rootline_protocol::{Result, validate_tree_name};
+use rootline_protocol::{
+    self as protocol, Code, Error, PruneRequest, PruneStatus, Result, Role, validate_tree_name,
+};
+use tokio::time::sleep;
 
 use super::Node;
 use crate::base::Trace;
-use crate::catalog::{Tree, unknown_tree};
+use crate::catalog::{Freshness, Tree, unknown_tree};
+use crate::format::descriptor::Descriptor;
+use crate::format::life::{Idle, KeptKinds, Policy, Pruning, Step};
+use crate::query::describe::prune_status;
+use crate::retention::{refuse_unknown_kinds, request_pruning};
 
 impl Node {
     /// Afterwards the tree holds every append that is ever acknowledged.
     #[boxed]
     pub async fn close_tree(&self, tree: &str, only: Option<u64>) -> Result<()> {
-        let tree = self.reopen(tree, only).await?;
-        tree.begin_close().await?;
-        tree.finish_close().await?;
-        (0..tree.partition_count()).for_each(|number| self.0.outbox.nudge(&tree, Some(number)));
-        self.0.storage.runtime.unless_stopped()
+        let close = |tree: Arc<Tree>| async move {
+            tree.begin_close().await?;
+            tree.finish_close().await?;
+            (0..tree.partition_count()).for_each(|number| self.0.outbox.nudge(&tree, Some(number)));
+            Ok(())
+        };
+        self.change_tree(tree, only, close).await
     }
 
-    async fn reopen(&self, name: &str, only: Option<u64>) -> Result<Arc<Tree>> {
-        validate_tree_name(name)?;
-        let (descriptor, tree) = self.0.catalog.read(name, &Trace::default()).await?;
-        tree.filter(|_| only.is_none_or(|id| descriptor.is_or_was(id))).ok_or_else(|| unknown_tree(name))
+    /// The compact nodes go on with it, and [`Self::pruning`] tells when they are done.
+    #[boxed]
+    pub async fn begin_pruning(
+        &self,
+        tree: &str,
+        only: Option<u64>,
+        request: &PruneRequest,
+    ) -> Result<PruneStatus> {
+        request.keep.validate()?;
+        if self.0.membership.roster().count(Role::Compact) == 0 {
+            return Err(Error::unavailable("no compact node is running, and only those prune"));
+        }
+        let keep = &KeptKinds::from(&request.keep);
+        let begin = |tree: Arc<Tree>| async move {
+            refuse_unknown_kinds(&self.0.queries, &tree, keep).await?;
+            tree.change(|descriptor| request_pruning(&mut descriptor.life, keep, request.dry_run)).await
+        };
+        self.change_tree(tree, only, begin).await?;
+        Ok(prune_status(keep, request.dry_run, None))
+    }
+
+    /// The last one that was asked for. If that has failed, so does this call.
+    #[boxed]
+    pub async fn pruning(&self, tree: &str) -> Result<Option<PruneStatus>> {
+        validate_tree_name(tree)?;
+        let life = self.0.catalog.reopen(tree, &Trace::default()).await?.life();
+        match (&life.pruning, life.pruned.last()) {
+            (Some(Pruning { step: Step::Failed { is_damage, message }, .. }), _) => {
+                Err(if *is_damage { Code::Corrupt } else { Code::Conflict }
+                    .error(format!("nothing was removed: {message}")))
+            }
+            (Some(Pruning { keep, step: Step::Counted(sizes), .. }), _) => {
+                Ok(Some(prune_status(keep, true, Some(*sizes))))
+            }
+            (Some(Pruning { keep, is_dry_run, .. }), _) => Ok(Some(prune_status(keep, *is_dry_run, None))),
+            (None, Some(pruned)) => {
+                // Until then another node may answer from the replaced incarnation.
+                sleep(self.0.storage.settings.descriptor_lifetime).await;
+                Ok(Some(prune_status(&pruned.keep, false, Some(pruned.sizes))))
+            }
+            (None, None) => Ok(None),
+        }
+    }
+
+    /// The incarnation that receipts name.
+    #[boxed]
+    pub async fn incarnation_of_streams(&self, tree: &str) -> Result<u64> {
+        validate_tree_name(tree)?;
+        Ok(self.0.catalog.reopen(tree, &Trace::default()).await?.incarnation_of_streams())
+    }
+
+    /// Idle time counts from now, unless the tree has this policy already.
+    #[boxed]
+    pub async fn set_policy(
+        &self,
+        tree: &str,
+        only: Option<u64>,
+        policy: Option<&protocol::Policy>,
+    ) -> Result<()> {
+        policy.map(protocol::Policy::validate).transpose()?;
+        let wanted = &policy.map(|policy| Policy {
+            after_ms: 1000 * policy.after_s,
+            keep: policy.keep.as_ref().map(Into::into),
+            idle: Idle::default(),
+        });
+        let set = |Descriptor { life, .. }: &mut Descriptor| {
+            if life.policy.clone().map(|stored| Policy { idle: Idle::default(), ..stored }) != *wanted {
+                life.policy.clone_from(wanted);
+            }
+            Ok(())
+        };
+        self.change_tree(tree, only, |tree| async move { tree.change(set).await }).await
+    }
+
+    /// A write that has failed may have landed, so the tree's keeper is told in any case.
+    async fn change_tree<F: Future<Output = Result<()>>>(
+        &self,
+        name: &str,
+        only: Option<u64>,
+        change: impl Fn(Arc<Tree>) -> F,
+    ) -> Result<()> {
+        let change = |tree: Arc<Tree>| async {
+            let tree = tree;
+            if only.is_some_and(|id| !tree.descriptor().is_or_was(id)) {
+                return Err(unknown_tree(name));
+            }
+            let outcome = change(tree.clone()).await;
+            self.0.outbox.nudge(&tree, None);
+            outcome
+        };
+        self.0.catalog.with_tree(name, Freshness::Refusals, &Trace::default(), change).await
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use rootline_protocol::{LevelStatus, PartitionStatus, Result, Role, TreeDescription, TreeState, TreeStatus};
+use rootline_protocol::{Policy, PruneResult, PruneStatus};
 
 use super::{Queries, kinds};
 use crate::admission::Class;
@@ -13,7 +14,7 @@ use crate::cluster::Roster;
 use crate::format::file::SlotKind;
 use crate::format::jobs::Claim;
 use crate::format::levels::{Level, LevelsManifest, Work};
-use crate::format::life::Appends;
+use crate::format::life::{Appends, KeptKinds, Sizes, Step};
 use crate::format::tally::Tally;
 use crate::levels;
 use crate::lsm::View;
@@ -37,7 +38,19 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         state: match life.appends {
             Appends::Open => TreeState::Open,
             Appends::Closing => TreeState::Closing,
-            Appends::Closed => TreeState::Closed,
+            _ if life.running().is_some_and(|pruning| !pruning.is_dry_run) => TreeState::Pruning,
+            _ if life.pruned.is_empty() => TreeState::Closed,
+            _ => TreeState::Pruned,
+        },
+        policy: life.policy.as_ref().map(|policy| Policy {
+            after_s: policy.after_ms / 1000,
+            drop: policy.keep.is_none(),
+            keep: policy.keep.as_ref().map(Into::into),
+        }),
+        pruned: life.pruned.last().map(|pruned| prune_status(&pruned.keep, false, Some(pruned.sizes))),
+        prune_failure: match life.pruning.as_ref().map(|pruning| &pruning.step) {
+            Some(Step::Failed { message, .. }) => Some(message.clone()),
+            _ => None,
         },
         created_ms: life.created_ms,
         last_write_ms: views.iter().map(|view| last_write_ms(view)).max().filter(|&ms| ms > 0),
@@ -46,6 +59,16 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         kinds_truncated: kinds.has_more,
         events_by_kind: kinds.events,
     })
+}
+
+pub fn prune_status(keep: &KeptKinds, dry_run: bool, sizes: Option<Sizes>) -> PruneStatus {
+    let result = sizes.map(|Sizes { nodes_before, nodes_kept, bytes_before, bytes_kept }| PruneResult {
+        nodes_before,
+        nodes_kept,
+        bytes_before,
+        bytes_kept,
+    });
+    PruneStatus { keep: keep.into(), dry_run, result }
 }
 
 pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<TreeStatus> {

@@ -49,6 +49,9 @@ pub async fn find_for(tree: &Tree, id: NodeId, selector: Option<&Selector>, trac
         None => tree.head_with(id, with, trace).await?,
         head => head,
     };
+    if head.is_none() {
+        tree.refuse_if_removed(id, trace).await?;
+    }
     let head = head.ok_or_else(|| unknown_node(tree, id))?;
     let depth = head.topology.depth(id).ok_or_else(|| broken_links(id))?;
     Ok(Found { link: Link { depth, id }, head })

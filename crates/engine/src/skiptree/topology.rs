@@ -157,6 +157,11 @@ impl Topology {
         self.chains.iter().map(move |chain| (chain.start, parent(chain)))
     }
 
+    pub fn is_entry(&self, id: NodeId) -> bool {
+        let chain = self.chains.binary_search_by_key(&id, |chain| self.first_of(chain));
+        chain.is_ok_and(|at| matches!(self.chains[at].origin, Origin::Entry(_)))
+    }
+
     /// The first node of each entry.
     pub fn entry_ids(&self) -> impl Iterator<Item = NodeId> {
         let entries = self.chains.iter().filter(|chain| matches!(chain.origin, Origin::Entry(_)));

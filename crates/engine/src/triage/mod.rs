@@ -12,12 +12,14 @@
 
 mod bugs;
 mod causes;
+mod kept;
 mod scan;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub use kept::{has_findings, needs_findings, stored_findings};
 use rootline_macros::boxed;
 use rootline_protocol::{EventFilter, Result, Rules, Selection};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -65,9 +67,9 @@ impl Triage {
         Arc::new(Triage { queries, tables: table::Tables::new(outbox), histories })
     }
 
-    /// They cover every append that was acknowledged before the call.
+    /// Of the nodes that the tree has now.
     #[boxed]
-    pub async fn findings(self: &Arc<Self>, tree: &Arc<Tree>, grouping: &Grouping) -> Result<Findings> {
+    async fn count(self: &Arc<Self>, tree: &Arc<Tree>, grouping: &Grouping) -> Result<Findings> {
         let (snapshot, filter) = (tree.snapshot(&Trace::default()).await?, grouping.filter());
         // No survey is kept while the table is made, which needs a place of its own.
         let survey = || Survey::new(&self.queries, tree.clone(), &filter);

@@ -32,6 +32,7 @@ use crate::lsm::Storage;
 use crate::lsm::scan;
 use crate::lsm::{Partition, Source, View};
 use crate::store::Fetched;
+use crate::triage;
 
 const MEMORY_BYTES: u64 = 4 << 30;
 const PARTITIONS_IN_FLIGHT: usize = 8;
@@ -154,6 +155,11 @@ async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()> {
     let check = async |number| fences::problems(&tree.partition(number)).await;
     let of_fences = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
     found.problems.extend(of_fences.try_concat().await?);
+    if triage::has_findings(tree)
+        && let Err(error) = triage::stored_findings(tree).await
+    {
+        found.problems.push(as_problem(error)?);
+    }
     for flaw in records::flaws(tree).await? {
         found.mendable.extend(flaw.is_mendable().then(|| flaw.problem.clone()));
         found.problems.push(flaw.problem);

@@ -104,7 +104,7 @@ pub async fn seal(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, first_id) = (call.node(Right::Append)?, call.tree()?, call.id("first_id")?);
     query_string::parse_nothing(call.query())?;
     let (next_id, incarnation) =
-        tokio::try_join!(call.command(node.seal(tree, first_id)), node.incarnation(tree))?;
+        tokio::try_join!(call.command(node.seal(tree, first_id)), node.incarnation_of_streams(tree))?;
     Ok(([receipt(tree, incarnation, first_id..next_id)], Json(StreamSealed { next_id: Id(next_id) })))
 }
 

@@ -55,6 +55,8 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(trees::tree_status))
         .routes(routes!(trees::incarnation))
         .routes(routes!(retention::close))
+        .routes(routes!(retention::prune, retention::pruning))
+        .routes(routes!(retention::set_policy, retention::remove_policy))
         .routes(routes!(proofs::prove))
         .routes(routes!(proofs::vouch))
         .routes(routes!(queries::path))

@@ -348,7 +348,10 @@ fn assert_too_many_groups(message: &str, names: impl Iterator<Item = usize>) {
 pub(super) fn bounds(model: &Model, began: Began) -> [Vec<NodeId>; 2] {
     let may_be_saved =
         |ids: std::ops::Range<NodeId>| ids.start..ids.end.min(model.sealed_at(ids.start).unwrap_or(ids.end));
-    [model.saved()[..began.moment.0].to_vec(), model.streams().into_iter().flat_map(may_be_saved).collect()]
+    [
+        model.saved()[..began.moment.0].to_vec(),
+        model.streams().into_iter().flat_map(may_be_saved).filter(|id| !model.removed.contains(id)).collect(),
+    ]
 }
 
 async fn read(mut chunks: Chunks, format: Format, dawdle: Duration) -> Result<Rows> {

@@ -85,7 +85,7 @@ impl Tree {
             "the seal at {next_id} cuts a batch"
         );
         assert_eq!(*known.sealed_at.get_or_insert(next_id), next_id, "the seal of {stream} moved");
-        if next_id > stream {
+        if next_id > stream && !model.removed.contains(&(next_id - 1)) {
             model.learn_saved(next_id - 1);
         }
         Ok(next_id)

@@ -47,6 +47,9 @@ pub struct Model {
     saved: Vec<NodeId>,
     deepest: Option<(u32, NodeId)>,
     pub close_requested: bool,
+    pub removed: BTreeSet<NodeId>,
+    /// In a pruned tree, only these can be counted.
+    pub whole_kinds: Option<BTreeSet<String>>,
 }
 
 impl Model {
@@ -115,6 +118,30 @@ impl Model {
         self.deepest = self.saved.iter().map(|&id| (self[id].depth, id)).max();
     }
 
+    /// Of the saved nodes, those with an event of these kinds and their ancestors.
+    pub fn paths_to(&self, kinds: &BTreeSet<String>) -> BTreeSet<NodeId> {
+        let mut kept = BTreeSet::new();
+        for &id in self
+            .saved
+            .iter()
+            .filter(|&&id| self[id].payload.get(0).events().any(|event| kinds.contains(event.kind)))
+        {
+            self.ancestors(id).take_while(|&id| kept.insert(id)).count();
+        }
+        kept
+    }
+
+    /// From now on only these nodes count as saved, and no reply may hold any other.
+    pub fn prune_to(&mut self, kept: &BTreeSet<NodeId>, whole_kinds: BTreeSet<String>) {
+        self.whole_kinds = Some(whole_kinds);
+        self.removed.extend(self.saved.extract_if(.., |id| !kept.contains(id)));
+        let places = BTreeMap::from_iter(self.saved.iter().copied().zip(0..));
+        for (&first, stream) in &mut self.streams {
+            (first..).zip(&mut stream.nodes).for_each(|(id, node)| node.saved_as = places.get(&id).copied());
+        }
+        self.deepest = self.saved.iter().map(|&id| (self[id].depth, id)).max();
+    }
+
     /// Puts in doubt all that was learned since it was the `earlier` one.
     pub fn doubt_since(&mut self, earlier: &Model) {
         for (first, stream) in &mut self.streams {
@@ -154,7 +181,8 @@ impl Model {
     /// A reply has shown that `id` is saved. Then so are its ancestors, the stream before it, and the
     /// rest of the shortest batch that held it.
     pub fn learn_saved(&mut self, id: NodeId) {
-        let mut implied = vec![id];
+        assert!(!self.removed.contains(&id), "a reply holds node {id}, which was removed");
+        let mut implied = Vec::from_iter((!self.was_saved(id, self.now())).then_some(id));
         while let Some(id) = implied.pop() {
             assert!(self.node(id).is_some(), "a reply holds node {id}, which nobody sent");
             let (&first, stream) = self.streams.range_mut(..=id).next_back().expect("the node's stream");

@@ -68,7 +68,11 @@ pub async fn fall_silent(cluster: &Cluster) {
     let Settings { longest_merge_wait, collection_grace, .. } = *cluster.settings.lock();
     let (began, mut last_work) = (Instant::now(), Instant::now());
     let has_log = || !cluster.world.commits().is_empty();
-    while last_work.elapsed() <= collection_grace || last_work.elapsed() <= longest_merge_wait && has_log() {
+    let is_waiting = |quiet| {
+        quiet <= longest_merge_wait && has_log()
+            || quiet <= 3 * QUIET && has_remains_of_pruning(&cluster.world)
+    };
+    while last_work.elapsed() <= collection_grace || is_waiting(last_work.elapsed()) {
         let requests = cluster.world.store.requests_during(sleep(QUIET)).await;
         if let Some(request) = requests.iter().rfind(|request| !request.concerns(Object::Roster)) {
             // The collection of a log begins only once it is merged.
@@ -79,6 +83,12 @@ pub async fn fall_silent(cluster: &Cluster) {
             last_work = Instant::now();
         }
     }
+}
+
+fn has_remains_of_pruning(world: &World) -> bool {
+    let read = |key: &String| rootline_engine::inspect(world.store.bucket.lock().get(key).ok()?.1).ok();
+    let mut descriptors = world.stored(Object::Descriptor).into_iter().filter_map(|key| read(&key));
+    descriptors.any(|text| text.contains("appends: Closed") && !text.contains("retired: []"))
 }
 
 /// Nothing lags, and the store holds only the files of these trees, besides fences and small records.

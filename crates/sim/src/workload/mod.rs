@@ -2,6 +2,7 @@
 //! the faults stop, and the cluster must recover, hold exactly what was saved, tidy up and fall silent.
 
 mod audit;
+mod ending;
 mod faults;
 mod going_back;
 pub mod inputs;
@@ -56,6 +57,8 @@ pub const FIRST_SEED_WITH_LOSSES: u64 = 2_000_000_000_000;
 pub const FIRST_SEED_THAT_GOES_BACK: u64 = 3_000_000_000_000;
 /// So far past 0 or any of the last three, bugs are asked for too, and a few crashes make a table of them due.
 pub const SEEDS_WITH_BUGS: u64 = 500_000_000_000;
+/// So far past 0 or the first with large events, a second tree is closed and pruned while the faults strike.
+pub const SEEDS_WITH_PRUNING: u64 = 250_000_000_000;
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
     simulate(seed, |world| story(world, seed))
@@ -129,6 +132,7 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
         plan.loses_only_copies = seed % 4 == 3;
     }
     plan.has_operator &= !goes_back;
+    plan.has_ending = seed < FIRST_SEED_WITH_LOSSES && seed % SEEDS_WITH_BUGS >= SEEDS_WITH_PRUNING;
     let settings = random_settings(&world.dice);
     let settings = if has_large_events { Settings { excerpt_bytes: 8 << 10, ..settings } } else { settings };
     plan.has_triager = seed % FIRST_SEED_WITH_LARGE_EVENTS >= SEEDS_WITH_BUGS;
@@ -203,8 +207,13 @@ async fn play(stage: Arc<Stage>) -> (u64, u64) {
     let operator = world.spawn(operate(stage.clone()));
     let triager =
         OptionFuture::from(stage.plan.has_triager.then(|| world.spawn(triager::triage(stage.clone()))));
+    let ending =
+        OptionFuture::from(stage.plan.has_ending.then(|| world.spawn(ending::end_a_campaign(stage.clone()))));
     let incidents = faults::strike(&stage).await;
     let (_, reads, ..) = tokio::join!(biased; writers, readers, surveyor, operator, triager);
+    // Only now, since the other actors would write to it.
+    let ended = ending.await.and_then(Result::ok);
+    stage.trees.lock().extend(ended);
     (incidents, reads.into_iter().flatten().sum())
 }
 

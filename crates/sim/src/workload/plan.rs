@@ -17,6 +17,7 @@ pub struct Plan {
     pub readers: usize,
     pub has_operator: bool,
     pub has_triager: bool,
+    pub has_ending: bool,
     /// Its only losses are single keys of logs, which must cost nothing.
     pub loses_only_copies: bool,
     pub length: Duration,
@@ -46,6 +47,7 @@ impl Plan {
             readers: dice.roll(1..=3),
             has_operator: dice.chance(0.3),
             has_triager: false,
+            has_ending: false,
             loses_only_copies: false,
             length: Duration::from_millis(length_ms),
             think_ms: length_ms / dice.roll(1..6),

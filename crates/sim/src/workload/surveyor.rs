@@ -52,7 +52,10 @@ async fn ask(tree: &Tree, question: u32, node: &(impl Fn() -> NodeId + Sync)) ->
     };
     let (filter, selection) = (inputs::filter(dice), inputs::selection(dice, inner_node));
     let format = dice.pick(&[Format::Json, Format::Arrow]);
+    let whole_kinds = tree.model.lock().whole_kinds.clone().filter(|_| matches!(question, 2 | 3));
+    let filter = EventFilter { kinds: whole_kinds.clone().or(filter.kinds), ..filter };
     match question {
+        _ if whole_kinds.is_some_and(|kinds| kinds.is_empty()) => Ok(()),
         0 => {
             let query =
                 SearchQuery { filter, selection, limit: dice.pick(&[15, 1000]), ..SearchQuery::default() };

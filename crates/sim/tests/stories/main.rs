@@ -46,6 +46,7 @@ mod overtaken;
 mod parents;
 mod path_costs;
 mod properties;
+mod pruning;
 mod publishing;
 mod reads;
 mod recoveries;

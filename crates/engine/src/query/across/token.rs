@@ -50,6 +50,9 @@ impl Parameter {
             match bytes.and_then(|bytes| extended::<(u64, T, History)>(unframe(&bytes)?, [0u8; 2])) {
                 // guard token-of-this-tree: `id == tree.id` -> `id != 0`
                 Some((id, token, history)) if id == tree.id => (token, history),
+                Some((id, ..)) if tree.descriptor().is_or_was(id) => {
+                    return Err(self.refuse("is from before the tree was pruned; start again without it"));
+                }
                 Some(_) => return Err(self.refuse("is from another tree, which may have had this name")),
                 None => return Err(self.refuse("is not one that this call returned")),
             };

@@ -40,6 +40,9 @@ impl Triage {
         signature: Signature,
         query: &CausesQuery,
     ) -> Result<Causes> {
+        // A pruned tree lacks the runs that went well. Of the other tree only crashes are read.
+        tree.refuse_if_thinned(None)?;
+        against.iter().try_for_each(|against| against.refuse_if_thinned(Some(&query.kinds)))?;
         let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(&tree).await? };
         let earlier = OptionFuture::from(against.as_ref().map(|against| self.findings(against, &grouping)));
         let (found, earlier) =

@@ -1,0 +1,51 @@
+//! What a pruned tree says about the nodes that it no longer has.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use rootline_macros::boxed;
+use rootline_protocol::{Code, Keep, NodeId, Result};
+
+use super::Tree;
+use crate::base::{Trace, id};
+use crate::format::rows::{saved_ids, saved_rows_ending_in};
+
+impl Tree {
+    /// The one that its writers know. Pruning does not change it.
+    pub fn incarnation_of_streams(&self) -> u64 {
+        self.life().pruned.first().map_or(self.id, |first| first.replaced)
+    }
+
+    /// For a node that the tree lacks.
+    #[boxed]
+    pub async fn refuse_if_removed(&self, id: NodeId, trace: &Trace) -> Result<()> {
+        if self.saved_from(id, 1, trace).await?.iter().any(|ids| ids.contains(&id)) {
+            return Err(
+                Code::Removed.error(format!("node {id} was removed when the tree {} was pruned", self.name))
+            );
+        }
+        Ok(())
+    }
+
+    /// The first ranges of ids that the stream had before the tree was pruned, from the one with `id` on.
+    pub async fn saved_from(&self, id: NodeId, limit: usize, trace: &Trace) -> Result<Vec<Range<NodeId>>> {
+        let Some(number) = self.known_partition_of(id).filter(|_| !self.life().pruned.is_empty()) else {
+            return Ok(Vec::new());
+        };
+        let rows =
+            self.partition(number).rows(&saved_rows_ending_in(id..=id::stream_end(id)), limit, trace).await?;
+        Ok(rows.iter().map(saved_ids).collect())
+    }
+
+    /// For a count of the events of these kinds, or (`None`) of all.
+    pub fn refuse_if_thinned(&self, kinds: Option<&BTreeSet<String>>) -> Result<()> {
+        match self.life().pruned.last().map(|pruned| &pruned.keep) {
+            Some(keep) if kinds.is_none_or(|kinds| !kinds.iter().all(|kind| keep.has_all(kind))) => Err(Code::Removed.error(format!(
+                "{} was pruned, so this answer would be biased; it has all the events only of the kinds {:?}",
+                self.name,
+                Vec::from_iter(Keep::from(keep).kinds)
+            ))),
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,192 @@
+//! Hands a pruning's tasks to the compact nodes, each to the one that has the fewest. So a slow node only does less.
+//!
+//! A task keeps nothing, and one that fails is given to another node. Each try at a rewrite has a job number of its
+//! own, so the files of a failed one are orphans.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::RemoteHandle;
+use parking_lot::Mutex;
+use rootline_macros::boxed;
+use rootline_protocol::{Error, Result, Role};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::Retention;
+use super::blocks::FILES_IN_MEMORY;
+use super::outline::OutlineTask;
+use super::rewrite::RewriteTask;
+use crate::base::{Backoff, Stage, Trace};
+use crate::catalog::{Tree, unknown_tree};
+use crate::cluster::{Reply, Request};
+use crate::format::names::PartitionKey;
+use crate::format::roster::{Member, MemberId};
+
+const TASKS_FOR_EACH_NODE: usize = 8;
+/// Their results wait in the leader's memory.
+const MOST_TASKS: usize = 64;
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(3));
+
+#[derive(Serialize, Deserialize)]
+struct Task {
+    tree: String,
+    partition: PartitionKey,
+    /// Of the partition's manifest, as the leader has it.
+    version: u64,
+    work: Work,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Work {
+    Outline(OutlineTask),
+    Rewrite(RewriteTask),
+}
+
+pub struct Crew {
+    retention: Arc<Retention>,
+    /// Each task that a member has holds a clone.
+    tasks: Mutex<BTreeMap<MemberId, Arc<()>>>,
+    next_job: AtomicU64,
+}
+
+impl Crew {
+    pub fn new(retention: &Arc<Retention>) -> Arc<Crew> {
+        let next_job = retention.storage.runtime.unix_ms().into();
+        Arc::new(Crew { retention: retention.clone(), tasks: Mutex::default(), next_job })
+    }
+
+    /// How many tasks of one sort to have in flight.
+    pub fn width(&self) -> usize {
+        (TASKS_FOR_EACH_NODE * self.retention.membership.roster().count(Role::Compact)).clamp(1, MOST_TASKS)
+    }
+
+    pub fn next_job(&self) -> u64 {
+        self.next_job.fetch_add(1, Relaxed)
+    }
+
+    /// It tries until the work is done, or has failed for good.
+    pub fn start<T>(self: &Arc<Self>, tree: &Tree, partition: u16, work: Work) -> RemoteHandle<Result<T>>
+    where
+        T: DeserializeOwned + Send + 'static,
+    {
+        let (crew, version) = (self.clone(), tree.partition(partition).known().manifest.version);
+        let task = Task { tree: tree.name.clone(), partition: tree.key(partition), version, work };
+        tree.storage.runtime.spawn_child(async move {
+            let output = crew.persist(task).await?;
+            crew.retention.storage.runtime.compute(output.len(), move || decode(&output)).await
+        })
+    }
+
+    #[boxed]
+    async fn persist(&self, mut task: Task) -> Result<Bytes> {
+        let (runtime, mut retries) = (&self.retention.storage.runtime, RETRIES);
+        loop {
+            runtime.unless_stopped()?;
+            if let Work::Rewrite(rewrite) = &mut task.work {
+                rewrite.job = self.next_job();
+            }
+            // A member that has failed counts as busy during the pause.
+            let chosen = self.least_busy();
+            if let Some((member, _)) = &chosen {
+                match self.ask(member, encode(&task)).await {
+                    Err(error) if error.is_retryable() => {
+                        tracing::info!(%error, "a task of a pruning is tried again")
+                    }
+                    outcome => return outcome,
+                }
+            }
+            sleep(retries.pause(runtime)).await;
+        }
+    }
+
+    fn least_busy(&self) -> Option<(Member, Arc<()>)> {
+        let (roster, mut tasks) = (self.retention.membership.roster(), self.tasks.lock());
+        let load = |member: &&Member| {
+            (tasks.get(&member.id).map_or(1, Arc::strong_count), self.retention.storage.runtime.random())
+        };
+        let member =
+            roster.serving().iter().filter(|member| member.role == Role::Compact).min_by_key(load)?;
+        Some((member.clone(), tasks.entry(member.id).or_default().clone()))
+    }
+
+    async fn ask(&self, member: &Member, task: Bytes) -> Result<Bytes> {
+        let Retention { membership, storage, .. } = &*self.retention;
+        if membership.is_me(Some(member)) {
+            return self.retention.run_task(task).await;
+        }
+        match membership
+            .messenger
+            .ask(member, Request::PruningTask(task), storage.settings.query_deadline)
+            .await?
+        {
+            Reply::PruningTask(output) => Ok(output),
+            _ => Err(Error::unavailable(format!("{} sent an unexpected reply", member.url))),
+        }
+    }
+}
+
+impl Retention {
+    /// Answers [`Request::PruningTask`]. It goes on if the leader leaves, so that what it has written gets collected.
+    #[boxed]
+    pub async fn run_task(self: &Arc<Self>, task: Bytes) -> Result<Bytes> {
+        let (retention, runtime) = (self.clone(), &self.storage.runtime);
+        let run = async move { retention.run(decode(&task)?).await };
+        runtime.spawn_detached(runtime.in_stage(Stage::Pruning, run)).await
+    }
+
+    #[boxed]
+    async fn run(&self, Task { tree: name, partition: key, version, work }: Task) -> Result<Bytes> {
+        let output_bytes = if let Work::Rewrite(task) = &work { task.memory_bytes() } else { 0 };
+        let _memory = self
+            .memory
+            .reserve((FILES_IN_MEMORY * self.storage.settings.file_bytes) as u64 + output_bytes)
+            .await;
+        let trace = &Trace::default();
+        let tree = match self.catalog.opened(key.tree) {
+            Some(tree) => tree,
+            None => self
+                .catalog
+                .reopen(&name, trace)
+                .await?
+                .incarnation(key.tree)
+                .ok_or_else(|| unknown_tree(&name))?,
+        };
+        let partition = &tree.partition(key.number);
+        if partition.known().manifest.version < version {
+            partition.reload_manifest(trace).await?;
+        }
+        match &work {
+            Work::Outline(task) => {
+                let outline = partition.despite_compaction(trace, || task.run(partition, tree.salt)).await?;
+                Ok(self
+                    .storage
+                    .runtime
+                    .compute(size_of_val(&outline.chains[..]), move || encode(&outline))
+                    .await)
+            }
+            Work::Rewrite(task) => {
+                let rewritten = partition.despite_compaction(trace, || task.run(&tree, partition)).await;
+                if tree.is_still_live().await != Ok(true) || tree.life().staged() != Some(task.staged) {
+                    // That incarnation may have been collected already.
+                    self.outbox.nudge(&tree.with_id(task.staged), Some(key.number));
+                }
+                Ok(encode(&rewritten?))
+            }
+        }
+    }
+}
+
+fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("tasks and their outputs are plain data").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    postcard::from_bytes(bytes)
+        .map_err(|_| Error::unavailable("a node of another version has a part in the pruning"))
+}

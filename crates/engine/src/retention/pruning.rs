@@ -1,0 +1,287 @@
+//! Leads a pruning through its [`Step`]s. Each is one swap of the descriptor, which must find the step before.
+//!
+//! A leader that dies while it copies is replaced by one that begins afresh. Later on, its successor goes on with its copy.
+//!
+//! The switch may reach a store that has gone back, and lacks some of the copy. So the descriptor is first **sealed**, then
+//! the copy is read back, and the switch needs that seal. A store with the seal is younger than the copy, or was the one
+//! that was read. No two requests carry the same seal.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rootline_macros::boxed;
+use rootline_protocol::{Code, Error, Result};
+use tokio::time::sleep;
+
+use super::Retention;
+use super::crew::Crew;
+use super::staging::stage;
+use super::sweep::{Counts, Sweep};
+use crate::base::Trace;
+use crate::catalog::{Tree, note_name};
+use crate::compact::has_no_jobs;
+use crate::format::descriptor::Descriptor;
+use crate::format::life::{Appends, KeptKinds, Life, Pruned, Pruning, Sizes, Step};
+use crate::format::names;
+use crate::levels;
+use crate::query::{Queries, kinds};
+use crate::triage;
+use crate::verify;
+
+/// A typo would keep nothing.
+pub async fn refuse_unknown_kinds(queries: &Queries, tree: &Arc<Tree>, keep: &KeptKinds) -> Result<()> {
+    let named = BTreeSet::from_iter(keep.0.keys().cloned());
+    let unknown = kinds::unknown_kinds(queries, tree.clone(), &named, &Trace::default()).await?;
+    let Some((kind, nearest)) = unknown.first_key_value() else { return Ok(()) };
+    let hint = nearest.first().map(|near| format!("; did you mean {near:?}?")).unwrap_or_default();
+    Err(Code::BadRequest
+        .error(format!("{} has no event of the kind {kind:?}, so it is not pruned{hint}", tree.name)))
+}
+
+/// Changes nothing if the same is under way, or has been done.
+pub fn request_pruning(life: &mut Life, keep: &KeptKinds, is_dry_run: bool) -> Result<()> {
+    let earlier = life.pruned.last().map(|pruned| &pruned.keep);
+    let is_same = |pruning: &Pruning| {
+        pruning.keep == *keep
+            && pruning.is_dry_run == is_dry_run
+            && !matches!(pruning.step, Step::Failed { .. })
+    };
+    if life.appends != Appends::Closed {
+        return Err(Code::Conflict.error("only a closed tree can be pruned; close it first"));
+    } else if life.pruning.as_ref().is_some_and(is_same) {
+        return Ok(());
+    } else if life.running().is_some_and(|running| is_dry_run || !running.is_dry_run) {
+        return Err(Code::Conflict.error("another pruning of this tree is under way; wait for it to end"));
+    } else if let Some(kind) = earlier.and_then(|earlier| keep.first_beyond(earlier)) {
+        return Err(
+            Code::Removed.error(format!("an earlier pruning has kept fewer events of the kind {kind:?}"))
+        );
+    }
+    life.pruning = (is_dry_run || earlier != Some(keep)).then(|| Pruning {
+        keep: keep.clone(),
+        is_dry_run,
+        step: Step::Requested,
+    });
+    Ok(())
+}
+
+fn is_taken_over() -> Error {
+    Error::unavailable("the pruning has gone on without this node")
+}
+
+struct Leader<'a> {
+    retention: &'a Arc<Retention>,
+    tree: &'a Arc<Tree>,
+    /// As this node has last read or written it.
+    pruning: Pruning,
+}
+
+impl Retention {
+    #[boxed]
+    pub(super) async fn lead(self: &Arc<Self>, tree: &Arc<Tree>, pruning: Pruning) -> Result<()> {
+        let mut leader = Leader { retention: self, tree, pruning };
+        let outcome = match leader.take_steps().await {
+            Err(error) if !error.is_retryable() && error.code != Code::UnknownTree => {
+                self.storage.runtime.unless_stopped()?;
+                tracing::info!(target: "audit", action = "prune", tree = tree.name, error = error.message, "failed");
+                let failed = Step::Failed { is_damage: error.code == Code::Corrupt, message: error.message };
+                leader.step_to(failed).await
+            }
+            outcome => outcome,
+        };
+        if let Some(staged) = leader.pruning.step.staged().filter(|_| outcome.is_err()) {
+            // It may have been collected while this node wrote to it.
+            self.nudge_partitions(&tree.with_id(staged));
+        }
+        // For whatever has been retired.
+        self.outbox.nudge(tree, None);
+        outcome
+    }
+
+    fn nudge_partitions(&self, tree: &Arc<Tree>) {
+        (0..tree.partition_count()).for_each(|number| self.outbox.nudge(tree, Some(number)));
+    }
+}
+
+impl Leader<'_> {
+    async fn take_steps(&mut self) -> Result<()> {
+        let (membership, runtime) = (&self.retention.membership, &self.tree.storage.runtime);
+        loop {
+            match self.pruning.step {
+                Step::Requested if self.pruning.is_dry_run => {
+                    let sizes = self.while_leading(self.sweep(None)).await?;
+                    self.step_to(Step::Counted(sizes)).await?;
+                }
+                Step::Copying { leader, .. }
+                    if leader != membership.me.id && membership.roster().serves(leader) =>
+                {
+                    return Ok(());
+                }
+                Step::Requested | Step::Copying { .. } => {
+                    let staged = runtime.random();
+                    self.step_to(Step::Copying { leader: membership.me.id, staged }).await?;
+                    let sizes = self.while_leading(self.sweep(Some(&self.tree.with_id(staged)))).await?;
+                    self.step_to(Step::Copied { staged, sizes, seal: 0 }).await?;
+                }
+                Step::Copied { staged, sizes, .. } => {
+                    self.seal(staged, sizes).await?;
+                    let staged = self.tree.incarnation(staged).ok_or_else(is_taken_over)?;
+                    let ready = futures::future::try_join(
+                        self.check(&staged, sizes),
+                        self.until_settled(&staged, true),
+                    );
+                    let ((), bytes_kept) = self.while_leading(ready).await?;
+                    return self.switch(staged.id, Sizes { bytes_kept, ..sizes }).await;
+                }
+                Step::Counted(_) | Step::Failed { .. } => return Ok(()),
+            }
+        }
+    }
+
+    /// Counts the nodes to keep, and copies them into `staged` if that is given.
+    #[boxed]
+    async fn sweep(&self, staged: Option<&Tree>) -> Result<Sizes> {
+        let Leader { retention, tree, pruning: Pruning { keep, .. } } = self;
+        refuse_unknown_kinds(&retention.triage.queries, tree, keep).await?;
+        // The last step of the close may have reached a store that had gone back.
+        tree.end_epochs().await?;
+        let bytes_before = self.until_settled(tree, false).await?;
+        let (crew, _turn) = (Crew::new(retention), retention.sweeps.acquire().await);
+        let Counts { nodes, kept } = match staged {
+            Some(staged) => {
+                retention.triage.keep_findings(tree, staged, keep).await?;
+                stage(&crew, tree, staged, keep).boxed().await?
+            }
+            None => Sweep::new(&crew, tree, keep, false).await?.count().await?,
+        };
+        tracing::info!(tree = tree.name, nodes, kept, "swept a tree for its pruning");
+        let bytes_kept = (bytes_before as f64 * kept as f64 / nodes.max(1) as f64) as u64;
+        Ok(Sizes { nodes_before: nodes, nodes_kept: kept, bytes_before, bytes_kept })
+    }
+
+    /// Reads the copy back. Pruning it again must find every parent, and keep every node.
+    #[boxed]
+    async fn check(&self, staged: &Arc<Tree>, sizes: Sizes) -> Result<()> {
+        let (keep, _turn) = (&self.pruning.keep, self.retention.sweeps.acquire().await);
+        // What this node remembers of it may be of a store that has gone back since.
+        let staged = &staged.with_id(staged.id);
+        for (view, old) in staged.manifests().await?.iter().zip(self.tree.prove_all(&Trace::default()).await?)
+        {
+            let mut problems = verify::fences::problems(&staged.partition(view.key.number)).await?;
+            problems
+                .extend((view.end() != old.end()).then(|| format!("{} lacks slots", view.key.manifest())));
+            problems.first().map_or(Ok(()), |problem| Err(Code::Corrupt.error(problem)))?;
+        }
+        if triage::needs_findings(keep) {
+            triage::stored_findings(staged).await?;
+        }
+        let Counts { nodes, kept } =
+            Sweep::new(&Crew::new(self.retention), staged, keep, true).await?.count().await?;
+        if ![nodes, kept, sizes.nodes_kept].iter().all_equal() {
+            let message = format!(
+                "the pruned copy has {nodes} nodes, {kept} of them on kept paths, and should have {}",
+                sizes.nodes_kept
+            );
+            return Err(Code::Corrupt.error(message));
+        }
+        tracing::info!(tree = staged.name, "checked the copy of a pruning");
+        Ok(())
+    }
+
+    /// Waits until no run of the tree will change again, and returns its bytes.
+    #[boxed]
+    async fn until_settled(&self, tree: &Arc<Tree>, needs_levels: bool) -> Result<u64> {
+        let (settings, trace) = (&tree.storage.settings, &Trace::default());
+        loop {
+            let views = tree.prove_all(trace).await?;
+            let busy =
+                views.iter().filter(|view| !view.tail.is_empty() || !has_no_jobs(&view.manifest, settings));
+            let mut busy = busy.map(|view| view.key.number).collect_vec();
+            if busy.is_empty() {
+                let stored =
+                    levels::usable(tree, tree.levels_manifest.reload(trace).await.map_err(Into::into))?;
+                // Levels are derived, so damaged ones are not waited for.
+                let (needs_levels, stored) = (needs_levels && stored.is_some(), stored.unwrap_or_default());
+                let built = levels::as_if_done(&stored);
+                if !needs_levels || levels::behind_since_ms(tree, &built, &views, trace).await?.is_none() {
+                    return Ok(built.bytes() + views.iter().map(|view| view.manifest.stored().1).sum::<u64>());
+                }
+                // A visit to a partition leads to one to the levels.
+                busy.push(0);
+            }
+            busy.into_iter().for_each(|number| self.retention.outbox.nudge(tree, Some(number)));
+            sleep(settings.merge_interval / 2).await;
+        }
+    }
+
+    async fn while_leading<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        let watch = async {
+            loop {
+                sleep(self.tree.storage.settings.descriptor_lifetime).await;
+                let is_live = self.tree.is_still_live().await != Ok(false);
+                if !is_live || self.tree.life().pruning.as_ref() != Some(&self.pruning) {
+                    return Err(is_taken_over());
+                }
+            }
+        };
+        tokio::select! { biased; outcome = work => outcome, lost = watch => lost }
+    }
+
+    async fn step_to(&mut self, step: Step) -> Result<()> {
+        let next = Pruning { step, ..self.pruning.clone() };
+        let change = |descriptor: &mut Descriptor| {
+            if descriptor.life.pruning.as_ref() == Some(&self.pruning) {
+                descriptor.set_pruning(Some(next.clone()));
+            }
+            Ok(())
+        };
+        self.tree.change(change).await?;
+        self.take_if_stored(next)
+    }
+
+    async fn seal(&mut self, staged: u64, sizes: Sizes) -> Result<()> {
+        let (storage, offered) = (&self.tree.storage, Mutex::new(Vec::new()));
+        let seal = |descriptor: &mut Descriptor| {
+            if let Some(pruning) = descriptor.life.pruning.as_mut().filter(|stored| **stored == self.pruning)
+            {
+                pruning.step = Step::Copied { staged, sizes, seal: storage.runtime.random() };
+                offered.lock().push(pruning.clone());
+            }
+            Ok(())
+        };
+        let sealed = storage.store.swap_anew(&names::descriptor(&self.tree.name), seal).await?;
+        self.tree.learn(&sealed);
+        let own = sealed.life.pruning.filter(|stored| offered.lock().contains(stored));
+        self.take_if_stored(own.ok_or_else(is_taken_over)?)
+    }
+
+    fn take_if_stored(&mut self, pruning: Pruning) -> Result<()> {
+        let is_stored = self.tree.life().pruning.as_ref() == Some(&pruning);
+        is_stored.then(|| self.pruning = pruning).ok_or_else(is_taken_over)
+    }
+
+    async fn switch(&self, staged: u64, sizes: Sizes) -> Result<()> {
+        let (tree, runtime) = (self.tree, &self.tree.storage.runtime);
+        let pruned =
+            Pruned { replaced: tree.id, keep: self.pruning.keep.clone(), sizes, unix_ms: runtime.unix_ms() };
+        let switch = |descriptor: &mut Descriptor| {
+            descriptor.life.pruning.take_if(|stored| *stored == self.pruning).ok_or_else(is_taken_over)?;
+            descriptor.retired.push(descriptor.current);
+            descriptor.current.id = staged;
+            descriptor.life.pruned.push(pruned.clone());
+            Ok(())
+        };
+        runtime.unless_stopped()?;
+        let switched = tree.change(switch).await;
+        // After a lost reply, the swap finds another incarnation.
+        if self.retention.catalog.reopen(&tree.name, &Trace::default()).await?.id != staged {
+            return switched;
+        }
+        let Sizes { nodes_before, nodes_kept, .. } = sizes;
+        tracing::info!(target: "audit", action = "prune", tree = tree.name, nodes_before, nodes_kept, "switched");
+        note_name(&tree.storage, &tree.name, staged).await
+    }
+}

@@ -1,0 +1,150 @@
+//! Makes the staged incarnation: gathers marked runs into rewrites, and their results into manifests.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use rootline_protocol::{Error, Result};
+
+use super::crew::{Crew, Work};
+use super::marking::MarkedRun;
+use super::rewrite::{RewriteTask, Rewritten};
+use super::sweep::{Counts, Sweep, Swept};
+use crate::backup::copy_fences;
+use crate::catalog::Tree;
+use crate::format::life::KeptKinds;
+use crate::format::manifest::Manifest;
+use crate::format::tally::{KindCount, are_few};
+use crate::jobs::note_manifest;
+use crate::lsm::table::Writer;
+
+/// A rewrite reads no more, however little they keep, so that it is soon done.
+const MOST_RUNS_IN_A_TASK: usize = 16;
+/// The memory of a rewrite that makes a full run, in multiples of that run's bytes.
+const FULL_TASK: u64 = 3;
+const PARTITIONS_IN_FLIGHT: usize = 16;
+
+struct Staging<'a> {
+    crew: &'a Arc<Crew>,
+    tree: &'a Tree,
+    staged: &'a Tree,
+    /// For each partition, the next rewrite and how many runs it has so far.
+    gathered: Vec<Option<(RewriteTask, usize)>>,
+    running: FuturesUnordered<BoxFuture<'static, Result<(u16, Rewritten)>>>,
+    manifests: Vec<Manifest>,
+}
+
+/// Afterwards `staged` has the kept nodes of `tree`, and no levels.
+pub async fn stage(crew: &Arc<Crew>, tree: &Arc<Tree>, staged: &Tree, keep: &KeptKinds) -> Result<Counts> {
+    let begin = || Staging {
+        crew,
+        tree,
+        staged,
+        gathered: (0..tree.partition_count()).map(|_| None).collect(),
+        running: FuturesUnordered::new(),
+        manifests: vec![Manifest::default(); tree.partition_count().into()],
+    };
+    let (mut sweep, mut staging) = (Sweep::new(crew, tree, keep, false).await?, begin());
+    loop {
+        match sweep.next().await? {
+            Swept::Run(run) => staging.add(run).await?,
+            Swept::Again => {
+                // Their files are orphans, which are sought only once.
+                staging.wait_for_all_but(0).await?;
+                staging = begin();
+            }
+            Swept::End(counts) => return staging.finish().await.map(|()| counts),
+        }
+    }
+}
+
+impl Staging<'_> {
+    async fn add(&mut self, run: MarkedRun) -> Result<()> {
+        let (partition, slots) = (run.facts.partition, run.facts.slots.clone());
+        let gathered = &mut self.gathered[usize::from(partition)];
+        let (task, runs) = gathered.get_or_insert_with(|| {
+            (
+                RewriteTask {
+                    staged: self.staged.id,
+                    is_first: self.tree.life().pruned.is_empty(),
+                    slots: slots.clone(),
+                    ..RewriteTask::default()
+                },
+                0,
+            )
+        });
+        (task.slots.start, *runs) = (slots.start, *runs + 1);
+        task.bytes += run.facts.bytes.div_ceil(run.nodes.max(1)) * run.kept_nodes();
+        Arc::make_mut(&mut task.kept).extend(run.kept);
+        task.anchors.extend(run.anchors);
+
+        let full_bytes = FULL_TASK * self.tree.storage.settings.log_bytes;
+        let is_due = |(task, runs): &mut (RewriteTask, usize)| {
+            slots.start == 0 || *runs >= MOST_RUNS_IN_A_TASK || task.memory_bytes() >= full_bytes
+        };
+        if let Some((mut task, _)) = gathered.take_if(is_due) {
+            Arc::make_mut(&mut task.kept).sort_by_key(|ids| ids.start);
+            let rewritten = self.crew.start(self.tree, partition, Work::Rewrite(task));
+            self.running.push(rewritten.map_ok(move |rewritten| (partition, rewritten)).boxed());
+        }
+        self.wait_for_all_but(self.crew.width()).await
+    }
+
+    async fn wait_for_all_but(&mut self, tasks: usize) -> Result<()> {
+        while self.running.len() > tasks
+            && let Some((number, Rewritten { run, tally, kinds })) = self.running.try_next().await?
+        {
+            let manifest = &mut self.manifests[usize::from(number)];
+            manifest.replace_runs(run);
+            manifest.tally.add_nodes(&tally);
+            kinds
+                .into_iter()
+                .for_each(|(kind, events)| *manifest.tally.kinds.entry(kind).or_default() += events);
+            if !are_few(&manifest.tally.kinds) {
+                let kinds = std::mem::take(&mut manifest.tally.kinds).into_iter();
+                let rows = kinds.map(|(kind, events)| KindCount { kind: kind.into(), events }).collect();
+                let writer = Writer::new(self.staged.partition(number).files(), self.crew.next_job());
+                manifest.kinds.add_run(writer.run::<KindCount>(rows).await?);
+            }
+        }
+        Ok(())
+    }
+
+    async fn finish(mut self) -> Result<()> {
+        self.wait_for_all_but(0).await?;
+        let Staging { crew, tree, staged, manifests, .. } = self;
+        let write =
+            |(number, manifest)| write_manifest(tree, staged, number, manifest, crew.next_job()).boxed();
+        let writes = Vec::from_iter((0..).zip(manifests).map(write));
+        stream::iter(writes).buffer_unordered(PARTITIONS_IN_FLIGHT).try_collect().await
+    }
+}
+
+/// The partition keeps its slots' numbers and its epochs, so a backup can tell that it has the same appends.
+async fn write_manifest(
+    tree: &Tree,
+    staged: &Tree,
+    number: u16,
+    runs: Manifest,
+    next_job: u64,
+) -> Result<()> {
+    let (storage, view, key) = (&tree.storage, tree.partition(number).known(), staged.key(number));
+    let Manifest { floor, streams, epoch, .. } = *view.manifest;
+    if floor == 0 {
+        return Ok(());
+    }
+    copy_fences(storage, &view, staged.id).await?;
+    let mut manifest = Manifest { floor, streams, epoch, ..runs };
+    (manifest.jobs.next, manifest.log.folder_end) = (next_job, Some(floor));
+    let create = |stored: &mut Manifest| {
+        if stored.closed {
+            return Err(Error::unavailable("another node has taken the pruning over"));
+        } else if stored.version == 0 {
+            stored.clone_from(&manifest);
+        }
+        Ok(())
+    };
+    storage.store.swap(&key.manifest(), create).await?;
+    note_manifest(storage, key).await
+}
