@@ -12,6 +12,8 @@ pub type Id = u64;
 
 /// From common to rare. The third needs escaping in a URL and in JSON.
 pub const KINDS: [&str; 5] = ["log", "metric", "état \"a+b\" &c=%", "fault", "crash"];
+/// The kind whose paths a pruning keeps.
+pub const KEPT_KIND: &str = KINDS[3];
 /// A misspelling of `fault` that no event has.
 pub const UNUSED_KIND: &str = "fualt";
 /// In the name of a tree that has large events too, on its trunks and above its forks.

@@ -120,6 +120,8 @@ pub enum Call {
     },
     Drop,
     Close,
+    Prune,
+    PruneStatus,
     List,
     Describe,
     Open,
@@ -159,6 +161,7 @@ impl Call {
         match self {
             Self::Create { .. } => "create",
             Self::Drop => "drop",
+            Self::Prune | Self::PruneStatus => "prune",
             Self::List => "list",
             Self::Describe => "describe",
             Self::Close => "close",
@@ -302,6 +305,10 @@ pub enum Reply {
     Done,
     Trees(Vec<String>),
     Totals(Totals),
+    Pruned {
+        nodes_before: usize,
+        nodes_kept: usize,
+    },
     /// A new stream's first id, or a sealed stream's next.
     Id(Id),
     Path(PathReply),

@@ -106,7 +106,8 @@ impl RunArgs {
         let work = async {
             let api = Api::new(&urls, None, recorder.clone())?;
             let mut workload =
-                Workload::start(api.clone(), operator.tree.clone(), &self.load, families, seed).await?;
+                Workload::start(api.clone(), operator.tree.clone(), &self.load, families, compact > 0, seed)
+                    .await?;
             let (copy, healed) = (workload.copy_reader(), CancellationToken::new());
             let faults = async {
                 let _until_healed = healed.drop_guard_ref();
@@ -154,7 +155,7 @@ impl RunArgs {
         let recorder = Arc::new(Recorder::create(&self.history)?);
         let (tree, api) =
             (self.begin(seed, &recorder)?, Api::new(&self.url, self.token.clone(), recorder.clone())?);
-        let workload = Workload::start(api.clone(), tree, &self.load, &[], seed).await?;
+        let workload = Workload::start(api.clone(), tree, &self.load, &[], true, seed).await?;
         sleep(Duration::from_secs(self.seconds)).await;
         read_back(&api, workload).await;
         recorder.finish()

@@ -19,7 +19,9 @@ impl Judge<'_> {
         let is_final = match (&line.call, &line.outcome) {
             (Call::Open, Outcome::Ok(_)) => false,
             (Call::Append(batch), Outcome::Ok(_)) => tree.nodes[&(batch.ids().end - 1)].possible < closed.end,
-            (_, Outcome::Ok(Reply::Totals(totals))) => totals.nodes >= tree.saved(..).count() as u64,
+            (_, Outcome::Ok(Reply::Totals(totals))) if tree.pruning_by(line.end).is_none() => {
+                totals.nodes >= tree.saved(..).count() as u64
+            }
             _ => return,
         };
         self.findings

@@ -71,7 +71,7 @@ impl<'a> Growth<'a> {
                     .last()
                     .map_or_else(Sums::default, |prefix| prefix.sums)
             };
-            if tree.stream_lasts_until(stream, end) {
+            if tree.stream_lasts_until(stream, end) && tree.pruning_by(end).is_none() {
                 least = least.plus(longest(&|prefix| prefix.last.proven_before(start)));
             }
             if !tree.stream_is_dropped_by(stream, start.saturating_sub(READ_GRACE)) {
@@ -112,8 +112,8 @@ impl Judge<'_> {
         let (least, most) = self.growth.bounds(self.tree, line.start, line.end);
         let events = |kind: &str| totals.events_by_kind.get(kind).copied().unwrap_or(0);
         let mut kinds = KINDS.into_iter().chain(totals.events_by_kind.keys().map(String::as_str));
-        let is_steady =
-            self.tree.streams.keys().all(|&stream| self.tree.stream_lasts_until(stream, line.end));
+        let is_steady = self.tree.pruning_by(line.end).is_none()
+            && self.tree.streams.keys().all(|&stream| self.tree.stream_lasts_until(stream, line.end));
         let right = (least.nodes..=most.nodes).contains(&totals.nodes)
             && (least.max_depth..=most.max_depth).contains(&totals.max_depth.unwrap_or(0))
             && totals.nodes_by_level.first().unwrap_or(&0) == &totals.nodes

@@ -26,7 +26,10 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
         (400, "bad_request") => (
             false,
             append
-                || matches!(line.call, Call::Seal { .. } | Call::Search(Search { cursor: Some(_), .. }))
+                || matches!(
+                    line.call,
+                    Call::Prune | Call::Seal { .. } | Call::Search(Search { cursor: Some(_), .. })
+                )
                 || matches!(&line.call, Call::Ask { question, paging } if paging.given.is_some() || !question.negated_kinds().is_empty()),
         ),
         (404, "unknown_tree") => (false, !matches!(line.call, Call::Create { .. } | Call::List)),
@@ -36,6 +39,7 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
         (409, "conflict") | (422, "unknown_parent") => (false, append),
         (409, "sequence_gap" | "parent_pending") => (true, append),
         (409, "closed") => (false, append || matches!(line.call, Call::Open | Call::OpenNamed { .. })),
+        (410, "removed") => (false, true),
         (413, "too_large") => (
             false,
             matches!(

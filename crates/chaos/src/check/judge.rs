@@ -60,6 +60,7 @@ impl<'a> Judge<'a> {
         self.existence(line);
         self.receipt(line);
         self.closing(line);
+        self.pruning(line);
         match (&line.op.call, &line.op.outcome) {
             (Call::Append(batch), _) => self.append(line, batch),
             (&Call::Seal { stream }, _) => self.seal(line, stream),
@@ -72,6 +73,10 @@ impl<'a> Judge<'a> {
                 self.refused_cursor(line, search)
             }
             (Call::Ancestor { ids }, &Outcome::Ok(Reply::Ancestor(found))) => self.ancestor(line, ids, found),
+            (Call::Prune, outcome) if outcome.is_refused_as("bad_request") => {
+                let is_empty = self.tree.pruning.as_ref().is_some_and(|pruning| pruning.kept.is_empty());
+                self.findings.require(Promise::Prunes, is_empty, line, || format!("{outcome:?}"));
+            }
             (Call::Describe, Outcome::Ok(Reply::Totals(totals))) => self.describe(line, totals),
             (&Call::Path { leaf, .. }, outcome) if outcome.is_refused_as("unknown_node") => {
                 self.absent(line, leaf, line.start);
@@ -128,11 +133,12 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// Only a later tree of the same name may refuse a cursor.
+    /// Only a pruned tree, or a later one of the same name, may refuse a cursor.
     fn refused_cursor(&mut self, line: Line, search: &Search) {
         let gave_it = |earlier: &&Line| matches!(&earlier.outcome, Outcome::Ok(Reply::Page(page)) if page.cursor == search.cursor);
         let given = self.tree.lines.iter().filter(gave_it).map(|earlier| earlier.start).max();
-        let replaced = given.is_some_and(|given| self.tree.may_be_replaced_between(given, line.end));
+        let replaced = self.tree.pruning_by(line.end).is_some()
+            || given.is_some_and(|given| self.tree.may_be_replaced_between(given, line.end));
         exists(self.tree, line, READ_GRACE, self.findings);
         self.findings.require(Promise::Errors, replaced, line, || "a cursor of this tree is refused".into());
     }
@@ -163,7 +169,9 @@ impl<'a> Judge<'a> {
     pub fn must_see(&self, line: Line, id: Id, since: Micros) -> bool {
         let node = self.tree.nodes.get(&id);
         node.is_some_and(|node| {
-            node.proven_before(since) && self.tree.stream_lasts_until(node.stream, line.end)
+            node.proven_before(since)
+                && self.tree.pruning_by(line.end).is_none_or(|pruning| pruning.kept.contains(&id))
+                && self.tree.stream_lasts_until(node.stream, line.end)
         })
     }
 

@@ -11,6 +11,7 @@ mod listings;
 mod model;
 mod presence;
 mod promises;
+mod pruning;
 mod reads;
 mod receipts;
 mod service;
@@ -55,6 +56,7 @@ pub fn check(history: &[Entry]) -> Findings {
         lines.iter().for_each(|&line| errors::check(line, &faults, &mut findings));
         let mut tree = Tree::new(lines, lost.clone(), &mut findings);
         presence::gather(&mut tree, &mut findings);
+        tree.pruning = pruning::Pruning::of(&tree);
         for &(line, names) in &listings {
             judge::listing(&tree, name, line, names.iter().any(|listed| listed == name), &mut findings);
         }

@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeBounds};
 
 use super::promises::{Findings, Line, Promise};
+use super::pruning::Pruning;
 use crate::content::{Batch, Content, Id};
 use crate::history::{Call, Micros, Outcome, Problem, Reply, SECOND};
 
@@ -76,6 +77,7 @@ pub struct Tree<'a> {
     /// The start of the first close that may have taken effect, and the first to be answered.
     pub possibly_closed: Option<Micros>,
     pub closed: Option<Line<'a>>,
+    pub pruning: Option<Pruning>,
     /// The last reply for each name of a stream.
     names: BTreeMap<&'a str, (Line<'a>, Id)>,
     /// Each with the partitions that it asked for.
@@ -193,6 +195,10 @@ impl<'a> Tree<'a> {
         }
         path.reverse();
         Some(path)
+    }
+
+    pub fn pruning_by(&self, time: Micros) -> Option<&Pruning> {
+        self.pruning.as_ref().filter(|pruning| pruning.began < time)
     }
 
     /// Whether the reply may rest on writes that the store has lost, and so proves nothing.

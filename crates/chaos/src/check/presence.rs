@@ -27,7 +27,7 @@ pub fn gather(tree: &mut Tree, findings: &mut Findings) {
 }
 
 /// The nodes that a reply says are saved.
-fn shown(line: Line) -> Vec<Id> {
+pub fn shown(line: Line) -> Vec<Id> {
     match (&line.call, &line.outcome) {
         (Call::Append(batch), Outcome::Ok(_)) if batch.twist.is_none() => vec![batch.ids().end - 1],
         (&Call::Seal { stream }, &Outcome::Ok(Reply::Id(next_id))) if next_id > stream => vec![next_id - 1],

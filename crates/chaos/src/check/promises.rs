@@ -60,6 +60,7 @@ promises! {
     Describe       "describe"        "a tree's totals count what is saved"
     Trees          "trees"           "a created tree exists and is listed until it is dropped"
     Closes         "closes"          "a closed tree gains no node, and only a closed tree says that it is"
+    Prunes         "prunes"          "a pruned tree has just the kept paths, and calls its other nodes removed"
     Drops          "drops"           "appends to a dropped tree stop at once, reads within 10 s"
     Errors         "errors"          "every error is the contract's, has a cause and says if it is retryable"
     Refusals       "refusals"        "under overload, each 429 comes within 2 s"

@@ -111,7 +111,11 @@ pub fn decode_page(body: &[u8]) -> anyhow::Result<Page> {
 /// The 200 reply to any call but a path.
 pub fn decode_reply(call: &Call, body: &[u8]) -> anyhow::Result<Reply> {
     Ok(match call {
-        Call::Create { .. } | Call::Drop | Call::Close | Call::Append(_) => Reply::Done,
+        Call::Create { .. } | Call::Drop | Call::Close | Call::Prune | Call::Append(_) => Reply::Done,
+        Call::PruneStatus => match field(body, "result")? {
+            Value::Null => Reply::Done,
+            sizes => Reply::deserialize(json!({"pruned": sizes}))?,
+        },
         Call::List => Reply::Trees(field(body, "trees")?),
         Call::Describe => Reply::Totals(from_slice(body)?),
         Call::Open | Call::OpenNamed { .. } => {

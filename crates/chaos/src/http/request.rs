@@ -5,7 +5,7 @@ use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{Client, Method, RequestBuilder};
 
 use super::{arrow, json, media_type};
-use crate::content::Content;
+use crate::content::{Content, KEPT_KIND};
 use crate::history::{Call, Filter, Format, Keys, PathQuery};
 use crate::questions::{Question, Selection};
 
@@ -17,6 +17,10 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
         Call::Create { partitions } => at(Method::PUT, format!("?partitions={partitions}")),
         Call::Drop => at(Method::DELETE, String::new()),
         Call::Close => at(Method::POST, "/close".into()),
+        Call::Prune => {
+            at(Method::POST, "/prune".into()).json(&serde_json::json!({"keep": {"kinds": [KEPT_KIND]}}))
+        }
+        Call::PruneStatus => at(Method::GET, "/prune".into()),
         Call::List => client.get(format!("{url}/v1/trees")),
         Call::Describe => at(Method::GET, String::new()),
         Call::Open => at(Method::POST, "/streams".into()),

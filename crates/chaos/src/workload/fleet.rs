@@ -5,14 +5,16 @@ use std::time::Duration;
 use rand::Rng;
 
 use super::Client;
-use crate::history::Call;
+use crate::history::{Call, Reply};
+use crate::http::TIMEOUT;
+use crate::questions::{Paging, Question};
 
 /// How many times longer than the main tree's clients theirs pause.
 const LIGHTER: u64 = 8;
 
 impl Client {
-    /// Each tree is dropped or closed under its writers, or left as it is.
-    pub async fn run_light_trees(mut self, lane: usize) {
+    /// Each tree is dropped or closed under its writers, or left as it is. Half of the closed ones are pruned.
+    pub async fn run_light_trees(mut self, lane: usize, can_prune: bool) {
         let prefix = self.board.tree.clone();
         self.pause_ms *= LIGHTER;
         for number in 0.. {
@@ -28,7 +30,8 @@ impl Client {
             clients.extend((lane + number).is_multiple_of(4).then(|| tokio::spawn(helper().relay())));
             let life = Duration::from_millis(self.rng.random_range(500..12_000));
             self.rest(life).await;
-            match self.rng.random_range(0..5) {
+            let end = self.rng.random_range(0..5);
+            match end {
                 0 | 1 => drop(self.api.insist(self.request(Call::Drop)).await),
                 2 | 3 => self.close().await,
                 _ => {}
@@ -36,7 +39,29 @@ impl Client {
             self.pause().await;
             stop.cancel();
             super::join(clients).await;
+            if end == 3 && can_prune {
+                self.prune().await;
+            }
         }
+    }
+
+    /// With readers before, during and after the switch.
+    async fn prune(&mut self) {
+        self.seal_all().await;
+        let stop = self.api.give_up.child_token();
+        let reader = tokio::spawn(Client { stop: stop.clone(), pause_ms: 100, ..self.fork() }.read());
+        let mut reply = self.api.insist(self.request(Call::Prune)).await;
+        while let Ok(Reply::Done) = reply {
+            reply = self.api.insist(self.request(Call::PruneStatus)).await;
+            for request in
+                [self.ask(Question::Export { under: None }, Paging::default()), self.request(Call::Describe)]
+            {
+                self.api.send(request, TIMEOUT);
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        stop.cancel();
+        super::join([reader]).await;
     }
 
     async fn close(&mut self) {

@@ -80,6 +80,7 @@ impl Workload {
         tree: String,
         load: &Load,
         faults: &[Family],
+        can_prune: bool,
         seed: u64,
     ) -> anyhow::Result<Self> {
         let mut main = Client {
@@ -119,7 +120,8 @@ impl Workload {
         clients.extend((load.readers > 0).then(|| tokio::spawn(main.fork().read_by_command())));
         clients.extend((load.heavy > 0).then(|| tokio::spawn(main.fork().run_heavy_trees(load.heavy))));
         clients.extend((0..load.relays).map(|_| tokio::spawn(main.fork().relay())));
-        clients.extend((0..load.trees).map(|lane| tokio::spawn(main.fork().run_light_trees(lane))));
+        clients
+            .extend((0..load.trees).map(|lane| tokio::spawn(main.fork().run_light_trees(lane, can_prune))));
         clients.push(tokio::spawn(main.fork().run_campaign()));
         if faults.iter().any(|family| family.is_timed()) {
             main.api.insist(main.request(Call::Create { partitions: 8 })).await.ok();

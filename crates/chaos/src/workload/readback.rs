@@ -46,15 +46,14 @@ impl Client {
     /// The seals settle every doubt about what is saved. From then on each answer has one right value:
     /// the totals, a search that returns every event, the trunks, a sample of other paths, and each sort of question across the tree.
     pub async fn read_back(&mut self) {
-        let (streams, trunks, mut leaves) = {
+        let (trunks, mut leaves) = {
             let notes = self.board.notes.lock();
             let mut leaves: Vec<_> =
                 notes.saved.choose_multiple(&mut self.rng, SAMPLED_PATHS).copied().collect();
             leaves.extend(notes.abandoned.choose_multiple(&mut self.rng, SAMPLED_PATHS));
-            (notes.streams.clone(), notes.trunks, leaves)
+            (notes.trunks, leaves)
         };
-        self.insist_on_all(streams.into_iter().map(|stream| self.request(Call::Seal { stream })).collect())
-            .await;
+        self.seal_all().await;
 
         leaves.extend(trunks.iter().flatten());
         let mut requests: Vec<_> = leaves.into_iter().map(|leaf| self.path_request(leaf)).collect();
@@ -75,14 +74,18 @@ impl Client {
         let mut boards = self.side_boards.lock().clone();
         boards.retain(|board| names.contains(&board.tree));
         let read = |client: Client| async move {
-            let streams = client.board.notes.lock().streams.clone();
-            let seals = streams.into_iter().map(|stream| client.request(Call::Seal { stream }));
-            client.insist_on_all(seals.collect()).await;
+            client.seal_all().await;
             client.api.insist(client.request(Call::Describe)).await.ok();
             client.search(Filter::default(), Some(PAGE), usize::MAX).await;
         };
         let clients = boards.into_iter().map(|board| Client { board, ..self.fork() });
         stream::iter(clients).for_each_concurrent(AT_ONCE, read).await;
+    }
+
+    pub async fn seal_all(&self) {
+        let streams = self.board.notes.lock().streams.clone();
+        self.insist_on_all(streams.into_iter().map(|stream| self.request(Call::Seal { stream })).collect())
+            .await;
     }
 
     async fn insist_on_all(&self, requests: Vec<Request>) {

@@ -225,6 +225,12 @@ const LIES: &[(Promise, &str, Plot)] = &[
     }),
     (Closes, "an open tree", |s| s.call(chain(110..111, Some(109)), closed())),
     (Closes, "a saved batch", |s| s.call(Call::Close, DONE).call(chain(105..108, Some(104)), closed())),
+    (Prunes, "unasked", |s| s.call(path(204), removed())),
+    (Prunes, "a kept node", |s| pruning(s).call(path(109), removed())),
+    (Prunes, "a removed node is unknown", |s| pruning(s).call(path(204), unknown_node())),
+    (Prunes, "one too many", |s| pruned(s, 1)),
+    (Prunes, "a removed node stays", |s| pruned(s, 0).call(path(200), whole((100..104).chain([200])))),
+    (Prunes, "half done", |s| totals_with(pruning(s), |_| {})),
     (Bugs, "a crash of another bug", |s| {
         triage::bugs(s, |bugs| (bugs[0].count, bugs[2].count) = (bugs[0].count + 1, bugs[2].count - 1))
     }),

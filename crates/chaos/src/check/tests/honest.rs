@@ -127,6 +127,12 @@ fn a_closed_tree_takes_only_what_it_has() {
 }
 
 #[test]
+fn a_node_off_the_kept_paths_is_there_until_it_is_removed() {
+    allowed(|s| pruning(s).call(path(200), whole((100..104).chain([200]))).call(path(200), removed()));
+    allowed(|s| pruned(s, 0).call(path(109), whole(100..110)).call(path(205), unknown_node()));
+}
+
+#[test]
 fn right_bugs_and_causes() {
     allowed(|s| triage::bugs(s, |_| {}));
     allowed(|s| triage::causes(s, |_| {}));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crate::content::{Batch, Content, Id, Twist};
+use crate::content::{Batch, Content, Id, KEPT_KIND, Twist};
 use crate::history::{
     Call, Entry, Fault, Filter, Format, Harm, Micros, Op, Outcome, Page, PathQuery, PathReply, Problem,
     Refusal, Reply, SECOND, Search, Totals,
@@ -175,6 +175,30 @@ pub fn closed() -> Outcome {
 /// 110..115 is sent, and gets no reply.
 pub fn in_doubt(s: &mut Story) -> &mut Story {
     s.call(chain(110..115, Some(109)), timed_out())
+}
+
+/// Adds a chain below 109, to one node past the first with the kept kind. Closes the tree, and begins to prune it.
+pub fn pruning(s: &mut Story) -> &mut Story {
+    s.call(Call::Open, id(300))
+        .call(chain(300..kept_leaf() + 2, Some(109)), DONE)
+        .call(Call::Close, DONE)
+        .call(Call::Prune, DONE)
+}
+
+pub fn pruned(s: &mut Story, too_many: usize) -> &mut Story {
+    let kept = kept_leaf() as usize - 289;
+    pruning(s).call(
+        Call::PruneStatus,
+        Outcome::Ok(Reply::Pruned { nodes_before: kept + 6, nodes_kept: kept + too_many }),
+    )
+}
+
+fn kept_leaf() -> Id {
+    (300..).find(|&id| Content::of(TREE, id).events.iter().any(|event| event.kind == KEPT_KIND)).unwrap()
+}
+
+pub fn removed() -> Outcome {
+    refused(refusal(410, "removed"))
 }
 
 pub fn recreated(s: &mut Story) -> &mut Story {
