@@ -9,7 +9,7 @@ use rootline_protocol::limits;
 use serde_json::{Map, Value};
 
 use crate::phases::{Phase, SurgeIn};
-use crate::traffic::{BATCH_INTERVAL_S, UNEVEN_SPEEDS};
+use crate::traffic::UNEVEN_SPEEDS;
 use crate::tree::{Shape, Spec};
 
 const TREE: &str = "Tree";
@@ -49,6 +49,9 @@ pub struct Args {
     /// was loaded before]
     #[arg(long, num_args = 0..=1, default_missing_value = "true", help_heading = TREE)]
     keys: Option<bool>,
+    /// Load so many nodes a second, with the store's usual latencies [default: as many as an instant store takes]
+    #[arg(long, value_parser = count, help_heading = TREE)]
+    pub(crate) load_rate: Option<u64>,
     /// The tree's name [default: bench-SHAPE]
     #[arg(long, help_heading = TREE)]
     tree: Option<String>,
@@ -62,6 +65,9 @@ pub struct Args {
     /// Nodes a second from all writers together; 0 for no writers. In trickle, at most four for each writer
     #[arg(long, default_value = "1.5M", value_parser = count, help_heading = TRAFFIC)]
     rate: u64,
+    /// Milliseconds from one of a writer's batches to the next
+    #[arg(long, default_value_t = 250, value_name = "MS", value_parser = clap::value_parser!(u16).range(1..), help_heading = TRAFFIC)]
+    batch_interval: u16,
     /// Give the writers four speeds, from 0.1 to 2.7 times their mean
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) uneven: bool,
@@ -154,7 +160,7 @@ pub struct Args {
     /// I/N: this is generator I, from 0, of N that run the same command and share its work
     #[arg(long, default_value = "0/1", value_parser = shard, requires = "url", help_heading = REMOTE)]
     pub(crate) shard: Shard,
-    /// A new name for each run of several generators, under which they start each phase together
+    /// A new name for each run of several generators, under which they meet and merge their figures
     #[arg(long, default_value = "first", help_heading = REMOTE)]
     pub(crate) run: String,
 }
@@ -184,9 +190,13 @@ impl Args {
         self.tree.clone().unwrap_or_else(|| format!("bench-{}", self.shape))
     }
 
+    pub(crate) fn batch_interval_s(&self) -> f64 {
+        f64::from(self.batch_interval) / 1e3
+    }
+
     /// Nodes a second from all writers together.
     pub(crate) fn rate(&self) -> u64 {
-        let one_a_batch = (self.writers as f64 / BATCH_INTERVAL_S) as u64;
+        let one_a_batch = (self.writers as f64 / self.batch_interval_s()) as u64;
         if self.shape == Shape::Trickle { self.rate.min(one_a_batch) } else { self.rate }
     }
 
@@ -213,6 +223,7 @@ impl Args {
         ensure!((100..=deepest).contains(&spec.depth), "--depth must be from 100 to {deepest}");
         ensure!((1..=1_000_000_000_000).contains(&spec.nodes), "--nodes must be from 1 to 1000G");
         ensure!(spec.writer_changes > 0, "--writer-changes must be at least 1");
+        ensure!(self.load_rate != Some(0), "--load-rate must be at least 1");
         let (fewest, most) = (self.shard.count, 100_000 * self.shard.count);
         ensure!((fewest..=most).contains(&self.writers), "--writers must be from {fewest} to {most}");
         ensure!((fewest..=most).contains(&self.queriers), "--queriers must be from {fewest} to {most}");
@@ -220,7 +231,7 @@ impl Args {
         let fewest = fewest * speeds.len() as u64;
         ensure!(self.writers >= fewest, "--uneven needs at least {fewest} writers");
         for speed in speeds {
-            let batch_nodes = speed * self.rate() as f64 * BATCH_INTERVAL_S / self.writers as f64;
+            let batch_nodes = speed * self.rate() as f64 * self.batch_interval_s() / self.writers as f64;
             ensure!(
                 self.rate == 0 || (1.0..=limits::BATCH_NODES as f64).contains(&batch_nodes),
                 "--rate and --writers make batches of {batch_nodes:.1} nodes; a batch has 1 to {}",
@@ -239,7 +250,7 @@ impl Args {
             );
         }
         if self.phases.contains(&Phase::Surge) {
-            let batch_nodes = self.surge * self.rate() as f64 * BATCH_INTERVAL_S / self.writers as f64;
+            let batch_nodes = self.surge * self.rate() as f64 * self.batch_interval_s() / self.writers as f64;
             ensure!((1.0..=100.0).contains(&self.surge), "--surge must be from 1 to 100");
             ensure!(
                 self.surge_in != SurgeIn::Nodes || batch_nodes <= limits::BATCH_NODES as f64,

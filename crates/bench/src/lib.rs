@@ -54,8 +54,8 @@ async fn measure(args: Args) -> Result<()> {
     };
     loading.into_iter().for_each(&mut record);
     let bench = Bench { args: &args, target: &target, tree: Arc::new(tree), checker: Arc::default() };
-    for (number, &phase) in args.phases.iter().enumerate().filter(|&(_, &phase)| phase != Phase::Load) {
-        record(bench.run(number, phase).await.with_context(|| format!("phase {phase} failed"))?);
+    for &phase in args.phases.iter().filter(|&&phase| phase != Phase::Load) {
+        record(bench.run(phase).await.with_context(|| format!("phase {phase} failed"))?);
     }
     if args.json {
         println!("{}", serde_json::to_string_pretty(&report)?);

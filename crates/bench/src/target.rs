@@ -63,7 +63,7 @@ impl Target {
         usual["profile"] = args.store_profile.as_str().into();
         let stores = Stores { http: http.build()?, urls: store_urls, usual };
         let tree = args.tree_name();
-        let board = Board::open(ingest.fork(), &tree, args.shard).await?;
+        let board = Board::open(ingest.fork(), &tree, args.shard, &args.run).await?;
         Ok(Target {
             tree,
             ingest,

@@ -131,10 +131,13 @@ async fn generators_share_one_load_on_a_running_cluster() {
     let urls = format!("--url {} --store-url {}", cluster.url(), cluster.urls(Role::Store)[0]);
     let options = format!("{urls} --nodes 300k --depth 1000 --writer-changes 10 --seconds 2 --phases rare");
     let generators = [0, 1, 2].map(|index| start(None, &format!("{options} --shard {index}/3")));
-    for generator in generators {
-        let figures = figures(generator.wait_with_output().unwrap());
+    let [first, others @ ..] = generators.map(|generator| figures(generator.wait_with_output().unwrap()));
+    assert!(number(&first["rare"]["query_ms"]["count"]) > 0.0);
+    for figures in others.iter().chain([&first]) {
         assert!(number(&figures["load"]["tree"]["nodes"]) >= 300_000.0);
-        assert!(number(&figures["rare"]["query_ms"]["count"]) > 0.0);
+        for merged in ["query_ms", "ack_ms", "appends"] {
+            assert_eq!(figures["rare"][merged], first["rare"][merged]);
+        }
     }
 }
 

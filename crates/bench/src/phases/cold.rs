@@ -8,7 +8,7 @@ use rootline_protocol::{Format, PathQuery};
 
 use super::Bench;
 use crate::report::{Costs, PhaseReport};
-use crate::traffic::{Answer, Leaf, Queriers};
+use crate::traffic::{Leaf, Queriers};
 use crate::tree::Kinds;
 
 /// Enough leaves to reach each partition of a tree of the default size.
@@ -50,14 +50,11 @@ impl Bench<'_> {
         let ((), answers) = tokio::try_join!(live.write(), ask)?;
 
         let mut report = self.cold_report();
-        report.answers("query", &Costs::of(&answers));
-        let each_node = |of: fn(&Answer) -> u64| {
-            answers.iter().map(of).sum::<u64>() as f64 / self.target.query_urls.len() as f64
-        };
-        let (reads, bytes) = (each_node(|answer| answer.cost.reads), each_node(|answer| answer.cost.bytes));
-        report.row("each_query_node", [("store_reads", reads), ("store_bytes", bytes)]);
+        let costs = self.target.board.merged(Costs::of(&answers)).await?;
+        report.answers("query", &costs);
+        report.each_query_node(&costs, self.target.query_urls.len());
         if self.pace().is_some() {
-            report.appends(&live.acks.lock());
+            report.appends(&self.of_all(&live.acks).await?);
         }
         Ok(report)
     }

@@ -18,8 +18,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Bench;
 use crate::args::Shard;
-use crate::report::{AppendTally, PhaseReport, QueryTally};
-use crate::traffic::{BATCH_INTERVAL_S, Crew, Leaves, OPENS_IN_FLIGHT, Pace, Queriers, Writers};
+use crate::report::{AppendTally, Moment, PhaseReport, QueryTally, TREE_INTERVAL};
+use crate::traffic::{Crew, Leaves, OPENS_IN_FLIGHT, Pace, Queriers, Writers};
 use crate::traffic::{open_streams, write_history};
 use crate::tree::{Spec, Tree};
 
@@ -54,14 +54,15 @@ impl Bench<'_> {
     pub(super) async fn fleet(&self) -> Result<PhaseReport> {
         let (args, target) = (self.args, self.target);
         let window = f64::from(args.warmup)..f64::from(args.warmup) + f64::from(args.seconds);
-        let teams = uneven_teams(args.trees as usize, args.writers as usize).enumerate();
-        let teams = teams.filter(|&(number, _)| args.shard.writes(number));
+        let teams = uneven_teams(args.trees as usize, args.writers as usize);
+        let teams = own_teams(teams, args.shard);
         let teams: Arc<[Team]> =
             teams.map(|(number, writers)| Team { number, writers, campaign: RwLock::default() }).collect();
         let acks = Arc::new(Mutex::new(AppendTally::new(args.writers as usize, window.clone())));
         let fleet = Fleet { bench: self, id: rand::random(), acks, stop: CancellationToken::new() };
         let first = stream::iter(&*teams).map(|team| fleet.begin(team, 0, None));
         let first: Vec<_> = first.buffered(TREES_STARTING).try_collect().await?;
+        target.board.meet().await?;
 
         let (start, answers) =
             (Instant::now(), Arc::new(Mutex::new(QueryTally::new(window.clone(), 0.0..0.0))));
@@ -79,13 +80,18 @@ impl Bench<'_> {
             fleet.stop.cancel();
             Ok((before, after))
         };
-        let (trees, _, (before, after)) = tokio::try_join!(write, try_join_all(ask), count)?;
+        let (trees, _, (before, after), timeline) =
+            tokio::try_join!(write, try_join_all(ask), count, fleet.watch(&teams[0], start))?;
 
-        let (mut report, acks) = (PhaseReport::default(), fleet.acks.lock());
-        let trees = [("at_once", teams.len() as f64), ("in_all", trees.into_iter().sum::<u32>().into())];
-        report.row("trees", trees);
-        report.queries(&answers.lock());
+        let mut report = PhaseReport::default();
+        report.times(start, &window);
+        let trees = target.board.merged([teams.len() as u32, trees.into_iter().sum()]).await?;
+        report.row("trees", ["at_once", "in_all"].into_iter().zip(trees.map(f64::from)));
+        report.lags_by_quarter("largest_tree_", &timeline);
+        report.queries(&self.of_all(&answers).await?);
+        let acks = self.of_all(&fleet.acks).await?;
         report.appends(&acks);
+        report.course_of_appends(&acks);
         report.bill(&before, &after, args.seconds.into());
         Ok(report)
     }
@@ -104,13 +110,13 @@ impl Fleet<'_> {
                 open_streams(&target.ingest, &name, segment.grid.streams, OPENS_IN_FLIGHT).await?.0;
         }
         let tree = Arc::new(tree);
-        write_history(&target, &tree, Shard::ALONE).await?;
+        write_history(&target, &tree, Shard::ALONE, None).await?;
 
         let first_s = start.map_or(0.0, |start| start.elapsed().as_secs_f64() + OPENING_S);
         let crew = Crew {
             writers: team.writers.clone(),
-            life_s: first_s + BATCH_INTERVAL_S * scattered(team.number)..f64::INFINITY,
-            ..Crew::of(0, Pace::Steady(args.rate() as f64 / args.writers as f64))
+            life_s: first_s + args.batch_interval_s() * scattered(team.number)..f64::INFINITY,
+            ..Crew::of(0, Pace::Steady(args.rate() as f64 / args.writers as f64), args.batch_interval_s())
         };
         let (writers, leaves) = (Writers::open(&target, &tree, crew, &self.acks).await?, Leaves::new(&tree));
         leaves.draw_from(&writers);
@@ -118,6 +124,17 @@ impl Fleet<'_> {
         let campaign = Campaign { name, leaves, queriers: bench.mix(Format::Arrow), writers };
         *team.campaign.write().await = Some(campaign.clone());
         Ok(campaign)
+    }
+
+    /// The state of a team's trees throughout the phase.
+    async fn watch(&self, team: &Team, start: Instant) -> Result<Vec<Moment>> {
+        let mut timeline = Vec::new();
+        while self.stop.run_until_cancelled(sleep(TREE_INTERVAL)).await.is_some() {
+            if let Some(campaign) = &*team.campaign.read().await {
+                timeline.push(Moment::of(self.bench.target, &campaign.name, start).await?);
+            }
+        }
+        Ok(timeline)
     }
 
     /// Returns how many trees the team has written. Every other one that ends is dropped, and the rest stay idle.
@@ -182,6 +199,19 @@ fn uneven_teams(teams: usize, writers: usize) -> impl Iterator<Item = Range<usiz
         let start =
             std::mem::replace(end, rank + ((writers - teams) as f64 * *weight / all).round() as usize);
         Some(start..*end)
+    })
+}
+
+/// Each team, the largest first, goes to the generator that has the fewest writers so far.
+fn own_teams(
+    teams: impl Iterator<Item = Range<usize>>,
+    shard: Shard,
+) -> impl Iterator<Item = (usize, Range<usize>)> {
+    let mut writers = vec![0; shard.count as usize];
+    teams.enumerate().filter(move |(_, team)| {
+        let least = (0..writers.len()).min_by_key(|&generator| writers[generator]).unwrap_or(0);
+        writers[least] += team.len();
+        least as u64 == shard.index
     })
 }
 

@@ -70,7 +70,8 @@ impl Live<'_> {
 impl Bench<'_> {
     pub(super) async fn live(&self, pace: Option<Pace>, window: Range<f64>) -> Result<Live<'_>> {
         let count = self.args.shard.share(self.args.writers) as usize;
-        self.live_with(pace.map_or_else(Vec::new, |pace| self.crews(Crew::of(count, pace))), window).await
+        let crews = |pace| self.crews(Crew::of(count, pace, self.args.batch_interval_s()));
+        self.live_with(pace.map_or_else(Vec::new, crews), window).await
     }
 
     pub(super) async fn live_with(&self, planned: Vec<Crew>, window: Range<f64>) -> Result<Live<'_>> {
@@ -84,6 +85,7 @@ impl Bench<'_> {
             crews.push((crew, writers));
         }
         let (leaves, stop) = (Leaves::new(&self.tree), CancellationToken::new());
+        self.target.board.meet().await?;
         Ok(Live { bench: self, crews: Mutex::new(crews), leaves, acks, start: Instant::now(), stop })
     }
 

@@ -39,7 +39,10 @@ pub async fn load(args: &Args, target: &Target) -> Result<(Tree, Vec<PhaseReport
     ensure!(asked == tree.spec, "{name} is {:?}, not {asked:?}; use another --dir or --tree", tree.spec);
     let mut reports = vec![describe_paths(&tree)];
     if !is_loaded {
-        target.stores.answer_instantly().await?;
+        match args.load_rate {
+            Some(_) => target.stores.behave_as_usual().await?,
+            None => target.stores.answer_instantly().await?,
+        }
         eprintln!("loading {} nodes into {name}", short(tree.loaded_nodes() as f64));
         let monitor = Monitor { target, shape: args.shape, phase: "load".into(), prices_nodes: true };
         reports.push(monitor.watch(write(args, target, &tree)).await?);
@@ -65,15 +68,16 @@ async fn post_plan(args: &Args, target: &Target) -> Result<()> {
 
 async fn write(args: &Args, target: &Target, tree: &Arc<Tree>) -> Result<PhaseReport> {
     let start = Instant::now();
-    let retries = write_history(target, tree, args.shard).await?;
+    let retries = write_history(target, tree, args.shard, args.load_rate).await?;
     let (seconds, nodes) = (start.elapsed().as_secs_f64(), tree.loaded_nodes());
     let counted = target.ingest.describe_tree(&target.tree).await?.nodes;
     ensure!(counted == nodes, "WRONG ANSWER: the tree has {counted} nodes after {nodes} were acknowledged");
     target.board.post(LOADED, &[]).await?;
     let mut report = settle(args, target).await?;
+    report.times(start, &(0.0..seconds));
     let rate = nodes as f64 / seconds;
     report.row("appends", [("seconds", seconds), ("nodes_per_s", rate), ("retries", retries as f64)]);
-    target.board.meet("settled").await?;
+    target.board.meet().await?;
     Ok(report)
 }
 

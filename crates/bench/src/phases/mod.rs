@@ -13,8 +13,11 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use parking_lot::Mutex;
 use rootline_local::Role;
 use rootline_protocol::Format;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 pub use load::load;
 pub use surge::SurgeIn;
@@ -22,7 +25,7 @@ pub use surge::SurgeIn;
 use self::faults::Fault;
 use crate::Args;
 use crate::check::Checker;
-use crate::report::{Monitor, PhaseReport};
+use crate::report::{Merge, Monitor, PhaseReport};
 use crate::target::Target;
 use crate::traffic::{Pace, Python, Queriers};
 use crate::tree::{Kinds, Tree};
@@ -147,9 +150,8 @@ pub struct Bench<'a> {
 }
 
 impl Bench<'_> {
-    /// Runs the phase that has this `number` in the list.
-    pub async fn run(&self, number: usize, phase: Phase) -> Result<PhaseReport> {
-        self.target.board.meet(&format!("run {} phase {number}", self.args.run)).await?;
+    pub async fn run(&self, phase: Phase) -> Result<PhaseReport> {
+        self.target.board.meet().await?;
         let prices_nodes = matches!(phase, Phase::Ingest | Phase::IngestMax);
         let monitor =
             Monitor { target: self.target, shape: self.args.shape, phase: phase.to_string(), prices_nodes };
@@ -165,6 +167,8 @@ impl Bench<'_> {
         };
         let measured = Instant::now();
         self.checker.backlog.finish().await?;
+        // The report covers the others' answers too.
+        self.target.board.meet().await?;
         report.row("checking_afterwards", [("seconds", measured.elapsed().as_secs_f64())]);
         Ok(report)
     }
@@ -192,6 +196,12 @@ impl Bench<'_> {
             Phase::Features => self.features().await,
             _ => steady(self.mix(Format::Arrow)).await,
         }
+    }
+
+    /// Takes what this generator has counted, and adds the others'.
+    async fn of_all<T: Default + Merge + Serialize + DeserializeOwned>(&self, tally: &Mutex<T>) -> Result<T> {
+        let own = std::mem::take(&mut *tally.lock());
+        self.target.board.merged(own).await
     }
 
     /// `None` if there are to be no writers.

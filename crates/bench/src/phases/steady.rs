@@ -41,15 +41,18 @@ impl Bench<'_> {
         };
         tokio::try_join!(live.write(), ask, direct)?;
 
-        let (mut report, answers, acks) = (PhaseReport::default(), answers.lock(), live.acks.lock());
+        let (answers, acks) = (self.of_all(&answers).await?, self.of_all(&live.acks).await?);
+        let mut report = PhaseReport::default();
+        report.times(live.start, &window);
         if queriers.is_some() {
             report.queries(&answers);
         }
         if pace.is_some() {
             report.appends(&acks);
+            report.course_of_appends(&acks);
         }
         if let Some(Pace::Steady(_)) = pace {
-            report.unsent_batches(&acks);
+            report.unsent_batches(&acks, self.args.batch_interval_s());
         }
         if fault.is_some() {
             report.queries_in_fault(&answers);

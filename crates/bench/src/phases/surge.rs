@@ -4,7 +4,7 @@ use anyhow::Result;
 
 use super::Bench;
 use crate::report::PhaseReport;
-use crate::traffic::{BATCH_INTERVAL_S, Crew, Pace};
+use crate::traffic::{Crew, Pace};
 
 /// What there is more of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -26,11 +26,11 @@ impl Bench<'_> {
         let (window, surge) = (warmup..warmup + 3.0 * third, warmup + third..warmup + 2.0 * third);
         let (count, rate) =
             (args.shard.share(args.writers) as usize, args.rate() as f64 / args.writers as f64);
-        let calm = Crew::of(count, Pace::Steady(rate));
+        let calm = Crew::of(count, Pace::Steady(rate), args.batch_interval_s());
         let (pace, factor) = (Pace::Steady(rate * args.surge), args.surge);
         let crowd = match args.surge_in {
             SurgeIn::Nodes => Crew { pace, ..calm.clone() },
-            SurgeIn::Batches => Crew { pace, interval_s: BATCH_INTERVAL_S / factor, ..calm.clone() },
+            SurgeIn::Batches => Crew { pace, interval_s: calm.interval_s / factor, ..calm.clone() },
             SurgeIn::Writers => {
                 Crew { writers: 0..(count as f64 * factor).ceil() as usize, is_sudden: true, ..calm.clone() }
             }
@@ -41,11 +41,10 @@ impl Bench<'_> {
             Crew { life_s: surge.end..window.end, ..calm },
         ];
         let live = self.live_with(crews, window.clone()).await?;
-        live.acks.lock().keep_each_second();
         live.write().await?;
 
         let mut report = PhaseReport::default();
-        report.surge(&live.acks.lock(), surge, count as f64 * rate, factor);
+        report.surge(&self.of_all(&live.acks).await?, surge, args.rate() as f64, factor);
         Ok(report)
     }
 }

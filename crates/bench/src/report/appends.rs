@@ -5,16 +5,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rootline_protocol::Error;
+use serde::{Deserialize, Serialize};
 
-use super::surge::Second;
-use super::{PhaseReport, Spread};
-use crate::traffic::{Ack, BATCH_INTERVAL_S};
+use super::seconds::Seconds;
+use super::{Merge, PhaseReport, Spread};
+use crate::traffic::Ack;
 
 /// How long after a fault its effect on acknowledgements is measured.
 const AFTERMATH_S: f64 = 10.0;
 
 /// Latency is of the batches that overlap `window`, the rate of those acknowledged in it.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct AppendTally {
     pub window: Range<f64>,
     /// When a fault begins.
@@ -27,14 +28,13 @@ pub struct AppendTally {
     latency_ms: Spread,
     after_fault_ms: Spread,
     writers: Vec<Writer>,
-    /// Empty unless they are asked for.
-    pub(super) seconds: Vec<Second>,
+    pub(super) seconds: Seconds,
     /// How long the attempts took that failed, and how many did with each code.
     pub(super) refusal_ms: Spread,
     pub(super) refusals: BTreeMap<String, f64>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Writer {
     batches: usize,
     /// These two count from the fault to the window's end.
@@ -54,10 +54,6 @@ impl AppendTally {
         AppendTally { window, writers: vec![Writer::default(); writers], ..AppendTally::default() }
     }
 
-    pub fn keep_each_second(&mut self) {
-        self.seconds.resize_with(self.window.end.ceil() as usize, Second::default);
-    }
-
     pub fn add_refusal(&mut self, error: &Error, took: Duration) {
         self.refusal_ms.add(took.as_secs_f64() * 1e3);
         *self.refusals.entry(format!("{:?}", error.code).to_lowercase()).or_default() += 1.0;
@@ -65,8 +61,7 @@ impl AppendTally {
 
     pub fn add(&mut self, ack: Ack) {
         let latency_ms = (ack.done_s - ack.due_s) * 1e3;
-        self.seconds.get_mut(ack.done_s as usize).into_iter().for_each(|it| it.nodes += ack.nodes as f64);
-        self.seconds.get_mut(ack.due_s as usize).into_iter().for_each(|it| it.latency_ms.add(latency_ms));
+        self.seconds.add(ack.due_s, ack.done_s, ack.nodes as f64);
         if self.trouble_s <= ack.done_s && ack.due_s < self.trouble_s + AFTERMATH_S {
             self.after_fault_ms.add(latency_ms);
         }
@@ -84,6 +79,22 @@ impl AppendTally {
     }
 }
 
+impl Merge for AppendTally {
+    fn merge(&mut self, other: Self) {
+        self.window = self.window.start.min(other.window.start)..self.window.end.max(other.window.end);
+        self.opened_s = self.opened_s.max(other.opened_s);
+        self.nodes += other.nodes;
+        self.retries += other.retries;
+        self.held_back += other.held_back;
+        self.latency_ms.merge(other.latency_ms);
+        self.after_fault_ms.merge(other.after_fault_ms);
+        self.writers.extend(other.writers);
+        self.seconds.merge(other.seconds);
+        self.refusal_ms.merge(other.refusal_ms);
+        other.refusals.into_iter().for_each(|(code, count)| *self.refusals.entry(code).or_default() += count);
+    }
+}
+
 impl PhaseReport {
     pub fn appends(&mut self, tally: &AppendTally) {
         let rate = tally.nodes / (tally.window.end - tally.window.start);
@@ -93,12 +104,24 @@ impl PhaseReport {
         self.percentiles("ack_ms", &tally.latency_ms);
     }
 
+    pub fn course_of_appends(&mut self, tally: &AppendTally) {
+        self.course("ack", "nodes", &tally.seconds, &tally.window);
+        if !tally.refusals.is_empty() {
+            self.refusals(tally);
+        }
+    }
+
+    pub(super) fn refusals(&mut self, tally: &AppendTally) {
+        self.percentiles("refusal_ms", &tally.refusal_ms);
+        self.row("refusals", tally.refusals.iter().map(|(code, &count)| (&**code, count)));
+    }
+
     /// Batches that were due but never sent have no latency to count, so the report must mention them.
-    pub fn unsent_batches(&mut self, tally: &AppendTally) {
-        let due = ((tally.window.end / BATCH_INTERVAL_S) as usize).saturating_sub(1);
+    pub fn unsent_batches(&mut self, tally: &AppendTally, interval_s: f64) {
+        let due = ((tally.window.end / interval_s) as usize).saturating_sub(1);
         let behind = tally.writers.iter().map(|writer| due.saturating_sub(writer.batches));
         if let Some(worst @ 1..) = behind.clone().max() {
-            let (unsent, worst) = (behind.sum::<usize>(), worst as f64 * BATCH_INTERVAL_S);
+            let (unsent, worst) = (behind.sum::<usize>(), worst as f64 * interval_s);
             self.notes.push(format!(
                 "the writers ended up to {worst} s behind schedule; ack_ms leaves out {unsent} batches never sent"
             ));
@@ -119,6 +142,27 @@ impl PhaseReport {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn merged_tallies_report_what_one_would_have() {
+        let [mut one, mut quick, mut slow] = [2, 1, 1].map(|writers| AppendTally::new(writers, 4.0..40.0));
+        for number in 0..400 {
+            let (due_s, is_slow) = (f64::from(number) / 10.0, number % 30 == 0);
+            let done_s = due_s + if is_slow { due_s / 10.0 } else { 0.1 };
+            let ack = Ack { writer: 0, due_s, done_s, nodes: 9, retries: number % 2, was_held: is_slow };
+            one.add(Ack { writer: is_slow.into(), ..ack });
+            if is_slow { slow.add(ack) } else { quick.add(ack) }
+        }
+        quick.merge(slow);
+        let [one, merged] = [one, quick].map(|tally| {
+            let mut report = PhaseReport::default();
+            report.appends(&tally);
+            report.course_of_appends(&tally);
+            report.appends_in_fault(&tally);
+            serde_json::to_value(report).unwrap()
+        });
+        assert_eq!(one, merged);
+    }
 
     #[test]
     fn the_window_decides_what_counts() {

@@ -5,6 +5,7 @@ mod bill;
 mod monitor;
 mod parents;
 mod queries;
+mod seconds;
 mod spread;
 mod stages;
 mod summary;
@@ -15,7 +16,7 @@ use std::fmt;
 use serde::ser::{Serialize, Serializer};
 
 pub use appends::AppendTally;
-pub use monitor::Monitor;
+pub use monitor::{Monitor, TREE_INTERVAL};
 pub use queries::{Costs, GET_DOLLARS, QueryTally};
 pub use spread::Spread;
 
@@ -23,6 +24,24 @@ use crate::tree::Spec;
 
 /// A longer timeline is thinned to this many lines in the table.
 const TIMELINE_LINES: usize = 8;
+const QUARTERS: [&str; 4] = ["first", "second", "third", "fourth"];
+
+/// What several generators count apart, and report as one.
+pub trait Merge {
+    fn merge(&mut self, other: Self);
+}
+
+impl Merge for u32 {
+    fn merge(&mut self, other: Self) {
+        *self += other;
+    }
+}
+
+impl<T: Merge, const N: usize> Merge for [T; N] {
+    fn merge(&mut self, others: Self) {
+        self.iter_mut().zip(others).for_each(|(own, other)| own.merge(other));
+    }
+}
 
 #[derive(serde::Serialize)]
 pub struct Report {
@@ -34,7 +53,11 @@ pub struct Report {
 pub struct PhaseReport {
     pub phase: String,
     pub figures: Named<Named<f64>>,
+    /// For matching the figures with machines' own records.
+    pub measured_unix_s: Option<std::ops::Range<f64>>,
     pub timeline: Vec<Moment>,
+    /// Of appends and of queries, from the start of the warm-up.
+    pub seconds: Named<Vec<seconds::SecondReport>>,
     pub notes: Vec<String>,
 }
 

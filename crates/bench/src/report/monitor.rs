@@ -9,7 +9,7 @@ use rootline_local::{ClusterFile, Role};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 use tokio::time::{Instant, sleep};
 
-use super::{GET_DOLLARS, Moment, PhaseReport, short};
+use super::{GET_DOLLARS, Moment, PhaseReport, QUARTERS, short};
 use crate::target::{StoreStats, Target};
 use crate::tree::Shape;
 
@@ -17,7 +17,7 @@ use crate::tree::Shape;
 pub(super) const PUT_DOLLARS: f64 = 5e-6;
 const GENERATOR: &str = "generator";
 const PROCESS_INTERVAL: Duration = Duration::from_millis(250);
-const TREE_INTERVAL: Duration = Duration::from_secs(2);
+pub const TREE_INTERVAL: Duration = Duration::from_secs(2);
 /// A backlog has drained once neither lag is above this.
 const DRAINED_LAG_S: f64 = 15.0;
 
@@ -38,6 +38,9 @@ impl Monitor<'_> {
         let (mut timeline, mut processes) = (vec![self.moment(start).await?], Processes::default());
         let dir = self.target.local.as_ref().map(|local| local.dir.as_path());
         let follow_tree = async {
+            if !self.target.board.is_first() {
+                return std::future::pending().await;
+            }
             loop {
                 sleep(TREE_INTERVAL).await;
                 let moment = self.moment(start).await?;
@@ -93,15 +96,7 @@ impl Monitor<'_> {
     }
 
     async fn moment(&self, start: Instant) -> Result<Moment> {
-        let tree = self.target.watcher.describe_tree(&self.target.tree).await?;
-        Ok(Moment {
-            seconds: start.elapsed().as_secs_f64(),
-            nodes: tree.nodes,
-            files: tree.files,
-            bytes: tree.bytes,
-            merge_lag_s: tree.merge_lag_s,
-            pack_lag_s: tree.pack_lag_s,
-        })
+        Moment::of(self.target, &self.target.tree, start).await
     }
 
     fn show(&self, before: Moment, now: Moment) {
@@ -115,6 +110,20 @@ impl Monitor<'_> {
     }
 }
 
+impl Moment {
+    pub async fn of(target: &Target, tree: &str, start: Instant) -> Result<Moment> {
+        let tree = target.watcher.describe_tree(tree).await?;
+        Ok(Moment {
+            seconds: start.elapsed().as_secs_f64(),
+            nodes: tree.nodes,
+            files: tree.files,
+            bytes: tree.bytes,
+            merge_lag_s: tree.merge_lag_s,
+            pack_lag_s: tree.pack_lag_s,
+        })
+    }
+}
+
 impl PhaseReport {
     /// What became of the backlog after the compact nodes returned, `outage_s` into the phase.
     pub fn backlog(&mut self, outage_s: f64) {
@@ -123,6 +132,14 @@ impl PhaseReport {
         let drained = self.timeline.iter().rev().take_while(|moment| lag(moment) <= DRAINED_LAG_S).last();
         let drained_s = drained.map_or(f64::NAN, |moment| (moment.seconds - outage_s).max(0.0));
         self.row("backlog", [("most_lag_s", most), ("drained_s", drained_s)]);
+    }
+
+    pub fn lags_by_quarter(&mut self, prefix: &str, timeline: &[Moment]) {
+        self.row(
+            format!("{prefix}merge_lag_max_by_quarter_s"),
+            most_by_quarter(timeline, |at| at.merge_lag_s),
+        );
+        self.row(format!("{prefix}pack_lag_max_by_quarter_s"), most_by_quarter(timeline, |at| at.pack_lag_s));
     }
 
     fn tree_state(&mut self, timeline: &[Moment], body_bytes: f64) {
@@ -137,8 +154,7 @@ impl PhaseReport {
         course("merge_lag_s", |moment| moment.merge_lag_s);
         course("pack_lag_s", |moment| moment.pack_lag_s);
         course("files", |moment| moment.files as f64);
-        self.row("merge_lag_max_by_quarter_s", most_by_quarter(timeline, |moment| moment.merge_lag_s));
-        self.row("pack_lag_max_by_quarter_s", most_by_quarter(timeline, |moment| moment.pack_lag_s));
+        self.lags_by_quarter("", timeline);
         let (nodes, bytes) = (end.nodes as f64, end.bytes as f64);
         let per_body_byte = bytes / body_bytes;
         self.row("tree", [("nodes", nodes), ("live_bytes", bytes), ("per_body_byte", per_body_byte)]);
@@ -185,7 +201,7 @@ impl PhaseReport {
 
 /// A lag that is steady is no higher in the last quarter of a phase than in the second.
 fn most_by_quarter(timeline: &[Moment], of: fn(&Moment) -> f64) -> [(&'static str, f64); 4] {
-    let mut quarters = ["first", "second", "third", "fourth"].map(|name| (name, f64::NAN));
+    let mut quarters = QUARTERS.map(|name| (name, f64::NAN));
     for moment in timeline {
         let quarter = (moment.seconds / timeline[timeline.len() - 1].seconds * 4.0) as usize;
         let (_, most) = &mut quarters[quarter.min(3)];

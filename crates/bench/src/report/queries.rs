@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use super::{PhaseReport, Spread};
+use serde::{Deserialize, Serialize};
+
+use super::seconds::Seconds;
+use super::{Merge, PhaseReport, Spread};
 use crate::traffic::{Answer, LeafClass};
 use crate::tree::Kinds;
 
@@ -12,20 +15,21 @@ pub const GET_DOLLARS: f64 = 0.4e-6;
 
 /// Enough for the slowest hundredth of a million answers.
 const SLOWEST_KEPT: usize = 10_000;
+const KEPT_OF_SLOWEST: [&str; 5] = ["ms", "first_byte_ms", "rounds", "reply_bytes", "store_bytes"];
 
 /// Latency and store cost.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Costs {
     latency_ms: Spread,
     first_byte_ms: Spread,
     /// By their latency's bits, which sort as it does, and then by their start's.
-    slowest: BTreeMap<(u64, u64), Answer>,
+    slowest: BTreeMap<(u64, u64), [f64; KEPT_OF_SLOWEST.len()]>,
     rounds: Spread,
     reads: Spread,
     sums: Sums,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct Sums {
     depth: f64,
     reply_bytes: f64,
@@ -46,7 +50,9 @@ impl Costs {
     fn add(&mut self, answer: &Answer) {
         self.latency_ms.add(answer.latency_ms);
         self.first_byte_ms.add(answer.first_byte_ms);
-        self.slowest.insert((answer.latency_ms.to_bits(), answer.start_s.to_bits()), *answer);
+        let Answer { latency_ms, first_byte_ms, reply_bytes, cost, .. } = *answer;
+        let kept = [latency_ms, first_byte_ms, cost.rounds.into(), reply_bytes as f64, cost.bytes as f64];
+        self.slowest.insert((latency_ms.to_bits(), answer.start_s.to_bits()), kept);
         if self.slowest.len() > SLOWEST_KEPT {
             self.slowest.pop_first();
         }
@@ -62,8 +68,25 @@ impl Costs {
     }
 }
 
+impl Merge for Costs {
+    fn merge(&mut self, other: Self) {
+        self.latency_ms.merge(other.latency_ms);
+        self.first_byte_ms.merge(other.first_byte_ms);
+        self.slowest.extend(other.slowest);
+        self.rounds.merge(other.rounds);
+        self.reads.merge(other.reads);
+        self.sums.depth += other.sums.depth;
+        self.sums.reply_bytes += other.sums.reply_bytes;
+        self.sums.store_bytes += other.sums.store_bytes;
+        self.sums.store_reads += other.sums.store_reads;
+        self.sums.retries += other.sums.retries;
+        self.sums.latency_s += other.sums.latency_s;
+        self.sums.held_s += other.sums.held_s;
+    }
+}
+
 /// Latency and cost are of the queries that overlap `window`, the rates of those that ended in it.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct QueryTally {
     window: Range<f64>,
     /// When a fault lasts.
@@ -79,6 +102,7 @@ pub struct QueryTally {
     answered: f64,
     ended: f64,
     ended_bytes: f64,
+    seconds: Seconds,
 }
 
 impl QueryTally {
@@ -88,6 +112,7 @@ impl QueryTally {
 
     pub fn add(&mut self, answer: &Answer) {
         self.answered += 1.0;
+        self.seconds.add(answer.start_s, answer.end_s(), 1.0);
         if answer.end_s() < self.window.start {
             return;
         }
@@ -112,9 +137,23 @@ impl QueryTally {
     }
 }
 
+impl Merge for QueryTally {
+    fn merge(&mut self, other: Self) {
+        self.costs.merge(other.costs);
+        self.class_ms.merge(other.class_ms);
+        self.filter_ms.merge(other.filter_ms);
+        self.third_ms.merge(other.third_ms);
+        self.answered += other.answered;
+        self.ended += other.ended;
+        self.ended_bytes += other.ended_bytes;
+        self.seconds.merge(other.seconds);
+    }
+}
+
 impl PhaseReport {
     pub fn queries(&mut self, tally: &QueryTally) {
         self.answers("query", &tally.costs);
+        self.course("query", "queries", &tally.seconds, &tally.window);
         for (class, name) in LeafClass::NAMED {
             self.percentiles(format!("query_{name}_ms"), &tally.class_ms[class as usize]);
         }
@@ -150,6 +189,11 @@ impl PhaseReport {
         self.row("query_p99_over_calm", [("in_fault", during / calm), ("after_fault", after / calm)]);
     }
 
+    pub fn each_query_node(&mut self, Costs { sums, .. }: &Costs, nodes: usize) {
+        let all = [("store_reads", sums.store_reads), ("store_bytes", sums.store_bytes)];
+        self.row("each_query_node", all.map(|(name, sum)| (name, sum / nodes as f64)));
+    }
+
     /// Adds rows that begin with `name`.
     pub fn answers(&mut self, name: &str, costs: &Costs) {
         self.percentiles(format!("{name}_ms"), &costs.latency_ms);
@@ -169,16 +213,7 @@ impl PhaseReport {
             ],
         );
         let slowest = costs.slowest.values().rev().take((count / 100.0).ceil() as usize);
-        let mean = |of: fn(&Answer) -> f64| slowest.clone().map(of).sum::<f64>() / slowest.len() as f64;
-        self.row(
-            format!("{name}_slowest_percent"),
-            [
-                ("ms", mean(|answer| answer.latency_ms)),
-                ("first_byte_ms", mean(|answer| answer.first_byte_ms)),
-                ("rounds", mean(|answer| answer.cost.rounds.into())),
-                ("reply_bytes", mean(|answer| answer.reply_bytes as f64)),
-                ("store_bytes", mean(|answer| answer.cost.bytes as f64)),
-            ],
-        );
+        let mean = |at: usize| slowest.clone().map(|kept| kept[at]).sum::<f64>() / slowest.len() as f64;
+        self.row(format!("{name}_slowest_percent"), KEPT_OF_SLOWEST.into_iter().zip((0..).map(mean)));
     }
 }

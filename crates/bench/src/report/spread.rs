@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use super::PhaseReport;
+use serde::{Deserialize, Serialize};
+
+use super::{Merge, PhaseReport};
 
 /// Rounding these bits of a number away leaves 12, which is within 0.025%, and exact for counts up to 8,192.
 const ROUNDED_BITS: u32 = f64::MANTISSA_DIGITS - 1 - 12;
+/// These leave 6, which is within 1.6%.
+const ROUGH_BITS: u32 = f64::MANTISSA_DIGITS - 1 - 6;
 
 /// How often each value was measured. Values are not negative, so their bits sort as they do.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Spread(BTreeMap<u64, u64>);
 
 impl Spread {
@@ -21,7 +25,16 @@ impl Spread {
 
     /// Rounds up, so that a long phase has no more distinct values than a short one.
     pub fn add(&mut self, value: f64) {
-        *self.0.entry(value.max(0.0).to_bits().next_multiple_of(1 << ROUNDED_BITS)).or_default() += 1;
+        self.add_rounded(value, ROUNDED_BITS);
+    }
+
+    /// For one of thousands of spreads.
+    pub fn add_roughly(&mut self, value: f64) {
+        self.add_rounded(value, ROUGH_BITS);
+    }
+
+    fn add_rounded(&mut self, value: f64, bits: u32) {
+        *self.0.entry(value.max(0.0).to_bits().next_multiple_of(1 << bits)).or_default() += 1;
     }
 
     pub fn count(&self) -> f64 {
@@ -36,6 +49,12 @@ impl Spread {
             seen >= rank
         });
         found.map_or(f64::NAN, |(&bits, _)| f64::from_bits(bits))
+    }
+}
+
+impl Merge for Spread {
+    fn merge(&mut self, other: Self) {
+        other.0.into_iter().for_each(|(bits, count)| *self.0.entry(bits).or_default() += count);
     }
 }
 

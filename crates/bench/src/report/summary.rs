@@ -1,8 +1,7 @@
 //! A run in a few lines: one for each phase, with the figures that designs are compared by.
 
-use super::{PhaseReport, Report, short};
+use super::{PhaseReport, QUARTERS, Report, short};
 
-const QUARTERS: &[&str] = &["first", "second", "third", "fourth"];
 const TYPICAL_AND_WORST: &[&str] = &["p50", "p99"];
 
 /// A label, and the row and the figures that follow it.
@@ -12,8 +11,8 @@ const ITEMS: [(&str, &str, &[&str]); 19] = [
     ("query99", "query_ms", &["p99"]),
     ("queries/s", "queries", &["per_s"]),
     ("cpu ms", "query_nodes", &["cpu_ms_per_query"]),
-    ("merge", "merge_lag_max_by_quarter_s", QUARTERS),
-    ("pack", "pack_lag_max_by_quarter_s", QUARTERS),
+    ("merge", "merge_lag_max_by_quarter_s", &QUARTERS),
+    ("pack", "pack_lag_max_by_quarter_s", &QUARTERS),
     ("drained", "backlog", &["drained_s"]),
     ("us/node", "compaction", &["cpu_us_per_node"]),
     ("gets/s", "store_requests", &["gets_per_s"]),

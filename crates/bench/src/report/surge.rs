@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::seconds::Second;
 use super::{AppendTally, PhaseReport, Spread};
 
 /// Acknowledgements come in bursts, so a rate is taken over this many seconds.
@@ -9,20 +10,12 @@ const STRETCH_S: usize = 5;
 /// A second is normal if its p99 is at most this many times the median second's before the surge.
 const NORMAL: f64 = 2.0;
 
-#[derive(Default)]
-pub struct Second {
-    /// Acknowledged in it.
-    pub nodes: f64,
-    /// Of the batches that were due in it.
-    pub latency_ms: Spread,
-}
-
 impl PhaseReport {
     pub fn surge(&mut self, tally: &AppendTally, surge: Range<f64>, calm_rate: f64, factor: f64) {
-        let seconds = |times: Range<f64>| &tally.seconds[times.start.ceil() as usize..times.end as usize];
-        let rate = |seconds: &[Second]| seconds.iter().map(|it| it.nodes).sum::<f64>() / seconds.len() as f64;
+        let seconds = |times: Range<f64>| tally.seconds.within(times);
+        let rate = |seconds: &[Second]| seconds.iter().map(|it| it.done).sum::<f64>() / seconds.len() as f64;
         let p99 = |second: &Second| second.latency_ms.percentile(0.99);
-        let (before, during, after) = (
+        let (before, during, after) = &(
             seconds(tally.window.start..surge.start),
             seconds(tally.opened_s.clamp(surge.start, surge.end.floor())..surge.end),
             seconds(surge.end..tally.window.end),
@@ -33,8 +26,7 @@ impl PhaseReport {
             [("offered", calm_rate * factor), ("taken", rate(during)), ("worst", worst)],
         );
         self.row("opening", [("seconds", (tally.opened_s - surge.start).max(0.0))]);
-        self.percentiles("refusal_ms", &tally.refusal_ms);
-        self.row("refusals", tally.refusals.iter().map(|(code, &count)| (&**code, count)));
+        self.refusals(tally);
 
         let usual_ms = Spread::of(before.iter().map(p99)).percentile(0.5);
         let is_normal =
@@ -58,7 +50,6 @@ mod tests {
     #[test]
     fn a_collapse_shows_in_the_worst_rate_and_a_slow_return_in_the_recovery() {
         let mut tally = AppendTally::new(1, 0.0..60.0);
-        tally.keep_each_second();
         for second in 0..60 {
             let nodes = if (20..30).contains(&second) { 300 } else { 100 };
             let (due_s, latency_s) =

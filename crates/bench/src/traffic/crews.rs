@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT;
 
-use super::{BATCH_INTERVAL_S, Pace};
+use super::Pace;
 
 /// The speeds of uneven writers, over their mean.
 pub const UNEVEN_SPEEDS: [f64; 4] = [0.1, 0.3, 0.9, 2.7];
@@ -30,11 +30,11 @@ pub struct Crew {
 
 impl Crew {
     /// So many writers that work throughout the phase.
-    pub fn of(writers: usize, pace: Pace) -> Crew {
+    pub fn of(writers: usize, pace: Pace, interval_s: f64) -> Crew {
         Crew {
             writers: 0..writers,
             pace,
-            interval_s: BATCH_INTERVAL_S,
+            interval_s,
             life_s: 0.0..f64::INFINITY,
             is_sudden: false,
             gives_up: false,
@@ -74,7 +74,7 @@ mod tests {
 
     #[test]
     fn uneven_writers_keep_their_number_and_their_rate() {
-        let crews = Crew::of(4000, Pace::Steady(375.0)).uneven();
+        let crews = Crew::of(4000, Pace::Steady(375.0), 0.25).uneven();
         assert!(crews.iter().flat_map(|crew| crew.writers.clone()).eq(0..4000));
         let rate = |crew: &Crew| match crew.pace {
             Pace::Steady(each) => each * crew.writers.len() as f64,
@@ -85,7 +85,7 @@ mod tests {
 
     #[test]
     fn lives_follow_one_another_and_the_last_has_no_end() {
-        let lives = Crew::of(1, Pace::FlatOut).restarting(15.0, 40.0).map(|crew| crew.life_s);
+        let lives = Crew::of(1, Pace::FlatOut, 0.25).restarting(15.0, 40.0).map(|crew| crew.life_s);
         assert_eq!(Vec::from_iter(lives), [0.0..15.0, 15.0..30.0, 30.0..f64::INFINITY]);
     }
 }

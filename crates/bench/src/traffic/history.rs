@@ -3,10 +3,12 @@
 
 use std::num::NonZero;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::feeds::Feeds;
@@ -24,7 +26,13 @@ const EPOCHS_AHEAD: usize = 3;
 const MOST_AHEAD: usize = 1024;
 
 /// Writes this generator's streams, and returns the number of retries once all generators are done.
-pub async fn write_history(target: &Target, tree: &Arc<Tree>, shard: Shard) -> Result<u64> {
+/// Together they write at most `rate` nodes a second.
+pub async fn write_history(
+    target: &Target,
+    tree: &Arc<Tree>,
+    shard: Shard,
+    rate: Option<u64>,
+) -> Result<u64> {
     let mut retries = 0;
     for segment in 0..tree.segments.len() {
         let grid = tree.segments[segment].grid;
@@ -39,21 +47,33 @@ pub async fn write_history(target: &Target, tree: &Arc<Tree>, shard: Shard) -> R
         ));
         let mut feeds = Feeds::open(target, &streams, segment, shard).await?;
         retries += tokio::select! {
-            retries = write_segment(&streams, segment, shard) => retries?,
+            retries = write_segment(&streams, segment, shard, rate) => retries?,
             failure = feeds.failure() => return Err(failure),
         };
-        target.board.meet(&format!("segment {segment}")).await?;
+        target.board.meet().await?;
     }
     Ok(retries)
 }
 
-async fn write_segment(streams: &Arc<Streams>, segment: usize, shard: Shard) -> Result<u64> {
+async fn write_segment(
+    streams: &Arc<Streams>,
+    segment: usize,
+    shard: Shard,
+    rate: Option<u64>,
+) -> Result<u64> {
     let grid = streams.tree.segments[segment].grid;
     let batches = |epoch| own_batches(grid, segment, epoch, shard);
     let ahead = (batches(0).count() * EPOCHS_AHEAD).clamp(IN_FLIGHT, MOST_AHEAD);
     let cores = Arc::new(Semaphore::new(std::thread::available_parallelism().map_or(1, NonZero::get)));
+    let (own_rate, start) =
+        (rate.map_or(f64::INFINITY, |rate| rate as f64 / shard.count as f64), Instant::now());
+    let schedule = (0..grid.epochs()).flat_map(batches).scan(0, |nodes, slice| {
+        *nodes += slice.sequences.end - slice.sequences.start;
+        Some((start + Duration::from_secs_f64(*nodes as f64 / own_rate), slice))
+    });
     // Batches start in order, so the oldest that any generator lacks never waits for another.
-    let started = stream::iter((0..grid.epochs()).flat_map(batches)).then(async |slice| {
+    let started = stream::iter(schedule).then(async |(due, slice)| {
+        sleep_until(due).await;
         let (streams, core) = (streams.clone(), cores.clone().acquire_owned().await?);
         // On another thread, so that no batch that may go waits for the making of later ones.
         let maker = streams.clone();

@@ -18,7 +18,7 @@ pub use leaves::{Leaf, LeafClass, Leaves};
 pub use python::Python;
 pub use queriers::{Answer, Queriers};
 pub use streams::{OPENS_IN_FLIGHT, open_streams};
-pub use writers::{Ack, BATCH_INTERVAL_S, Pace, Writers};
+pub use writers::{Ack, Pace, Writers};
 
 /// Runs the tasks in parallel. The first that fails ends the others.
 async fn run_all<T: Send + 'static>(

@@ -18,7 +18,6 @@ use crate::report::AppendTally;
 use crate::target::Target;
 use crate::tree::{Node, Shape, Slice, Tree, live_grid};
 
-pub const BATCH_INTERVAL_S: f64 = 0.25;
 /// The nodes in flight from all unpaced writers.
 const FLAT_OUT_NODES: f64 = 2e6;
 
