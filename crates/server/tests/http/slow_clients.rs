@@ -60,7 +60,12 @@ async fn idle_connections_make_way_and_a_reply_in_flight_does_not() {
     let mut idle = Vec::new();
     let whole = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
     for sent in ["", &whole[..10], whole, &format!("{whole}GET /hea")].repeat(30) {
-        idle.push(rig.raw(sent).await);
+        let mut socket = rig.raw(sent).await;
+        // A request that the server read late would make its connection one of the newest.
+        if sent.starts_with(whole) {
+            assert_eq!(read_reply(&mut socket).await.0, 200);
+        }
+        idle.push(socket);
     }
     assert_eq!(read_reply(&mut rig.raw(whole).await).await.0, 200);
     for oldest in &mut idle[..80] {
