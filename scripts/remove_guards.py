@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Shows that the tests can fail: removes each marked guard from a scratch copy of the engine, and
-lists the tests that notice. Fails if a removal goes unnoticed.
+names a test that notices. Fails if a removal goes unnoticed.
 
 A mark is a comment on the line before the guard. It gives a name, and the edit that removes the guard:
 
@@ -11,170 +11,116 @@ A mark is a comment on the line before the guard. It gives a name, and the edit 
 
 `$` stands for the code that is replaced, as in `if $ && false`. Marks that share a name are applied
 together. The simulation must notice, unless a mark names another suite: `// guard NAME (races): ...`.
-A long mark goes on in lines that start with `//` and three spaces."""
+A long mark goes on in lines that start with `//` and three spaces.
+
+One build serves all guards whose edits lie in functions. Each of the others needs a build of its own.
+A removal is tried only with the tests that reach it, until one fails. guards/noticed-by.txt keeps that
+test's name, and the next run tries it first."""
 
 import argparse
+import os
 import re
-import shutil
-import subprocess
 import sys
-from collections import defaultdict
-from dataclasses import dataclass, field
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
-ENGINE = Path("crates/engine/src")
-SUITES = {
-    "simulation": ["cargo", "test", "--package", "rootline-sim", "--test", "stories", "--test", "seeds"],
-    "races": ["cargo", "test", "--package", "rootline-engine", "--lib", "races::"],
-    "units": ["cargo", "test", "--package", "rootline-engine", "--lib"],
-    "formats": ["cargo", "test", "--package", "rootline-engine", "--test", "formats", "v3::"],
-}
-# Tests that take this long are stuck.
-TIMEOUT_SECONDS = 1800
-MARK = re.compile(
-    r"^ *// guard (?P<name>[a-z0-9-]+)(?: \((?P<suite>\w+)\))?: (?P<edit>.*(?:\n *//   .*)*)\n", re.MULTILINE
-)
-COMMENT = re.compile(r"(?<!\S)//.*")
-# A guard starts within this many lines of code after its mark.
-REACH = 4
+from guards.marks import ROOT, Guard, marked_guards
+from guards.scratch import BuildError, Scratch, Test
+from guards.switches import build_with_switches
+
+NOTICED_BY = ROOT / "scripts/guards/noticed-by.txt"
 
 
-@dataclass(order=True)
-class Edit:
-    start: int
-    end: int
-    new: str
+def words(text: str) -> set[str]:
+    return {word[:5] for word in re.findall(r"[a-z]{4,}", text)}
 
 
-@dataclass
-class Guard:
-    suite: str = "simulation"
-    edits: dict[Path, list[Edit]] = field(default_factory=lambda: defaultdict(list))
+class Trials:
+    def __init__(self, scratch: Scratch, guards: dict[str, Guard]) -> None:
+        self.scratch, self.guards = scratch, guards
+        self.noticed_by = dict(line.split() for line in NOTICED_BY.read_text().splitlines())
+        self.noticed: set[str] = set()
 
-    def without(self) -> dict[Path, str]:
-        """The files that change when the guard is removed."""
-        files = {}
-        for path, edits in self.edits.items():
-            text = (ROOT / path).read_text()
-            for edit in sorted(edits, reverse=True):
-                text = text[: edit.start] + edit.new + text[edit.end :]
-            files[path] = text
-        return files
+    def remove(self, name: str, tests: list[Test]) -> None:
+        """The tests are known to pass with every guard in place."""
+        for test in tests:
+            if failure := self.scratch.run(test, without=name).failure:
+                print(f"{name}\n    {test.name}: {failure}", flush=True)
+                self.noticed.add(name)
+                self.noticed_by[name] = test.name
+                return
 
+    def remembered(self, name: str, tests: list[Test]) -> list[Test]:
+        last = [test for test in tests if test.name == self.noticed_by.get(name)]
+        return [test for test in last if self.scratch.baseline(test).is_usable]
 
-def find(code: str, start: int, pattern: str) -> re.Match[str]:
-    found = re.compile(pattern).search(code, start)
-    if not found or len(re.findall(r"\S *\n", code[start : found.start()])) >= REACH:
-        raise ValueError("the code that it edits does not follow it")
-    return found
+    def likeliest_first(self, name: str, tests: list[Test]) -> list[Test]:
+        """Tests that are quick, or are named like the guard and its files, come early."""
+        guard = self.guards[name]
+        topic = words(" ".join([name, *(" ".join(path.parts[3:]) for path in guard.edits)]))
 
+        def cost(test: Test) -> tuple[bool, float]:
+            seconds = self.scratch.baseline(test).seconds
+            return test.name != self.noticed_by.get(name), seconds / 8 ** len(topic & words(test.name))
 
-def find_outside_brackets(code: str, start: int, wanted: str) -> int:
-    depth = 0
-    for token in re.compile(r'"(?:\\.|[^"\\])*"|[][(){};]').finditer(code, start):
-        if depth == 0 and token[0] == wanted:
-            return token.start()
-        depth += (token[0] in "([{") - (token[0] in ")]}")
-        if depth < 0:
-            break
-    raise ValueError(f"no `{wanted}` follows it")
-
-
-def parse_edit(edit: str, code: str, at: int) -> Edit:
-    """What `edit` does to `code` from `at` on."""
-    if edit == "drop":
-        return Edit(at, find_outside_brackets(code, at, ";") + 1, "")
-    if added := re.fullmatch(r"add `(.*)`", edit):
-        return Edit(at, at, added[1] + "\n")
-    if condition := re.fullmatch(r"if (.*)", edit):
-        start = find(code, at, r"\bif ").end()
-        end, new = find_outside_brackets(code, start, "{"), condition[1] + " "
-    elif replaced := re.fullmatch(r"`(.*)` -> `(.*)`", edit):
-        start, end = find(code, at, r"\s+".join(map(re.escape, replaced[1].split()))).span()
-        new = replaced[2]
-    else:
-        raise ValueError("its edit has no known form")
-    return Edit(start, end, new.replace("$", code[start:end]))
-
-
-def marked_guards() -> dict[str, Guard]:
-    guards: dict[str, Guard] = defaultdict(Guard)
-    for file in sorted((ROOT / ENGINE).rglob("*.rs")):
-        path, text = file.relative_to(ROOT), file.read_text()
-        code = COMMENT.sub(lambda comment: " " * len(comment[0]), text)
-        for mark in MARK.finditer(text):
-            guard = guards[mark["name"]]
-            guard.suite = mark["suite"] or guard.suite
-            try:
-                guard.edits[path].append(parse_edit(re.sub(r"\n *// +", " ", mark["edit"]), code, mark.end()))
-            except ValueError as error:
-                sys.exit(f"{path}: the mark of the guard {mark['name']} is wrong: {error}")
-    return dict(guards)
-
-
-def failing_tests(copy: Path, suite: str, only: list[str]) -> list[str]:
-    build = subprocess.run(
-        [*SUITES[suite], "--no-run"], cwd=copy, capture_output=True, text=True, check=False
-    )
-    if build.returncode != 0:
-        sys.exit(f"the copy in {copy} does not build:\n{build.stderr}")
-    run = subprocess.run(
-        [*SUITES[suite], "--no-fail-fast", "--", *only],
-        cwd=copy,
-        capture_output=True,
-        text=True,
-        check=False,
-        timeout=TIMEOUT_SECONDS,
-    )
-    # Each failed test's name, and the line after its last "panicked at".
-    failures = []
-    for section in run.stdout.split("\n---- ")[1:]:
-        messages = re.findall(r"panicked at .*\n(.*)", section) or [""]
-        failures.append(f"{section.split()[0]}: {messages[-1][:150]}")
-    if run.returncode != 0 and not failures:
-        sys.exit(f"the tests in {copy} ended with no result:\n{run.stderr}")
-    return sorted(failures)
+        own = [test for test in tests if test.suite == guard.suite]
+        return sorted((test for test in own if self.scratch.baseline(test).is_usable), key=cost)
 
 
 def main() -> None:
-    guards = marked_guards()
+    marked = marked_guards()
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("names", nargs="*", metavar="GUARD", help="default: all")
     parser.add_argument("--scratch", type=Path, default=ROOT / "target/guards", metavar="DIR")
     parser.add_argument("--check", action="store_true", help="only check that each mark applies")
+    parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="tests that run at once")
     parser.add_argument(
-        "--only", nargs="+", default=[], metavar="TEST", help="run only tests with such a name"
+        "--only", nargs="+", default=[""], metavar="TEST", help="run only tests with such a name"
     )
     args = parser.parse_args()
-    if unknown := set(args.names) - set(guards):
-        parser.error(f"no guard {', '.join(sorted(unknown))}; there are {', '.join(guards)}")
-    patches = {name: guards[name].without() for name in args.names or guards}
+    if unknown := set(args.names) - set(marked):
+        parser.error(f"no guard {', '.join(sorted(unknown))}; there are {', '.join(marked)}")
     if args.check:
         return
 
-    copy: Path = args.scratch
-    shutil.copytree(ROOT / "crates", copy / "crates", dirs_exist_ok=True, copy_function=shutil.copy)
-    for manifest in ["Cargo.toml", "Cargo.lock"]:
-        shutil.copy(ROOT / manifest, copy)
-    suites = {name: guards[name].suite for name in patches}
-    for suite in set(suites.values()):
-        if failures := failing_tests(copy, suite, args.only):
-            sys.exit(f"with every guard in place, these tests fail: {', '.join(failures)}")
-
-    unnoticed = []
-    for name, files in patches.items():
-        sound = {path: (copy / path).read_text() for path in files}
-        for path, text in files.items():
-            (copy / path).write_text(text)
-        failures = failing_tests(copy, suites[name], args.only)
-        for path, text in sound.items():
-            (copy / path).write_text(text)
-        print(name, *failures or ["UNNOTICED"], sep="\n    ", flush=True)
-        if not failures:
-            unnoticed.append(name)
-    if unnoticed:
+    guards = {name: marked[name] for name in args.names or marked}
+    trials = Trials(Scratch(args.scratch, {guard.suite for guard in guards.values()}), guards)
+    pool = ThreadPoolExecutor(args.jobs)
+    try:
+        remove_all(trials, args.only, pool)
+    finally:
+        lines = [f"{name} {test}\n" for name, test in sorted(trials.noticed_by.items()) if name in marked]
+        NOTICED_BY.write_text("".join(lines))
+        trials.scratch.is_closed = True
+        pool.shutdown(cancel_futures=True)
+    if unnoticed := [name for name in guards if name not in trials.noticed]:
         sys.exit(f"no test notices the removal of: {', '.join(unnoticed)}")
+
+
+def remove_all(trials: Trials, only: list[str], pool: ThreadPoolExecutor) -> None:
+    scratch = trials.scratch
+    switched = build_with_switches(scratch, trials.guards)
+    others = [name for name in trials.guards if name not in switched]
+    print(f"{len(switched)} guards share one build. Others: {', '.join(others) or 'none'}", flush=True)
+    tests = [test for test in scratch.tests() if any(part in test.name for part in only)]
+
+    def search(name: str) -> None:
+        likely = trials.likeliest_first(name, tests)
+        reaching = [test for test in likely if name in others or name in scratch.baseline(test).reached]
+        trials.remove(name, reaching)
+        if name not in trials.noticed:
+            print(f"{name}\n    UNNOTICED by the {len(reaching)} tests that reach it", flush=True)
+
+    list(pool.map(lambda name: trials.remove(name, trials.remembered(name, tests)), switched))
+    if len(trials.noticed) < len(trials.guards):
+        list(pool.map(scratch.baseline, tests))
+    list(pool.map(search, [name for name in switched if name not in trials.noticed]))
+    for name in others:
+        try:
+            scratch.build(trials.guards[name].without())
+            search(name)
+        except BuildError as error:
+            print(f"{name}\n    DOES NOT BUILD: {error}", flush=True)
 
 
 if __name__ == "__main__":

@@ -58,7 +58,7 @@ async fn load_stored(partition: &Partition, trace: &Trace) -> Outcome<Manifest> 
         manifest = storage.store.load(&path, trace).await?;
     }
     match manifest.version {
-        // guard watermarks: if true || $
+        // guard watermarks: `version >= least` -> `true`
         version if version >= least || manifest.closed => Ok(manifest),
         0 => Err(Fault::Missing(path.into())),
         version => Err(Fault::Other(Code::Corrupt.error(format!(
