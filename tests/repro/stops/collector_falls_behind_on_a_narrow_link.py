@@ -2,8 +2,7 @@
 
 Promise L5 and B14: garbage is deleted once its time is over, and compaction keeps up.
 
-Expected: the collector reads no merged slot, and the number of slots in the store stops growing. That takes a minute:
-the merges' lag, the grace period, and a pass for each copy."""
+Expected: the collector reads no merged slot, and the number of slots in the store stops growing after 40 s."""
 
 # By hand: it loads the cluster for 140 s.
 
@@ -34,6 +33,5 @@ for _ in range(14):
     slots.append(len(stored_slots(c.url("store0"))))
 print("slots in the store, every 10 s:", slots)
 read = metric(c, "compact0", 'rootline_stage_read_bytes_total{stage="collection"}')
-verdict(
-    slots[-1] > 1.4 * slots[6] or read > 50e6, f"merged slots pile up; the collector has read {read} bytes"
-)
+piles_up = slots[7] > 1.4 * slots[3] or slots[-1] > 1.4 * slots[6]
+verdict(piles_up or read > 50e6, f"merged slots pile up; the collector has read {read} bytes")

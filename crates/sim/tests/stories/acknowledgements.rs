@@ -137,10 +137,10 @@ fn a_commit_makes_as_many_requests_for_many_trees_and_stores_as_for_one() {
                 write().await;
             }
             let requests = world.store.requests_during(write()).await;
-            let of_log = Vec::from_iter(requests.iter().filter(|request| request.concerns(Object::Slot)));
+            let of_log = Vec::from_iter(requests.iter().filter(|request| !request.concerns(Object::Roster)));
             let slots = of_log
                 .iter()
-                .filter(|request| request.is_write())
+                .filter(|request| request.writes(Object::Slot))
                 .map(|request| &request.key)
                 .unique()
                 .count()

@@ -73,7 +73,7 @@ fn a_listing_that_never_ends_stops_no_collection_and_is_passed_over() {
         });
         pen.write_slowly(10).await;
         fall_silent(&cluster).await;
-        assert!(world.commits().is_empty());
+        wait_until_slots_are_collected(&cluster).await;
         assert!(world.inspect(&manifest).contains("searched_to: \"data/0"), "{}", world.inspect(&manifest));
 
         stall.release();

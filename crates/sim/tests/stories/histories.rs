@@ -154,6 +154,7 @@ async fn outlive_a_job(world: &Arc<World>, upload: Mishap) -> Arc<Tree> {
     cluster.add(Role::Compact).await;
     wait(30.0).await;
     assert!(world.commits().is_empty());
+    wait_until_slots_are_collected(&cluster).await;
     upload.release();
     tree
 }

@@ -268,7 +268,7 @@ fn a_replaced_owner_acknowledges_nothing_although_its_successors_fence_is_lost()
 
 #[test]
 fn a_reader_goes_on_after_the_loss_of_the_last_merged_fence() {
-    story(|world| async move {
+    for is_collected in [false, true] { story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let mut pen = Pen::start(&tree, 5).await;
         tree.describe("query-0").await.unwrap();
@@ -278,9 +278,10 @@ fn a_reader_goes_on_after_the_loss_of_the_last_merged_fence() {
         while !world.commits().is_empty() {
             wait(0.1).await;
         }
+        if is_collected { wait_until_slots_are_collected(&cluster).await; }
         lose(&world, &world.stored(Object::FolderSlot)[1..]);
         tree.describe("query-0").await.unwrap();
-    });
+    }); }
 }
 
 #[test]
@@ -486,8 +487,7 @@ fn a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown() {
         let mut pen = Pen::start(&tree, 5).await;
         tree.describe("query-1").await.unwrap();
         pen.write(1).await;
-        let hole = [world.commits().pop().unwrap()];
-        pen.write(1).await;
+        let (hole, earlier) = ([world.commits().pop().unwrap()], pen.write(1).await);
         let shown = pen.write(1).await;
         tree.path("query-0", shown).await.unwrap();
         cluster.kill("ingest-0");
@@ -499,7 +499,16 @@ fn a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown() {
             proof.sprung().await;
             wait(0.2).await;
             put_back(&world, &hole, &sound);
-            proof.release();
+            // A second reading moves the view past the gap, but not yet to the node that was shown.
+            let last = SlotKey::parse(&world.commits().pop().unwrap());
+            let read = hold(&world, "query-1", move |request| SlotKey::parse(request.key.as_ref()) == last);
+            let let_go = async {
+                wait(0.3).await;
+                proof.release();
+                wait(0.5).await;
+                read.release();
+            };
+            futures::join!(tree.path("query-1", earlier), let_go).0.unwrap();
         };
         futures::join!(tree.path("query-1", shown), fill_the_gap).0.unwrap();
     });

@@ -64,6 +64,16 @@ pub async fn wait_until_presumed_dead() {
     wait(4.0).await;
 }
 
+/// An open epoch keeps its last slots, so this takes until the epochs have fallen idle.
+pub async fn wait_until_slots_are_collected(cluster: &Cluster) {
+    let (world, idle_after) = (&cluster.world, cluster.settings.lock().idle_after);
+    let due = world.now() + idle_after + Duration::from_secs(60);
+    while let [slot, ..] = &world.uncollected_slots()[..] {
+        assert!(world.now() < due, "{slot} is not collected");
+        wait(1.0).await;
+    }
+}
+
 /// The usual ending: with every cache emptied, the tree holds exactly what was saved.
 pub async fn assert_intact(tree: &Tree) {
     tree.cluster.restart_all().await;

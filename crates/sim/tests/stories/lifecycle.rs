@@ -149,7 +149,38 @@ fn a_compactor_that_only_the_owner_took_for_dead_still_hears_of_its_work() {
 }
 
 #[test]
-fn a_slot_that_a_stalled_owner_writes_again_into_a_dropped_tree_is_collected() {
+fn a_stalled_owners_slot_that_lands_after_its_trees_drop_is_collected() {
+    for compactor_crashes in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            cluster.settings.lock().store_deadline = Duration::from_secs(60);
+            cluster.restart("ingest-0").await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+            let append = pen.attempt("ingest-0", 5);
+            commit.sprung().await;
+            cluster.pause("ingest-0");
+            cluster.add(rootline_protocol::Role::Ingest).await;
+            wait_until_presumed_dead().await;
+            tree.drop_tree().await;
+            wait(20.0).await;
+            assert_eq!(world.uncollected_slots(), [""; 0]);
+
+            commit.release();
+            cluster.resume("ingest-0");
+            if compactor_crashes {
+                wait(0.5).await;
+                cluster.restart("compact-0").await;
+            }
+            append.await.unwrap().expect_err("a dropped tree takes no append");
+            wait(70.0).await;
+            assert_no_garbage(&cluster, &[]).await;
+        });
+    }
+}
+
+#[test]
+fn a_stalled_owner_does_not_write_a_dropped_trees_slot_again() {
     for compactor_crashes in [false, true] {
         story(|world| async move {
             let (cluster, tree) = scene(&world, [1, 1, 1]).await;

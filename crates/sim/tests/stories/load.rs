@@ -80,6 +80,7 @@ fn many_small_trees_wait_for_a_compact_node_quietly_and_then_settle() {
         let requests = all.len() - watermarks;
         println!("{requests} requests until {:?}", world.now());
         assert!(requests < 77 * TREES && world.commits().is_empty(), "{requests} requests");
+        assert_eq!(world.uncollected_slots().len(), 0);
     });
 }
 
@@ -99,6 +100,6 @@ fn nudges_about_many_trees_end_on_a_store_that_takes_seconds_for_each_request() 
         cluster.add(Role::Compact).await;
         wait(400.0).await;
         let requests = world.store.requests_during(wait(30.0)).await;
-        assert_eq!((reads_of(&requests, Object::Descriptor), world.commits().len()), (0, 0));
+        assert_eq!((reads_of(&requests, Object::Descriptor), world.uncollected_slots().len()), (0, 0));
     });
 }

@@ -19,7 +19,7 @@ async fn merged(world: &Arc<World>) -> (Arc<Tree>, Pen) {
     let mut pen = Pen::start(&tree, 100).await;
     pen.write_slowly(8).await;
     fall_silent(&cluster).await;
-    assert!(world.commits().is_empty());
+    wait_until_slots_are_collected(&cluster).await;
     (tree, pen)
 }
 

@@ -126,7 +126,7 @@ fn a_small_owner_merges_its_log_only_while_no_compact_node_does() {
         let requests =
             world.store.requests_during(async { _ = keep_writing(&tree, &mut pen, 900).await }).await;
         assert!(writers_of(&requests, Object::Data).contains("ingest-0"));
-        assert!(world.commits().len() < 1024);
+        assert!(world.slots().len() < 1024, "{} slots", world.slots().len());
         cluster.restart("compact-0").await;
         tree.path("query-0", pen.leaf()).await.unwrap();
     });
