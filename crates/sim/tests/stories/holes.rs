@@ -268,20 +268,24 @@ fn a_replaced_owner_acknowledges_nothing_although_its_successors_fence_is_lost()
 
 #[test]
 fn a_reader_goes_on_after_the_loss_of_the_last_merged_fence() {
-    for is_collected in [false, true] { story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
-        let mut pen = Pen::start(&tree, 5).await;
-        tree.describe("query-0").await.unwrap();
-        pen.write(5).await;
-        cluster.restart("ingest-0").await;
-        pen.write(5).await;
-        while !world.commits().is_empty() {
-            wait(0.1).await;
-        }
-        if is_collected { wait_until_slots_are_collected(&cluster).await; }
-        lose(&world, &world.stored(Object::FolderSlot)[1..]);
-        tree.describe("query-0").await.unwrap();
-    }); }
+    for is_collected in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            tree.describe("query-0").await.unwrap();
+            pen.write(5).await;
+            cluster.restart("ingest-0").await;
+            pen.write(5).await;
+            while !world.commits().is_empty() {
+                wait(0.1).await;
+            }
+            if is_collected {
+                wait_until_slots_are_collected(&cluster).await;
+            }
+            lose(&world, &world.stored(Object::FolderSlot)[1..]);
+            tree.describe("query-0").await.unwrap();
+        });
+    }
 }
 
 #[test]
