@@ -13,6 +13,7 @@ from .marks import COMMENT, ENGINE, Edit, Guard, edited, find_outside_brackets, 
 from .scratch import BuildError, Scratch
 
 MACRO = """
+#![recursion_limit = "1024"]
 macro_rules! is_removed {
     ($guard:literal) => {{
         static IS_REMOVED: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| {

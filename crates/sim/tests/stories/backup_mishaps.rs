@@ -448,6 +448,8 @@ fn late_deletes_take_nothing_from_the_backup_of_a_copy_that_has_merged_less() {
         cluster.restart("compact-0").await;
         wait(10.0).await;
         assert_eq!(world.commits(), [""; 0]);
+        // The last of its role would keep its log.
+        cluster.restart("ingest-0").await;
         wait_until_slots_are_collected(&cluster).await;
 
         let deletes = hold(&world, "original", |request| {

@@ -162,7 +162,7 @@ fn a_stalled_owners_slot_that_lands_after_its_trees_drop_is_collected() {
             cluster.pause("ingest-0");
             cluster.add(rootline_protocol::Role::Ingest).await;
             wait_until_presumed_dead().await;
-            tree.drop_tree().await;
+            cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
             wait(20.0).await;
             assert_eq!(world.uncollected_slots(), [""; 0]);
 
