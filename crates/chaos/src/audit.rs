@@ -13,17 +13,20 @@ use rand::rngs::StdRng;
 use rootline_local::{Bucket, Cluster, Config};
 use serde_json::Value;
 use tokio::process::Command;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
 use crate::bucket::Objects;
 use crate::history::{Entry, Recorder};
 use crate::http::{Api, plain_client};
+use crate::tokens::{Right, Tokens};
 use crate::workload::CopyReader;
 
 const TOOL_TIME: Duration = Duration::from_secs(120);
 const CATCH_UP_TIME: Duration = Duration::from_secs(90);
 const COLLECTION_TIME: Duration = Duration::from_secs(240);
+/// A backup that merges overtake asks to be run again.
+const LAST_BACKUP_TRIES: u32 = 5;
 const TOOLS_AT_ONCE: usize = 4;
 /// The exit status of a command that may succeed if it is run again.
 pub const RETRYABLE: i32 = 75;
@@ -35,11 +38,14 @@ pub struct Operator {
     pub bucket: Bucket,
     pub dir: PathBuf,
     pub recorder: Arc<Recorder>,
+    pub tokens: Tokens,
+    /// Nobody runs `recover`, so the nodes must.
+    pub is_away: bool,
 }
 
 impl Operator {
     /// Backs the tree up until told to stop, and kills some of those runs. Each time, it restores what the backups
-    /// hold and reads that, as a query that began with the last run that succeeded.
+    /// hold and reads that, as a query that began with the last run that succeeded. One more run must then succeed.
     pub async fn back_up(
         &self,
         mut copy: CopyReader,
@@ -51,13 +57,16 @@ impl Operator {
         let copying = |command| {
             [command, self.tree.as_str(), "--backups", "s3://backups/b", "--backups-endpoint", &endpoint]
         };
-        while stop
-            .run_until_cancelled(sleep(Duration::from_millis(rng.random_range(1_000..8_000))))
-            .await
-            .is_some()
-        {
+        let mut last_tries = 0;
+        loop {
+            stop.run_until_cancelled(sleep(Duration::from_millis(rng.random_range(1_000..8_000)))).await;
+            last_tries += u32::from(stop.is_cancelled());
+            if last_tries > LAST_BACKUP_TRIES {
+                self.report(false, "no backup succeeds after the faults".into());
+                return Ok(());
+            }
             let start = self.recorder.now();
-            let is_killed = rng.random_ratio(3, 10);
+            let is_killed = rng.random_ratio(3, 10) && last_tries == 0;
             let life =
                 if is_killed { Duration::from_millis(rng.random_range(200..2_000)) } else { TOOL_TIME };
             if let Some((status, said)) = self.tool(&copying("backup"), &self.bucket, life).await? {
@@ -68,28 +77,37 @@ impl Operator {
             let restored = self.cluster("restored").await?;
             if self.expect_success(&copying("restore"), &restored.bucket()).await? {
                 let api = Api::of_copy(restored.url(), window, self.recorder.clone())?;
-                if timeout(TOOL_TIME, copy.read(api)).await.is_err() {
+                if self.recorder.deadlines.timeout(TOOL_TIME, copy.read(api)).await.is_none() {
                     self.report(false, "a restored tree cannot be read".into());
                 }
                 self.expect_success(&["verify", &self.tree], &restored.bucket()).await?;
             }
             drop(restored);
             std::fs::remove_dir_all(self.dir.join("restored"))?;
+            if last_tries > 0 && began == Some(start) {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     /// Once the load and the faults have ended, all background work must end too, and leave every tree sound.
     /// `repairs` is for runs that have lost objects which only `verify --repair` writes again.
     pub async fn check_trees(&self, repairs: bool) -> anyhow::Result<()> {
         let lags = async || {
-            let tree = self.get(&format!("/{}", self.tree)).await?;
-            Some([tree["merge_lag_s"].as_f64()?, tree["pack_lag_s"].as_f64()?])
+            let mut lags = BTreeMap::new();
+            for name in self.trees().await? {
+                let tree = self.get(&format!("/{name}")).await?;
+                lags.insert(name, [tree["merge_lag_s"].as_f64()?, tree["pack_lag_s"].as_f64()?]);
+            }
+            lags.retain(|_, lags| *lags != [0.0; 2]);
+            Some(lags)
         };
-        self.expect_within(CATCH_UP_TIME, "the lags of merges and levels", lags, [0.0; 2]).await;
+        self.expect_within(CATCH_UP_TIME, "the lags of merges and levels", lags, BTreeMap::new()).await;
         let verify = async |tree: String| {
-            let command = ["verify", &tree, "--repair"];
-            self.expect_success(&command[..2 + usize::from(repairs)], &self.bucket).await.map(drop)
+            if repairs {
+                self.expect_success(&["verify", &tree, "--repair"], &self.bucket).await?;
+            }
+            self.expect_success(&["verify", &tree], &self.bucket).await.map(drop)
         };
         let trees = self.trees().await.unwrap_or_else(|| vec![self.tree.clone()]);
         stream::iter(trees).map(verify).buffer_unordered(TOOLS_AT_ONCE).try_collect().await
@@ -134,7 +152,18 @@ impl Operator {
     }
 
     async fn get(&self, route: &str) -> Option<Value> {
-        plain_client().ok()?.get(format!("{}/v1/trees{route}", self.url)).send().await.ok()?.json().await.ok()
+        self.fetch(format!("{}/v1/trees{route}", self.url)).await?.json().await.ok()
+    }
+
+    /// The value in the node's first line of metrics that has all of these `words`.
+    pub async fn metric(&self, url: &str, words: &[&str]) -> Option<u64> {
+        let metrics = self.fetch(format!("{url}/metrics")).await?.text().await.ok()?;
+        let mut lines = metrics.lines().filter(|line| words.iter().all(|word| line.contains(word)));
+        lines.find_map(|line| line.rsplit(' ').next()?.parse().ok())
+    }
+
+    async fn fetch(&self, url: String) -> Option<reqwest::Response> {
+        self.tokens.sign(plain_client().ok()?.get(url), Right::Read).send().await.ok()
     }
 
     async fn expect_within<T: PartialEq + Debug>(
@@ -144,11 +173,14 @@ impl Operator {
         look: impl AsyncFn() -> Option<T>,
         due: T,
     ) {
-        let (deadline, due, mut last) = (Instant::now() + time, Some(due), look().await);
-        while last != due && Instant::now() < deadline {
-            sleep(Duration::from_secs(1)).await;
-            last = look().await;
-        }
+        let (due, mut last) = (Some(due), look().await);
+        let until_due = async {
+            while last != due {
+                sleep(Duration::from_secs(1)).await;
+                last = look().await;
+            }
+        };
+        self.recorder.deadlines.timeout(time, until_due).await;
         self.report(last == due, format!("{what} are {last:?}"));
     }
 
@@ -178,7 +210,9 @@ impl Operator {
         let mut tool = Command::new(std::env::current_exe()?);
         tool.args(command).args(["--store", &bucket.store, "--endpoint", &bucket.endpoint]);
         tool.envs(bucket.credentials()).stdin(Stdio::null()).kill_on_drop(true);
-        let Ok(output) = timeout(life, tool.output()).await else { return Ok(None) };
+        let Some(output) = self.recorder.deadlines.timeout(life, tool.output()).await else {
+            return Ok(None);
+        };
         let output = output?;
         Ok(Some((output.status, String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into())))
     }

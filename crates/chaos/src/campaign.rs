@@ -15,6 +15,9 @@ pub const PLANTED: [(&str, &[&str]); 2] = [
     ("lost write at index N", &["disk_full", "partition"]),
     ("two leaders in term N", &["clock_skew", "pause"]),
 ];
+/// A word that some rules mask, and the first planted bug's text without it.
+pub const MASKED_WORD: &str = "lost";
+pub const MASKED_TEXT: &str = "N write at index N";
 /// Strikes any node, whatever came before.
 const CAUSELESS: &str = "timeout in step N";
 

@@ -20,6 +20,8 @@ pub const UNUSED_KIND: &str = "fualt";
 pub const LARGE_EVENTS: &str = "-large";
 /// Ends the name of a tree whose nodes each have 4 KiB that do not compress.
 pub const HEAVY: &str = "-heavy";
+/// The same with 256 bytes.
+pub const WIDE: &str = "-wide";
 const NODES_PER_LARGE_EVENT: u64 = 1000;
 const WORDS: [&[u8]; 8] =
     [b"boot", b"disk full", b"a+b=c&d", "żółw".as_bytes(), b"\"\\\n\0", b"retry", b"ok", b"\xff\xfe raw"];
@@ -57,8 +59,9 @@ impl Content {
         if tree.contains(LARGE_EVENTS) && draw() % NODES_PER_LARGE_EVENT == 0 {
             events.push(large_event(&mut draw));
         }
-        if tree.ends_with(HEAVY) {
-            let body = (0..512).flat_map(|_| draw().to_le_bytes()).collect();
+        if tree.ends_with(HEAVY) || tree.ends_with(WIDE) {
+            let words = if tree.ends_with(HEAVY) { 512 } else { 32 };
+            let body = (0..words).flat_map(|_| draw().to_le_bytes()).collect();
             events.push(Event { kind: KINDS[1].into(), time: None, body });
         }
         Self { key, events }

@@ -135,6 +135,7 @@ impl<'a> Figures<'a> {
                 Some(Problem::Refused(refusal)) => &refusal.code,
                 Some(Problem::Transport(_)) => "no reply",
                 Some(Problem::Malformed(_)) => "malformed",
+                Some(Problem::Final(_)) => "failed",
             };
             *counts.entry(op.call.name()).or_default().entry((outcome != "ok", outcome)).or_default() += 1;
         }

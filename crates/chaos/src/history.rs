@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, BufWriter, Write};
-use std::ops::Range;
 use std::path::Path;
 use std::time::Instant;
 
@@ -13,9 +12,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::content::{Batch, Id};
+use crate::deadlines::Deadlines;
 use crate::faults::{Loss, Rule};
 use crate::questions::{Answer, Paging, Question};
 use crate::rows::{Row, Stretch};
+use crate::tokens::Right;
 
 pub type Micros = u64;
 pub const SECOND: Micros = 1_000_000;
@@ -31,14 +32,13 @@ pub enum Entry {
     },
     Op(Op),
     Fault(Fault),
-    /// A process ended though nothing had signalled it, or did not obey a signal.
+    /// A process ended though nothing had signalled it, did not obey a signal, or logged a panic.
     Crashed {
         at: Micros,
         what: String,
         status: Option<i32>,
     },
-    /// The store has lost what was written in this time.
-    WentBack(Range<Micros>),
+    WentBack(Rollback),
     /// The greedy callers have begun.
     Overloaded {
         at: Micros,
@@ -49,6 +49,12 @@ pub enum Entry {
         end: Micros,
         call: String,
         problem: Problem,
+    },
+    /// A call with a token that lacks the right to it. No tree's model has it, since it must have no effect.
+    Unentitled {
+        call: String,
+        right: Right,
+        outcome: Outcome,
     },
     /// How long an append took, with attempts at every node.
     Probe {
@@ -81,6 +87,15 @@ pub enum Entry {
     },
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rollback {
+    /// The store has lost what was written between these two times.
+    pub start: Micros,
+    pub end: Micros,
+    /// Until then a node may still answer from its cache.
+    pub noticed_by: Micros,
+}
+
 /// One HTTP request and what became of it. A retry is an `Op` of its own.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Op {
@@ -108,7 +123,7 @@ pub enum Format {
     ArrowZstd,
     /// Paths only.
     Compact,
-    /// Not a request, but a run of `rootline path`.
+    /// Not a request, but a call of the command line or the Python client.
     Command,
 }
 
@@ -119,7 +134,26 @@ pub enum Call {
         partitions: u16,
     },
     Drop,
+    Incarnation,
+    /// Names an incarnation that has been dropped, and so must drop nothing.
+    DropEarlier {
+        incarnation: String,
+    },
     Close,
+    /// A policy that drops the tree.
+    Retain {
+        after_s: u64,
+    },
+    /// The mark's link holds the version.
+    Mark {
+        signature: String,
+        version: u64,
+    },
+    /// One rule holds the version. With an odd one, another masks a word of a planted bug.
+    SetRules {
+        version: u64,
+    },
+    Get(Setting),
     Prune,
     PruneStatus,
     List,
@@ -156,14 +190,29 @@ pub enum Call {
     },
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Setting {
+    Mark {
+        signature: String,
+    },
+    Rules,
+    /// Whether the bugs are grouped by an odd version of the rules.
+    Grouping,
+}
+
 impl Call {
     pub fn name(&self) -> &'static str {
         match self {
             Self::Create { .. } => "create",
-            Self::Drop => "drop",
+            Self::Drop | Self::DropEarlier { .. } => "drop",
+            Self::Retain { .. } => "retain",
+            Self::Mark { .. } => "mark",
+            Self::SetRules { .. } => "rules",
+            Self::Get(_) => "project",
             Self::Prune | Self::PruneStatus => "prune",
             Self::List => "list",
-            Self::Describe => "describe",
+            Self::Describe | Self::Incarnation => "describe",
             Self::Close => "close",
             Self::Open | Self::OpenNamed { .. } => "open",
             Self::Append(_) => "append",
@@ -284,6 +333,8 @@ pub enum Problem {
     Transport(String),
     /// A complete HTTP reply that is not what the contract describes.
     Malformed(String),
+    /// What one of the project's clients has said of an error that it does not retry.
+    Final(String),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -305,6 +356,9 @@ pub enum Reply {
     Done,
     Trees(Vec<String>),
     Totals(Totals),
+    Incarnation(String),
+    /// Of a [`Setting`]. 0 if it was never set.
+    Version(u64),
     Pruned {
         nodes_before: usize,
         nodes_kept: usize,
@@ -349,6 +403,8 @@ pub struct Fault {
     pub end: Micros,
     pub harm: Harm,
     pub victims: Vec<Victim>,
+    /// The only tree that it may make `corrupt`.
+    pub tree: Option<String>,
     /// The longest that it may hold up an append.
     pub bound: Option<Micros>,
 }
@@ -391,6 +447,7 @@ pub struct Victim {
 }
 
 pub struct Recorder {
+    pub deadlines: Deadlines,
     began: Instant,
     /// Turns into the first write error, which `finish` reports.
     file: Mutex<io::Result<BufWriter<File>>>,
@@ -399,7 +456,11 @@ pub struct Recorder {
 impl Recorder {
     pub fn create(path: &Path) -> anyhow::Result<Self> {
         let file = File::create(path).with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Self { began: Instant::now(), file: Mutex::new(Ok(BufWriter::new(file))) })
+        Ok(Self {
+            deadlines: Deadlines::default(),
+            began: Instant::now(),
+            file: Mutex::new(Ok(BufWriter::new(file))),
+        })
     }
 
     pub fn now(&self) -> Micros {

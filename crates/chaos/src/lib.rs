@@ -14,6 +14,7 @@ mod bucket;
 mod campaign;
 mod check;
 mod content;
+mod deadlines;
 mod faults;
 mod figures;
 mod history;
@@ -21,6 +22,7 @@ mod http;
 mod questions;
 mod rows;
 mod run;
+mod tokens;
 mod workload;
 
 use std::path::{Path, PathBuf};

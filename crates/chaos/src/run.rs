@@ -4,17 +4,19 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use anyhow::ensure;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rootline_local::{Cluster, Config, Role};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::audit::Operator;
 use crate::content::LARGE_EVENTS;
-use crate::faults::{Family, Injector, Network};
+use crate::faults::{Family, Injector, Network, Stripe};
 use crate::history::{Entry, Recorder};
 use crate::http::Api;
+use crate::tokens::Tokens;
 use crate::workload::{Load, Workload};
 
 /// From the healing until every pending call has an answer and every node has served.
@@ -59,6 +61,15 @@ pub struct LocalArgs {
     /// Keeps deleting one copy of new slots, which must cost nothing
     #[arg(long)]
     lose_copies: bool,
+    /// Leaves the recovery after a rollback to the nodes
+    #[arg(long)]
+    auto_recover: bool,
+    /// Gives the nodes a token for each right, and adds a client whose token is too weak
+    #[arg(long)]
+    tokens: bool,
+    /// Stand-in stores to stripe over
+    #[arg(long, default_value_t = 1, value_name = "N")]
+    stores: usize,
     /// How many faults may be going on at once; 0 for none
     #[arg(long, default_value_t = 2, value_name = "N")]
     overlap: usize,
@@ -79,8 +90,15 @@ impl RunArgs {
     pub async fn against_local_cluster(&self, seed: u64, dir: &Path) -> anyhow::Result<()> {
         let LocalArgs { overlap, ingest, query, compact, ref store_profile, ref memory, .. } = self.local;
         let (store_profile, memory) = (store_profile.clone(), Some(memory.clone()));
-        let network = Network::start(ingest + query + compact).await?;
+        let LocalArgs { stores, auto_recover, .. } = self.local;
+        ensure!(stores == 1 || !self.local.faults.contains(&Family::Rollbacks), "rollbacks need --stores 1");
+        let stripe = |number| Stripe::start(&dir.join(format!("store-{number}")), &store_profile);
+        let stripes: Vec<_> = (1..stores).map(stripe).collect::<anyhow::Result<_>>()?;
+        let network = Network::start(ingest + query + compact, &stripes).await?;
+        let tokens = if self.local.tokens { Tokens::random() } else { Tokens::default() };
         let config = Config {
+            node_args: Vec::from_iter(auto_recover.then(|| "--auto-recover".into())),
+            node_env: tokens.for_nodes(),
             fronts: network.fronts(),
             store_port: Some(network.store_port.number),
             ingest,
@@ -94,17 +112,21 @@ impl RunArgs {
         let urls = [cluster.urls(Role::Ingest), cluster.urls(Role::Query)].concat();
         let recorder = Arc::new(Recorder::create(&self.history)?);
         let (tree, url) = (self.begin(seed, &recorder)?, urls[0].clone());
+        let mut bucket = cluster.bucket();
+        bucket.endpoint.extend(stripes.iter().map(|stripe| format!(",{}", stripe.url())));
         let operator = Arc::new(Operator {
             tree,
             url,
-            bucket: cluster.bucket(),
+            bucket,
+            tokens: tokens.clone(),
+            is_away: auto_recover,
             dir: dir.into(),
             recorder: recorder.clone(),
         });
         let (families, run) = (&self.local.faults, Duration::from_secs(self.seconds));
         let injector = Injector::new(cluster, network, self.local.store_profile.clone(), operator.clone());
         let work = async {
-            let api = Api::new(&urls, None, recorder.clone())?;
+            let api = Api::new(&urls, tokens, recorder.clone())?;
             let mut workload =
                 Workload::start(api.clone(), operator.tree.clone(), &self.load, families, compact > 0, seed)
                     .await?;
@@ -127,7 +149,15 @@ impl RunArgs {
                 read_back(&api, workload).await;
                 Ok(())
             };
-            tokio::try_join!(load, backups)?;
+            let relays = async {
+                if self.load.trunks > 0 {
+                    let is_relayed =
+                        healed.run_until_cancelled(injector.until_a_path_is_relayed()).await.is_some();
+                    operator.report(is_relayed, format!("whether any path was relayed: {is_relayed}"));
+                }
+                Ok(())
+            };
+            tokio::try_join!(load, backups, relays)?;
             // Nobody builds levels without a compact node, and greedy callers leave more than 90 s of work.
             if compact > 0 && !self.load.overload {
                 operator
@@ -142,7 +172,7 @@ impl RunArgs {
                     operator.check_leftovers().await?;
                 }
             }
-            injector.record_memory().await?;
+            injector.record_health().await?;
             recorder.finish()
         };
         tokio::select! {
@@ -153,8 +183,10 @@ impl RunArgs {
 
     pub async fn against_urls(&self, seed: u64) -> anyhow::Result<()> {
         let recorder = Arc::new(Recorder::create(&self.history)?);
-        let (tree, api) =
-            (self.begin(seed, &recorder)?, Api::new(&self.url, self.token.clone(), recorder.clone())?);
+        let (tree, api) = (
+            self.begin(seed, &recorder)?,
+            Api::new(&self.url, Tokens::of_admin(self.token.as_ref()), recorder.clone())?,
+        );
         let workload = Workload::start(api.clone(), tree, &self.load, &[], true, seed).await?;
         sleep(Duration::from_secs(self.seconds)).await;
         read_back(&api, workload).await;
@@ -180,7 +212,9 @@ impl RunArgs {
 async fn read_back(api: &Api, mut workload: Workload) {
     api.recorder.record(&Entry::Healed { at: api.recorder.now() });
     eprintln!("The faults are over; reading everything back");
+    let healed = Instant::now();
     within(RESUME_TIME, api, workload.resume()).await;
+    eprintln!("The pending calls took {:.0?}", healed.elapsed());
     if !api.give_up.is_cancelled() {
         within(READ_BACK_TIME, api, workload.read_back()).await;
     }
@@ -190,7 +224,7 @@ async fn read_back(api: &Api, mut workload: Workload) {
 /// Once the time is up, the work's calls give up, and each says so in the history.
 async fn within(time: Duration, api: &Api, work: impl Future<Output = ()>) {
     let mut work = std::pin::pin!(work);
-    if tokio::time::timeout(time, &mut work).await.is_err() {
+    if api.recorder.deadlines.timeout(time, &mut work).await.is_none() {
         api.give_up.cancel();
         work.await;
     }

@@ -12,8 +12,10 @@ fn rootline(dir: &tempfile::TempDir, args: &str) -> (Output, String) {
 #[test]
 fn the_promises_hold_through_faults_and_a_doctored_record_fails() {
     let dir = tempfile::tempdir().unwrap();
-    let (run, report) =
-        rootline(&dir, "chaos --seed 1 --faults basic --seconds 40 --overlap 2 --writers 10 --readers 4");
+    let (run, report) = rootline(
+        &dir,
+        "chaos --seed 1 --faults basic --seconds 40 --overlap 2 --writers 10 --readers 4 --tokens",
+    );
     assert!(run.status.success(), "{report}");
     // These two time the nodes, and so need a quiet machine.
     let untried =

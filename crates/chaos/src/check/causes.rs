@@ -19,7 +19,7 @@ impl Judge<'_> {
         let adds_up = (certain..=crashes.len()).contains(&got.total)
             && got.sampled <= got.total
             && explained + got.unexplained == got.sampled
-            && got.causes.iter().all(|cause| self.is_example_true(text, cause));
+            && got.causes.iter().all(|cause| self.is_example_true(line, text, cause));
         let is_found = |&(_, needs): &(&str, &[&str])| {
             let mut named = got.causes.first().map(|cause| cause.events.clone()).unwrap_or_default();
             named.sort();
@@ -32,8 +32,8 @@ impl Judge<'_> {
     }
 
     /// It is a crash of that bug, and has the cause's events on its path.
-    fn is_example_true(&self, text: &str, cause: &Cause) -> bool {
-        let path = self.tree.path(cause.example).unwrap_or_default();
+    fn is_example_true(&self, line: Line, text: &str, cause: &Cause) -> bool {
+        let path = self.tree.path(line, cause.example).unwrap_or_default();
         let bodies = |depth: u32, id| {
             let node = path.get(depth as usize).filter(|(on_path, _)| *on_path == id);
             node.into_iter().flat_map(|(_, node)| &node.content.events).map(|event| &event.body[..])

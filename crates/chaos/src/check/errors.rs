@@ -2,7 +2,7 @@
 
 use super::promises::{Findings, Line, Promise};
 use super::service::LOSS_ECHO;
-use crate::history::{Call, Fault, Format, Harm, Problem, Refusal, SECOND, Search};
+use crate::history::{Call, Fault, Harm, Problem, Refusal, SECOND, Search};
 use crate::questions::Question;
 
 /// How long after corrupt reads stop a failed read may still be answering callers.
@@ -11,9 +11,8 @@ const CORRUPTION_ECHO: u64 = 2 * SECOND;
 pub fn check(line: Line, faults: &[&Fault], findings: &mut Findings) {
     let right = match line.outcome.problem() {
         Some(Problem::Refused(refusal)) => is_in_contract(line, refusal, faults),
-        Some(Problem::Malformed(_)) => {
-            line.format == Format::Command && faults.iter().any(|fault| corrupts(fault, line))
-        }
+        Some(Problem::Malformed(_)) => false,
+        Some(Problem::Final(_)) => faults.iter().any(|fault| corrupts(fault, line)),
         Some(Problem::Transport(_)) | None => return,
     };
     findings.require(Promise::Errors, right, line, || format!("{:?}", line.outcome));
@@ -60,9 +59,11 @@ pub fn corrupts(fault: &Fault, line: Line) -> bool {
     let echo = match &fault.harm {
         // One object can be unlucky on every reread.
         Harm::Store(faults) if faults.get("corrupt_read_rate").is_some() => CORRUPTION_ECHO,
-        Harm::Lose(loss) if loss.is_put_back() => LOSS_ECHO,
+        Harm::Lose(loss) if loss.is_needed() => LOSS_ECHO,
         Harm::RollBack(_) => LOSS_ECHO,
         _ => return false,
     };
-    fault.start < line.end && line.start < fault.end + echo
+    let is_struck =
+        fault.tree.as_ref().is_none_or(|tree| *tree == line.tree) || matches!(line.call, Call::List);
+    is_struck && fault.start < line.end && line.start < fault.end + echo
 }

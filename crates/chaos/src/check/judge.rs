@@ -67,6 +67,7 @@ impl<'a> Judge<'a> {
             (&Call::Path { leaf, ref query }, Outcome::Ok(Reply::Path(reply))) => {
                 self.path(line, leaf, query, reply)
             }
+            (Call::Get(setting), &Outcome::Ok(Reply::Version(got))) => self.setting(line, setting, got),
             (Call::Key { key }, Outcome::Ok(Reply::Ids(ids))) => self.key(line, key, ids),
             (Call::Search(search), Outcome::Ok(Reply::Page(page))) => self.page(line, search, page),
             (Call::Search(search), outcome) if outcome.is_refused_as("bad_request") => {
@@ -143,16 +144,19 @@ impl<'a> Judge<'a> {
         self.findings.require(Promise::Errors, replaced, line, || "a cursor of this tree is refused".into());
     }
 
-    /// The next tree of a name refuses the last one's token, and only such a tree does.
+    /// A token is refused by the next tree of its name, or if it covers lost appends, and only then.
     fn old_token(&mut self, line: Line, given: &Range<Micros>) {
         let tree = self.tree;
         let is_right = match &line.outcome {
             Outcome::Ok(_) => {
                 !(tree.is_dropped_between(given.end, line.start)
-                    && tree.must_exist_throughout(line.start, line.end))
+                    && tree.must_exist_throughout(line.start, line.end)
+                    || tree.covers_a_loss(given, line.start))
             }
             outcome => {
-                !outcome.is_refused_as("bad_request") || tree.may_be_replaced_between(given.start, line.end)
+                !outcome.is_refused_as("bad_request")
+                    || tree.may_be_replaced_between(given.start, line.end)
+                    || tree.may_cover_a_loss(given)
             }
         };
         self.findings
@@ -201,6 +205,12 @@ impl<'a> Judge<'a> {
     fn existence(&mut self, line: Line) {
         match (&line.call, &line.outcome) {
             (Call::Create { .. } | Call::Drop | Call::List, Outcome::Ok(_)) => {}
+            (Call::DropEarlier { .. }, outcome) => {
+                let is_wrong = matches!(outcome, Outcome::Ok(_))
+                    && self.tree.must_exist_throughout(line.start, line.end);
+                self.findings
+                    .require(Promise::Trees, !is_wrong, line, || "it has dropped a later tree".into());
+            }
             (Call::Append(_) | Call::Open | Call::OpenNamed { .. } | Call::Close, Outcome::Ok(_)) => {
                 exists(self.tree, line, 0, self.findings)
             }

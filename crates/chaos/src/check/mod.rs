@@ -9,12 +9,14 @@ mod forest;
 mod judge;
 mod listings;
 mod model;
+mod policies;
 mod presence;
 mod promises;
 mod pruning;
 mod reads;
 mod receipts;
 mod service;
+mod settings;
 mod snapshots;
 #[cfg(test)]
 mod tests;
@@ -27,7 +29,7 @@ use judge::Judge;
 use model::{NEVER, Tree};
 use promises::Line;
 pub use promises::{Findings, Promise, seconds};
-pub use service::refusal_in;
+pub use service::{LOSS_ECHO, refusal_in};
 
 pub fn check(history: &[Entry]) -> Findings {
     let mut findings = Findings::default();

@@ -13,17 +13,15 @@
 use std::collections::BTreeMap;
 use std::ops::{Range, RangeBounds};
 
+use super::policies::Expiry;
 use super::promises::{Findings, Line, Promise};
 use super::pruning::Pruning;
 use crate::content::{Batch, Content, Id};
-use crate::history::{Call, Micros, Outcome, Problem, Reply, SECOND};
+use crate::history::{Call, Micros, Outcome, Problem, Reply, Rollback, SECOND};
 
 pub const NEVER: Micros = Micros::MAX;
 /// How long after a drop a read may still see the tree.
 pub const READ_GRACE: Micros = 10 * SECOND;
-
-/// How long after the store has gone back a node may still answer from its cache, if the store is down for 2 s of that.
-const CACHE_GRACE: Micros = 9 * SECOND;
 
 pub struct Node<'a> {
     pub stream: Id,
@@ -84,11 +82,11 @@ pub struct Tree<'a> {
     creates: Vec<(Span, u16)>,
     drops: Vec<Span>,
     /// The times whose writes the store has lost.
-    lost: Vec<Range<Micros>>,
+    lost: Vec<Rollback>,
 }
 
 impl<'a> Tree<'a> {
-    pub fn new(mut lines: Vec<Line<'a>>, lost: Vec<Range<Micros>>, findings: &mut Findings) -> Self {
+    pub fn new(mut lines: Vec<Line<'a>>, lost: Vec<Rollback>, findings: &mut Findings) -> Self {
         lines.sort_by_key(|line| line.end);
         let mut tree = Self { lost, ..Self::default() };
         let (lives, others): (Vec<Line>, Vec<Line>) =
@@ -100,7 +98,13 @@ impl<'a> Tree<'a> {
                 format!("{first} is an id of stream {owner}")
             });
         }
-        Self { lines, ..tree }
+        tree.lines = lines;
+        if let Some(expiry) = Expiry::of(&tree) {
+            expiry.check(&tree, findings);
+            tree.possibly_closed = Some(expiry.close.min(tree.possibly_closed.unwrap_or(NEVER)));
+            tree.drops.push(Span { start: expiry.drop, end: NEVER });
+        }
+        tree
     }
 
     fn note(&mut self, line: Line<'a>, findings: &mut Findings) {
@@ -184,12 +188,12 @@ impl<'a> Tree<'a> {
         self.nodes.range(ids).filter(|(_, node)| node.proof.is_some()).map(|(&id, node)| (id, node))
     }
 
-    /// The plain parent walk, from the root to a saved node.
-    pub fn path(&self, leaf: Id) -> Option<Vec<(Id, &Node<'a>)>> {
+    /// The plain parent walk, from the root to a node that this reply may show.
+    pub fn path(&self, line: Line, leaf: Id) -> Option<Vec<(Id, &Node<'a>)>> {
         let mut path = Vec::new();
         let mut next = Some(leaf);
         while let Some(id) = next {
-            let node = self.nodes.get(&id).filter(|node| node.proof.is_some())?;
+            let node = self.nodes.get(&id).filter(|node| node.possible < line.end)?;
             path.push((id, node));
             next = node.parent;
         }
@@ -203,8 +207,27 @@ impl<'a> Tree<'a> {
 
     /// Whether the reply may rest on writes that the store has lost, and so proves nothing.
     pub fn may_be_lost(&self, line: Line) -> bool {
-        let grace = if matches!(line.call, Call::Append(_) | Call::Open) { 0 } else { CACHE_GRACE };
-        self.lost.iter().any(|lost| lost.start < line.end && line.start < lost.end + grace)
+        let end = |lost: &Rollback| {
+            if matches!(line.call, Call::Append(_) | Call::Open) { lost.end } else { lost.noticed_by }
+        };
+        self.lost.iter().any(|lost| lost.start < line.end && line.start < end(lost))
+    }
+
+    /// Whether a token from this time may cover lost writes.
+    pub fn may_cover_a_loss(&self, given: &Range<Micros>) -> bool {
+        self.lost.iter().any(|lost| lost.start < given.end && given.start < lost.noticed_by)
+    }
+
+    /// Whether it covers an acknowledged append that was lost before `time`, and never seen again.
+    pub fn covers_a_loss(&self, given: &Range<Micros>, time: Micros) -> bool {
+        let is_lost_since = |since: Micros, line: &Line| match (&line.call, &line.outcome) {
+            (Call::Append(batch), Outcome::Ok(_)) => {
+                (since..given.start).contains(&line.end) && self.nodes[&batch.first].proof.is_none()
+            }
+            _ => false,
+        };
+        let mut losses = self.lost.iter().filter(|lost| given.end < lost.end && lost.noticed_by < time);
+        losses.any(|lost| self.lines.iter().any(|line| is_lost_since(lost.start, line)))
     }
 
     fn may_be_dropped_between(&self, from: Micros, to: Micros) -> bool {

@@ -12,6 +12,10 @@ use crate::questions::Answer;
 pub fn gather(tree: &mut Tree, findings: &mut Findings) {
     for line in tree.lines.clone() {
         if tree.may_be_lost(line) {
+            let was_sent = |id: &Id| tree.nodes.get(id).is_some_and(|node| node.possible < line.end);
+            findings.require(Promise::NoPhantoms, shown(line).iter().all(was_sent), line, || {
+                "it shows a node that had only been refused or not been sent".into()
+            });
             continue;
         }
         let grace = if matches!(line.call, Call::Append(_)) { 0 } else { READ_GRACE };

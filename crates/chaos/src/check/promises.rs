@@ -53,6 +53,7 @@ promises! {
     Counts         "counts"          "groups count what is saved, and name their shallowest member"
     Bugs           "bugs"            "each bug counts the saved crashes that have its text"
     Causes         "causes"          "a planted cause is found, and every example is true"
+    Marks          "marks"           "a mark and the rules are those last set, and group every crash"
     Outcomes       "outcomes"        "the forks of a path count what is saved below them"
     Unions         "unions"          "a union has each node of its paths once, after its parent"
     Exports        "exports"         "an export has each node of a snapshot once, whole or in parts"
@@ -61,14 +62,16 @@ promises! {
     Trees          "trees"           "a created tree exists and is listed until it is dropped"
     Closes         "closes"          "a closed tree gains no node, and only a closed tree says that it is"
     Prunes         "prunes"          "a pruned tree has just the kept paths, and calls its other nodes removed"
+    Policies       "policies"        "a policy ends a tree only after its time without appends"
     Drops          "drops"           "appends to a dropped tree stop at once, reads within 10 s"
     Errors         "errors"          "every error is the contract's, has a cause and says if it is retryable"
+    Rights         "rights"          "a call without the right to it is refused"
     Refusals       "refusals"        "under overload, each 429 comes within 2 s"
     Memory         "memory"          "no node takes over a quarter more than its `--memory`"
     Takeovers      "takeovers"       "appends resume within 3 s of one kill, and within 5 s of other faults"
     Resumes        "resumes"         "every node serves again once the faults stop"
     Sound          "sound"           "backups restore, background work catches up, and `verify` finds nothing"
-    NoCrashes      "no-crashes"      "a process ends when it is told to, and only then"
+    NoCrashes      "no-crashes"      "a process ends when it is told to and only then, and never panics"
 }
 
 /// An op and its line in the history.

@@ -34,15 +34,15 @@ pub fn is_kept(query: &PathQuery, depth: u32, node: &Node) -> bool {
         && (!query.matching_only || has_match(&query.filter, node))
 }
 
-fn row(filter: &Filter, keys: Option<Keys>, id: Id, node: &Node) -> Row {
+fn row(filter: &Filter, keys: Option<Keys>, (depth, id): (u32, Id), node: &Node) -> Row {
     let events = node.content.events.iter().filter(|event| matches(filter, event));
-    Row::new(node.depth, id, Keys::shown(keys, node.content.key.as_deref(), has_match(filter, node)), events)
+    Row::new(depth, id, Keys::shown(keys, node.content.key.as_deref(), has_match(filter, node)), events)
 }
 
 impl<'a> Judge<'a> {
     pub fn path(&mut self, line: Line, leaf: Id, query: &PathQuery, reply: &PathReply) {
         // A path that cannot exist has been reported already.
-        let Some(path) = self.tree.path(leaf) else { return };
+        let Some(path) = self.tree.path(line, leaf) else { return };
         self.sighting(line, leaf, line.start, true);
         let forest = self.forest();
         let shared = |&held: &Id| {
@@ -59,10 +59,12 @@ impl<'a> Judge<'a> {
             known.map(shared).max().unwrap_or(0)
         });
         let begins = reply.stretches.first().map_or(latest, |stretch| stretch.first.depth as usize);
-        let rest = path[begins.clamp(first, latest)..].iter().rev();
-        let kept =
-            rest.filter(|(_, node)| is_kept(query, node.depth, node)).take(query.last.unwrap_or(usize::MAX));
-        let mut rows: Vec<_> = kept.map(|&(id, node)| row(&query.filter, query.keys, id, node)).collect();
+        let rest = (0..path.len() as u32).zip(&path).skip(begins.clamp(first, latest)).rev();
+        let kept = rest
+            .filter(|&(depth, (_, node))| is_kept(query, depth, node))
+            .take(query.last.unwrap_or(usize::MAX));
+        let mut rows: Vec<_> =
+            kept.map(|(depth, &(id, node))| row(&query.filter, query.keys, (depth, id), node)).collect();
         rows.reverse();
 
         let expected = stretches(&rows);
@@ -109,7 +111,7 @@ impl<'a> Judge<'a> {
         });
         for got in &page.rows {
             let Some((id, node)) = tree.saved(got.id..=got.id).next() else { continue };
-            let right = has_match(filter, node).then(|| row(filter, None, id, node));
+            let right = has_match(filter, node).then(|| row(filter, None, (node.depth, id), node));
             self.findings.require(Promise::Search, right == Some(*got), line, || {
                 format!("got {got:?}, not {right:?}")
             });
@@ -146,7 +148,7 @@ impl<'a> Judge<'a> {
     }
 
     pub fn ancestor(&mut self, line: Line, ids: &[Id], found: Option<(Id, u32)>) {
-        let Some(paths) = ids.iter().map(|&id| self.tree.path(id)).collect::<Option<Vec<_>>>() else {
+        let Some(paths) = ids.iter().map(|&id| self.tree.path(line, id)).collect::<Option<Vec<_>>>() else {
             return;
         };
         let Some(first) = paths.first() else { return };

@@ -2,6 +2,7 @@
 
 use super::promises::{Findings, Promise, seconds};
 use crate::history::{Entry, Fault, Harm, Micros, Problem, Refusal, SECOND};
+use crate::tokens::Right;
 
 const REFUSAL_TIME: Micros = 2 * SECOND;
 /// How long after a lost object's return nodes may still act on its loss.
@@ -37,6 +38,17 @@ pub fn check(history: &[Entry], faults: &[&Fault], findings: &mut Findings) {
             }
             Entry::Shed { problem, .. } => {
                 require(Promise::Errors, is_for_greed(problem), &|| format!("{problem:?}"));
+            }
+            Entry::Unentitled { call, right, outcome }
+                if !matches!(outcome.problem(), Some(Problem::Transport(_))) =>
+            {
+                let code = if *right == Right::None { "unauthorized" } else { "forbidden" };
+                let is_refused = outcome
+                    .refusal()
+                    .is_some_and(|refusal| [code, "overloaded", "unavailable"].contains(&&*refusal.code));
+                require(Promise::Rights, is_refused, &|| {
+                    format!("{call} with the right {right:?} got {outcome:?}")
+                });
             }
             _ => {}
         }

@@ -19,23 +19,42 @@ pub enum Loss {
     LevelsManifest,
     Roster,
     Witness,
+    Descriptor,
+    Receipt,
+    StreamName,
+    Project,
 }
 
 impl Loss {
-    pub const ALL: [Self; 6] =
-        [Self::Data, Self::Manifest, Self::Levels, Self::LevelsManifest, Self::Roster, Self::Witness];
+    pub const ALL: [Self; 10] = [
+        Self::Data,
+        Self::Manifest,
+        Self::Levels,
+        Self::LevelsManifest,
+        Self::Roster,
+        Self::Witness,
+        Self::Descriptor,
+        Self::Receipt,
+        Self::StreamName,
+        Self::Project,
+    ];
 
     /// Calls may get `corrupt` until such an object is put back. Rootline must do without the others.
-    pub fn is_put_back(self) -> bool {
-        matches!(self, Self::Data | Self::Manifest)
+    pub fn is_needed(self) -> bool {
+        matches!(self, Self::Data | Self::Manifest | Self::Descriptor | Self::Receipt)
+    }
+
+    /// A stream's name is written again only when somebody asks for it.
+    fn is_put_back(self) -> bool {
+        self.is_needed() || self == Self::StreamName
     }
 
     /// A node may take it for a store that has gone back.
     pub fn may_stop_nodes(self) -> bool {
-        matches!(self, Self::Manifest | Self::Roster | Self::Witness)
+        matches!(self, Self::Manifest | Self::Descriptor)
     }
 
-    fn of(key: &str) -> Option<Self> {
+    fn of(key: &str, tree: &str) -> Option<Self> {
         Some(match Vec::from_iter(key.split('/'))[..] {
             ["trees", _, "levels", "data", ..] => Self::Levels,
             ["trees", _, "levels", "manifest"] => Self::LevelsManifest,
@@ -43,23 +62,32 @@ impl Loss {
             ["trees", _, _, "manifest"] => Self::Manifest,
             ["members", ..] => Self::Roster,
             ["witnesses", ..] => Self::Witness,
+            ["catalog", name] if name == tree => Self::Descriptor,
+            ["trees", _, _, "log", _] => Self::Receipt,
+            ["trees", _, "streams" | "names", _] => Self::StreamName,
+            ["projects", _] => Self::Project,
             _ => return None,
         })
     }
 
-    /// Strikes one object of the cluster, or of the tree with this folder. Says which.
-    pub async fn strike(self, objects: &Objects, folder: &str, until: Instant) -> Option<String> {
+    /// Strikes one object of the cluster, or of the tree with this name and folder. Says which.
+    pub async fn strike(
+        self,
+        objects: &Objects,
+        (tree, folder): (&str, &str),
+        until: Instant,
+    ) -> Option<String> {
         while Instant::now() < until {
             let mut listed = objects.list("").await.unwrap_or_default();
-            listed.retain(|it| Self::of(&it.key) == Some(self));
+            listed.retain(|it| Self::of(&it.key, tree) == Some(self));
             listed.retain(|it| it.key.starts_with(folder) || !it.key.starts_with("trees/"));
             listed.shuffle(&mut rand::rng());
             if let Some(object) = listed.pop()
-                && let Some(bytes) = objects.take(&object.key).await
+                && let Some(bytes) = objects.take(&object).await
             {
                 sleep_until(until).await;
                 if self.is_put_back() {
-                    objects.put_back(&object.key, bytes).await;
+                    objects.put_back(&object, bytes).await;
                 }
                 return Some(object.key);
             }
@@ -77,8 +105,7 @@ pub async fn lose_copies(objects: &Objects, until: Instant) -> Vec<String> {
         let folder = ["log-a/", "log-b/", "log-c/"][rand::random_range(0..3)];
         let mut new = objects.list(folder).await.unwrap_or_default();
         new.retain(|object| seen.insert(object.key[folder.len()..].to_owned()) && rand::random());
-        let take =
-            async |object: crate::bucket::Object| objects.take(&object.key).await.and(Some(object.key));
+        let take = async |object: crate::bucket::Object| objects.take(&object).await.and(Some(object.key));
         lost.extend(join_all(new.into_iter().map(take)).await.into_iter().flatten());
     }
     lost

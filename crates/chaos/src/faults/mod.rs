@@ -8,6 +8,7 @@ mod plan;
 mod proxy;
 mod rollback;
 mod senders;
+mod stripes;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::audit::Operator;
 use crate::bucket::Objects;
+use crate::check::LOSS_ECHO;
 use crate::history::{Entry, Fault, Harm, Recorder, SECOND, Victim};
 use crate::http::plain_client;
 pub use links::Rule;
@@ -32,8 +34,11 @@ pub use network::Network;
 pub use plan::Family;
 use plan::{Aim, Planned};
 use proxy::Cut;
+pub use stripes::Stripe;
 
 const POLL: Duration = Duration::from_millis(20);
+/// The processes have hundreds of threads, so only one look in so many reads their waits.
+const LOOKS_FOR_A_WAIT: u64 = 5;
 const SLOW_PERIOD: Duration = Duration::from_millis(50);
 /// How long a process may take to obey SIGTERM, as docs/deploying.md says.
 const GRACE: Duration = Duration::from_secs(20);
@@ -94,23 +99,37 @@ impl Injector {
         Ok(())
     }
 
-    pub async fn record_memory(&self) -> anyhow::Result<()> {
-        let (client, peaks) = (plain_client()?, self.peaks.lock().clone());
-        for (process, peak) in self.processes.iter().zip(peaks).skip(1) {
+    /// Each node's peak of memory, and the panics in its log. One in a request or a job ends no process.
+    pub async fn record_health(&self) -> anyhow::Result<()> {
+        let peaks = self.peaks.lock().clone();
+        for (index, (process, peak)) in self.processes.iter().zip(peaks).enumerate().skip(1) {
             let node = format!("{} {}", process.role.name(), process.url);
             let budget = async {
-                let metrics =
-                    client.get(format!("{}/metrics", process.url)).send().await.ok()?.text().await.ok()?;
-                metrics
-                    .lines()
-                    .find_map(|line| line.strip_prefix("rootline_memory_budget_bytes ")?.parse().ok())
+                self.until_serving(index).await;
+                self.operator.metric(&process.url, &["rootline_memory_budget_bytes"]).await
             };
-            self.recorder.record(&match budget.await {
-                Some(budget) if process.is_serving().await => Entry::Memory { node, peak, budget },
+            self.recorder.record(&match self.recorder.deadlines.timeout(GRACE, budget).await {
+                Some(Some(budget)) => Entry::Memory { node, peak, budget },
                 _ => Entry::GaveUp { at: self.recorder.now(), what: format!("{node} does not serve") },
             });
+            let log = std::fs::read(self.cluster.lock().log(index))?;
+            for line in String::from_utf8_lossy(&log).lines().filter(|line| line.contains("ends_the_node")) {
+                self.report(index, &format!("has logged {line:.300}"), None);
+            }
         }
         Ok(())
+    }
+
+    /// Returns once any query node has sent another a whole path.
+    pub async fn until_a_path_is_relayed(&self) {
+        let name = ["rootline_http_requests_total", "/v1/peer/path", "\"200\""];
+        for process in self.processes.iter().filter(|process| process.role == Role::Query).cycle() {
+            sleep(Duration::from_secs(1)).await;
+            if self.operator.metric(&process.url, &name).await > Some(0) {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     fn note_memory(&self, index: usize) -> Option<()> {
@@ -122,8 +141,12 @@ impl Injector {
 
     /// Records and restarts each process that ends unasked. Returns only on an error.
     pub async fn watch(&self) -> anyhow::Result<()> {
-        loop {
+        for look in 0.. {
             sleep(Duration::from_millis(200)).await;
+            if look % LOOKS_FOR_A_WAIT == 0 {
+                let pids = Vec::from_iter(self.cluster.lock().processes().iter().map(|process| process.pid));
+                self.recorder.deadlines.note_waits_of(pids.into_iter().chain([std::process::id()]));
+            }
             for index in 0..self.processes.len() {
                 self.note_memory(index);
                 if let Ok(_unharmed) = self.suffering[index].try_lock() {
@@ -131,6 +154,7 @@ impl Injector {
                 }
             }
         }
+        Ok(())
     }
 
     async fn strike(&self, began: Instant, fault: Planned) -> anyhow::Result<()> {
@@ -153,7 +177,13 @@ impl Injector {
         let link_rules = if let Harm::Links { rules, .. } = &harm { &rules[..] } else { &[] };
         let links = self.network.links.apply(link_rules, &victims, self.processes.len());
         try_join_all(victims.iter().map(|&victim| self.harm(victim, &harm, lasts))).await?;
-        drop(links);
+        drop((links, held));
+        let mut end = self.recorder.now();
+        if matches!(harm, Harm::Lose(_) | Harm::RollBack(_)) {
+            // The load goes on for as long as nodes may act on the loss.
+            self.recorder.deadlines.sleep(Duration::from_micros(LOSS_ECHO)).await;
+            end = self.recorder.now() - LOSS_ECHO;
+        }
         let name = |&index: &usize| Victim {
             role: self.processes[index].role.name().into(),
             url: self.processes[index].url.clone(),
@@ -161,7 +191,8 @@ impl Injector {
         let seconds = if harm == Harm::Kill && victims.len() == 1 { 3 } else { 5 };
         let bound = is_timed.then_some(seconds * SECOND);
         let victims = victims.iter().map(name).collect();
-        self.recorder.record(&Entry::Fault(Fault { start, end: self.recorder.now(), harm, victims, bound }));
+        let tree = matches!(harm, Harm::Lose(_)).then(|| self.operator.tree.clone());
+        self.recorder.record(&Entry::Fault(Fault { start, end, harm, victims, tree, bound }));
         Ok(())
     }
 
@@ -211,12 +242,13 @@ impl Injector {
                     Objects::at(&self.operator.bucket.endpoint)?,
                     self.operator.folder_of(&self.operator.tree).await,
                 );
-                let lost = loss.strike(&objects, &folder.unwrap_or_default(), over).await;
+                let lost =
+                    loss.strike(&objects, (&self.operator.tree, &folder.unwrap_or_default()), over).await;
                 eprintln!("Lost: {}", lost.unwrap_or_else(|| format!("nothing, for want of {loss:?}")));
                 Ok(())
             }
             &Harm::RollBack(ms) => self.roll_back(Duration::from_millis(ms)).await,
-            Harm::Overload => flood::flood(&self.processes[victim].url, over).await,
+            Harm::Overload => flood::flood(&self.processes[victim].url, &self.operator.tokens, over).await,
             Harm::Kill | Harm::Terminate | Harm::Skew(_) => {
                 if let Harm::Skew(seconds) = harm {
                     self.cluster.lock().set_env(victim, "ROOTLINE_TEST_CLOCK_ERROR", &seconds.to_string());
@@ -225,7 +257,7 @@ impl Injector {
                 let must_succeed =
                     *harm == Harm::Terminate && victim != links::STORE && serving.await == Ok(true);
                 signal(if *harm == Harm::Terminate { Signal::SIGTERM } else { Signal::SIGKILL })?;
-                if timeout(GRACE, self.until_ended(victim)).await.is_err() {
+                if self.recorder.deadlines.timeout(GRACE, self.until_ended(victim)).await.is_none() {
                     self.report(victim, "ignored SIGTERM", None);
                     signal(Signal::SIGKILL)?;
                     self.until_ended(victim).await;
@@ -266,13 +298,20 @@ impl Injector {
     /// Waits only for the store: a node may be unable to serve until another fault ends.
     async fn restart(&self, index: usize) -> anyhow::Result<()> {
         self.respawn(index)?;
-        let process = &self.processes[index];
-        let serving = async {
-            while process.role == Role::Store && !process.is_serving().await {
-                sleep(POLL).await;
-            }
-        };
-        timeout(STORE_PATIENCE, serving).await.context("the store did not start again")
+        if index == links::STORE {
+            self.recorder
+                .deadlines
+                .timeout(STORE_PATIENCE, self.until_serving(index))
+                .await
+                .context("the store did not start again")?;
+        }
+        Ok(())
+    }
+
+    async fn until_serving(&self, index: usize) {
+        while !self.processes[index].is_serving().await {
+            sleep(POLL).await;
+        }
     }
 
     fn restart_if_crashed(&self, index: usize) -> anyhow::Result<()> {

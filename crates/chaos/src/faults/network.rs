@@ -1,4 +1,4 @@
-//! The proxies of a local cluster: one before each node, and one on each node's way to the store.
+//! The proxies of a local cluster: one before each node, and one on each node's way to each store.
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use rootline_local::{Front, Port};
 use super::links::{Links, STORE};
 use super::proxy::{Proxy, Sender};
 use super::senders::Senders;
+use super::stripes::Stripe;
 
 pub struct Network {
     pub store_port: Port,
@@ -18,20 +19,22 @@ pub struct Network {
 struct Ways {
     port: Port,
     to_node: Proxy,
-    to_store: Proxy,
+    to_stores: Vec<Proxy>,
 }
 
 impl Network {
-    pub async fn start(nodes: usize) -> anyhow::Result<Self> {
+    pub async fn start(nodes: usize, stripes: &[Stripe]) -> anyhow::Result<Self> {
         let (store_port, links, senders) = (Port::any()?, Links::default(), Arc::<Senders>::default());
         let mut ways = Vec::new();
         for index in 1..=nodes {
             let port = Port::any()?;
             let to_node =
                 Proxy::start(Sender::Any(senders.clone()), index, port.number, links.clone()).await?;
-            let to_store =
-                Proxy::start(Sender::Known(index), STORE, store_port.number, links.clone()).await?;
-            ways.push(Ways { port, to_node, to_store });
+            let mut to_stores = Vec::new();
+            for store in [&store_port].into_iter().chain(stripes.iter().map(|stripe| &stripe.port)) {
+                to_stores.push(Proxy::start(Sender::Known(index), STORE, store.number, links.clone()).await?);
+            }
+            ways.push(Ways { port, to_node, to_stores });
         }
         Ok(Network { store_port, links, senders, nodes: ways })
     }
@@ -40,7 +43,7 @@ impl Network {
         let front = |ways: &Ways| Front {
             url: ways.to_node.url.clone(),
             node_port: ways.port.number,
-            store_endpoint: ways.to_store.url.clone(),
+            store_endpoint: Vec::from_iter(ways.to_stores.iter().map(|proxy| &*proxy.url)).join(","),
         };
         self.nodes.iter().map(front).collect()
     }

@@ -308,6 +308,7 @@ fn basic(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>)> {
 /// collection of the files and log slots that were current when they began.
 fn length_ms(family: Family, harm: &Harm, role: Role, rng: &mut StdRng) -> u64 {
     let range = match (harm, role, rng.random_range(0..4)) {
+        (Harm::Freeze, _, 0) if family == Family::Long => 28_000..40_000,
         _ if family == Family::Long => 65_000..75_000,
         _ if family == Family::TimedStops => return 8_000,
         _ if family == Family::TimedCuts => return 10_000,

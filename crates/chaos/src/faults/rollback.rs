@@ -9,8 +9,10 @@ use tokio::time::sleep;
 
 use super::Injector;
 use super::links::STORE;
-use crate::history::Entry;
+use crate::history::{Entry, Rollback};
 
+/// How long after the store has gone back a node may still answer from its cache, if the store is down for 2 s of that.
+const CACHE_GRACE: Duration = Duration::from_secs(9);
 /// From the store's return until the operator acts.
 pub const UNNOTICED: Duration = Duration::from_secs(15);
 
@@ -29,13 +31,30 @@ impl Injector {
 
         self.cluster.lock().signal(STORE, Signal::SIGKILL)?;
         self.until_ended(STORE).await;
-        self.recorder.record(&Entry::WentBack(copied..self.recorder.now()));
-        fs::remove_dir_all(&store)?;
-        fs::rename(copy, store)?;
-        sleep(Duration::from_secs(if rand::random_ratio(1, 3) { 2 } else { 0 })).await;
-        self.restart(STORE).await?;
-        sleep(UNNOTICED).await;
-        self.operator.expect_success(&["recover"], &self.operator.bucket).await.map(drop)
+        let (end, lost, deadlines) =
+            (self.recorder.now(), self.operator.dir.join("store-lost"), &self.recorder.deadlines);
+        let record = async {
+            deadlines.sleep(CACHE_GRACE).await;
+            self.recorder.record(&Entry::WentBack(Rollback {
+                start: copied,
+                end,
+                noticed_by: self.recorder.now(),
+            }));
+            Ok(())
+        };
+        let go_back = async {
+            fs::rename(&store, &lost)?;
+            fs::rename(copy, store)?;
+            sleep(Duration::from_secs(if rand::random_ratio(1, 3) { 2 } else { 0 })).await;
+            self.restart(STORE).await?;
+            deadlines.sleep(UNNOTICED).await;
+            anyhow::Ok(())
+        };
+        tokio::try_join!(record, go_back)?;
+        if !self.operator.is_away {
+            self.operator.expect_success(&["recover"], &self.operator.bucket).await?;
+        }
+        Ok(tokio::fs::remove_dir_all(lost).await?)
     }
 }
 

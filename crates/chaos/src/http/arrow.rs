@@ -12,7 +12,9 @@ use arrow_buffer::OffsetBuffer;
 use arrow_ipc::CompressionType;
 use arrow_ipc::reader::StreamReader;
 use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
-use arrow_schema::{ArrowError, Field};
+use arrow_schema::{ArrowError, DataType, Field};
+use bytes::Bytes;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use crate::content::{Event, Id, NewNode};
 use crate::history::Format;
@@ -69,8 +71,39 @@ fn event_lists(nodes: &[NewNode], dictionary: bool) -> Result<ListArray, ArrowEr
 
 /// Each row with its parent, if the reply is to have them.
 pub fn decode_rows(body: &[u8], has_parents: bool) -> anyhow::Result<Vec<(Row, Option<Id>)>> {
+    rows_of(StreamReader::try_new(body, None)?, has_parents)
+}
+
+/// The command line's Parquet, whose types depend on the values.
+pub fn decode_parquet(file: Bytes, has_parents: bool) -> anyhow::Result<Vec<(Row, Option<Id>)>> {
+    let fields = [("kind", DataType::Utf8), ("time", DataType::Int64), ("body", DataType::Binary)];
+    let event = DataType::Struct(
+        fields.into_iter().map(|(name, data_type)| Field::new(name, data_type, true)).collect(),
+    );
+    let events = DataType::new_list(event, true);
+    let as_in_a_reply = |batch: RecordBatch| {
+        let (schema, mut columns) = (batch.schema(), Vec::new());
+        for (field, column) in schema.fields().iter().zip(batch.columns()) {
+            let data_type = match field.name().as_str() {
+                "depth" => &DataType::UInt32,
+                "id" | "parent" => &DataType::UInt64,
+                "events" => &events,
+                _ => field.data_type(),
+            };
+            columns.push((field.name(), arrow_cast::cast(column, data_type)?));
+        }
+        RecordBatch::try_from_iter(columns)
+    };
+    let batches = ParquetRecordBatchReaderBuilder::try_new(file)?.build()?;
+    rows_of(batches.map(|batch| as_in_a_reply(batch?)), has_parents)
+}
+
+fn rows_of(
+    batches: impl Iterator<Item = Result<RecordBatch, ArrowError>>,
+    has_parents: bool,
+) -> anyhow::Result<Vec<(Row, Option<Id>)>> {
     let mut rows = Vec::new();
-    for batch in StreamReader::try_new(body, None)? {
+    for batch in batches {
         let table = StructArray::from(batch?);
         let depths: &UInt32Array = column(&table, "depth")?;
         let ids: &UInt64Array = column(&table, "id")?;

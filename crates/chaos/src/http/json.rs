@@ -4,14 +4,15 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::Deserialize;
 use serde_json::{Value, from_slice, json};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::campaign::{MASKED_TEXT, PLANTED};
 use crate::content::{Event, Id, NewNode};
-use crate::history::{Call, Page, Refusal, Reply};
+use crate::history::{Call, Page, Refusal, Reply, Setting};
 use crate::questions::{self, Answer, Cause, Causes, Counts, Fork, Group, Question};
 use crate::rows::Row;
 
@@ -108,6 +109,19 @@ pub fn decode_page(body: &[u8]) -> anyhow::Result<Page> {
     Ok(Page { rows, cursor, unknown_kinds: unknown_kinds.into_keys().collect() })
 }
 
+pub fn decode_rows(body: &[u8]) -> anyhow::Result<Vec<(Row, Option<Id>)>> {
+    from_slice::<Nodes>(body)?.nodes.into_iter().map(Node::decode).collect()
+}
+
+/// The command line's JSON Lines, in which a root is its own parent.
+pub fn decode_lines(body: &[u8]) -> anyhow::Result<Vec<(Row, Option<Id>)>> {
+    let decode = |line: &str| {
+        let (row, parent) = serde_json::from_str::<Node>(line)?.decode()?;
+        Ok((row, parent.filter(|&parent| parent != row.id)))
+    };
+    str::from_utf8(body)?.lines().map(decode).collect()
+}
+
 /// The 200 reply to any call but a path.
 pub fn decode_reply(call: &Call, body: &[u8]) -> anyhow::Result<Reply> {
     Ok(match call {
@@ -116,6 +130,11 @@ pub fn decode_reply(call: &Call, body: &[u8]) -> anyhow::Result<Reply> {
             Value::Null => Reply::Done,
             sizes => Reply::deserialize(json!({"pruned": sizes}))?,
         },
+        Call::DropEarlier { .. } | Call::Retain { .. } | Call::Mark { .. } | Call::SetRules { .. } => {
+            Reply::Done
+        }
+        Call::Incarnation => Reply::Incarnation(field(body, "incarnation")?),
+        Call::Get(setting) => decode_version(setting, body)?.map_or(Reply::Done, Reply::Version),
         Call::List => Reply::Trees(field(body, "trees")?),
         Call::Describe => Reply::Totals(from_slice(body)?),
         Call::Open | Call::OpenNamed { .. } => {
@@ -135,6 +154,26 @@ pub fn decode_reply(call: &Call, body: &[u8]) -> anyhow::Result<Reply> {
             _ => bail!("only one of id and depth is null"),
         },
     })
+}
+
+/// `None` if no crash shows the grouping yet.
+fn decode_version(setting: &Setting, body: &[u8]) -> anyhow::Result<Option<u64>> {
+    let list = |name| field::<Vec<Value>>(body, name);
+    let text = match setting {
+        Setting::Rules => list("rules")?.first().map_or(Value::Null, |rule| rule["mask"].clone()),
+        Setting::Mark { signature } => {
+            let bug = list("bugs")?.into_iter().find(|bug| bug["signature"] == **signature);
+            bug.context("the marked bug is not listed")?["link"].take()
+        }
+        Setting::Grouping => {
+            let parity =
+                |bug: &Value| [PLANTED[0].0, MASKED_TEXT].iter().position(|text| bug["text"] == *text);
+            let parities = Vec::from_iter(list("bugs")?.iter().filter_map(parity));
+            ensure!(parities.len() < 2, "the crashes are grouped by two sets of rules");
+            return Ok(parities.first().map(|&parity| parity as u64));
+        }
+    };
+    Ok(Some(text.as_str().and_then(|text| text.rsplit('/').next()).map_or(Ok(0), str::parse)?))
 }
 
 fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
@@ -203,7 +242,7 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
             let bugs: Vec<JsonBug> = field(body, "bugs")?;
             let groups = Vec::from_iter(bugs.iter().map(|bug| Group {
                 kind: "crash".into(),
-                body: Some(xxh3_64(bug.text.as_bytes())),
+                body: Some(xxh3_64(bug.text.replace(MASKED_TEXT, PLANTED[0].0).as_bytes())),
                 count: bug.count,
                 shallowest: (bug.shallowest_depth, bug.shallowest.0),
                 newest: bug.newest.0,

@@ -27,7 +27,9 @@ use crate::content::Id;
 use crate::history::{Call, Entry, Format, Micros, Op, Outcome, PathReply, Problem, Recorder, Reply};
 use crate::questions::{Answer, Nodes};
 use crate::rows::stretches;
+use crate::tokens::{Right, Tokens};
 pub use arrow::encode as encode_arrow;
+pub use command::Python;
 
 /// Longer than any freeze, so that what a thawed node says to an old request is on the record.
 pub const TIMEOUT: Duration = Duration::from_secs(40);
@@ -78,7 +80,7 @@ pub struct Api {
     /// Cancelled when the time allowed for recovery has run out.
     pub give_up: CancellationToken,
     client: reqwest::Client,
-    token: Option<String>,
+    pub tokens: Tokens,
     urls: Vec<String>,
     turn: AtomicUsize,
     /// Each stream's last `Rootline-Route`, as an index into `urls`.
@@ -89,17 +91,17 @@ pub struct Api {
 }
 
 impl Api {
-    pub fn new(urls: &[String], token: Option<String>, recorder: Arc<Recorder>) -> anyhow::Result<Arc<Self>> {
-        Self::with_time(urls, token, None, recorder)
+    pub fn new(urls: &[String], tokens: Tokens, recorder: Arc<Recorder>) -> anyhow::Result<Arc<Self>> {
+        Self::with_time(urls, tokens, None, recorder)
     }
 
     pub fn of_copy(url: &str, taken: Range<Micros>, recorder: Arc<Recorder>) -> anyhow::Result<Arc<Self>> {
-        Self::with_time(&[url.into()], None, Some(taken), recorder)
+        Self::with_time(&[url.into()], Tokens::default(), Some(taken), recorder)
     }
 
     fn with_time(
         urls: &[String],
-        token: Option<String>,
+        tokens: Tokens,
         taken: Option<Range<Micros>>,
         recorder: Arc<Recorder>,
     ) -> anyhow::Result<Arc<Self>> {
@@ -108,7 +110,7 @@ impl Api {
             recorder,
             give_up: CancellationToken::new(),
             client: reqwest::Client::builder().no_proxy().build()?,
-            token,
+            tokens,
             urls: urls.iter().map(|url| url.trim_end_matches('/').into()).collect(),
             turn: AtomicUsize::new(0),
             routes: Mutex::default(),
@@ -149,8 +151,22 @@ impl Api {
         first_try: Option<Micros>,
     ) -> JoinHandle<Outcome> {
         let api = self.clone();
-        self.attempts
-            .spawn(async move { api.attempt(node % api.urls.len(), request, timeout, first_try).await })
+        self.attempts.spawn(async move {
+            let op = api.attempt(node, Right::needed_for(&request.call), request, timeout).await;
+            let outcome = op.outcome.clone();
+            api.recorder.record(&Entry::Op(Op { first_try, ..op }));
+            outcome
+        })
+    }
+
+    /// One attempt, with a token that lacks the right to it.
+    pub fn send_with_only(self: &Arc<Self>, right: Right, request: Request) {
+        let api = self.clone();
+        self.attempts.spawn(async move {
+            let Op { call, outcome, .. } =
+                api.attempt(api.choose_node(&request), right, request, TIMEOUT).await;
+            api.recorder.record(&Entry::Unentitled { call: call.name().into(), right, outcome });
+        });
     }
 
     /// Tries node after node until one gives a reply (`Ok`) or a final refusal (`Err`).
@@ -210,19 +226,10 @@ impl Api {
         self.attempts.wait().await;
     }
 
-    async fn attempt(
-        &self,
-        node: usize,
-        request: Request,
-        timeout: Duration,
-        first_try: Option<Micros>,
-    ) -> Outcome {
-        let url = self.urls[node].clone();
-        let mut http = request::build(&self.client, &url, &request.tree, &request.call, request.format);
-        if let Some(token) = &self.token {
-            http = http.bearer_auth(token);
-        }
-        let http = http.timeout(timeout).build();
+    async fn attempt(&self, node: usize, right: Right, request: Request, timeout: Duration) -> Op {
+        let url = self.urls[node % self.urls.len()].clone();
+        let http = request::build(&self.client, &url, &request.tree, &request.call, request.format);
+        let http = self.tokens.sign(http, right).timeout(timeout).build();
         let is_get = http.as_ref().is_ok_and(|http| http.method() == "GET");
         let start = self.start_time();
         let received = async {
@@ -246,18 +253,7 @@ impl Api {
             }
         };
         let Request { tree, call, format } = request;
-        self.recorder.record(&Entry::Op(Op {
-            start,
-            end,
-            first_try,
-            url,
-            tree,
-            format,
-            call,
-            outcome: outcome.clone(),
-            receipt,
-        }));
-        outcome
+        Op { start, end, first_try: None, url, tree, format, call, outcome, receipt }
     }
 
     /// A hint that names none of the given URLs is ignored.

@@ -5,8 +5,9 @@ use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{Client, Method, RequestBuilder};
 
 use super::{arrow, json, media_type};
+use crate::campaign::MASKED_WORD;
 use crate::content::{Content, KEPT_KIND};
-use crate::history::{Call, Filter, Format, Keys, PathQuery};
+use crate::history::{Call, Filter, Format, Keys, PathQuery, Setting};
 use crate::questions::{Question, Selection};
 
 pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format) -> RequestBuilder {
@@ -21,6 +22,24 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
             at(Method::POST, "/prune".into()).json(&serde_json::json!({"keep": {"kinds": [KEPT_KIND]}}))
         }
         Call::PruneStatus => at(Method::GET, "/prune".into()),
+        Call::Incarnation => at(Method::GET, "/incarnation".into()),
+        Call::DropEarlier { incarnation } => at(Method::DELETE, format!("?incarnation={incarnation}")),
+        Call::Retain { after_s } => {
+            at(Method::PUT, "/policy".into()).json(&serde_json::json!({"after_s": after_s, "drop": true}))
+        }
+        Call::Mark { signature, version } => {
+            let query = query
+                .text("status", Some("known"))
+                .text("link", Some(format!("https://tickets.example/{version}")));
+            at(Method::PUT, format!("/bugs/{signature}/mark{}", query.0))
+        }
+        Call::SetRules { version } => {
+            let masks = [Some(format!("version/{version}")), (version % 2 == 1).then(|| MASKED_WORD.into())];
+            let rules = Vec::from_iter(masks.iter().flatten().map(|mask| serde_json::json!({"mask": mask})));
+            at(Method::PUT, "/project/rules".into()).json(&serde_json::json!({"rules": rules}))
+        }
+        Call::Get(Setting::Rules) => at(Method::GET, "/project".into()),
+        Call::Get(_) => at(Method::GET, "/bugs".into()),
         Call::List => client.get(format!("{url}/v1/trees")),
         Call::Describe => at(Method::GET, String::new()),
         Call::Open => at(Method::POST, "/streams".into()),

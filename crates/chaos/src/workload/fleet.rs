@@ -45,6 +45,35 @@ impl Client {
         }
     }
 
+    /// Each tree gets a policy while it is written to. Once the writer stops, the cluster must drop it.
+    pub async fn run_trees_with_policies(mut self) {
+        let prefix = self.board.tree.clone();
+        self.pause_ms *= LIGHTER;
+        for number in 0.. {
+            if self.stop.is_cancelled() {
+                return;
+            }
+            self.turn_to(format!("{prefix}-p{number}"), Vec::new());
+            let after_s = self.rng.random_range(1..=4);
+            self.api.insist(self.request(Call::Create { partitions: 2 })).await.ok();
+            let created = self.api.insist(self.request(Call::Incarnation)).await;
+            self.api.insist(self.request(Call::Retain { after_s })).await.ok();
+            let stop = self.stop.child_token();
+            let mut helper = || Client { stop: stop.clone(), ..self.fork() };
+            let clients = [tokio::spawn(helper().write()), tokio::spawn(helper().read())];
+            self.rest(Duration::from_secs(3 * after_s)).await;
+            stop.cancel();
+            super::join(clients).await;
+            // A create that was delayed may bring the name back, with no policy.
+            while let (Ok(Reply::Incarnation(first)), Ok(Reply::Incarnation(now))) =
+                (&created, self.api.insist(self.request(Call::Incarnation)).await)
+                && *first == now
+            {
+                tokio::time::sleep(Duration::from_millis(300)).await;
+            }
+        }
+    }
+
     /// With readers before, during and after the switch.
     async fn prune(&mut self) {
         self.seal_all().await;

@@ -6,7 +6,7 @@ use rand::Rng;
 
 use super::Client;
 use super::stream::Stream;
-use crate::history::{Call, Filter, Outcome};
+use crate::history::{Call, Filter, Outcome, Reply};
 use crate::http::TIMEOUT;
 use crate::questions::{Answer, Paging, Question};
 
@@ -30,12 +30,15 @@ impl Client {
         let prefix = self.board.tree.clone();
         for name in 0.. {
             self.turn_to(format!("{prefix}-{label}{name}"), Vec::new());
-            let (mut stalled, mut token) = (Vec::new(), None);
+            let (mut stalled, mut token, mut incarnation) = (Vec::new(), None, None);
             let mut drops_were_sure = true;
             loop {
                 if self.stop.is_cancelled() {
                     return;
                 }
+                let partitions = self.rng.random_range(1..=3);
+                self.api.insist(self.request(Call::Create { partitions })).await.ok();
+                incarnation = self.drop_again(incarnation).await;
                 let sure = self.live_and_die(&mut stalled, &mut token).await;
                 let ghosts = self.board.notes.lock().saved.clone();
                 self.turn_to(self.board.tree.clone(), ghosts);
@@ -47,10 +50,19 @@ impl Client {
         }
     }
 
-    /// Creates the tree, lets clients loose on it and drops it. Says whether the first drop got through.
+    /// Repeats the drop of the name's last tree, which must spare this one. Gives this one's incarnation.
+    async fn drop_again(&self, earlier: Option<String>) -> Option<String> {
+        if let Some(incarnation) = earlier {
+            self.api.send(self.request(Call::DropEarlier { incarnation }), TIMEOUT);
+        }
+        match self.api.insist(self.request(Call::Incarnation)).await {
+            Ok(Reply::Incarnation(incarnation)) => Some(incarnation),
+            _ => None,
+        }
+    }
+
+    /// Lets clients loose on the tree, and drops it. Says whether the first drop got through.
     async fn live_and_die(&mut self, stalled: &mut Vec<Stream>, token: &mut Option<Paging>) -> bool {
-        let partitions = self.rng.random_range(1..=3);
-        self.api.insist(self.request(Call::Create { partitions })).await.ok();
         self.wake(stalled).await;
         stalled.clear();
         *token = self.renew_token(token.take()).await;
@@ -81,8 +93,8 @@ impl Client {
         sure
     }
 
-    /// Tries the token of the name's last tree, and takes one of this.
-    async fn renew_token(&mut self, old: Option<Paging>) -> Option<Paging> {
+    /// Tries an old token, and takes a new one.
+    pub async fn renew_token(&mut self, old: Option<Paging>) -> Option<Paging> {
         let search = Question::Search { filter: Filter::default(), selection: Default::default() };
         if let Some(old) = old {
             self.answer(search.clone(), old).await;

@@ -7,14 +7,19 @@ mod follower;
 mod greed;
 mod lifecycle;
 mod plain;
+mod project;
 mod readback;
 mod reader;
 mod relay;
+mod rights;
 mod stream;
 mod surveyor;
 mod triage;
+mod trunks;
+mod wary;
 mod writer;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +35,7 @@ use crate::http::{Api, Request};
 use board::{Board, Place};
 pub use readback::CopyReader;
 
+const DEEP_TRUNKS: usize = 3;
 const PROBES: usize = 16;
 
 #[derive(clap::Args, Clone, Debug)]
@@ -61,6 +67,12 @@ pub struct Load {
     /// Grows three trunks to this depth before the load begins
     #[arg(long, default_value_t = 0, default_value_if("overload", "true", "70000"), value_name = "N")]
     pub depth: u32,
+    /// Trunks of 5 MiB in a further tree. If they overflow a query node's cache, it must relay paths
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub trunks: usize,
+    /// A Python that has Rootline's client, which then reads paths too
+    #[arg(long, value_name = "PROGRAM")]
+    python: Option<PathBuf>,
     /// Adds 240 greedy callers. With `--overlap 0`, each refusal must come within 2 s
     #[arg(long, conflicts_with = "url")]
     pub overload: bool,
@@ -93,21 +105,29 @@ impl Workload {
             dawdling: Duration::ZERO,
         };
         let create = main.api.insist(main.request(Call::Create { partitions: lifecycle::FIRST_PARTITIONS }));
-        match tokio::time::timeout(crate::http::TIMEOUT, create).await {
-            Ok(Ok(_)) => {}
-            Ok(Err(outcome)) => anyhow::bail!("cannot create a tree: {:?}", outcome.problem()),
-            Err(_) => anyhow::bail!("cannot create a tree: no node answers; the history has each attempt"),
+        match main.api.recorder.deadlines.timeout(crate::http::TIMEOUT, create).await {
+            Some(Ok(_)) => {}
+            Some(Err(outcome)) => anyhow::bail!("cannot create a tree: {:?}", outcome.problem()),
+            None => anyhow::bail!("cannot create a tree: no node answers; the history has each attempt"),
         }
         if faults.contains(&Family::Rollbacks) {
             let mut clients =
                 Vec::from_iter((0..load.writers).map(|_| tokio::spawn(main.fork().write_warily())));
             clients.extend((0..load.readers).map(|_| tokio::spawn(main.fork().read_warily())));
+            clients.extend((0..load.trees).map(|number| tokio::spawn(main.fork().run_tree_warily(number))));
+            clients.push(tokio::spawn(main.fork().try_old_tokens()));
             return Ok(Self { main, clients });
         }
         if load.depth > 0 || load.overload {
-            main.grow_deep_trunks(load.depth.max(1)).await;
+            main.grow_deep_trunks(DEEP_TRUNKS, load.depth.max(1)).await;
         }
-        let mut clients = vec![tokio::spawn(main.fork().grow())];
+        let mut clients = Vec::new();
+        if load.trunks > 0 {
+            let mut client = main.fork();
+            client.grow_wide_tree(load.trunks).await;
+            clients.push(tokio::spawn(client.read_trunks()));
+        }
+        clients.push(tokio::spawn(main.fork().grow()));
         clients.extend(['a', 'b'].map(|label| tokio::spawn(main.fork().drop_and_recreate(label))));
         clients.extend((0..load.writers).map(|_| tokio::spawn(main.fork().write())));
         clients.extend((0..load.readers).map(|_| tokio::spawn(main.fork().read())));
@@ -123,6 +143,13 @@ impl Workload {
         clients
             .extend((0..load.trees).map(|lane| tokio::spawn(main.fork().run_light_trees(lane, can_prune))));
         clients.push(tokio::spawn(main.fork().run_campaign()));
+        clients.push(tokio::spawn(main.fork().run_project()));
+        clients.extend(can_prune.then(|| tokio::spawn(main.fork().run_trees_with_policies())));
+        clients.extend(main.api.tokens.differ().then(|| tokio::spawn(main.fork().lack_rights())));
+        if let Some(interpreter) = &load.python {
+            let python = main.api.start_python(interpreter, &main.board.tree)?;
+            clients.push(tokio::spawn(main.fork().read_by_python(python)));
+        }
         if faults.iter().any(|family| family.is_timed()) {
             main.api.insist(main.request(Call::Create { partitions: 8 })).await.ok();
             clients.extend((0..PROBES).map(|_| tokio::spawn(main.fork().probe())));

@@ -5,8 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rand::Rng;
-use rand::seq::IndexedRandom;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Client;
 use super::board::Place;
@@ -14,13 +13,10 @@ use super::stream::Stream;
 use crate::content::{Batch, HEAVY};
 use crate::history::{Call, Entry};
 
-const DEEP_TRUNKS: usize = 3;
 const PROBE_PATIENCE: Duration = Duration::from_millis(100);
-/// After the store has gone back, `sequence_gap` can be the right answer for ever.
-const STREAM_PATIENCE: Duration = Duration::from_secs(8);
 
 impl Client {
-    fn chain(
+    pub fn chain(
         &mut self,
         stream: &mut Stream,
         parent: Option<Place>,
@@ -31,12 +27,12 @@ impl Client {
         (stream.cut(first..stream.next_id()), tip)
     }
 
-    fn any_parent(&mut self) -> Option<Place> {
+    pub fn any_parent(&mut self) -> Option<Place> {
         self.board.notes.lock().any_saved(&mut self.rng)
     }
 
     /// Trunks that hop between streams.
-    pub async fn grow_deep_trunks(&mut self, depth: u32) {
+    pub async fn grow_deep_trunks(&mut self, trunks: usize, depth: u32) {
         let grow = async |mut client: Client| {
             let mut streams: Vec<_> = Option::from_iter(join_all((0..4).map(|_| client.open())).await)?;
             let mut tip: Option<Place> = None;
@@ -48,7 +44,7 @@ impl Client {
             }
             tip
         };
-        let tips = join_all((0..DEEP_TRUNKS).map(|_| grow(self.fork()))).await;
+        let tips = join_all((0..trunks).map(|_| grow(self.fork()))).await;
         self.board.notes.lock().deep_tips.extend(tips.into_iter().flatten());
     }
 
@@ -61,34 +57,6 @@ impl Client {
             let request = self.append(batch);
             self.api.hurry(request, PROBE_PATIENCE).await.ok();
             self.api.recorder.record(&Entry::Probe { start, end: self.api.recorder.now() });
-        }
-    }
-
-    /// Leaves its stream at the first failure, and never relies on what was acknowledged.
-    pub async fn write_warily(mut self) {
-        let most = *[1, 20, 300].choose(&mut self.rng).expect("there are some");
-        self.pause_ms = *[5, 25, 150, 750].choose(&mut self.rng).expect("there are some");
-        while !self.stop.is_cancelled() {
-            let Some(mut stream) = self.open().await else { return };
-            while !self.stop.is_cancelled() {
-                let parent = self.any_parent();
-                let (batch, tip) = self.chain(&mut stream, parent, 1..=most);
-                if timeout(STREAM_PATIENCE, self.deliver(batch)).await != Ok(true) {
-                    break;
-                }
-                self.board.notes.lock().saved.push(tip);
-                self.pause().await;
-            }
-        }
-    }
-
-    /// Takes no cursor, which a store that goes back would void.
-    pub async fn read_warily(mut self) {
-        while self.rest(Duration::from_millis(30)).await {
-            match self.any_parent() {
-                Some(leaf) if self.rng.random_ratio(7, 10) => self.ask_about(leaf),
-                _ => self.survey_once(super::surveyor::COUNTS, false).await,
-            }
         }
     }
 

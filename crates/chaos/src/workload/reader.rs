@@ -7,9 +7,9 @@ use rand::seq::IndexedRandom;
 
 use super::Client;
 use super::board::Place;
-use crate::content::{Content, KINDS, UNUSED_KIND, shared_key};
-use crate::history::{Call, Filter, Format, Keys, PathQuery, Reply, Search};
-use crate::http::{Request, TIMEOUT};
+use crate::content::{Content, Id, KINDS, UNUSED_KIND, shared_key};
+use crate::history::{Call, Entry, Filter, Format, Keys, PathQuery, Reply, Search};
+use crate::http::{Python, Request, TIMEOUT};
 
 /// A reader moves on after this long, so that a frozen node does not end up holding them all.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -44,15 +44,30 @@ impl Client {
 
     pub async fn read_by_command(mut self) {
         while self.rest(Duration::from_millis(300)).await {
-            let Some(leaf) = self.board.notes.lock().any_saved(&mut self.rng) else { continue };
-            let Call::Path { query, .. } = self.path_request(leaf).call else { continue };
-            let filter = Filter { kinds: query.filter.kinds, ..Filter::default() };
-            let query = PathQuery { filter, keys: None, held: Vec::new(), ..query };
+            let Some((leaf, query)) = self.question_for_a_client() else { continue };
+            let others = if self.rng.random_ratio(1, 4) { 3 } else { 0 };
+            let leaves = Vec::from_iter((0..others).map(|_| self.any_node(true)).chain([leaf]));
             self.api
-                .path_by_command(&self.board.tree, leaf.id, query)
+                .paths_by_command(&self.board.tree, leaves, query)
                 .await
                 .expect("this program can be run");
         }
+    }
+
+    pub async fn read_by_python(mut self, mut python: Python) {
+        while self.rest(Duration::from_millis(50)).await {
+            let Some((leaf, query)) = self.question_for_a_client() else { continue };
+            if let Err(error) = self.api.path_by_python(&mut python, &self.board.tree, leaf, query).await {
+                let (at, what) = (self.api.recorder.now(), format!("{error:#}"));
+                return self.api.recorder.record(&Entry::Crashed { at, what, status: None });
+            }
+        }
+    }
+
+    fn question_for_a_client(&mut self) -> Option<(Id, PathQuery)> {
+        let leaf = self.board.notes.lock().any_saved(&mut self.rng)?;
+        let filter = Filter { kinds: self.any_filter().kinds, ..Filter::default() };
+        Some((leaf.id, PathQuery { filter, keys: None, ..self.any_narrowing(leaf.depth) }))
     }
 
     /// Asks for the node's path or key, without waiting for the answer.

@@ -22,7 +22,7 @@ impl Client {
         self.triage().await;
     }
 
-    async fn simulate(mut self) {
+    pub async fn simulate(mut self) {
         let Some(mut stream) = self.open().await else { return };
         let mut tip = None;
         while !self.stop.is_cancelled() {

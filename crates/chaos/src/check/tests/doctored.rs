@@ -6,10 +6,12 @@ use crate::check::Promise::{self, *};
 use crate::check::check;
 use crate::content::UNUSED_KIND;
 use crate::faults::Loss;
+use crate::history::Setting;
 use crate::history::{
     Call, Entry, Filter, Harm, Keys, Outcome, PathQuery, Problem, Refusal, Reply, SECOND, Totals,
 };
 use crate::rows::Row;
+use crate::tokens::Right;
 
 type Plot = fn(&mut Story) -> &mut Story;
 
@@ -266,6 +268,39 @@ const LIES: &[(Promise, &str, Plot)] = &[
     }),
     (OnceSeen, "a lost node stays in a cache", |s| {
         s.go_back().wait(10 * SECOND).call(path(114), whole(100..115)).call(path(114), unknown_node())
+    }),
+    (Marks, "a lost mark", |s| s.call(mark(1), DONE).call(get_mark(), version(0))),
+    (Marks, "an earlier mark", |s| s.call(mark(1), DONE).call(mark(2), DONE).call(get_mark(), version(1))),
+    (Marks, "a mark that nobody set", |s| s.call(mark(1), DONE).call(get_mark(), version(2))),
+    (Marks, "grouped by earlier rules", |s| {
+        s.call(Call::SetRules { version: 1 }, DONE).call(Call::Get(Setting::Grouping), version(0))
+    }),
+    (Policies, "closed at once", |s| with_policy(s).call(chain(111..112, Some(110)), closed())),
+    (Policies, "the time counts from the policy", |s| {
+        with_policy(s).wait(3 * SECOND).call(Call::Describe, unknown_tree())
+    }),
+    (Rights, "a reader drops the tree", |s| {
+        s.note(Entry::Unentitled { call: "drop".into(), right: Right::Read, outcome: DONE })
+    }),
+    (Errors, "a good token is refused", |s| s.call(path(109), refused(refusal(403, "forbidden")))),
+    (Trees, "an old drop strikes the next tree", |s| {
+        recreated(s).call(Call::DropEarlier { incarnation: "a1".into() }, DONE)
+    }),
+    (Errors, "another tree's loss", |s| {
+        s.fault(Harm::Lose(Loss::Data)).suffix = "2";
+        s.call(Call::Describe, refused(refusal(500, "corrupt")))
+    }),
+    (Errors, "a client prints rubbish during a loss", |s| {
+        s.fault(Harm::Lose(Loss::Data)).call(path(109), Outcome::Unknown(Problem::Malformed("cut".into())))
+    }),
+    (NoCrashes, "a lost roster stops a node", |s| s.fault(Harm::Lose(Loss::Roster)).exit(1)),
+    (Paths, "a lost node's path has a gap", |s| s.go_back().call(path(114), whole(101..115))),
+    (NoPhantoms, "a node that was never sent, from a cache", |s| {
+        s.go_back().call(path(115), whole(100..116))
+    }),
+    (Follows, "a token covers lost appends", |s| token_across_a_rollback(s, true, no_nodes())),
+    (Follows, "a token from before the copy", |s| {
+        token_across_a_rollback(s, false, refused(refusal(400, "bad_request")))
     }),
     (Resumes, "never answers", |s| s.note(Entry::GaveUp { at: 1, what: "append".into() })),
     (NoCrashes, "panic", |s| s.note(Entry::Crashed { at: 1, what: "ingest".into(), status: Some(1) })),

@@ -196,3 +196,29 @@ fn counts_and_outcomes_past_the_limit_are_refused() {
     allowed(|s| across::too_large(s, 30_000, false, 4));
     allowed(|s| across::too_large(s, 30_000, true, 4));
 }
+
+#[test]
+fn a_mark_in_doubt_may_be_set_at_any_later_time() {
+    allowed(|s| {
+        s.call(mark(1), timed_out())
+            .call(mark(2), DONE)
+            .call(get_mark(), version(2))
+            .call(get_mark(), version(1))
+    });
+}
+
+#[test]
+fn a_policy_may_act_once_its_time_has_passed() {
+    allowed(|s| {
+        with_policy(s)
+            .wait(5 * SECOND)
+            .call(chain(111..112, Some(110)), closed())
+            .call(Call::Describe, unknown_tree())
+    });
+}
+
+#[test]
+fn only_a_token_that_covers_lost_appends_is_refused() {
+    allowed(|s| token_across_a_rollback(s, true, refused(refusal(400, "bad_request"))));
+    allowed(|s| token_across_a_rollback(s, false, no_nodes()));
+}

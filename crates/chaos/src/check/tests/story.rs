@@ -5,8 +5,9 @@ use std::ops::Range;
 use crate::content::{Batch, Content, Id, KEPT_KIND, Twist};
 use crate::history::{
     Call, Entry, Fault, Filter, Format, Harm, Micros, Op, Outcome, Page, PathQuery, PathReply, Problem,
-    Refusal, Reply, SECOND, Search, Totals,
+    Refusal, Reply, Rollback, SECOND, Search, Setting, Totals,
 };
+use crate::questions::{Answer, Paging, Question};
 use crate::rows::{Row, stretches};
 
 pub const TREE: &str = "t";
@@ -86,7 +87,14 @@ impl Story {
     /// It begins now, lasts 8 s, and may hold an append up for 3 s.
     pub fn fault(&mut self, harm: Harm) -> &mut Self {
         let (start, end, bound) = (self.now, self.now + 8 * SECOND, Some(3 * SECOND));
-        self.note(Entry::Fault(Fault { start, end, harm, victims: Vec::new(), bound }))
+        self.note(Entry::Fault(Fault {
+            start,
+            end,
+            harm,
+            victims: Vec::new(),
+            tree: Some(TREE.into()),
+            bound,
+        }))
     }
 
     pub fn probe(&mut self, time: Micros) -> &mut Self {
@@ -113,7 +121,11 @@ impl Story {
     pub fn go_back(&mut self) -> &mut Self {
         let copied = self.wait(1).now;
         self.call(chain(110..115, Some(109)), DONE);
-        self.note(Entry::WentBack(copied..self.now))
+        self.lose_since(copied)
+    }
+
+    fn lose_since(&mut self, start: Micros) -> &mut Self {
+        self.note(Entry::WentBack(Rollback { start, end: self.now, noticed_by: self.now + 9 * SECOND }))
     }
 
     pub fn heal(&mut self) -> &mut Self {
@@ -199,6 +211,41 @@ fn kept_leaf() -> Id {
 
 pub fn removed() -> Outcome {
     refused(refusal(410, "removed"))
+}
+
+pub fn mark(version: u64) -> Call {
+    Call::Mark { signature: "s".into(), version }
+}
+
+pub fn get_mark() -> Call {
+    Call::Get(Setting::Mark { signature: "s".into() })
+}
+
+pub fn version(version: u64) -> Outcome {
+    Outcome::Ok(Reply::Version(version))
+}
+
+/// The tree is to end after 5 s without appends, and has one after 4 s.
+pub fn with_policy(s: &mut Story) -> &mut Story {
+    s.call(Call::Retain { after_s: 5 }, DONE).wait(4 * SECOND).call(chain(110..111, Some(109)), DONE)
+}
+
+/// A token is taken before or after an append that the store then loses, and is tried much later.
+pub fn token_across_a_rollback(s: &mut Story, covers_the_loss: bool, outcome: Outcome) -> &mut Story {
+    let (before, copied) = (s.now, s.wait(10).now);
+    let after = s.call(chain(110..115, Some(109)), DONE).wait(1).now;
+    let taken = if covers_the_loss { after } else { before };
+    let question = Question::Search { filter: Filter::default(), selection: Default::default() };
+    let paging = Paging { given: Some(taken..taken + 1), ..Paging::default() };
+    s.wait(10).lose_since(copied).wait(10 * SECOND).call(Call::Ask { question, paging }, outcome)
+}
+
+pub fn unknown_tree() -> Outcome {
+    refused(refusal(404, "unknown_tree"))
+}
+
+pub fn no_nodes() -> Outcome {
+    Outcome::Ok(Reply::Across(Answer::Nodes(Default::default())))
 }
 
 pub fn recreated(s: &mut Story) -> &mut Story {
