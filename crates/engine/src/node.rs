@@ -521,7 +521,7 @@ impl Node {
                 self.0.compactor.accept_offer(nudge, load);
                 Ok(Reply::Done)
             }
-            Request::Task(task) => self.0.compactor.perform(task).await.map(Reply::Parcels),
+            Request::Task(task) => self.0.compactor.perform(task).await.map(Reply::Task),
             Request::Runs { tree, partition } => {
                 self.0.compactor.accept_runs(tree, partition);
                 Ok(Reply::Done)

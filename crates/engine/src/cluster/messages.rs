@@ -8,7 +8,6 @@ use rootline_protocol::{Batch, Error, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
-use crate::format::exchange::{Parcel, Task};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::record::Record;
@@ -68,7 +67,7 @@ pub enum Request {
         load: usize,
     },
     /// From a compact node to another: do this part of my job in the levels.
-    Task(Task),
+    Task(Bytes),
     /// From an owner that merges its own log, to the keeper.
     Runs {
         tree: String,
@@ -237,7 +236,7 @@ pub enum Reply {
     Tail(Tail),
     Turn(bool),
     /// To a task.
-    Parcels(Vec<Parcel>),
+    Task(Bytes),
     /// To a trial.
     Took(Duration),
     /// To a request to call a node.

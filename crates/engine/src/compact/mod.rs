@@ -19,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 pub use jobs::is_archived;
@@ -38,11 +39,10 @@ use crate::base::{Budget, Settings, Shares, Trace};
 use crate::catalog::{Catalog, Tree, lifecycle, unknown_tree};
 use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
-use crate::format::exchange::{Parcel, Task};
 use crate::format::life::Appends;
 use crate::format::names::{self, LogId, PartitionKey};
 use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect};
-use crate::levels::Builder;
+use crate::levels::{Builder, Task};
 use crate::lsm::Storage;
 use crate::store::is_full;
 
@@ -124,15 +124,14 @@ impl Compactor {
         outbox: Arc<Outbox>,
         shares: &Shares,
     ) -> Arc<Self> {
-        let load = Load::new(storage.runtime.cores());
         Arc::new(Compactor {
             chores: Chores::new(storage.store.clone()),
             budgets: Arc::new(Budgets::new(shares.merges)),
             swept: Mutex::default(),
             own_logs: Mutex::default(),
             left_to_owners: Mutex::default(),
-            levels: Builder::new(membership.clone(), outbox.clone(), load.clone(), shares.levels),
-            load,
+            levels: Builder::new(membership.clone(), shares.levels),
+            load: Load::new(storage.runtime.cores()),
             storage,
             catalog,
             membership,
@@ -224,21 +223,18 @@ impl Compactor {
                 self.request(Chore::Partition { tree, id, number })
             }
             Some(_) => {}
-            None => {
-                let chore = Chore::Levels { tree, id };
-                self.request(chore.clone());
-                // A reminder can wait for the next turn, or two members with long jobs would never rest.
-                if their_percent < usize::MAX {
-                    self.chores.hurry(&chore);
-                }
-            }
+            None => self.request(Chore::Levels { tree, id }),
         }
     }
 
     /// Does a part of another node's job in the levels.
     #[boxed]
-    pub async fn perform(self: &Arc<Self>, task: Task) -> Result<Vec<Parcel>> {
+    pub async fn perform(self: &Arc<Self>, task: Bytes) -> Result<Bytes> {
+        let task = Task::decode(task, &self.storage.runtime).await?;
         let tree = self.open_recent(&task.tree, task.incarnation).await?;
+        // The job may have ended long before, or its tree. Then only this node knows that there are files to collect.
+        let chore = Chore::Levels { tree: tree.name.clone(), id: tree.id };
+        let _then = scopeguard::guard(chore, |chore| self.request(chore));
         self.levels.perform(tree, task).await
     }
 

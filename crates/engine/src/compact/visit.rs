@@ -294,7 +294,7 @@ impl<'a> Visit<'a> {
         loop {
             sleep(self.tree.storage.settings.store_deadline / 2).await;
             if duty == Duty::Keeper {
-                self.compactor.outbox.offer(self.tree, Some(self.partition.key.number), usize::MAX);
+                self.compactor.outbox.offer(self.tree, self.partition.key.number, usize::MAX);
             }
         }
     }
@@ -380,7 +380,7 @@ impl<'a> Visit<'a> {
         let patience = if driver.standing.is_resting() { settings.store_deadline } else { Duration::ZERO };
         self.may_take_large_job = self.offering_since.is_some_and(|since| since.elapsed() >= patience);
         if offers {
-            compactor.outbox.offer(tree, Some(view.key.number), load_percent.max(HAS_ROOM_PERCENT + 1));
+            compactor.outbox.offer(tree, view.key.number, load_percent.max(HAS_ROOM_PERCENT + 1));
         }
         Ok(())
     }

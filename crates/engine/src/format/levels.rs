@@ -7,7 +7,6 @@ use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::after_header;
-use super::exchange::Delivery;
 use super::jobs::Jobs;
 use super::record::{Record, Versioned, framed};
 use super::span_row::SpanRow;
@@ -56,12 +55,6 @@ impl LevelsManifest {
         first.map_or(0, |slots| slots.end)
     }
 
-    /// What this member's jobs are building, and in which level.
-    pub fn builds_of(&self, member: u64) -> impl Iterator<Item = (usize, &Work)> {
-        let own = self.jobs.claims.iter().filter(move |claim| claim.holder == member);
-        own.filter_map(|claim| Some((claim.work.built_level()?, &claim.work)))
-    }
-
     /// Records that the marks of these slots of each partition need no more work.
     pub fn take(&mut self, window: &[Range<u64>]) {
         self.taken.resize(self.taken.len().max(window.len()), Default::default());
@@ -105,7 +98,7 @@ pub struct Waiting {
     pub nodes: u32,
     /// How far the fastest path went during the job that wrote it, in nodes.
     pub gain: u32,
-    /// When the first slot was written of the window that it stems from. The shares of one window have the same.
+    /// When the first slot was written of the window that it stems from.
     pub since_ms: Option<u64>,
 }
 
@@ -141,17 +134,9 @@ impl Work {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeList {
     pub nodes: Vec<Link>,
-    /// What an exchange has gathered for them, and the files of all its parcels. These two may follow the nodes.
+    /// Their rows in the level below, which save looking those up. Formats 1 to 7 end before them.
     #[serde(skip)]
-    pub deliveries: Vec<Delivery>,
-    #[serde(skip)]
-    pub parcel_files: Range<u64>,
-}
-
-impl From<Vec<Link>> for NodeList {
-    fn from(nodes: Vec<Link>) -> Self {
-        NodeList { nodes, deliveries: Vec::new(), parcel_files: 0..0 }
-    }
+    pub rows: Vec<SpanRow>,
 }
 
 impl Record for LevelsManifest {
@@ -169,14 +154,12 @@ impl Record for NodeList {
     const MAGIC: [u8; 4] = *b"RLNL";
 
     fn encode(&self) -> Bytes {
-        framed(Self::MAGIC, Self::VERSION, &(self, &self.deliveries, &self.parcel_files))
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.rows))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let fields = after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?;
         let (nodes, rest) = postcard::take_from_bytes(fields).ok()?;
-        let (deliveries, parcel_files) =
-            if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).ok()? };
-        Some(NodeList { nodes, deliveries, parcel_files })
+        Some(NodeList { nodes, rows: postcard::from_bytes(rest).unwrap_or_default() })
     }
 }

@@ -10,7 +10,6 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use futures::FutureExt;
 use rootline_protocol::{Code, Result};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -39,13 +38,11 @@ pub struct Requests {
     /// Since the chore last looked at its work.
     count: AtomicU32,
     made: Notify,
-    hurried: Notify,
 }
 
 impl Requests {
     /// For a running chore that is about to look afresh: whether it has been requested since it last did.
     pub fn take(&self) -> bool {
-        let _is_answered_by_this_look = self.hurried.notified().now_or_never();
         self.count.swap(0, SeqCst) > 0
     }
 
@@ -55,10 +52,6 @@ impl Requests {
 
     pub async fn until_made(&self) {
         self.until(1).await
-    }
-
-    pub async fn until_hurried(&self) {
-        self.hurried.notified().await
     }
 
     async fn until(&self, count: u32) {
@@ -102,11 +95,6 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
                 }
             }
         });
-    }
-
-    /// Ends the pause of a chore that is running.
-    pub fn hurry(&self, chore: &C) {
-        self.open.lock().get(chore).inspect(|requests| requests.hurried.notify_one());
     }
 
     async fn wait_for_turn(&self) {

@@ -28,7 +28,7 @@ pub trait Planner<T: Root> {
 }
 
 pub struct Pause {
-    /// It ends sooner if a job does, or if the chore is hurried.
+    /// It ends sooner if a job does.
     pub length: Duration,
     /// Whether the root needs no further look before it is requested, or garbage is due, or it is `wake_at`.
     pub may_rest: bool,
@@ -181,13 +181,9 @@ impl<T: Root> Driver<T> {
     async fn wait(&mut self, Pause { length, may_rest, wake_at }: Pause) {
         let may_rest = may_rest && self.is_idle() && !self.is_searching();
         let rest_ends = self.worker.next_collection().into_iter().chain(wake_at).min().filter(|_| may_rest);
-        let (worker, requests) = (&mut self.worker, &self.requests);
-        let pause = async {
-            worker.wait(length).await;
-            if let Some(end) = rest_ends {
-                let _either_way = timeout_at(end, requests.until_made()).await;
-            }
-        };
-        tokio::select! { biased; () = pause => {}, () = requests.until_hurried() => {} }
+        self.worker.wait(length).await;
+        if let Some(end) = rest_ends {
+            let _either_way = timeout_at(end, self.requests.until_made()).await;
+        }
     }
 }

@@ -113,18 +113,34 @@ async fn delete<T: Root>(files: Files, version: u64, garbage: Vec<Garbage>) -> R
                 named.extend((first..).take(count as usize).map(|slot| folder.slot(slot)))
             }
             Garbage::Job(job) => {
-                delete_job(&files, &gate, job, 0).await?;
+                delete_series(&files, &gate, names::data_file(job, 0)).await?;
                 if matches!(folder, Folder::Levels(_)) {
-                    delete_job(&files, &gate, job, names::FIRST_VALUE_FILE).await?;
+                    delete_series(&files, &gate, names::data_file(job, names::FIRST_VALUE_FILE)).await?;
+                    delete_attempts(&files, &gate, job).await?;
                 }
             }
+            Garbage::Attempt(first) => drop(delete_series(&files, &gate, first).await?),
         }
     }
     gate.delete_files(named, |root, file| root.jobs().has_discarded(file)).await
 }
 
-/// A job numbers its files from `start`, and has only so many in flight. So a longer gap is its end.
-async fn delete_job<T: Root>(files: &Files, gate: &Gate<T>, job: u64, start: usize) -> Result<()> {
+/// Until several in a row have written nothing. The search for orphans finds any after those.
+async fn delete_attempts<T: Root>(files: &Files, gate: &Gate<T>, job: u64) -> Result<()> {
+    for start in (0..).step_by(FILES_IN_FLIGHT) {
+        let attempts =
+            (start..start + FILES_IN_FLIGHT).filter_map(|number| names::files_of_attempt(job, number));
+        let deletes = attempts.map(|names| delete_series(files, gate, names.start)).collect_vec();
+        if !try_join_all(deletes).await?.contains(&true) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// A writer numbers its files from `start`, and has only so many in flight. So a longer gap is its end. Says whether
+/// there were any.
+async fn delete_series<T: Root>(files: &Files, gate: &Gate<T>, start: u64) -> Result<bool> {
     let Files { storage, folder, .. } = files;
     let with_size = async |file: FileKey| {
         let size = |read: Fetched| Some(read.meta.size);
@@ -135,8 +151,7 @@ async fn delete_job<T: Root>(files: &Files, gate: &Gate<T>, job: u64, start: usi
     };
     let mut windows = Vec::new();
     for first in (start..).step_by(FILES_IN_FLIGHT + 1) {
-        let window =
-            (first..=first + FILES_IN_FLIGHT).map(|number| folder.data(names::data_file(job, number)));
+        let window = (first..=first + FILES_IN_FLIGHT).map(|name| folder.data(name));
         let found =
             try_join_all(window.map(with_size).collect_vec()).await?.into_iter().flatten().collect_vec();
         if found.is_empty() {
@@ -144,11 +159,12 @@ async fn delete_job<T: Root>(files: &Files, gate: &Gate<T>, job: u64, start: usi
         }
         windows.push(found);
     }
+    let had_files = !windows.is_empty();
     // From the end, so that an interruption leaves no gap.
     while let Some(window) = windows.pop() {
         // A job of the same number, in another history of the root, may have published them.
         let dead = unneeded(files, window, &*gate.look().await?).await?;
         gate.delete_files(dead, |root, file| !root.names(file)).await?;
     }
-    Ok(())
+    Ok(had_files)
 }

@@ -1,9 +1,10 @@
 //! Background work of any kind. A node hears of it (`nudger`) and keeps at it (`chores`). A `driver` then has a
-//! `worker` claim and publish jobs, as far as the node's `load` allows. What they leave behind is deleted (`garbage`,
-//! `collect`, `orphans`) through one `gate`.
+//! `worker` claim and publish jobs, as far as the node's `load` allows. A `crew` shares a large one among the
+//! nodes. What jobs leave behind is deleted (`garbage`, `collect`, `orphans`) through one `gate`.
 
 mod chores;
 pub mod collect;
+mod crew;
 mod driver;
 mod garbage;
 mod gate;
@@ -18,6 +19,7 @@ mod tests;
 mod worker;
 
 pub use chores::{Chores, Requests};
+pub use crew::{Crew, Round};
 pub use driver::{Driver, Interrupted, Pause, Planner};
 pub use gate::note_manifest;
 pub use load::Load;

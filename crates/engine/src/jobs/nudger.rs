@@ -145,13 +145,13 @@ impl Outbox {
         change(all.entry(subject).or_insert_with(new), is_new);
     }
 
-    /// Tells two other compact nodes of a job in this partition, or (`None`) in the levels, that this one leaves
+    /// Tells two other compact nodes of a job in this partition that this one leaves
     /// to any with less than its own `load`. Nothing depends on their hearing it.
-    pub fn offer(&self, tree: &Tree, partition: Option<u16>, load: usize) {
+    pub fn offer(&self, tree: &Tree, partition: u16, load: usize) {
         let (roster, me) = (self.membership.roster(), &self.membership.me);
         let others = roster.serving().iter().filter(|member| member.role == Role::Compact && *member != me);
         for (_, other) in others.map(|other| (self.runtime.random(), other)).k_smallest(2) {
-            self.send_offer(other.clone(), tree, partition, load);
+            self.send_offer(other.clone(), tree, Some(partition), load);
         }
     }
 
@@ -165,20 +165,11 @@ impl Outbox {
         }
     }
 
-    /// Offers these members a job in the levels.
-    pub fn wake(&self, tree: &Tree, members: Vec<MemberId>) {
-        self.tell(&members, tree, None, 0);
-    }
-
     /// Has these members look at their claims, and give up any that they do not know.
     pub fn remind(&self, tree: &Tree, partition: Option<u16>, holders: Vec<MemberId>) {
-        self.tell(&holders, tree, partition, usize::MAX);
-    }
-
-    fn tell(&self, members: &[MemberId], tree: &Tree, partition: Option<u16>, load: usize) {
-        for member in self.membership.roster().serving().iter().filter(|member| members.contains(&member.id))
+        for member in self.membership.roster().serving().iter().filter(|member| holders.contains(&member.id))
         {
-            self.send_offer(member.clone(), tree, partition, load);
+            self.send_offer(member.clone(), tree, partition, usize::MAX);
         }
     }
 

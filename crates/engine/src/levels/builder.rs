@@ -1,10 +1,11 @@
-//! One compact node's share of building a tree's levels. Any number of nodes do this side by side.
+//! Claims a tree's jobs in the levels, and leads them. Any number of compact nodes do this side by side.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -12,33 +13,30 @@ use rootline_protocol::{Result, Role};
 use tokio::time::Instant;
 
 use super::behind_since_ms;
-use super::build::{Crew, Job, MARK_BYTES, Memory};
+use super::build::{Job, MARK_BYTES, Memory, Task};
 use super::put_off::Retries;
 use super::read::files;
 use super::root::Output;
 use super::schedule::{Schedule, free_slots};
-use crate::base::{Stage, Trace};
+use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::cluster::Membership;
-use crate::format::exchange::{Parcel, Task};
 use crate::format::jobs::Claim;
 use crate::format::levels::{LevelsManifest, Work};
 use crate::format::manifest::Run;
 use crate::format::names::Folder;
 use crate::format::rows::MARKS;
-use crate::jobs::{Driver, Interrupted, Load, Outbox, Pause, Planner};
+use crate::jobs::{Crew, Driver, Interrupted, Pause, Planner};
 use crate::lsm::View;
 use crate::lsm::table::{Files, Writer};
 
 /// Each archived run takes a read.
-const FIRST_RUNS: usize = 8;
-/// More would mostly lose the swap to one another.
-const OFFERS: usize = 2;
+const FIRST_RUNS: usize = 16;
+/// Of a window, whose tasks often wait for the store. A job above has one, so that it holds up no window.
+const TASKS_ON_A_NODE: usize = 4;
 
 pub struct Builder {
     membership: Arc<Membership>,
-    outbox: Arc<Outbox>,
-    load: Arc<Load>,
     pub memory: Memory,
     /// By the id of each tree in work whose levels lag, its name and since when.
     behind: Mutex<BTreeMap<u64, (String, u64)>>,
@@ -52,9 +50,6 @@ struct Shift<'a> {
     floors: u64,
     changed: Instant,
     quiet_before: Duration,
-    /// Since when it has left a job to others.
-    yielding_since: Option<Instant>,
-    has_offered: bool,
     until_retry: Option<Duration>,
 }
 
@@ -62,13 +57,13 @@ struct Survey {
     views: Vec<Arc<View>>,
     manifest: Arc<LevelsManifest>,
     runs: Vec<Vec<Run>>,
-    /// Some runs were archived before they were taken, so `runs` has only the first.
+    /// Many runs wait in the archive, and `runs` has only the first.
     is_far_behind: bool,
 }
 
 impl Builder {
-    pub fn new(membership: Arc<Membership>, outbox: Arc<Outbox>, load: Arc<Load>, bytes: u64) -> Self {
-        Builder { membership, outbox, load, memory: Memory::new(bytes), behind: Mutex::default() }
+    pub fn new(membership: Arc<Membership>, bytes: u64) -> Self {
+        Builder { membership, memory: Memory::new(bytes), behind: Mutex::default() }
     }
 
     /// For each tree that this node works on and whose levels lag, its name and since when.
@@ -91,8 +86,6 @@ impl Builder {
             floors: 0,
             changed: Instant::now(),
             quiet_before: Duration::ZERO,
-            yielding_since: None,
-            has_offered: false,
             until_retry: None,
         };
         let result = driver.run(&mut shift, interrupted).await;
@@ -100,31 +93,28 @@ impl Builder {
         result.map(|()| shift.until_retry)
     }
 
-    pub async fn perform(&self, tree: Arc<Tree>, task: Task) -> Result<Vec<Parcel>> {
+    pub async fn perform(&self, tree: Arc<Tree>, task: Task) -> Result<Bytes> {
         tree.storage.store.doubt_damage_for(tree.storage.settings.damage_patience);
-        tree.storage
-            .runtime
-            .clone()
-            .in_stage(Stage::LowLevel, Job::perform(tree, self.memory.clone(), task))
-            .await
+        task.answer(tree, self.memory.clone()).await
     }
 
     async fn survey(&self, tree: &Tree) -> Result<Survey> {
         let trace = &Trace::default();
         let (views, manifest) = tokio::try_join!(tree.manifests(), tree.levels_manifest.reload(trace))?;
         let first_free = |view: &View| free_slots(&manifest, view.key.number.into()).start;
-        let is_far_behind = views.iter().any(|view| first_free(view) < view.manifest.archive.end);
-        let most = if is_far_behind { FIRST_RUNS } else { usize::MAX };
         let runs = async |view: &Arc<View>| {
-            tree.partition(view.key.number).runs_from(first_free(view), most, trace).await
+            let most = if first_free(view) < view.manifest.archive.end { FIRST_RUNS } else { usize::MAX };
+            let runs = tree.partition(view.key.number).runs_from(first_free(view), most, trace).await?;
+            Result::<_>::Ok((runs.len() == most, runs))
         };
-        let runs = try_join_all(views.iter().map(runs).collect_vec()).await?;
+        let (are_cut, runs): (Vec<_>, _) =
+            try_join_all(views.iter().map(runs).collect_vec()).await?.into_iter().unzip();
         let since_ms = behind_since_ms(tree, &manifest, &views, trace).await?;
         match since_ms {
             Some(ms) => self.behind.lock().insert(tree.id, (tree.name.clone(), ms)),
             None => self.behind.lock().remove(&tree.id),
         };
-        Ok(Survey { views, manifest, runs, is_far_behind })
+        Ok(Survey { views, manifest, runs, is_far_behind: are_cut.contains(&true) })
     }
 
     fn run(
@@ -140,16 +130,19 @@ impl Builder {
             manifest.levels.clone(),
             Writer::new(Files { is_lossy: true, ..files(tree) }, claim.job),
         );
-        let memory = self.memory.clone();
-        let crew = Crew::new(self.membership.clone());
+        let (memory, level) = (self.memory.clone(), claim.work.level());
+        let crew = Crew::new(
+            tree.storage.clone(),
+            self.membership.clone(),
+            if level == 0 { TASKS_ON_A_NODE } else { 1 },
+        );
         async move {
             let (began, name) = (Instant::now(), tree.name.clone());
-            let level = claim.work.level();
             let built = match claim.work {
                 Work::Window(window) => Job::new(tree, writer, memory).take_window(&window, &crew).await?,
                 Work::Lists { level, files } => {
                     let lists = levels[level].waiting.iter().filter(|list| files.contains(&list.file));
-                    Job::new(tree, writer, memory).take_lists(level, lists.cloned().collect()).await?
+                    Job::new(tree, writer, memory).take_lists(level, lists.cloned().collect(), &crew).await?
                 }
                 Work::Merge { level, merge } => {
                     let table = &levels[level].table;
@@ -161,7 +154,7 @@ impl Builder {
                 }
             };
             let (spans, bytes): (u64, u64) = (
-                built.levels.iter().flat_map(|added| &added.run).map(|file| file.rows).sum(),
+                built.levels.iter().flat_map(|added| &added.runs).flatten().map(|file| file.rows).sum(),
                 built.levels.iter().map(|added| added.span_bytes).sum(),
             );
             tracing::debug!(tree = name, level, spans, bytes, took = ?began.elapsed(), "built spans");
@@ -200,8 +193,6 @@ impl Planner<LevelsManifest> for Shift<'_> {
         let schedule = Schedule {
             settings: &storage.settings,
             member: me,
-            cores: builder.load.cores,
-            other_jobs: builder.load.jobs(),
             runs: &runs,
             window_bytes: builder.memory.held.bytes() * roster.count(Role::Compact).max(1) as u64,
             is_quiet: is_far_behind || quiet >= storage.settings.window_interval,
@@ -216,24 +207,14 @@ impl Planner<LevelsManifest> for Shift<'_> {
         if driver.settle(&manifest, is_done) {
             return Ok(None);
         }
-        let idler = |manifest: &LevelsManifest| {
-            let peers = roster.serving().iter().filter(|peer| peer.role == Role::Compact && peer.id != me);
-            schedule.idler(manifest, peers.map(|peer| peer.id))
-        };
-        // A job is left to members with none, unless those have lately not come for one.
-        let patience = storage.settings.window_interval / 3;
-        let is_overdue = self.yielding_since.is_some_and(|since| since.elapsed() >= patience);
         let next = |manifest: &LevelsManifest| {
             if !manifest.has_begun() {
                 return None;
             }
-            let takes =
-                |work: &Work| is_overdue || work.built_level().is_none() || idler(manifest).is_empty();
             // New work first: a try needs no room, but would take that of a window.
-            // guard new-work-first: `schedule.next(manifest).filter(takes).or_else(||
-            //   retries(manifest).next(me))`
-            //   -> `retries(manifest).next(me).or_else(|| schedule.next(manifest).filter(takes))`
-            schedule.next(manifest).filter(takes).or_else(|| retries(manifest).next(me))
+            // guard new-work-first: `schedule.next(manifest).or_else(|| retries(manifest).next(me))`
+            //   -> `retries(manifest).next(me).or_else(|| schedule.next(manifest))`
+            schedule.next(manifest).or_else(|| retries(manifest).next(me))
         };
         let start = |manifest: &LevelsManifest, claim| builder.run(tree, manifest, claim);
         // No append waits for the levels, and their jobs may take minutes.
@@ -241,24 +222,11 @@ impl Planner<LevelsManifest> for Shift<'_> {
             tree.levels_manifest.install(swapped);
         }
         let known = tree.levels_manifest.known();
-        let mut idler = if roster.serves(me) { idler(&known) } else { Vec::new() };
-        let yields = !idler.is_empty() && schedule.next(&known).is_some();
-        self.yielding_since = match is_overdue {
-            true => self.yielding_since.filter(|since| since.elapsed() < 10 * patience),
-            false => yields.then(|| self.yielding_since.unwrap_or_else(Instant::now)),
-        };
-        // Each that takes a job offers what is left in turn.
-        idler.truncate(OFFERS);
-        builder.outbox.wake(tree, idler);
-        // Members that keep none of its partitions know nothing of the tree.
-        if !is_small && !std::mem::replace(&mut self.has_offered, true) {
-            builder.outbox.offer(tree, None, 0);
-        }
         // Together the members look about seven times in a window, however many they are.
         // With little to do, none looks more than twice.
         let least = if is_light && !driver.is_searching() { 4 } else { 1 };
         let turn = storage.settings.window_interval / 7 * roster.count(Role::Compact).max(least) as u32;
-        let length = if yields { patience } else { storage.runtime.jitter(turn) };
+        let length = storage.runtime.jitter(turn);
         let wake_at = self.until_retry.map(|wait| Instant::now() + wait);
         Ok(Some(Pause { length, may_rest: is_done && known.jobs.claims.is_empty(), wake_at }))
     }

@@ -1,13 +1,12 @@
 //! What the levels' manifest takes in from a job, and which files it needs.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::build::Built;
 use super::{put_off, repair};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Settings, Stage};
-use crate::format::jobs::Jobs;
+use crate::format::jobs::{Garbage, Jobs};
 use crate::format::levels::{Level, LevelsManifest, Work};
 use crate::format::names::{self, FileName};
 use crate::format::span_row::SpanRow;
@@ -19,13 +18,6 @@ pub enum Output {
     Merged(Merged<SpanRow>),
     /// With the count and the bytes of the span files that turned out to be gone.
     Repaired(Box<Built>, [u64; 2]),
-}
-
-impl LevelsManifest {
-    /// Whether a share still waits that the job which wrote this file has left.
-    fn awaits_parcels(&self, file: u64) -> bool {
-        self.levels[0].waiting.iter().any(|list| names::job_of(list.file) == names::job_of(file))
-    }
 }
 
 impl Root for LevelsManifest {
@@ -73,9 +65,6 @@ impl Root for LevelsManifest {
                     files.iter().partition(|file| built.unread_lists.contains(file));
                 self.levels[level].waiting.retain(|list| !read.contains(&list.file));
                 self.jobs.discard_files(read);
-                let used_up = built.parcel_files.iter().filter(|files| !self.awaits_parcels(files.start));
-                let used_up = BTreeSet::from_iter(used_up.cloned().flatten());
-                self.jobs.discard_files(used_up);
                 left.extend(unread.into_iter().map(|file| Work::Lists { level, files: vec![file] }));
             }
             Work::Merge { .. } => unreachable!("a merge builds no span"),
@@ -86,7 +75,7 @@ impl Root for LevelsManifest {
             level.span_bytes = level.span_bytes.saturating_sub(*bytes);
         }
         for (number, (level, added)) in self.levels.iter_mut().zip(&built.levels).enumerate() {
-            level.table.add_run(added.run.clone());
+            added.runs.iter().for_each(|run| level.table.add_run(run.clone()));
             level.waiting.extend(added.waiting.iter().chain(&added.put_off).cloned());
             level.waiting.sort_by_key(|list| list.file);
             level.span_files += added.span_files;
@@ -95,6 +84,8 @@ impl Root for LevelsManifest {
                 added.put_off.iter().map(|list| Work::Lists { level: number, files: vec![list.file] }),
             );
         }
+        self.jobs.discard_files(built.parcel_files.clone());
+        built.lost_attempts.iter().for_each(|&first| self.jobs.discard(Garbage::Attempt(first)));
         put_off::note(self, work, left);
     }
 
@@ -117,7 +108,7 @@ impl Root for LevelsManifest {
             level.table.segments().any(|segment| FileName::Data(segment.name) == file)
                 || level.waiting.iter().any(|list| FileName::Data(list.file) == file)
         };
-        self.levels.iter().any(names_it) || matches!(file, FileName::Data(name) if self.awaits_parcels(name))
+        self.levels.iter().any(names_it)
     }
 
     async fn needs(&self, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
@@ -126,8 +117,9 @@ impl Root for LevelsManifest {
         if names::job_of(name) < self.first_job {
             return Ok(false);
         } else if names::is_value_file(name) {
-            // guard published-spans-stay: `self.jobs.unpublished.contains(&names::job_of(name))` -> `true`
-            return Ok(!self.jobs.unpublished.contains(&names::job_of(name)));
+            let is_its_writer = |lost| [names::job_of(name), names::attempt_of(name)].contains(lost);
+            // guard published-spans-stay: `.any(is_its_writer)` -> `$ && false`
+            return Ok(!self.jobs.unpublished.iter().any(is_its_writer));
         }
         if self.names(file) {
             return Ok(true);

@@ -1,7 +1,6 @@
 //! Picks a member's next job in the levels. Does no I/O.
 //!
-//! The lowest level is built from **windows**: the runs of all partitions that no job has taken. A window's job
-//! builds it, or cuts it into shares, which wait as lists of the lowest level. Each job
+//! The lowest level is built from **windows**: the runs of all partitions that no job has taken. Each job
 //! leaves a list of its nodes that the next level holds too. Lists wait until some path has gained about a
 //! span of that level, so a slow path's spans are read together with those of many others.
 
@@ -14,6 +13,7 @@ use rustc_hash::FxHashSet;
 
 use super::put_off;
 use crate::base::Settings;
+use crate::format::jobs::Claim;
 use crate::format::levels::{Level, LevelsManifest, Waiting, Work};
 use crate::format::manifest::Run;
 use crate::format::names::job_of;
@@ -23,10 +23,10 @@ use crate::skiptree::STORED_LEVELS;
 const FEW_SPANS: u64 = 64;
 /// A few minutes of work, which a crash loses.
 const JOB_NODES: u64 = 1 << 28;
-const MOST_WINDOWS_IN_A_JOB: usize = 32;
-/// One computes while the other waits for the store. Each may fill the memory.
-const WINDOWS_AT_ONCE: usize = 2;
-/// No window is cut while a level has the lists of this many, or as many runs that wait for a merge. It bounds the manifest.
+const MOST_LISTS_IN_A_JOB: usize = 32;
+/// Of one level. Each is shared among all compact nodes, and one computes while another waits for its slowest task.
+const JOBS_AT_ONCE: usize = 3;
+/// No window is cut while a level has this many lists, or as many runs that wait for a merge. It bounds the manifest.
 const MOST_WAITING: usize = 64;
 /// A window takes at least one run of a partition, unless it is this many times too large already.
 const MOST_OVERSHOOT: u64 = 16;
@@ -35,9 +35,6 @@ const MOST_OVERSHOOT: u64 = 16;
 pub struct Schedule<'a> {
     pub settings: &'a Settings,
     pub member: u64,
-    /// It has a job for each core that its partitions' jobs leave.
-    pub cores: usize,
-    pub other_jobs: usize,
     /// Of each partition, from its first free slot on.
     pub runs: &'a [Vec<Run>],
     /// The runs that make a full window.
@@ -58,43 +55,13 @@ impl Schedule<'_> {
 
     fn build(&self, manifest: &LevelsManifest) -> Option<Work> {
         let (takes_windows, manifest) = (!put_off::is_full(manifest), &*put_off::as_if_done(manifest));
-        let own = manifest.builds_of(self.member).collect_vec();
-        // A job above the lowest level is long and has two parts in work. A share beside it would hold all up.
-        let busy_cores: usize = own.iter().map(|&(level, _)| if level == 0 { 1 } else { 2 }).sum();
-        let has_room = |&level: &usize| match level {
-            _ if busy_cores + self.other_jobs < self.cores => true,
-            0 => manifest.jobs.claims.iter().all(|claim| claim.work.built_level() != Some(0)),
-            _ => false,
-        };
+        let has_room = |&level: &usize| building(manifest, level).count() < JOBS_AT_ONCE;
         let lists = |level| {
             let due = self.due_lists(manifest, level).into_iter().next()?;
             Some(Work::Lists { level, files: due.iter().map(|list| list.file).collect() })
         };
-        // While a member has a window, the next one grows until it is full. That makes it cheaper.
-        let windows = own.iter().filter(|(_, work)| matches!(work, Work::Window(_))).count();
-        let window = || {
-            (takes_windows && has_room(&0) && windows < WINDOWS_AT_ONCE)
-                .then(|| self.window(manifest, windows == 0))?
-        };
+        let window = || (takes_windows && has_room(&0)).then(|| self.window(manifest))?;
         (0..STORED_LEVELS).rev().filter(has_room).find_map(lists).or_else(window)
-    }
-
-    /// Those of the `others` that should take the next job before this member, the idlest first: any that lack
-    /// their even part of the jobs while it has its own, and if it has no room, all that may have.
-    pub fn idler(&self, manifest: &LevelsManifest, others: impl Iterator<Item = u64>) -> Vec<u64> {
-        let (load, is_full) = (|member| manifest.builds_of(member).count(), self.build(manifest).is_none());
-        let others = others.collect_vec();
-        let is_no_share = |work: &Work| matches!(work, Work::Window(_) | Work::Lists { level: 1.., .. });
-        let at_work = put_off::as_if_done(manifest);
-        let jobs = at_work.levels[0].waiting.len()
-            + at_work.jobs.claims.iter().filter(|claim| is_no_share(&claim.work)).count();
-        let part = jobs.div_ceil(others.len() + 1).max(1);
-        let idler =
-            others.into_iter().filter(|&member| is_full || load(member) < part && load(self.member) >= part);
-        let idler = idler.sorted_by_key(|&member| load(member));
-        idler
-            .filter(|&member| Schedule { member, other_jobs: 0, ..*self }.build(manifest).is_some())
-            .collect()
     }
 
     /// Whether nobody has anything left to do, but for what is put off.
@@ -125,46 +92,43 @@ impl Schedule<'_> {
         let Some(below) = level.checked_sub(1) else { return free.map(|list| vec![list]).collect() };
 
         // Earlier jobs below are waited for, only so that their spans need not be built twice.
-        let building = manifest.jobs.claims.iter().filter(|claim| claim.work.built_level() == Some(below));
         let waiting = manifest.levels[below].waiting.iter().map(|list| job_of(list.file));
-        let earliest = building.map(|claim| claim.job).chain(waiting).min();
+        let earliest = building(manifest, below).map(|claim| claim.job).chain(waiting).min();
         let span = 1u64 << self.settings.stored_levels[level];
         let ready = free.filter(|list| earliest.is_none_or(|earliest| job_of(list.file) < earliest));
-        let (mut jobs, mut lists, mut sums) = (Vec::new(), Vec::new(), (0, 0, 0));
-        for window in ready.collect_vec().chunk_by(of_one_window) {
-            let (urgency, spans, windows) = &mut sums;
-            let nodes: u64 = window.iter().map(|list| u64::from(list.nodes)).sum();
-            let gain = window.iter().map(|list| u64::from(list.gain)).max().unwrap_or(0);
-            *urgency += gain + span * FEW_SPANS / nodes.max(1);
-            (*spans, *windows) = (*spans + nodes, *windows + 1);
-            lists.extend(window);
-            if *urgency >= span || *spans * span >= JOB_NODES || *windows == MOST_WINDOWS_IN_A_JOB {
+        let (mut jobs, mut lists, mut urgency, mut spans) = (Vec::new(), Vec::new(), 0, 0);
+        for list in ready {
+            urgency += u64::from(list.gain) + span * FEW_SPANS / u64::from(list.nodes.max(1));
+            spans += u64::from(list.nodes);
+            lists.push(list);
+            if urgency >= span || spans * span >= JOB_NODES || lists.len() == MOST_LISTS_IN_A_JOB {
                 jobs.push(std::mem::take(&mut lists));
-                sums = (0, 0, 0);
+                (urgency, spans) = (0, 0);
             }
         }
         let is_last = self.has_ended && earliest.is_none() && !self.has_free_runs(manifest);
         // The lists above wait for these, and no window would come to add to them.
-        let is_in_the_way = manifest.levels[level + 1..].iter().any(|above| windows(above) >= MOST_WAITING);
+        let is_in_the_way =
+            manifest.levels[level + 1..].iter().any(|above| above.waiting.len() >= MOST_WAITING);
         // guard crowded-level (units): `is_in_the_way` -> `$ && false`
         jobs.extend(((is_last || is_in_the_way) && !lists.is_empty()).then_some(lists));
         jobs
     }
 
-    fn window(&self, manifest: &LevelsManifest, may_be_small: bool) -> Option<Work> {
+    fn window(&self, manifest: &LevelsManifest) -> Option<Work> {
         // The levels above go first, so that all lag shows in the lowest.
         let is_behind = |level: usize| {
             let stored = &manifest.levels[level];
             self.due_lists(manifest, level).len() > 1
-                || windows(stored).max(stored.table.backlog(&self.settings.table)) >= MOST_WAITING
+                || stored.waiting.len().max(stored.table.backlog(&self.settings.table)) >= MOST_WAITING
         };
         let free = (0..self.runs.len()).map(|partition| self.free_runs(manifest, partition)).collect_vec();
         let bytes = |runs: &[Run]| runs.iter().map(Run::bytes).sum::<u64>();
         let total: u64 = free.iter().map(|(_, runs)| bytes(runs)).sum();
-        // Windows that are in work together mostly read the same blocks, so more of them would gain little.
-        let whole = manifest.jobs.claims.iter().filter(|claim| matches!(claim.work, Work::Window(_)));
-        let interval =
-            self.settings.window_interval * (1 + whole.count() + windows(&manifest.levels[0])) as u32;
+        // Windows that are in work together mostly read the same blocks, and slow one another down.
+        let interval = self.settings.window_interval * (1 + building(manifest, 0).count() as u32).pow(2);
+        // While a member has a window, it leaves the next to others or lets it grow until it is full.
+        let may_be_small = building(manifest, 0).all(|claim| claim.holder != self.member);
         // The partitions make their runs at different moments, and a path may pass through them all.
         let newest_ms = free.iter().filter_map(|(_, runs)| runs.last()).map(|run| run.last_ms).max();
         let has_waited = |(slots, runs): &(Range<u64>, &[Run])| {
@@ -206,14 +170,8 @@ impl Schedule<'_> {
     }
 }
 
-/// The shares of one window leave their lists side by side.
-fn of_one_window(list: &&Waiting, next: &&Waiting) -> bool {
-    list.since_ms.is_some() && list.since_ms == next.since_ms
-}
-
-/// How many windows have left the lists that wait in a level.
-fn windows(level: &Level) -> usize {
-    level.waiting.iter().collect_vec().chunk_by(of_one_window).count()
+fn building(manifest: &LevelsManifest, level: usize) -> impl Iterator<Item = &Claim<Work>> {
+    manifest.jobs.claims.iter().filter(move |claim| claim.work.built_level() == Some(level))
 }
 
 /// The first slots of a partition that are neither taken nor claimed.

@@ -116,14 +116,14 @@ impl Job {
         };
         let (value, bytes) = self.writer.value_file(work, measured).await?;
         self.tree.storage.metrics.packed_bytes.inc_by(bytes);
-        let added = &mut self.built.lock().levels[level];
-        (added.span_files, added.span_bytes) = (added.span_files + 1, added.span_bytes + bytes);
+        let mut made = self.made[level].lock();
+        (made.span_files, made.span_bytes) = (made.span_files + 1, made.span_bytes + bytes);
         Ok(value)
     }
 
     pub(super) fn keep_rows(&self, level: usize, rows: impl IntoIterator<Item = SpanRow>) {
         let with_job = |row: SpanRow| (row.key.node.id, SpanRow { job: self.writer.job, ..row });
-        self.rows[level].lock().extend(rows.into_iter().map(with_job));
+        self.made[level].lock().rows.extend(rows.into_iter().map(with_job));
     }
 }
 

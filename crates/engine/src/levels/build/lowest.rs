@@ -10,13 +10,12 @@ use rustc_hash::FxHashSet;
 
 use super::climb::{Climbed, UNKNOWN};
 use super::copy::{Copies, Draft, Nodes};
-use super::exchange::Received;
+use super::exchange::{Expected, Received};
 use super::forks::Forks;
 use super::gather::{Bucket, Chunk, Order};
 use super::stretches::{Above, Sizes, Stretch, join};
 use super::weights::Weights;
 use super::{Job, even_parts};
-use crate::format::exchange::Delivery;
 use crate::format::span_row::SpanRow;
 use crate::skiptree::{Link, STORED_LEVELS};
 
@@ -24,7 +23,7 @@ use crate::skiptree::{Link, STORED_LEVELS};
 const STRETCH_BYTES: u64 = 400;
 const NODE_BYTES: u64 = 12;
 /// One is encoded while the next is opened.
-pub const BUCKETS_IN_FLIGHT: usize = 2;
+const BUCKETS_IN_FLIGHT: usize = 2;
 /// However little memory there is, a copy may be one part in this many of the largest.
 const LEAST_COPY_SHARE: u64 = 4;
 
@@ -71,7 +70,7 @@ impl Job {
     pub(super) async fn copy_arranged(
         &self,
         stretches: &Arc<Vec<Stretch>>,
-        delivery: Option<&Delivery>,
+        delivery: Option<Expected>,
     ) -> Result<()> {
         match self.copy_stretches(stretches, delivery, Sizing::Guessed).await {
             Err(error) if error.code == Code::TooLarge => {
@@ -94,7 +93,7 @@ impl Job {
     async fn copy_stretches(
         &self,
         stretches: &Arc<Vec<Stretch>>,
-        delivery: Option<&Delivery>,
+        delivery: Option<Expected>,
         sizing: Sizing,
     ) -> Result<()> {
         let room = self.room();
@@ -108,13 +107,12 @@ impl Job {
         // Half of it is for payloads beyond the guess.
         let spare = if sizing == Sizing::Guessed { plain.min(in_flight) } else { 2 * in_flight };
         let delivery = delivery.filter(|_| sizing == Sizing::Guessed);
-        let delivered = delivery.map_or(0, |delivery| delivery.bytes);
+        let delivered = delivery.as_ref().map_or(0, |expected| expected.delivery.bytes);
         let _memory = self.memory.held.reserve(guess.max(delivered) + spare).await;
         let payload_room =
             (guess.max(delivered) + spare / 2).min(room).saturating_sub(total(|_| 0) + delivered);
-        let nodes = stretches.iter().map(|stretch| stretch.depths().len()).sum();
         let Received { climbed, payloads } = match delivery {
-            Some(delivery) => self.open_delivery(delivery, nodes).await?,
+            Some(delivery) => self.open_delivery(delivery).await?,
             None => Received::default(),
         };
 

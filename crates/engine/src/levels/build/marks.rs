@@ -7,19 +7,19 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{Error, Result};
 
-use super::shares::Division;
-use super::{Built, Crew, Job, even_parts};
+use super::{Built, Job};
 use crate::base::fault::Fault;
 use crate::base::{Trace, id};
-use crate::format::levels::Waiting;
 use crate::format::manifest::Run;
 use crate::format::rows::{MARKS, marked_anchor};
+use crate::jobs::Crew;
 use crate::levels::usable;
 use crate::skiptree::Link;
 
 /// About the least memory that building takes for each mark.
 pub const MARK_BYTES: u64 = 2 << 10;
-const PARTITIONS_IN_FLIGHT: usize = 16;
+const PARTITIONS_IN_FLIGHT: usize = 64;
+const RUNS_IN_FLIGHT: usize = 8;
 
 struct Marks {
     anchors: Vec<Link>,
@@ -28,7 +28,6 @@ struct Marks {
 }
 
 impl Job {
-    /// Builds the spans of the window's marks, or leaves them in lists if they are enough for several jobs.
     pub async fn take_window(self, window: &[Range<u64>], crew: &Crew) -> Result<Built> {
         let read = (0..).zip(window).map(|(number, slots)| self.marks(number, slots)).collect_vec();
         let marks: Vec<_> = stream::iter(read).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
@@ -43,28 +42,7 @@ impl Job {
         let since_ms = marks.iter().filter_map(|marks| marks.since_ms).min();
         let run_bytes: u64 = marks.iter().map(|marks| marks.run_bytes).sum();
         let anchors = marks.into_iter().flat_map(|marks| marks.anchors).collect_vec();
-        let mut anchors = self.runtime().compute(usize::MAX, || by_period(anchors, 1)).await;
-        let Division { shares, exchanged_bytes } = self.divide(&anchors, run_bytes, crew).await?;
-        let most = self.memory.held.bytes() / MARK_BYTES;
-        if shares <= 1 {
-            // If memory does not hold it all, parts that are apart in time share the fewest blocks.
-            let periods =
-                (1 + run_bytes / self.memory.held.bytes()).max(1 + anchors.len() as u64 / most.max(1));
-            anchors = self.runtime().compute(usize::MAX, move || by_period(anchors, periods as usize)).await;
-        }
-        let share = anchors.len().div_ceil(shares.max(1)) as u64;
-        let mut jobs = even_parts(anchors, share.min(most), |_| 1);
-        if jobs.len() <= 1 {
-            self.build(0, jobs.pop().unwrap_or_default()).await?;
-        } else {
-            let lists = match exchanged_bytes {
-                Some(bytes) => self.exchange(jobs, bytes, crew).await?,
-                None => try_join_all(jobs.into_iter().map(|nodes| self.write_list(nodes.into()))).await?,
-            };
-            self.built.lock().levels[0]
-                .waiting
-                .extend(lists.into_iter().map(|list| Waiting { since_ms, ..list }));
-        }
+        self.share_marks(anchors, run_bytes, crew).await?;
         self.finish(since_ms).await
     }
 
@@ -76,9 +54,13 @@ impl Job {
             let (view, mut next) = (partition.view(trace).await?, slots.start);
             let mut runs = Vec::new();
             while next < slots.end {
-                let run = partition.runs_from(next, 1, trace).await?.pop();
-                runs.push(run.ok_or_else(|| Error::unavailable("a window is ahead of its partition"))?);
-                next = runs[runs.len() - 1].slots.end;
+                let more = partition.runs_from(next, RUNS_IN_FLIGHT, trace).await?;
+                next = more
+                    .last()
+                    .ok_or_else(|| Error::unavailable("a window is ahead of its partition"))?
+                    .slots
+                    .end;
+                runs.extend(more.into_iter().filter(|run| run.slots.start < slots.end));
             }
             let scan = |run| {
                 partition.scan(view.run_sources_with_rows(run, &MARKS), &MARKS, usize::MAX, trace.fork())

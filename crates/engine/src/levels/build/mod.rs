@@ -1,10 +1,9 @@
-//! One job that builds spans. `marks` reads a window's marks, and cuts them into `shares`. `stretches`, `climb`, `gather` and `lowest` turn nodes
+//! One job that builds spans. `marks` reads a window's marks. `stretches`, `climb`, `gather` and `lowest` turn nodes
 //! into spans of the lowest level, `upper` joins those into higher ones, and `copy` writes them all,
 //! with what many share above their `forks` only once. Where sizes were guessed wrongly, `weights` measures them.
 //!
-//! Where each share would read all the blocks, an `exchange` reads them once for all.
-//!
-//! A job reads everything from the store and keeps nothing, so any node can run any job.
+//! A large job cuts its work into `shares`, which are `tasks` for all compact nodes. They write the spans, and send it
+//! the rows. Where each share would read all the blocks, an `exchange` reads them once for all.
 
 mod climb;
 mod copy;
@@ -16,6 +15,7 @@ mod marks;
 mod memory;
 mod shares;
 mod stretches;
+mod tasks;
 mod upper;
 mod weights;
 
@@ -30,6 +30,7 @@ use itertools::{Itertools, izip};
 use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Result};
 use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
 
 use super::read::{self, Reach};
 use super::usable;
@@ -39,21 +40,24 @@ use crate::format::file::Extent;
 use crate::format::levels::{NodeList, Waiting};
 use crate::format::record::Record;
 use crate::format::span_row::SpanRow;
-use crate::format::table::Segment;
+use crate::format::table::Run;
+use crate::jobs::Crew;
 use crate::lsm::table::Writer;
 use crate::lsm::{Section, Visit, Visitor};
 use crate::skiptree::{Link, STORED_LEVELS, SpanKey, StoredLevels};
 use crate::store::Fetched;
 pub use copy::is_long;
-pub use exchange::Crew;
 pub use marks::{MARK_BYTES, by_period};
 pub use memory::Memory;
+pub use tasks::Task;
 pub use upper::{MOST_COPIES, parts_of};
 
 /// One part in this many of the largest copy is worth a read of its own, and too much to copy twice.
 const HEAVY_SHARE: u64 = 16;
 /// For sizes that are not known, and to tell what is unusually large.
 const USUAL_NODE_BYTES: u64 = 100;
+/// A job writes its shares' rows as a run once they are this many, which take about 50 MB.
+const ROWS_IN_MEMORY: usize = 1 << 17;
 
 #[derive(Default)]
 pub struct Built {
@@ -61,19 +65,36 @@ pub struct Built {
     /// Of its window's slots and of its lists, those that damage has kept it from reading.
     pub unread_slots: Vec<Range<u64>>,
     pub unread_lists: Vec<u64>,
-    /// Of the exchanges that its lists stem from.
-    pub parcel_files: Vec<Range<u64>>,
+    /// Its garbage: the files of its exchange, and the first of each attempt at a share that was not used.
+    pub parcel_files: Range<u64>,
+    pub lost_attempts: Vec<u64>,
 }
 
 /// What a job adds to one level.
 #[derive(Default)]
 pub struct Added {
-    pub run: Vec<Segment<SpanKey>>,
-    pub waiting: Vec<Waiting>,
+    pub runs: Vec<Run<SpanKey>>,
+    pub waiting: Option<Waiting>,
     /// The nodes whose spans damage has kept from being built.
     pub put_off: Option<Waiting>,
     pub span_files: u64,
     pub span_bytes: u64,
+}
+
+/// What a job or a share has made of one level, and not yet written down.
+#[derive(Default, Serialize, Deserialize)]
+struct Made {
+    rows: FxHashMap<NodeId, SpanRow>,
+    put_off: Vec<Link>,
+    span_files: u64,
+    span_bytes: u64,
+}
+
+/// The rows that a job has written of nodes that the next level holds too, and the [`gain`] of all.
+#[derive(Default)]
+struct Promoted {
+    rows: Vec<SpanRow>,
+    gain: u32,
 }
 
 pub struct Job {
@@ -81,13 +102,12 @@ pub struct Job {
     stored: StoredLevels,
     writer: Writer,
     memory: Memory,
-    /// The rows of the spans that it has written.
-    rows: [Mutex<FxHashMap<NodeId, SpanRow>>; STORED_LEVELS],
+    made: [Mutex<Made>; STORED_LEVELS],
+    promoted: [Mutex<Promoted>; STORED_LEVELS],
     built: Mutex<Built>,
     /// By level and node, the stored rows that count as missing.
     damaged: FxHashSet<(usize, NodeId)>,
     has_met_damage: Arc<AtomicBool>,
-    put_off: [Mutex<Vec<Link>>; STORED_LEVELS],
 }
 
 impl Job {
@@ -98,15 +118,15 @@ impl Job {
             stored,
             writer,
             memory,
-            rows: Default::default(),
+            made: Default::default(),
+            promoted: Default::default(),
             built: Mutex::default(),
             damaged: FxHashSet::default(),
             has_met_damage: Arc::default(),
-            put_off: Default::default(),
         }
     }
 
-    pub async fn take_lists(self, level: usize, lists: Vec<Waiting>) -> Result<Built> {
+    pub async fn take_lists(self, level: usize, lists: Vec<Waiting>, crew: &Crew) -> Result<Built> {
         let (tree, folder) = (&self.tree, self.writer.files.folder);
         let read = async |list: &Waiting| {
             let (path, decode) =
@@ -117,13 +137,16 @@ impl Job {
             self.built.lock().unread_lists.extend(nodes.is_none().then_some(list.file));
             Result::<_>::Ok(nodes)
         };
-        let (mut nodes, mut deliveries) = (Vec::new(), Vec::new());
+        let (mut nodes, mut ends) = (Vec::new(), Vec::new());
         for list in try_join_all(lists.iter().map(read).collect_vec()).await?.into_iter().flatten() {
-            nodes.extend(list.nodes);
-            deliveries.extend(list.deliveries);
-            self.built.lock().parcel_files.push(list.parcel_files);
+            if list.rows.is_empty() { nodes.extend(list.nodes) } else { ends.extend(list.rows) }
         }
-        self.build(level, self.receive(&deliveries, nodes).await?).await?;
+        if level == 0 {
+            self.share_marks(nodes, 0, crew).await?;
+        } else {
+            ends.extend(self.ends(level, nodes).await?);
+            self.share_ends(level, ends, crew).await?;
+        }
         self.finish(lists.iter().filter_map(|list| list.since_ms).min()).await
     }
 
@@ -136,7 +159,10 @@ impl Job {
 
     /// Builds the spans of those `nodes` that have none.
     fn build(&self, level: usize, nodes: Vec<Link>) -> BoxFuture<'_, Result<()>> {
-        if level == 0 { self.build_lowest(nodes).boxed() } else { self.build_upper(level, nodes).boxed() }
+        match level {
+            0 => self.build_lowest(nodes).boxed(),
+            _ => async move { self.build_upper(level, self.ends(level, nodes).await?).await }.boxed(),
+        }
     }
 
     /// Leaves these nodes, whose spans it cannot build, to a later job if damage may be the cause. Says whether it does.
@@ -145,7 +171,7 @@ impl Job {
         // guard putting-off: `self.has_met_damage.load(Relaxed)` -> `false`
         let is_put_off = self.has_met_damage.load(Relaxed) && self.damaged.is_empty();
         if is_put_off {
-            self.put_off[level].lock().extend(nodes);
+            self.made[level].lock().put_off.extend(nodes);
         }
         is_put_off
     }
@@ -167,7 +193,7 @@ impl Job {
             // A repair needs the latest row of each key, which may be in any run.
             let reach = if self.damaged.is_empty() { reach } else { Reach::All };
             let found = read::rows(&self.tree, level, &keys, reach, &Trace::default()).await?;
-            let own = self.rows[level].lock();
+            let own = &self.made[level].lock().rows;
             for (row, found, key) in izip!(rows, found, keys) {
                 let found = found.filter(|_| !self.damaged.contains(&(level, key.node.id)));
                 *row = own.get(&key.node.id).cloned().or(found);
@@ -205,38 +231,60 @@ impl Job {
         Ok(items.into_iter().zip(rows).filter(|(_, row)| row.is_none()).map(|(item, _)| item).collect())
     }
 
+    /// Takes in what a task has made.
+    async fn take_in(&self, task: [Made; STORED_LEVELS]) -> Result<()> {
+        for (level, more) in task.into_iter().enumerate() {
+            let rows = {
+                let mut made = self.made[level].lock();
+                made.rows.extend(more.rows);
+                made.put_off.extend(more.put_off);
+                made.span_files += more.span_files;
+                made.span_bytes += more.span_bytes;
+                made.rows.len()
+            };
+            if rows >= ROWS_IN_MEMORY {
+                self.write_rows(level).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn write_rows(&self, level: usize) -> Result<()> {
+        let (rows, stored) = (std::mem::take(&mut self.made[level].lock().rows), self.stored);
+        let arrange = move || {
+            let rows = rows.into_values().sorted_unstable_by_key(|row| row.key).collect_vec();
+            let is_promoted =
+                |row: &&SpanRow| level + 1 < STORED_LEVELS && stored.reaches(level + 1, row.key.node.id);
+            let gain = gain(&rows, |id| level > 0 || !stored.reaches(0, id));
+            (Promoted { rows: rows.iter().filter(is_promoted).cloned().collect(), gain }, rows)
+        };
+        let (more, rows) = self.runtime().compute(usize::MAX, arrange).await;
+        let run = self.writer.run(rows).await?;
+        self.built.lock().levels[level].runs.push(run);
+        let mut promoted = self.promoted[level].lock();
+        promoted.rows.extend(more.rows);
+        promoted.gain = promoted.gain.max(more.gain);
+        Ok(())
+    }
+
     /// Writes the job's rows, and lists their nodes that the next level holds too.
     async fn finish(self, since_ms: Option<u64>) -> Result<Built> {
         for level in 0..STORED_LEVELS {
-            let (rows, stored) = (std::mem::take(&mut *self.rows[level].lock()), self.stored);
-            let arrange = move || {
-                let rows = rows.into_values().sorted_unstable_by_key(|row| row.key).collect_vec();
-                let is_promoted =
-                    |node: &Link| level + 1 < STORED_LEVELS && stored.reaches(level + 1, node.id);
-                (
-                    rows.iter().map(|row| row.key.node).filter(is_promoted).collect_vec(),
-                    gain(&rows, |id| level > 0 || !stored.reaches(0, id)),
-                    rows,
-                )
-            };
-            let (promoted, gain, rows) = self.runtime().compute(usize::MAX, arrange).await;
-            let list = async {
-                if !promoted.is_empty() {
-                    let list = Waiting { gain, since_ms, ..self.write_list(promoted.into()).await? };
-                    self.built.lock().levels[level + 1].waiting.push(list);
-                }
-                Ok(())
-            };
-            let (run, ()) = tokio::try_join!(self.writer.run(rows), list)?;
-            self.built.lock().levels[level].run = run;
-
-            let put_off = std::mem::take(&mut *self.put_off[level].lock());
+            self.write_rows(level).await?;
+            let Promoted { rows, gain } = std::mem::take(&mut *self.promoted[level].lock());
+            if !rows.is_empty() {
+                let nodes = rows.iter().map(|row| row.key.node).collect();
+                let list = self.write_list(NodeList { nodes, rows }).await?;
+                self.built.lock().levels[level + 1].waiting = Some(Waiting { gain, since_ms, ..list });
+            }
+            let Made { put_off, span_files, span_bytes, .. } = std::mem::take(&mut *self.made[level].lock());
             if !put_off.is_empty() {
-                let list = self
-                    .write_list(put_off.into_iter().sorted_unstable().dedup().collect_vec().into())
-                    .await?;
+                let nodes = put_off.into_iter().sorted_unstable().dedup().collect();
+                let list = self.write_list(NodeList { nodes, rows: Vec::new() }).await?;
                 self.built.lock().levels[level].put_off = Some(Waiting { since_ms, ..list });
             }
+            let added = &mut self.built.lock().levels[level];
+            (added.span_files, added.span_bytes) = (span_files, span_bytes);
         }
         Ok(self.built.into_inner())
     }

@@ -34,20 +34,24 @@ pub const MOST_COPIES: usize = 1024;
 type Frames = FxHashMap<Place, Bytes>;
 
 impl Job {
-    pub(super) async fn build_upper(&self, level: usize, nodes: Vec<Link>) -> Result<()> {
-        let stored = self.stored;
+    /// The rows of these nodes in the level below.
+    pub(super) async fn ends(&self, level: usize, nodes: Vec<Link>) -> Result<Vec<SpanRow>> {
         let keys = nodes.into_iter().map(|node| SpanKey { cell: node.id, node }).sorted_unstable().dedup();
+        let keys = keys.collect_vec();
+        let ends = self.find_or_build(level - 1, &keys).await?;
+        let found: FxHashSet<_> = ends.iter().map(|end| end.key.node).collect();
+        self.put_off(level, keys.iter().map(|key| key.node).filter(|node| !found.contains(node)));
+        Ok(ends)
+    }
+
+    /// Builds the spans that end with these of the level below.
+    pub(super) async fn build_upper(&self, level: usize, ends: Vec<SpanRow>) -> Result<()> {
+        let stored = self.stored;
         let lift = |end: SpanRow| {
             let (key, links) =
                 (stored.key(level, end.key.node, &end.links), stored.links(level, &end.links, &[]));
             (SpanRow::hole(key, links), end)
         };
-        let keys = keys.collect_vec();
-        let ends = self.find_or_build(level - 1, &keys).await?;
-        if ends.len() < keys.len() {
-            let found: FxHashSet<_> = ends.iter().map(|end| end.key.node).collect();
-            self.put_off(level, keys.iter().map(|key| key.node).filter(|node| !found.contains(node)));
-        }
         let ends = ends.into_iter().map(lift).collect();
         let mut spans = self.unbuilt(level, ends, |(row, _)| (row.key, false)).await?;
         // The lineages of a hot cell keep to their streams, and not to their depths.

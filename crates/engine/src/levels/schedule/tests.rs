@@ -17,21 +17,13 @@ struct Model {
     manifest: LevelsManifest,
     runs: Vec<Vec<Run>>,
     dice: StdRng,
-    /// The most lists into which a window is cut.
-    most_lists: usize,
 }
 
 impl Model {
     fn new(seed: u64) -> Model {
         let mut dice = StdRng::seed_from_u64(seed);
-        let (runs, most_lists) = (vec![Vec::new(); dice.random_range(1..5)], [1, 4, 150][seed as usize % 3]);
-        Model {
-            settings: Settings::for_memory(1 << 30),
-            manifest: LevelsManifest::default(),
-            runs,
-            dice,
-            most_lists,
-        }
+        let runs = vec![Vec::new(); dice.random_range(1..5)];
+        Model { settings: Settings::for_memory(1 << 30), manifest: LevelsManifest::default(), runs, dice }
     }
 
     fn add_run(&mut self, partition: usize, bytes: u32, unix_ms: u64) {
@@ -53,8 +45,6 @@ impl Model {
         Schedule {
             settings: &self.settings,
             member,
-            cores: 2,
-            other_jobs: 0,
             runs: &self.runs,
             window_bytes: WINDOW_BYTES,
             is_quiet,
@@ -95,21 +85,11 @@ impl Model {
         if self.dice.random_bool(loss_rate) {
             return;
         }
-        let (level, lists) = match (&claim.work, self.dice.random_range(1..=self.most_lists)) {
-            (Work::Window(_), lists) if lists > 1 => (0, lists),
-            (work, _) => (work.built_level().unwrap() + 1, 1),
-        };
         let mut built = Built::default();
-        if let Some(added) = built.levels.get_mut(level) {
-            let mut gain = || if self.dice.random_bool(0.9) { 1 << 20 } else { 1 };
-            let list = |number| Waiting {
-                file: data_file(claim.job, number),
-                bytes: 0,
-                gain: gain(),
-                nodes: 1000,
-                since_ms: None,
-            };
-            added.waiting = (0..lists).map(list).collect();
+        if let Some(added) = built.levels.get_mut(claim.work.level() + 1) {
+            let (file, gain) =
+                (data_file(claim.job, 0), if self.dice.random_bool(0.9) { 1 << 20 } else { 1 });
+            added.waiting = Some(Waiting { file, bytes: 0, gain, nodes: 1000, since_ms: None });
         }
         self.manifest.publish(&claim.work, &Output::Built(Box::new(built)), &self.settings);
     }
@@ -131,7 +111,7 @@ fn every_slot_and_list_is_taken_once_and_the_work_ends() {
             (0..members).for_each(|member| model.claim(member, true));
             let waiting = model.manifest.levels.each_ref().map(|level| level.waiting.len());
             assert!(!model.manifest.jobs.claims.is_empty(), "seed {seed} is stuck with {waiting:?} lists");
-            let most = MOST_WAITING + members as usize * (model.most_lists + 1);
+            let most = MOST_WAITING + JOBS_AT_ONCE;
             assert!(waiting.iter().all(|&lists| lists <= 2 * most), "seed {seed} has {waiting:?} lists");
             model.end_a_job(0.1);
         }
@@ -152,63 +132,13 @@ fn a_small_window_waits_for_more_runs_unless_the_tree_is_quiet() {
 }
 
 #[test]
-fn a_backlog_is_shared_among_all_members_in_windows_of_one_size() {
+fn a_backlog_is_taken_in_a_few_windows_of_one_size_however_many_members_there_are() {
     let mut model = Model::new(0);
     (0..100).for_each(|_| model.add_run(0, WINDOW_BYTES as u32 / 4, 0));
     (0..8).for_each(|member| model.claim(member, false));
-    assert_eq!(model.manifest.jobs.claims.len(), 8 * WINDOWS_AT_ONCE);
-    assert_eq!(model.manifest.jobs.claims.iter().map(|claim| claim.holder).dedup().count(), 8);
+    assert_eq!(model.manifest.jobs.claims.len(), JOBS_AT_ONCE);
     for claim in &model.manifest.jobs.claims {
         let Work::Window(window) = &claim.work else { panic!("{claim:?}") };
         assert_eq!(model.runs[0].iter().filter(|run| window[0].contains(&run.slots.start)).count(), 4);
     }
-}
-
-#[test]
-fn a_job_is_left_to_those_with_less_to_do() {
-    let mut model = Model::new(0);
-    let idler = |model: &Model, member| model.schedule(member, false).idler(&model.manifest, 1..3);
-    assert_eq!(idler(&model, 0), [0; 0], "nothing is due");
-    (0..3).for_each(|_| model.add_run(0, WINDOW_BYTES as u32, 0));
-    assert_eq!(idler(&model, 0), [0; 0], "none has less");
-    for member in [0, 1] {
-        let work = model.schedule(member, false).next(&model.manifest).unwrap();
-        model.manifest.jobs.claim(0, member, work);
-    }
-    assert_eq!(idler(&model, 0), [2]);
-}
-
-#[test]
-fn the_shares_of_a_window_make_the_level_above_due_no_sooner_than_a_whole_one() {
-    let mut model = Model::new(0);
-    let gain = (1 << model.settings.stored_levels[1]) / 3;
-    for window in 0..3 {
-        assert_eq!(model.schedule(0, false).next(&model.manifest), None);
-        let list = |share| Waiting {
-            file: data_file(40 * window + share, 0),
-            bytes: 0,
-            nodes: 100,
-            gain,
-            since_ms: Some(window),
-        };
-        model.manifest.levels[1].waiting.extend((0..40).map(list));
-    }
-    let Some(Work::Lists { files, .. }) = model.schedule(0, false).next(&model.manifest) else { panic!() };
-    assert_eq!(files.len(), 120);
-}
-
-#[test]
-fn a_member_takes_a_share_for_each_core_that_other_jobs_leave_and_somebody_takes_one() {
-    let mut model = Model::new(0);
-    let share = |share| Waiting { file: data_file(0, share), bytes: 0, nodes: 1, gain: 0, since_ms: Some(0) };
-    model.manifest.levels[0].waiting.extend((0..20).map(share));
-    let mut take = |member, cores, other_jobs| {
-        while let Some(work) =
-            (Schedule { cores, other_jobs, ..model.schedule(member, false) }).next(&model.manifest)
-        {
-            model.manifest.jobs.claim(0, member, work);
-        }
-        model.manifest.builds_of(member).count()
-    };
-    assert_eq!([take(0, 2, 2), take(1, 2, 2), take(2, 4, 1), take(3, 8, 0)], [1, 0, 3, 8]);
 }

@@ -2,13 +2,13 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Result};
 use tokio::sync::Semaphore;
 
 use super::{Files, Row, Run};
@@ -20,8 +20,10 @@ use crate::format::table::{encode_file, encode_list};
 pub struct Writer {
     pub files: Files,
     pub job: u64,
-    numbered: AtomicUsize,
-    values_numbered: AtomicUsize,
+    /// The next names.
+    numbered: AtomicU64,
+    values_numbered: AtomicU64,
+    end: u64,
     turns: Semaphore,
 }
 
@@ -36,16 +38,23 @@ impl Writer {
         Writer {
             files,
             job,
-            numbered: written.into(),
-            values_numbered: names::FIRST_VALUE_FILE.into(),
+            numbered: names::data_file(job, written).into(),
+            values_numbered: names::data_file(job, names::FIRST_VALUE_FILE).into(),
+            end: u64::MAX,
             turns: Semaphore::new(FILES_IN_FLIGHT),
         }
     }
 
+    /// For a task that a job has given these names, for files of one sort. It gets `too_large` when they run out.
+    pub fn within(files: Files, Range { start, end }: Range<u64>) -> Self {
+        let (numbered, values_numbered) = (start.into(), start.into());
+        Writer { numbered, values_numbered, end, ..Writer::new(files, names::job_of(start)) }
+    }
+
     /// The names of so many files that others write for this job.
-    pub fn name_files(&self, count: usize) -> Range<u64> {
+    pub fn name_files(&self, count: u64) -> Range<u64> {
         let first = self.numbered.fetch_add(count, Ordering::Relaxed);
-        names::data_file(self.job, first)..names::data_file(self.job, first + count)
+        first..first + count
     }
 
     /// All so far, but for those that rows will point into.
@@ -73,13 +82,16 @@ impl Writer {
 
     async fn write<T: Send + 'static>(
         &self,
-        numbered: &AtomicUsize,
+        numbered: &AtomicU64,
         bytes: usize,
         encode: impl FnOnce(u64) -> (T, Bytes) + Send + 'static,
     ) -> Result<T> {
         let Files { storage, folder, .. } = &self.files;
         let _turn = self.turns.acquire().await;
-        let name = names::data_file(self.job, numbered.fetch_add(1, Ordering::Relaxed));
+        let name = numbered.fetch_add(1, Ordering::Relaxed);
+        if name >= self.end {
+            return Err(Code::TooLarge.error("a task has run out of names for its files"));
+        }
         let (value, file) = storage.runtime.compute(bytes, move || encode(name)).await;
         storage.store.upload(&folder.data(name).path(), file).await?;
         Ok(value)

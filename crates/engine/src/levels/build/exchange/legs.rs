@@ -4,7 +4,7 @@ use itertools::Itertools;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::format::exchange::BucketId;
+use super::Lot;
 use crate::skiptree::Link;
 
 /// So many `nodes` of a path, which end with `last`. A leg of none asks what the block says of a stretch's top.
@@ -12,8 +12,8 @@ use crate::skiptree::Link;
 pub struct Leg {
     pub last: Link,
     pub nodes: u32,
-    pub bucket: BucketId,
-    /// Of its last node, among those of the bucket.
+    pub lot: Lot,
+    /// Of its last node, among those of the lot.
     pub index: u32,
     /// A guess at each payload.
     pub node_bytes: u32,
@@ -22,7 +22,7 @@ pub struct Leg {
 /// Consecutive ids of a leg. The first goes with it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Chain {
-    pub bucket: BucketId,
+    pub lot: Lot,
     /// Of its first node.
     pub index: u32,
     pub nodes: u32,
@@ -59,7 +59,7 @@ impl Leg {
             nodes += 1;
             if step != 1 || above + 1 == self.nodes {
                 let nodes = std::mem::take(&mut nodes);
-                chains.push((id, Chain { bucket: self.bucket, index: self.index - above, nodes }));
+                chains.push((id, Chain { lot: self.lot, index: self.index - above, nodes }));
             }
             if step == 0 {
                 return;
@@ -78,7 +78,7 @@ mod tests {
     }
 
     fn leg(depth: u32, nodes: u32) -> Leg {
-        Leg { last: link(depth), nodes, bucket: (0, 0), index: depth + 500, node_bytes: 1 }
+        Leg { last: link(depth), nodes, lot: Lot::default(), index: depth + 500, node_bytes: 1 }
     }
 
     #[test]

@@ -6,8 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, join_all, try_join_all};
+use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Payloads, Result, Rows};
@@ -15,18 +14,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::legs::{Chain, Leg, Legs};
-use crate::catalog::Tree;
+use super::{Bounds, Destination, Inbox, Lot, Parcel, Step};
 use crate::format::block::Head;
 use crate::format::contents::{decode_some, event_bytes};
-use crate::format::exchange::{BucketId, Destination, Inbox, Parcel, Step, Task, pack, unpack};
+use crate::format::exchange::{pack, unpack};
 use crate::format::file::Extent;
-use crate::format::names::job_of;
 use crate::format::span_row::Place;
 use crate::levels::build::forks::SHARERS;
 use crate::levels::build::stretches::{Above, Stretch};
-use crate::levels::build::{Job, MARK_BYTES, Memory, even_parts};
-use crate::levels::files;
-use crate::lsm::table::Writer;
+use crate::levels::build::{Job, MARK_BYTES, even_parts};
 use crate::lsm::{Section, Visit};
 use crate::skiptree::Link;
 
@@ -34,7 +30,7 @@ use crate::skiptree::Link;
 const LEG_BYTES: u64 = 3 * size_of::<Leg>() as u64 / 2;
 const LONG_LEG_BYTES: u64 = 8 * LEG_BYTES;
 
-/// What one task has gathered for one bucket.
+/// What one task has gathered for one share.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Gathered {
     pub chains: Vec<(NodeId, Chain)>,
@@ -47,48 +43,52 @@ pub struct Gathered {
 struct Packed {
     to: Destination,
     bytes: u64,
+    marks: Vec<Link>,
     frame: Vec<u8>,
 }
 
+impl Packed {
+    fn new(to: Destination, bytes: u64, contents: &impl Serialize) -> Self {
+        Packed { to, bytes, marks: Vec::new(), frame: pack(contents) }
+    }
+}
+
 impl Job {
-    /// Runs a task of any member's job.
-    pub fn perform(tree: Arc<Tree>, memory: Memory, task: Task) -> BoxFuture<'static, Result<Vec<Parcel>>> {
-        let (runtime, writer) =
-            (tree.storage.runtime.clone(), Writer::new(files(&tree), job_of(task.files.start)));
-        let perform = runtime.clone().contain(async move {
-            let job = Job::new(tree, writer, memory);
-            let bytes = match &task.step {
-                Step::Plan { marks, .. } => MARK_BYTES * marks.len() as u64,
-                Step::Trace(inbox) | Step::Gather(inbox) => 2 * inbox.bytes + job.heavy_bytes(),
-            };
-            let _memory = job.memory.held.reserve(bytes).await;
-            let packed = match task.step {
-                Step::Plan { share, marks } => job.plan(share, marks, task.bounds).await?,
-                Step::Trace(inbox) => job.trace(inbox, task.bounds).await?,
-                Step::Gather(inbox) => job.gather_range(inbox).await?,
-            };
-            job.post(packed, task.files).await
-        });
-        async move { runtime.spawn_child(perform).await }.boxed()
+    /// Writes its parcels into at most so many `files`.
+    pub(in crate::levels::build) async fn take_step(&self, step: Step, files: usize) -> Result<Vec<Parcel>> {
+        let bytes = match &step {
+            Step::Plan { marks, .. } => MARK_BYTES * marks.len() as u64,
+            Step::Trace { inbox, .. } | Step::Gather(inbox) => 2 * inbox.bytes + self.heavy_bytes(),
+        };
+        let _memory = self.memory.held.reserve(bytes).await;
+        let packed = match step {
+            Step::Plan { number, marks, shares, bounds } => self.plan(number, marks, shares, bounds).await?,
+            Step::Trace { inbox, bounds } => self.trace(inbox, bounds).await?,
+            Step::Gather(inbox) => self.gather_range(inbox).await?,
+        };
+        self.post(packed, files).await
     }
 
-    async fn plan(&self, share: u16, marks: Vec<Link>, bounds: Vec<NodeId>) -> Result<Vec<Packed>> {
-        let (mut stretches, bucket_bytes) = (self.stretches(marks).await?, self.memory.bucket_bytes());
+    async fn plan(&self, plan: u16, marks: Vec<Link>, shares: u16, bounds: Bounds) -> Result<Vec<Packed>> {
+        let mut stretches = self.stretches(marks).await?;
         let plan = move || {
             stretches.sort_unstable_by_key(|stretch| (stretch.cell, stretch.end.id));
+            let each = stretches.iter().map(Stretch::plain_bytes).sum::<u64>().div_ceil(shares.into());
             let (mut legs, mut packed) = (Legs::default(), Vec::new());
-            for (number, stretches) in
-                (0..=u16::MAX).zip(even_parts(stretches, bucket_bytes, Stretch::plain_bytes))
-            {
-                let (bucket, mut end) = ((share, number), 0);
+            for (stretches, share) in even_parts(stretches, each, Stretch::plain_bytes).into_iter().zip(0..) {
+                let (lot, mut end) = (Lot { plan, share }, 0);
                 for stretch in &stretches {
                     let (nodes, node_bytes) = (stretch.depths().len() as u32, stretch.sizes.plain);
                     end += nodes;
-                    let whole = Leg { last: stretch.end, nodes, bucket, index: end - 1, node_bytes };
+                    let whole = Leg { last: stretch.end, nodes, lot, index: end - 1, node_bytes };
                     legs.add(whole, &stretch.known, stretch.trail_start);
                     legs.short.extend(stretch.top.map(|last| Leg { last, nodes: 0, ..whole }));
                 }
-                packed.push(Packed { to: Destination::Stretches(bucket), bytes: 0, frame: pack(&stretches) });
+                let marks = stretches.iter().map(|stretch| stretch.end).collect();
+                packed.push(Packed {
+                    marks,
+                    ..Packed::new(Destination::Stretches(share), 0, &(plan, stretches))
+                });
             }
             packed.extend(legs.pack(&bounds));
             packed
@@ -96,7 +96,7 @@ impl Job {
         Ok(self.runtime().compute(usize::MAX, plan).await)
     }
 
-    async fn trace(&self, inbox: Inbox, bounds: Vec<NodeId>) -> Result<Vec<Packed>> {
+    async fn trace(&self, inbox: Inbox, bounds: Bounds) -> Result<Vec<Packed>> {
         let (long, all) = (self.read_legs(inbox).await?, Arc::new(Mutex::new(Vec::new())));
         let short = all.clone();
         let visit = move |visits: &[Visit<Leg>]| {
@@ -121,16 +121,16 @@ impl Job {
         let (heavy_bytes, stored) = (self.heavy_bytes(), self.stored);
         let (room, legs) = (inbox.bytes * 3 / 2 + heavy_bytes, self.read_legs(inbox).await?);
         let start = move || {
-            let mut buckets = BTreeMap::new();
-            legs.iter().for_each(|leg| _ = buckets.entry(leg.bucket).or_default());
+            let mut shares = BTreeMap::new();
+            legs.iter().for_each(|leg| _ = shares.entry(leg.lot.share).or_default());
             // A single node needs no head.
             let (chains, legs): (Vec<_>, Vec<_>) = legs.into_iter().partition_map(|leg| match leg {
-                Leg { last, nodes: 1, bucket, index, .. } => {
-                    itertools::Either::Left((last.id, Chain { bucket, index, nodes: 1 }))
+                Leg { last, nodes: 1, lot, index, .. } => {
+                    itertools::Either::Left((last.id, Chain { lot, index, nodes: 1 }))
                 }
                 _ => itertools::Either::Right((leg.last.id, leg)),
             });
-            (Arc::new(Gathering { buckets, chains: chains.into(), room: room.into(), heavy_bytes }), legs)
+            (Arc::new(Gathering { shares, chains: chains.into(), room: room.into(), heavy_bytes }), legs)
         };
         let (gathering, legs) = self.runtime().compute(usize::MAX, start).await;
 
@@ -143,7 +143,7 @@ impl Job {
                     leg.follow(head.ids().start, &steps, &mut chains);
                     if leg.nodes == 0 {
                         let top = Above::of_top(id, visit, &head, stored);
-                        notes.buckets[&leg.bucket].lock().tops.extend(top.map(|top| (id, top)));
+                        notes.shares[&leg.lot.share].lock().tops.extend(top.map(|top| (id, top)));
                     }
                 }
             }
@@ -158,14 +158,10 @@ impl Job {
         };
         self.visit_blocks(Section::Body, || chains, deal).await?;
 
-        let pack = gathering.buckets.iter().map(|(&bucket, gathered)| {
+        let pack = gathering.shares.iter().map(|(&share, gathered)| {
             let gathered = std::mem::take(&mut *gathered.lock());
             let bytes = gathered.payloads.byte_len() + Rows::ROW_BYTES * gathered.payloads.len();
-            let pack = move || Packed {
-                to: Destination::Nodes(bucket),
-                bytes: bytes as u64,
-                frame: pack(&gathered),
-            };
+            let pack = move || Packed::new(Destination::Nodes(share), bytes as u64, &gathered);
             self.runtime().start_computing(bytes, pack)
         });
         Ok(join_all(pack.collect_vec()).await)
@@ -190,40 +186,35 @@ impl Job {
         Ok(join_all(values.collect_vec()).await.into_iter().flatten().collect())
     }
 
-    async fn post(&self, packed: Vec<Packed>, files: Range<u64>) -> Result<Vec<Parcel>> {
+    async fn post(&self, packed: Vec<Packed>, files: usize) -> Result<Vec<Parcel>> {
         let size = |parcel: &Packed| parcel.frame.len() as u64;
-        let each = packed.iter().map(size).sum::<u64>().div_ceil(files.end - files.start);
-        let write = async |(file, packed): (u64, Vec<Packed>)| {
+        let each = packed.iter().map(size).sum::<u64>().div_ceil(files as u64);
+        let write = |packed: Vec<Packed>| {
             let length = packed.iter().map(size).sum::<u64>() as usize;
-            let join = move || {
+            self.writer.file(length, move |file| {
                 let mut content = Vec::with_capacity(length);
-                let add = |Packed { to, bytes, frame }| {
+                let add = |Packed { to, bytes, marks, frame }| {
                     let extent = Extent { start: content.len() as u32, len: frame.len() as u32 };
                     content.extend(frame);
-                    Parcel { to, place: Place { file, extent }, bytes }
+                    Parcel { to, place: Place { file, extent }, bytes, marks }
                 };
-                (packed.into_iter().map(add).collect_vec(), content)
-            };
-            let (parcels, content) = self.runtime().compute(length, join).await;
-            self.tree
-                .storage
-                .store
-                .upload(&self.writer.files.folder.data(file).path(), content.into())
-                .await?;
-            Result::<_>::Ok(parcels)
+                (packed.into_iter().map(add).collect_vec(), content.into())
+            })
         };
-        Ok(try_join_all(files.zip(even_parts(packed, each, size)).map(&write).collect_vec()).await?.concat())
+        Ok(try_join_all(even_parts(packed, each, size).into_iter().map(write).collect_vec()).await?.concat())
     }
 }
 
 impl Legs {
     /// A parcel for each range of ids and each length.
-    fn pack(self, bounds: &[NodeId]) -> Vec<Packed> {
-        let range = |leg: &Leg| bounds.partition_point(|&bound| bound <= leg.last.id);
+    fn pack(self, bounds: &Bounds) -> Vec<Packed> {
         let mut packed = Vec::new();
-        for (mut legs, are_long) in [(self.short, false), (self.long, true)] {
+        for (mut legs, bounds, are_long) in
+            [(self.short, &bounds.of_gathers, false), (self.long, &bounds.of_traces, true)]
+        {
+            let range = |leg: &Leg| bounds.partition_point(|&bound| bound <= leg.last.id);
             legs.sort_unstable_by_key(|leg| leg.last.id);
-            // A trunk that many paths share is copied once, so its bucket had better read it once.
+            // A trunk that many paths share is copied once, so its share had better read it once.
             let unshared = legs.chunk_by(|a, b| a.last == b.last).filter(|same| same.len() < SHARERS);
             let legs = unshared.flatten().copied().collect_vec();
             let mut rest = &legs[..];
@@ -235,7 +226,7 @@ impl Legs {
                     true => (Destination::Trace(number), LONG_LEG_BYTES * legs.len() as u64),
                     false => (Destination::Gather(number), legs.iter().map(payloads).sum()),
                 };
-                packed.push(Packed { to, bytes, frame: pack(&legs) });
+                packed.push(Packed::new(to, bytes, &legs));
             }
         }
         packed
@@ -243,7 +234,7 @@ impl Legs {
 }
 
 struct Gathering {
-    buckets: BTreeMap<BucketId, Mutex<Gathered>>,
+    shares: BTreeMap<u16, Mutex<Gathered>>,
     chains: Mutex<Vec<(NodeId, Chain)>>,
     /// For more payloads.
     room: AtomicU64,
@@ -269,7 +260,7 @@ impl Gathering {
             let nodes = at..at + chain.nodes as usize;
             let bytes = payloads.bytes_of(nodes.clone()).len() as u64;
             self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).ok()?;
-            let mut gathered = self.buckets[&chain.bucket].lock();
+            let mut gathered = self.shares[&chain.lot.share].lock();
             gathered.chains.push((id, chain));
             gathered.payloads.extend_from(&payloads, nodes);
         }
