@@ -151,7 +151,7 @@ async fn delete_series<T: Root>(files: &Files, gate: &Gate<T>, start: u64) -> Re
     };
     let mut windows = Vec::new();
     for first in (start..).step_by(FILES_IN_FLIGHT + 1) {
-        let window = (first..=first + FILES_IN_FLIGHT).map(|name| folder.data(name));
+        let window = (first..=first + FILES_IN_FLIGHT as u64).map(|name| folder.data(name));
         let found =
             try_join_all(window.map(with_size).collect_vec()).await?.into_iter().flatten().collect_vec();
         if found.is_empty() {

@@ -14,7 +14,7 @@ use rustc_hash::FxHashSet;
 use super::put_off;
 use crate::base::Settings;
 use crate::format::jobs::Claim;
-use crate::format::levels::{Level, LevelsManifest, Waiting, Work};
+use crate::format::levels::{LevelsManifest, Waiting, Work};
 use crate::format::manifest::Run;
 use crate::format::names::job_of;
 use crate::skiptree::STORED_LEVELS;

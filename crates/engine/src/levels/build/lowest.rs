@@ -3,7 +3,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{Code, NodeId, Result, Rows};
 use rustc_hash::FxHashSet;
@@ -12,18 +11,16 @@ use super::climb::{Climbed, UNKNOWN};
 use super::copy::{Copies, Draft, Nodes};
 use super::exchange::{Expected, Received};
 use super::forks::Forks;
-use super::gather::{Bucket, Chunk, Order};
-use super::stretches::{Above, Sizes, Stretch, join};
+use super::gather::{Gathered, too_large};
+use super::stretches::{Above, Stretch, join};
 use super::weights::Weights;
 use super::{Job, even_parts};
 use crate::format::span_row::SpanRow;
 use crate::skiptree::{Link, STORED_LEVELS};
 
-/// What a stretch takes for its plan and its rows, and a node for its id and its index.
+/// What a stretch takes for its plan and its rows, and a node for its id and its place.
 const STRETCH_BYTES: u64 = 400;
-const NODE_BYTES: u64 = 12;
-/// One is encoded while the next is opened.
-const BUCKETS_IN_FLIGHT: usize = 2;
+const NODE_BYTES: u64 = 16;
 /// However little memory there is, a copy may be one part in this many of the largest.
 const LEAST_COPY_SHARE: u64 = 4;
 
@@ -48,20 +45,9 @@ enum Sizing {
 
 impl Job {
     pub(super) async fn build_lowest(&self, nodes: Vec<Link>) -> Result<()> {
-        let stretches = self.stretches(nodes).await?;
-        // Where paths move, another part would read nearly all the blocks again. Payloads often compress better in
-        // their buckets than in their blocks, and if they do not, a second pass over the bodies costs no more.
-        let hope = |stretch: &Stretch| {
-            bytes(stretch, stretch.sizes.compressed / if stretch.moved_ms.is_some() { 2 } else { 1 })
-        };
-        for stretches in even_parts(stretches, self.room(), hope) {
+        for stretches in even_parts(self.stretches(nodes).await?, self.room(), Stretch::plain_bytes) {
             let (stored, work) = (self.stored, size_of_val(&stretches[..]));
-            let arrange = move || {
-                let mut stretches = join(stretches, stored);
-                // Neighbours in a file must be in one bucket.
-                stretches.sort_unstable_by_key(|stretch| (stretch.cell, stretch.end.id));
-                Arc::new(stretches)
-            };
+            let arrange = move || Arc::new(join(stretches, stored));
             self.copy_arranged(&self.runtime().compute(work, arrange).await, None).await?;
         }
         Ok(())
@@ -80,9 +66,14 @@ impl Job {
         }
     }
 
-    /// For the nodes that wait to be copied.
-    fn room(&self) -> u64 {
-        self.memory.held.bytes() - BUCKETS_IN_FLIGHT as u64 * self.memory.bucket_bytes()
+    /// For the nodes that are gathered together. The rest is for [`Self::allowed`].
+    pub(super) fn room(&self) -> u64 {
+        self.memory.held.bytes() / 4 * 3
+    }
+
+    /// What nodes may weigh that were guessed to weigh so much.
+    fn allowed(&self, guess: u64) -> u64 {
+        guess + guess.min(self.memory.bucket_bytes() / 2).max(guess / 4) + self.heavy_bytes()
     }
 
     /// The most that is encoded in one piece, unless it is one node.
@@ -96,28 +87,22 @@ impl Job {
         delivery: Option<Expected>,
         sizing: Sizing,
     ) -> Result<()> {
-        let room = self.room();
-        let total = |each: fn(Sizes) -> u32| {
-            stretches.iter().map(|stretch| bytes(stretch, each(stretch.sizes))).sum::<u64>()
-        };
         let is_long = |stretch: &Stretch| stretch.plain_bytes() > self.draft_bytes();
         let sizing = if stretches.iter().any(is_long) { Sizing::Measured } else { sizing };
-        let (plain, in_flight) = (total(|sizes| sizes.plain), BUCKETS_IN_FLIGHT as u64 * self.draft_bytes());
-        let guess = if plain > room { total(|sizes| sizes.compressed).min(room) } else { plain };
-        // Half of it is for payloads beyond the guess.
-        let spare = if sizing == Sizing::Guessed { plain.min(in_flight) } else { 2 * in_flight };
         let delivery = delivery.filter(|_| sizing == Sizing::Guessed);
         let delivered = delivery.as_ref().map_or(0, |expected| expected.delivery.bytes);
-        let _memory = self.memory.held.reserve(guess.max(delivered) + spare).await;
-        let payload_room =
-            (guess.max(delivered) + spare / 2).min(room).saturating_sub(total(|_| 0) + delivered);
+        let mut room = stretches.iter().map(Stretch::plain_bytes).sum::<u64>().max(delivered);
+        if sizing == Sizing::Measured {
+            room = self.room().min(room + 2 * self.draft_bytes());
+        }
+        let _memory = self.memory.held.reserve(self.allowed(room)).await;
         let Received { climbed, payloads } = match delivery {
             Some(delivery) => self.open_delivery(delivery).await?,
             None => Received::default(),
         };
 
         // The payloads' memory is free until then.
-        let climbed = self.climb(stretches, climbed, guess.saturating_sub(delivered) / 2).await?;
+        let climbed = self.climb(stretches, climbed, (room - delivered) / 2).await?;
         let (ids, spans) = self.cut(stretches, climbed).await;
         let spans = self.unbuilt(0, spans, |span| (span.rows[0].key, span.is_old)).await?;
         let weights = match sizing {
@@ -128,8 +113,8 @@ impl Job {
         };
         let (paths, forks, drafts) = self.draft(&ids, stretches, spans, weights.clone()).await;
         let copies = match weights {
-            None => self.copy_drafts(&ids, drafts, plain > room, payload_room, payloads).await?,
-            Some(weights) => self.copy_in_pieces(&ids, drafts, weights, payload_room).await?,
+            None => self.copy_drafts(&ids, drafts, payloads).await?,
+            Some(weights) => self.copy_in_pieces(&ids, drafts, weights, room).await?,
         };
         // What could not be read gets no row, by which `verify` tells it from a hole.
         for (at, Path { mut rows, .. }) in paths.into_iter().enumerate() {
@@ -207,7 +192,7 @@ impl Job {
             let steps = paths.iter().map(|path| &ids[path.ids.start as usize..path.ids.end as usize]);
             let weight = |path: usize, steps: Range<usize>| {
                 let Path { ids, stretch, .. } = &paths[path];
-                let guess = steps.len() * (stretches[*stretch].sizes.plain as usize + Rows::ROW_BYTES);
+                let guess = steps.len() * (stretches[*stretch].node_bytes as usize + Rows::ROW_BYTES);
                 let indexes = ids.start + steps.start as u32..ids.start + steps.end as u32;
                 weights.as_ref().map_or(guess as u64, |weights| weights.of(indexes))
             };
@@ -254,8 +239,10 @@ impl Job {
             (pieces, of_drafts)
         };
         let (pieces, of_drafts) = self.runtime().compute(size_of_val(&ids[..]), cut).await;
-        let is_compressed = pieces.iter().map(|piece| piece.weight).sum::<u64>() > room;
-        let mut copies = self.copy_drafts(ids, pieces, is_compressed, room, Arc::default()).await?;
+        let mut copies = Copies::default();
+        for pieces in even_parts(pieces, room, |piece| piece.weight) {
+            copies.extend(self.copy_drafts(ids, pieces, Gathered::default()).await?);
+        }
         let join = |(draft, pieces): (usize, Range<usize>)| {
             Some((draft, pieces.map(|piece| copies.remove(&piece)).collect::<Option<Vec<_>>>()?.concat()))
         };
@@ -266,67 +253,35 @@ impl Job {
     async fn copy_drafts(
         &self,
         ids: &Arc<Vec<NodeId>>,
-        drafts: Vec<Draft<Source>>,
-        is_compressed: bool,
-        room: u64,
-        received: Arc<Bucket>,
+        mut drafts: Vec<Draft<Source>>,
+        received: Gathered,
     ) -> Result<Copies> {
-        let weight = |draft: &Draft<_>| draft.weight + NODE_BYTES * draft.depths.len() as u64;
-        let (bucket_bytes, mut copies) = (self.memory.bucket_bytes(), Copies::default());
-        let mut buckets = even_parts(drafts, bucket_bytes, weight);
-        let allowed = |drafts: &Vec<Draft<Source>>| {
-            let said: u64 = drafts.iter().map(weight).sum();
-            said + said.min(bucket_bytes / 2) + self.heavy_bytes()
+        let indexes = drafts.iter().map(|draft| draft.source.1.clone()).collect();
+        let said = drafts.iter().map(|draft| draft.weight);
+        let heaviest = self.allowed(said.clone().fold(self.draft_bytes(), u64::max));
+        let gathered = self.gather(ids, indexes, self.allowed(said.sum()), received).await?;
+        let weigh = move || {
+            drafts.iter_mut().for_each(|draft| draft.weight = gathered.weight(&draft.source.1));
+            (drafts, gathered)
         };
-        let copy = async |(mut drafts, chunks): (Vec<Draft<Source>>, Vec<Chunk>)| {
-            let indexes = drafts[0].source.1.start..drafts[drafts.len() - 1].source.1.end;
-            let (ids, work, bucket) =
-                (ids.clone(), indexes.len(), self.open_bucket(chunks, indexes, Some(received.clone())).await);
-            let weigh = move || {
-                drafts.iter_mut().for_each(|draft| draft.weight = bucket.weight(&draft.source.1));
-                (drafts, bucket)
-            };
-            let (drafts, bucket) = self.runtime().compute(work, weigh).await;
-            let nodes = move |(parent, at): &Source| {
-                let ids = ids[at.start as usize..at.end as usize].to_vec();
-                Some(Nodes { parent: *parent, ids, payloads: bucket.payloads(at)? })
-            };
-            self.copy(0, drafts, nodes).await
-        };
-        let mut likely_to_fit = buckets.len();
-        while !buckets.is_empty() {
-            let next = &buckets[..likely_to_fit.min(buckets.len())];
-            let indexes =
-                next.iter().map(|drafts| drafts.iter().map(|draft| draft.source.1.clone()).collect());
-            let weights = next.iter().map(allowed).collect();
-            let order = Order {
-                ids: ids.clone(),
-                buckets: indexes.collect(),
-                weights,
-                is_compressed,
-                room,
-                received: received.clone(),
-            };
-            let gathered = self.gather(order).await?;
-            likely_to_fit = gathered.len() * if gathered.len() < next.len() { 1 } else { 2 };
-            let made = buckets.drain(..gathered.len()).zip(gathered).map(&copy).collect_vec();
-            copies.extend(stream::iter(made).buffer_unordered(BUCKETS_IN_FLIGHT).try_concat().await?);
+        let (ids, (drafts, gathered)) = (ids.clone(), self.runtime().compute(ids.len(), weigh).await);
+        if drafts.iter().any(|draft| draft.weight > heaviest) {
+            return Err(too_large());
         }
-        Ok(copies)
+        let nodes = move |(parent, at): &Source| {
+            let ids = ids[at.start as usize..at.end as usize].to_vec();
+            Some(Nodes { parent: *parent, ids, payloads: gathered.payloads(at)? })
+        };
+        self.copy(0, drafts, nodes).await
     }
 }
 
 impl Stretch {
+    /// A guess at the memory that copying it takes.
     pub fn plain_bytes(&self) -> u64 {
-        bytes(self, self.sizes.plain)
+        let nodes = self.depths().len() as u64 * (NODE_BYTES + u64::from(self.node_bytes));
+        STRETCH_BYTES * self.ends().count() as u64 + nodes
     }
-}
-
-/// A guess at the memory that copying it takes, if a node's payload takes `each`.
-fn bytes(stretch: &Stretch, each: u32) -> u64 {
-    let nodes = stretch.depths().len() as u64;
-    let payloads = nodes * u64::from(each);
-    STRETCH_BYTES * stretch.ends().count() as u64 + nodes * NODE_BYTES + payloads + payloads / 8
 }
 
 /// Its nodes at these indexes.

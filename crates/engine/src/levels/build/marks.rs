@@ -8,8 +8,8 @@ use itertools::Itertools;
 use rootline_protocol::{Error, Result};
 
 use super::{Built, Job};
+use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::base::{Trace, id};
 use crate::format::manifest::Run;
 use crate::format::rows::{MARKS, marked_anchor};
 use crate::jobs::Crew;
@@ -74,18 +74,4 @@ impl Job {
         };
         Ok(usable(&self.tree, partition.despite_compaction(trace, read).await.map_err(Fault::from))?)
     }
-}
-
-/// Orders anchors so that neighbours need the same blocks: by the part of their stream that they are in,
-/// which stands for a period of time, and then by id.
-pub fn by_period(mut anchors: Vec<Link>, periods: usize) -> Vec<Link> {
-    anchors.sort_unstable_by_key(|anchor| anchor.id);
-    anchors.dedup();
-    let streams = anchors.chunk_by(|a, b| id::same_stream(a.id, b.id)).collect_vec();
-    let part = |period: usize, stream: &[Link]| stream.len() * period / periods;
-    let parts = (0..periods).cartesian_product(streams);
-    parts
-        .flat_map(|(period, stream)| &stream[part(period, stream)..part(period + 1, stream)])
-        .copied()
-        .collect()
 }

@@ -2,7 +2,7 @@
 //!
 //! A mark stands for 64 nodes or for 16,384, so a sample of the marks says how much work they are. It also says
 //! whether cutting costs anything: paths that wander through one another's blocks would have each share read them all.
-//! Those take an exchange, which copies their nodes once more, and so pays only for a large window.
+//! Those take an exchange, which copies their nodes once more, and so pays only for a large window or a small memory.
 
 use std::cmp::Reverse;
 use std::sync::atomic::AtomicUsize;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::exchange::Delivery;
 use super::stretches::Stretch;
 use super::tasks::Part;
-use super::{Job, MARK_BYTES, USUAL_NODE_BYTES, by_period, even_parts};
+use super::{Job, MARK_BYTES, USUAL_NODE_BYTES, even_parts};
 use crate::base::id;
 use crate::format::names::files_of_attempt;
 use crate::format::span_row::SpanRow;
@@ -53,18 +53,13 @@ struct Division {
 impl Job {
     /// Builds the spans of these marks, which stem from runs of so many bytes.
     pub(super) async fn share_marks(&self, marks: Vec<Link>, run_bytes: u64, crew: &Crew) -> Result<()> {
-        let mut marks = self.runtime().compute(usize::MAX, || by_period(marks, 1)).await;
+        let sort = || marks.into_iter().sorted_unstable_by_key(|mark| mark.id).dedup().collect_vec();
+        let marks = self.runtime().compute(usize::MAX, sort).await;
         let Division { shares, exchanged_bytes } = self.divide(&marks, run_bytes, crew).await?;
         if let Some(bytes) = exchanged_bytes {
             return self.build_shares(self.exchange(&marks, shares, bytes, crew).await?, crew).await;
         }
         let most = self.memory.held.bytes() / MARK_BYTES;
-        if shares <= 1 {
-            // If memory does not hold it all, parts that are apart in time share the fewest blocks.
-            let periods =
-                (1 + run_bytes / self.memory.held.bytes()).max(1 + marks.len() as u64 / most.max(1));
-            marks = self.runtime().compute(usize::MAX, move || by_period(marks, periods as usize)).await;
-        }
         let each = marks.len().div_ceil(shares.max(1)) as u64;
         let parts = even_parts(marks, each.min(most), |_| 1);
         self.build_shares(
@@ -161,11 +156,11 @@ impl Job {
         // Blocks compress to a quarter or so, and paths reach back past the window's start.
         let blocks: usize = sample.iter().map(|stretch| step * stretch.known.len()).sum();
         let read = ((blocks * settings.block_bytes / 4) as u64).min(2 * run_bytes);
-        for stretch @ Stretch { end, known, sizes, .. } in &sample {
+        for stretch @ Stretch { end, known, node_bytes, .. } in &sample {
             // What lies above a fork is copied once for all its branches.
             let fork = known.iter().filter(|link| passers[link] > 1).max();
             let nodes = fork.map_or(stretch.depths().len(), |fork| (end.depth - fork.depth) as usize);
-            let bytes = (step * nodes * (sizes.plain as usize + NODE_BYTES)) as u64;
+            let bytes = (step * nodes * (*node_bytes as usize + NODE_BYTES)) as u64;
             // It is dense, or its blocks are those of the marks that are next to it by id.
             let keeps_to_itself = nodes > 4 * settings.dense_trail as usize
                 || known.iter().all(|link| Some(link) <= fork || id::same_stream(link.id, end.id));
@@ -174,7 +169,9 @@ impl Job {
         let shares = self.shares_for(all, crew);
         Ok(if 4 * apart >= 3 * all {
             by_id(shares)
-        } else if members > 1 && all + read > SHARES_WORTH_AN_EXCHANGE * settings.share_bytes {
+        } else if all > self.room()
+            || members > 1 && all + read > SHARES_WORTH_AN_EXCHANGE * settings.share_bytes
+        {
             Division { shares: shares.next_multiple_of(members), exchanged_bytes: Some(all) }
         } else {
             by_id(1)

@@ -11,10 +11,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::Job;
-use crate::base::id;
 use crate::format::block::Head;
 use crate::format::span_row::SpanRow;
-use crate::format::stamps::Stamp;
 use crate::lsm::{Section, Visit};
 use crate::skiptree::{Ancestry, Link, STORED_LEVELS, StoredLevels};
 
@@ -37,16 +35,8 @@ pub struct Above {
     /// With the starts.
     trail: Vec<Link>,
     trail_start: Option<Link>,
-    sizes: Sizes,
-    written_ms: u64,
+    node_bytes: u32,
     pub is_old: bool,
-}
-
-/// Of a node's payload, on average in its block.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct Sizes {
-    pub plain: u32,
-    pub compressed: u32,
 }
 
 /// The path from below `top` down to `end`, both of which belong to the lowest level.
@@ -62,9 +52,8 @@ pub struct Stretch {
     pub known: Vec<Link>,
     /// From here down, those are all at which it leaves a block.
     pub trail_start: Option<Link>,
-    pub sizes: Sizes,
-    /// Of its end, unless its top is in the same stream.
-    pub moved_ms: Option<u64>,
+    /// Of a payload, on average in the end's block.
+    pub node_bytes: u32,
 }
 
 impl Stretch {
@@ -121,8 +110,7 @@ pub fn join(mut stretches: Vec<Stretch>, stored: StoredLevels) -> Vec<Stretch> {
                 above.joints.extend(stretch.joints);
                 above.known.extend(stretch.known);
                 above.trail_start = stretch.trail_start;
-                above.sizes.plain = above.sizes.plain.max(stretch.sizes.plain);
-                above.sizes.compressed = above.sizes.compressed.max(stretch.sizes.compressed);
+                above.node_bytes = above.node_bytes.max(stretch.node_bytes);
             }
             None => joined.push(stretch),
         }
@@ -136,9 +124,6 @@ pub fn join(mut stretches: Vec<Stretch>, stored: StoredLevels) -> Vec<Stretch> {
 
 impl Job {
     /// The stretches that end at those `ends` that have no span, and the ones above those that end early.
-    ///
-    /// Neighbours need the same blocks. Paths that stay in a stream share them with the others of that stream,
-    /// and paths that move share them with all others of their time.
     pub(super) async fn stretches(&self, mut ends: Vec<Link>) -> Result<Vec<Stretch>> {
         let (mut stretches, mut seen, stored) = (Vec::new(), FxHashSet::default(), self.stored);
         ends.retain(|end| seen.insert(end.id));
@@ -173,17 +158,11 @@ impl Job {
                 // guard shared-trunks: `early.or(anchor)` -> `anchor`
                 let (top, cell) = (early.or(anchor), stored.nearest(1, &above.tower).map(|root| root.id));
                 let known = above.trail.iter().copied().filter(|&link| Some(link) > top).collect();
-                let moved_ms = top.filter(|top| !id::same_stream(top.id, end.id)).map(|_| above.written_ms);
-                let (joints, sizes, trail_start) = (Vec::new(), above.sizes, above.trail_start);
-                stretches.push(Stretch { end, top, joints, cell, known, trail_start, sizes, moved_ms });
+                let (joints, node_bytes, trail_start) = (Vec::new(), above.node_bytes, above.trail_start);
+                stretches.push(Stretch { end, top, joints, cell, known, trail_start, node_bytes });
             }
         }
-        let work = size_of_val(&stretches[..]);
-        let sort = move || {
-            stretches.sort_unstable_by_key(|stretch| (stretch.moved_ms, stretch.end.id));
-            stretches
-        };
-        Ok(self.runtime().compute(work, sort).await)
+        Ok(stretches)
     }
 
     /// Leaves out the nodes of damaged blocks.
@@ -225,19 +204,13 @@ impl Job {
 
 impl Above {
     fn of<N>(ancestry: &Ancestry, visit: &Visit<N>, head: &Head, stored: StoredLevels) -> Above {
-        let each = |bytes: usize| bytes.div_ceil(head.topology.len()) as u32;
-        let stamps = head.stamps.iter(head.topology.len(), Stamp::default());
         Above {
             tower: stored.links(0, &ancestry.tower, &[]),
             anchors: ancestry.anchors.to_vec(),
             trail: [&ancestry.starts[..], &ancestry.trail].concat(),
             trail_start: ancestry.trail.first().copied(),
             // A chunk keeps where each payload ends.
-            sizes: Sizes {
-                plain: each(head.contents.bytes) + 4,
-                compressed: each(visit.entry.body.len as usize),
-            },
-            written_ms: stamps.last().map_or(0, |(_, stamp)| stamp.ms),
+            node_bytes: head.contents.bytes.div_ceil(head.topology.len()) as u32 + 4,
             is_old: visit.age_ms > OLD_MS,
         }
     }

@@ -21,22 +21,22 @@ impl Job {
     pub(super) async fn weigh(&self, ids: &Arc<Vec<NodeId>>, indexes: Vec<Range<u32>>) -> Result<Weights> {
         let largest = self.tree.storage.settings.largest_span_bytes;
         let weights = Arc::new(Mutex::new(vec![0; ids.len()]));
-        for range in self.passes(ids, 0) {
-            let weights = weights.clone();
-            let note = move |visit: &Visit<u32>| {
+        let notes = weights.clone();
+        let note = move |visits: &[Visit<u32>]| {
+            for visit in visits {
                 if is_too_large(visit, largest) {
-                    let mut weights = weights.lock();
+                    let mut weights = notes.lock();
                     visit.wanted.iter().for_each(|&(_, index)| weights[index as usize] = u32::MAX);
                 } else if let Some((payloads, positions)) = decode_wanted(visit) {
-                    let mut weights = weights.lock();
+                    let mut weights = notes.lock();
                     for (index, at) in positions {
                         weights[index as usize] = weight_of(payloads.get(at)) as u32;
                     }
                 }
-                Ok(())
-            };
-            self.visit_bodies(ids, indexes.clone(), range, note).await?;
-        }
+            }
+            Ok(())
+        };
+        self.visit_bodies(ids, indexes, note).await?;
         Ok(Weights(std::mem::take(&mut weights.lock())))
     }
 }

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rootline_protocol::{Error, Result};
 
-use crate::base::Trace;
+use crate::base::{Trace, id};
 use crate::catalog::Tree;
 use crate::format::levels::LevelsManifest;
 use crate::format::rows::{MARKS, marked_anchor};
-use crate::levels::by_period;
 use crate::skiptree::Link;
 
 /// Runs of about this many bytes are put in order together.
@@ -117,4 +116,18 @@ async fn marks_at(tree: &Tree, partition: u16, slot: u64) -> Result<Marks> {
         Ok(Marks { anchors: rows.iter().map(marked_anchor).collect(), end, last_ms, bytes })
     };
     partition.despite_compaction(trace, read).await
+}
+
+/// Orders anchors so that neighbours need the same blocks: by the part of their stream that they are in,
+/// which stands for a period of time, and then by id.
+fn by_period(mut anchors: Vec<Link>, periods: usize) -> Vec<Link> {
+    anchors.sort_unstable_by_key(|anchor| anchor.id);
+    anchors.dedup();
+    let streams = anchors.chunk_by(|a, b| id::same_stream(a.id, b.id)).collect_vec();
+    let part = |period: usize, stream: &[Link]| stream.len() * period / periods;
+    let parts = (0..periods).cartesian_product(streams);
+    parts
+        .flat_map(|(period, stream)| &stream[part(period, stream)..part(period + 1, stream)])
+        .copied()
+        .collect()
 }

@@ -6,10 +6,10 @@ use rootline_protocol::Result;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Delivery;
-use super::rounds::Gathered;
+use super::rounds::Contents;
 use crate::levels::build::Job;
 use crate::levels::build::climb::{Climbed, UNKNOWN};
-use crate::levels::build::gather::{Bucket, Chunk};
+use crate::levels::build::gather::Gathered;
 use crate::levels::build::stretches::Stretch;
 use crate::skiptree::Link;
 
@@ -17,7 +17,7 @@ use crate::skiptree::Link;
 #[derive(Default)]
 pub struct Received {
     pub climbed: Climbed,
-    pub payloads: Arc<Bucket>,
+    pub payloads: Gathered,
 }
 
 /// A delivery whose stretches have been read.
@@ -25,7 +25,7 @@ pub struct Expected {
     pub delivery: Delivery,
     /// By plan, the index of its first node.
     starts: FxHashMap<u16, u32>,
-    nodes: u32,
+    nodes: usize,
 }
 
 impl Job {
@@ -47,38 +47,34 @@ impl Job {
         {
             let ends = FxHashSet::from_iter(stretches.iter().map(|stretch| stretch.end));
             marks.retain(|mark| !ends.contains(mark));
-            self.copy_arranged(
-                &Arc::new(stretches),
-                Some(Expected { delivery, starts, nodes: nodes as u32 }),
-            )
-            .await?;
+            self.copy_arranged(&Arc::new(stretches), Some(Expected { delivery, starts, nodes })).await?;
         }
         Ok(marks)
     }
 
     pub(in crate::levels::build) async fn open_delivery(&self, expected: Expected) -> Result<Received> {
         let Expected { delivery, starts, nodes } = expected;
-        let parcels = self.read_parcels::<Gathered>(delivery.nodes).await?;
+        let parcels = self.read_parcels::<Contents>(delivery.nodes).await?;
         let sort = move || {
-            let (mut climbed, mut chunks) =
-                (Climbed { ids: vec![UNKNOWN; nodes as usize + 1], ..Climbed::default() }, Vec::new());
-            for Gathered { chains, payloads, tops } in parcels {
-                let mut indexes = Vec::with_capacity(payloads.len());
-                for (first, chain) in chains {
-                    let start = starts.get(&chain.lot.plan);
-                    for (index, id) in (chain.index..chain.index + chain.nodes).zip(first..) {
-                        // Those whose stretches are lost go past the end.
-                        let index = start.map_or(nodes, |start| start + index);
-                        climbed.ids[index as usize] = id;
-                        indexes.push(index);
+            let mut received = Received::default();
+            let Climbed { ids, tops } = &mut received.climbed;
+            ids.resize(nodes, UNKNOWN);
+            for parcel in parcels {
+                let (mut positions, mut first_position) = (Vec::with_capacity(parcel.payloads.len()), 0);
+                for (first_id, chain) in parcel.chains {
+                    // Its stretches may be lost.
+                    let start = starts.get(&chain.lot.plan).map(|start| start + chain.index);
+                    for (step, index) in start.map_or(0..0, |start| start..start + chain.nodes).enumerate() {
+                        ids[index as usize] = first_id + step as u64;
+                        positions.push((index, first_position + step));
                     }
+                    first_position += chain.nodes as usize;
                 }
-                climbed.tops.extend(tops);
-                chunks.push(Chunk::of(indexes, payloads));
+                tops.extend(parcel.tops);
+                received.payloads.add(parcel.payloads, positions);
             }
-            (climbed, chunks)
+            received
         };
-        let (climbed, chunks) = self.runtime().compute(usize::MAX, sort).await;
-        Ok(Received { climbed, payloads: self.open_bucket(chunks, 0..nodes + 1, None).await.into() })
+        Ok(self.runtime().compute(usize::MAX, sort).await)
     }
 }

@@ -32,7 +32,7 @@ const LONG_LEG_BYTES: u64 = 8 * LEG_BYTES;
 
 /// What one task has gathered for one share.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Gathered {
+pub struct Contents {
     pub chains: Vec<(NodeId, Chain)>,
     /// Of one chain after another.
     pub payloads: Payloads,
@@ -78,7 +78,7 @@ impl Job {
             for (stretches, share) in even_parts(stretches, each, Stretch::plain_bytes).into_iter().zip(0..) {
                 let (lot, mut end) = (Lot { plan, share }, 0);
                 for stretch in &stretches {
-                    let (nodes, node_bytes) = (stretch.depths().len() as u32, stretch.sizes.plain);
+                    let (nodes, node_bytes) = (stretch.depths().len() as u32, stretch.node_bytes);
                     end += nodes;
                     let whole = Leg { last: stretch.end, nodes, lot, index: end - 1, node_bytes };
                     legs.add(whole, &stretch.known, stretch.trail_start);
@@ -201,7 +201,10 @@ impl Job {
                 (packed.into_iter().map(add).collect_vec(), content.into())
             })
         };
-        Ok(try_join_all(even_parts(packed, each, size).into_iter().map(write).collect_vec()).await?.concat())
+        Ok(try_join_all(even_parts(packed, each, size).into_iter().map(write).collect_vec())
+            .await?
+            .into_iter()
+            .concat())
     }
 }
 
@@ -234,7 +237,7 @@ impl Legs {
 }
 
 struct Gathering {
-    shares: BTreeMap<u16, Mutex<Gathered>>,
+    shares: BTreeMap<u16, Mutex<Contents>>,
     chains: Mutex<Vec<(NodeId, Chain)>>,
     /// For more payloads.
     room: AtomicU64,
