@@ -74,7 +74,13 @@ impl Compactor {
                 let age = view.unmerged_since_ms().map_or(Duration::ZERO, |ms| storage.runtime.age(ms));
                 let is_long =
                     policy::is_filling(view, settings) || logs.are_few() && !is_light(&view.tail, settings);
-                let is_due = age >= settings.light_merge_interval && (is_long || age >= longest_wait)
+                // The keeper will soon be asked to merge it.
+                let silence = view.tail.last().map(|last| storage.runtime.age(last.header.written_ms));
+                let is_ending = !logs.are_few()
+                    && age >= settings.light_merge_interval
+                    && self.outbox.time_until_nudge(view.key).is_some_and(|left| Some(3 * left) < silence);
+                let is_due = is_ending
+                    || age >= settings.light_merge_interval && (is_long || age >= longest_wait)
                     || policy::is_full(view, settings);
                 Backlog { bytes: view.tail_bytes(), age, is_due }
             });

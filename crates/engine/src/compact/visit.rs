@@ -132,7 +132,7 @@ impl Planner<Manifest> for Visit<'_> {
                 if follows_log { view.unmerged_since_ms() } else { Some(view.manifest.floor_ms()) };
             compactor.note_waiting(tree, view.key, since_ms);
         }
-        if view.tail.is_empty() && follows_log {
+        if view.tail.is_empty() && follows_log || is_left_to_owner {
             // The request may have been meant for the levels, and no merge will come to ask for them.
             self.owes_levels |= std::mem::take(&mut self.is_asked);
         }

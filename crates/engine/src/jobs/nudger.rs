@@ -19,6 +19,7 @@ use crate::base::sync::Mutex;
 use crate::base::{Backoff, Peers, Runtime, Settings, Trace};
 use crate::catalog::Tree;
 use crate::cluster::{Membership, Nudge, Reply, Request, Roster, ask_from_outside};
+use crate::format::names::PartitionKey;
 use crate::format::roster::{Member, MemberId, StoredRoster};
 use crate::lsm::Slot;
 
@@ -126,6 +127,13 @@ impl Outbox {
     /// Makes sure that a compact node accepts a message about this that is sent from now on.
     pub fn nudge(self: &Arc<Self>, tree: &Arc<Tree>, partition: Option<u16>) {
         self.update(tree, partition, |news, _| news.release());
+    }
+
+    /// How long news of this partition is still kept back, if its writers stay silent.
+    pub fn time_until_nudge(&self, key: PartitionKey) -> Option<Duration> {
+        let all = self.news.lock();
+        let news = all.as_ref()?.get(&(key.tree, Some(key.number)))?;
+        news.kept.map(|_| news.due.saturating_duration_since(Instant::now()))
     }
 
     /// `change` is told whether the news is new, and so due at once.

@@ -35,7 +35,7 @@ mod root;
 mod schedule;
 mod span;
 
-pub use build::{MOST_COPIES, Task, is_long, parts_of};
+pub use build::{MOST_COPIES, Task, is_long, parts_of, read_marks};
 pub use builder::Builder;
 pub use progress::{behind_since_ms, cursor};
 pub use put_off::as_if_done;

@@ -260,7 +260,8 @@ async fn copied_of_one_window(world: &Arc<World>, write: impl AsyncFn(&mut [Pen]
     assert_served_by_levels(&tree, pens[0].leaf()).await;
     assert_intact(&tree).await;
 
-    let files = requests.iter().filter(|request| request.writes(Object::Spans));
+    let files =
+        requests.iter().filter(|request| request.writes(Object::Spans) && exists(world, &request.key));
     let files: BTreeMap<_, _> = files.map(|file| (file.key.to_string(), &*file.caller)).collect();
     let copied_by = |builder: &String| {
         let own = files.iter().filter(|(_, caller)| *caller == builder);

@@ -1,7 +1,9 @@
 //! Reads the marks of a window.
 
 use std::ops::Range;
+use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -9,11 +11,12 @@ use rootline_protocol::{Error, Result};
 
 use super::{Built, Job};
 use crate::base::Trace;
-use crate::base::fault::Fault;
+use crate::base::fault::{Fault, Outcome};
 use crate::format::manifest::Run;
 use crate::format::rows::{MARKS, marked_anchor};
 use crate::jobs::Crew;
 use crate::levels::usable;
+use crate::lsm::{Source, Storage};
 use crate::skiptree::Link;
 
 /// About the least memory that building takes for each mark.
@@ -62,16 +65,34 @@ impl Job {
                     .end;
                 runs.extend(more.into_iter().filter(|run| run.slots.start < slots.end));
             }
-            let scan = |run| {
-                partition.scan(view.run_sources_with_rows(run, &MARKS), &MARKS, usize::MAX, trace.fork())
-            };
-            let rows = try_join_all(runs.iter().map(scan)).await?;
+            let files = runs.iter().flat_map(|run| view.run_sources_with_rows(run, &MARKS));
             Ok(Marks {
-                anchors: rows.iter().flatten().map(marked_anchor).collect(),
+                anchors: read_marks(&self.tree.storage, files.collect()).await?,
                 since_ms: runs.first().map(|run| run.first_ms),
                 run_bytes: runs.iter().map(Run::bytes).sum(),
             })
         };
         Ok(usable(&self.tree, partition.despite_compaction(trace, read).await.map_err(Fault::from))?)
     }
+}
+
+/// With one request for each file. A wave of marks can fill hundreds of pages.
+pub async fn read_marks(storage: &Arc<Storage>, files: Vec<Source>) -> Outcome<Vec<Link>> {
+    let read = async |source: Source| {
+        let index = source.index(storage, &Trace::default()).await?;
+        let pages =
+            index.pages.iter().filter(|page| page.last >= *MARKS.start() && page.first <= *MARKS.end());
+        let decode = |page: Bytes| {
+            Some(
+                decode_page(&page)?
+                    .iter()
+                    .filter(|&row| MARKS.contains(row))
+                    .map(marked_anchor)
+                    .collect_vec(),
+            )
+        };
+        let pages = storage.store.read_frames(source.file, pages.map(|page| page.extent).collect(), decode);
+        Outcome::Ok(pages.await?.concat())
+    };
+    Ok(try_join_all(files.into_iter().map(&read).collect_vec()).await?.concat())
 }

@@ -47,7 +47,7 @@ use crate::lsm::{Section, Visit, Visitor};
 use crate::skiptree::{Link, STORED_LEVELS, SpanKey, StoredLevels};
 use crate::store::Fetched;
 pub use copy::is_long;
-pub use marks::MARK_BYTES;
+pub use marks::{MARK_BYTES, read_marks};
 pub use memory::Memory;
 pub use tasks::Task;
 pub use upper::{MOST_COPIES, parts_of};

@@ -8,7 +8,8 @@ use rootline_protocol::{Error, Result};
 use crate::base::{Trace, id};
 use crate::catalog::Tree;
 use crate::format::levels::LevelsManifest;
-use crate::format::rows::{MARKS, marked_anchor};
+use crate::format::rows::MARKS;
+use crate::levels::read_marks;
 use crate::skiptree::Link;
 
 /// Runs of about this many bytes are put in order together.
@@ -112,8 +113,7 @@ async fn marks_at(tree: &Tree, partition: u16, slot: u64) -> Result<Marks> {
                 (view.run_sources_with_rows(&run, &MARKS), run.slots.end, run.last_ms, run.bytes())
             }
         };
-        let rows = partition.scan(sources, &MARKS, usize::MAX, trace.clone()).await?;
-        Ok(Marks { anchors: rows.iter().map(marked_anchor).collect(), end, last_ms, bytes })
+        Ok(Marks { anchors: read_marks(&tree.storage, sources).await?, end, last_ms, bytes })
     };
     partition.despite_compaction(trace, read).await
 }
