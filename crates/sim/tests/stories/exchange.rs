@@ -25,9 +25,10 @@ fn settings() -> Settings {
 async fn braid(
     world: &Arc<World>,
     compact_nodes: usize,
+    settings: Settings,
     bytes: fn(usize) -> usize,
 ) -> (Arc<Tree>, Vec<NodeId>, Trap) {
-    let (_, tree) = scene_with(world, [1, 1, compact_nodes], settings()).await;
+    let (_, tree) = scene_with(world, [1, 1, compact_nodes], settings).await;
     let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
     let mut pens = join_all((0..PENS).map(|_| Pen::open(&tree, "query-0"))).await;
     let (mut tips, mut numbers) = (vec![None; PENS * LINEAGES_IN_A_BATCH], 0..);
@@ -64,7 +65,7 @@ fn catch_up_on_slow_links(compact_nodes: usize) -> (Duration, u64) {
     let found = std::sync::OnceLock::new();
     let note = &found;
     stories(0..1, |world| async move {
-        let (tree, tips, stuck) = braid(&world, compact_nodes, |_| 256).await;
+        let (tree, tips, stuck) = braid(&world, compact_nodes, settings(), |_| 256).await;
         let builders = tree.cluster.named(|role| role == Role::Compact);
         builders.iter().for_each(|builder| world.network.links.limit(builder, Some(500_000)));
         let began = world.now();
@@ -99,7 +100,7 @@ fn a_node_that_dies_freezes_or_slows_down_in_an_exchange_delays_it_briefly_and_l
         ["dies", "freezes", "slows down"].into_iter().cartesian_product(["compact-0", "compact-1"])
     {
         stories(0..1, |world| async move {
-            let (tree, tips, stuck) = braid(&world, 3, |_| 64).await;
+            let (tree, tips, stuck) = braid(&world, 3, settings(), |_| 64).await;
             let parcel = hold(&world, victim, |request| request.writes(Object::Rows));
             stuck.release();
             parcel.sprung().await;
@@ -121,7 +122,8 @@ fn a_node_that_dies_freezes_or_slows_down_in_an_exchange_delays_it_briefly_and_l
 fn shares_take_what_their_parcels_lack_from_the_blocks() {
     stories(0..3, |world| async move {
         // Some nodes are too large for a parcel.
-        let (tree, tips, stuck) = braid(&world, 2, |node| if node % 5003 == 0 { 100_000 } else { 64 }).await;
+        let (tree, tips, stuck) =
+            braid(&world, 2, settings(), |node| if node % 5003 == 0 { 100_000 } else { 64 }).await;
         let is_lost =
             |key: &String| tree.dice().chance(0.2) && !world.inspect(key).contains("wait for spans");
         let mut seen = std::collections::BTreeSet::new();
@@ -134,4 +136,43 @@ fn shares_take_what_their_parcels_lack_from_the_blocks() {
         assert!(seen.iter().any(|key| !exists(&world, key)), "no parcel was lost");
         assert_built(&tree, &tips).await;
     });
+}
+
+#[test]
+fn all_compact_nodes_share_the_jobs_of_each_level_and_swap_its_manifest_seldom() {
+    stories(0..2, |world| async move {
+        let settings = Settings { stored_levels: [6, 8, 14, 17], share_bytes: 64 << 10, ..settings() };
+        let (tree, tips, stuck) = braid(&world, 6, settings, |_| 16).await;
+        stuck.release();
+        let requests = world.store.requests_during(wait(15.0)).await;
+        for level in ["spans of level 6,", "spans of level 8,"] {
+            let files = requests
+                .iter()
+                .filter(|request| request.writes(Object::Spans) && exists(&world, &request.key));
+            let files = files.filter(|file| world.inspect(file.key.as_ref()).contains(level));
+            assert_eq!(files.unique_by(|file| &file.caller).count(), 6, "{level}");
+        }
+        let swaps = requests.iter().filter(|request| request.writes(Object::LevelsManifest)).count();
+        assert!(swaps < 48, "{swaps} swaps for 48 shares of the lowest level alone");
+        assert_built(&tree, &tips).await;
+    });
+}
+
+#[test]
+fn a_share_that_another_node_has_built_meanwhile_leaves_no_files() {
+    for victim in ["compact-0", "compact-1"] {
+        stories(0..2, |world| async move {
+            let (tree, tips, stuck) = braid(&world, 3, settings(), |_| 64).await;
+            let upload = hold(&world, victim, |request| request.writes(Object::Spans));
+            stuck.release();
+            upload.sprung().await;
+            tree.cluster.pause(victim);
+            wait(30.0).await;
+            assert_eq!(tree.describe("query-0").await.unwrap().pack_lag_s, 0.0);
+            upload.release();
+            wait(1.0).await;
+            tree.cluster.resume(victim);
+            assert_built(&tree, &tips).await;
+        });
+    }
 }

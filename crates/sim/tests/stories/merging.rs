@@ -256,14 +256,12 @@ fn a_slow_keeper_offers_its_merges_to_the_other_compact_nodes() {
 }
 
 #[test]
-fn all_compact_nodes_build_the_levels_of_one_partition() {
+fn the_levels_keep_up_although_each_job_outlasts_a_window() {
     stories(0..2, |world| async move {
         let (_, tree, mut pen) = busy_scene(&world, [1, 1, 3]).await;
         // Each job now outlasts a window.
         world.store.faults.lock().latency_ms = 150;
-        let write = async { assert!(keep_writing(&tree, &mut pen, 60).await < 10.0) };
-        let requests = world.store.requests_during(write).await;
-        assert_eq!(writers_of(&requests, Object::Spans).len(), 3);
+        assert!(keep_writing(&tree, &mut pen, 60).await < 10.0);
         assert_intact(&tree).await;
     });
 }

@@ -13,7 +13,7 @@ use super::{Built, Job};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::manifest::Run;
-use crate::format::rows::{MARKS, marked_anchor};
+use crate::format::rows::{MARKS, decode_page, marked_anchor};
 use crate::jobs::Crew;
 use crate::levels::usable;
 use crate::lsm::{Source, Storage};
