@@ -1,6 +1,7 @@
 //! The promises that are about time, memory and processes, and not about any tree.
 
 use super::promises::{Findings, Promise, seconds};
+use crate::faults::Loss;
 use crate::history::{Entry, Fault, Harm, Micros, Problem, Refusal, SECOND};
 use crate::tokens::Right;
 
@@ -18,7 +19,8 @@ pub fn check(history: &[Entry], faults: &[&Fault], findings: &mut Findings) {
         match entry {
             Entry::Fault(_) => require(Promise::NoCrashes, true, &String::new),
             Entry::Crashed { at, what, status } => {
-                let has_cause = *status == Some(1) && faults.iter().any(|fault| may_stop_nodes(fault, *at));
+                let has_cause =
+                    *status == Some(1) && faults.iter().any(|fault| may_stop_nodes(fault, faults, *at));
                 require(Promise::NoCrashes, has_cause, &|| format!("at {:.3} s, {what}", seconds(*at)));
             }
             Entry::GaveUp { what, .. } => require(Promise::Resumes, false, &|| what.clone()),
@@ -66,10 +68,13 @@ pub fn check(history: &[Entry], faults: &[&Fault], findings: &mut Findings) {
     }
 }
 
-fn may_stop_nodes(fault: &Fault, at: Micros) -> bool {
+/// Whether a node may take it for a store that has gone back, or is being emptied.
+fn may_stop_nodes(fault: &Fault, all: &[&Fault], at: Micros) -> bool {
+    let was_lost = |loss| all.iter().any(|fault| fault.harm == Harm::Lose(loss) && fault.start <= at);
     let is_loss = match fault.harm {
-        Harm::Lose(loss) => loss.may_stop_nodes(),
-        ref other => matches!(other, Harm::RollBack(_)),
+        Harm::RollBack(_) | Harm::Lose(Loss::Manifest | Loss::Descriptor) => true,
+        Harm::Lose(Loss::Roster | Loss::Witness) => was_lost(Loss::Roster) && was_lost(Loss::Witness),
+        _ => false,
     };
     is_loss && (fault.start..fault.end + LOSS_ECHO).contains(&at)
 }

@@ -49,11 +49,6 @@ impl Loss {
         self.is_needed() || self == Self::StreamName
     }
 
-    /// A node may take it for a store that has gone back.
-    pub fn may_stop_nodes(self) -> bool {
-        matches!(self, Self::Manifest | Self::Descriptor)
-    }
-
     fn of(key: &str, tree: &str) -> Option<Self> {
         Some(match Vec::from_iter(key.split('/'))[..] {
             ["trees", _, "levels", "data", ..] => Self::Levels,

@@ -19,7 +19,9 @@ impl Client {
         self.turn_to(format!("chaos{word}{SUFFIX}"), Vec::new());
         self.pause_ms *= 2;
         self.api.insist(self.request(Call::Create { partitions: 1 })).await.ok();
-        let mut clients = vec![tokio::spawn(self.fork().simulate())];
+        // However slow the run is, it goes on until there is a bug to mark.
+        let stop = self.api.give_up.child_token();
+        let mut clients = vec![tokio::spawn(Client { stop: stop.clone(), ..self.fork() }.simulate())];
         if let Some(signature) = self.bug_that_no_rule_changes().await {
             clients.push(tokio::spawn(self.fork().watch_settings(signature.clone())));
             for version in 1.. {
@@ -35,11 +37,13 @@ impl Client {
                 self.api.insist(self.request(call)).await.ok();
             }
         }
+        stop.cancel();
         super::join(clients).await;
     }
 
     async fn bug_that_no_rule_changes(&mut self) -> Option<String> {
-        while self.rest(PATIENCE).await {
+        while !self.api.give_up.is_cancelled() {
+            tokio::time::sleep(PATIENCE).await;
             if let Some(Answer::Bugs { names, .. }) =
                 self.answer(Question::Signatures, Paging::default()).await
                 && let Some((signature, _)) = names.into_iter().find(|(_, text)| text == PLANTED[1].0)

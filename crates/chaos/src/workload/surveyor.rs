@@ -32,7 +32,11 @@ impl Client {
 
     /// The last questions, once nothing changes, are about saved nodes and must be answered.
     pub async fn survey_once(&mut self, sort: u32, is_last: bool) {
-        let (subject, selection) = (self.any_node(is_last), self.any_selection(is_last));
+        let (subject, mut selection) = (self.any_node(is_last), self.any_selection(is_last));
+        // A small tree may lack the rarest kind, and then refuses to negate it.
+        while is_last && selection.not_preceded_by == names(&KINDS[4..]) {
+            selection = self.any_selection(is_last);
+        }
         let (filter, rare) = (self.any_wide_filter(), self.any_rare_filter());
         let is_whole = is_last || self.rng.random_ratio(1, WHOLE_EXPORT_ODDS);
         let under = (!is_whole).then_some(subject);
