@@ -2,7 +2,7 @@
 
 Promise L5 and B14: garbage is deleted once its time is over, and compaction keeps up.
 
-Expected: the collector reads no merged slot, and the number of slots in the store stops growing after 40 s."""
+Expected: the collector reads no merged slot. The stored slots grow by under 40% from second 40 to 80, and from 70 to 140."""
 
 # By hand: it loads the cluster for 140 s.
 

@@ -54,7 +54,9 @@ wait_for(lambda: compact.process.poll() is not None, 10)
 compact.process.kill()
 print("partition 1 of the copy has", [key for key in objects(store, "trees/") if "/1/" in key])
 
-print(recover(store))
+code, said = recover(store)
+print(said)
+assert code == 0, said
 for name in nodes:
     c.start(name)
 status, body, _ = call(query, "GET", "/v1/trees/t/counts")

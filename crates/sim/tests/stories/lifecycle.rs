@@ -159,6 +159,9 @@ fn a_stalled_owners_slot_that_lands_after_its_trees_drop_is_collected() {
             let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
             let append = pen.attempt("ingest-0", 5);
             commit.sprung().await;
+            // A fence will take the first slot's place, but not this one's.
+            pen.attempt("ingest-0", 5);
+            wait(0.3).await;
             cluster.pause("ingest-0");
             cluster.add(rootline_protocol::Role::Ingest).await;
             wait_until_presumed_dead().await;
@@ -167,6 +170,8 @@ fn a_stalled_owners_slot_that_lands_after_its_trees_drop_is_collected() {
             assert_eq!(world.uncollected_slots(), [""; 0]);
 
             commit.release();
+            wait(0.1).await;
+            assert!(!world.uncollected_slots().is_empty(), "no slot has landed");
             cluster.resume("ingest-0");
             if compactor_crashes {
                 wait(0.5).await;
