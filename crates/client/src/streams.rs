@@ -33,7 +33,7 @@ pub struct EncodedBatch {
 
 impl From<&Batch> for EncodedBatch {
     fn from(batch: &Batch) -> Self {
-        let format = Format::Arrow;
+        let format = Format::Compact;
         EncodedBatch { ids: batch.first_id..batch.end_id(), format, body: encode_batch(format, batch).into() }
     }
 }

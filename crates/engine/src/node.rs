@@ -15,7 +15,7 @@ use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
 use rootline_protocol::{
-    SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, copies_tree, validate_tree_name,
+    Received, SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, copies_tree, validate_tree_name,
 };
 use tokio::time::sleep;
 
@@ -258,7 +258,8 @@ impl Node {
 
     /// Success means that the batch is durable.
     #[boxed]
-    pub async fn append(&self, tree: &str, batch: Batch) -> Result<Routed<()>> {
+    pub async fn append(&self, tree: &str, batch: impl Into<Received> + Send) -> Result<Routed<()>> {
+        let batch = batch.into();
         debug_assert_eq!(batch.validate(), Ok(()), "decoding has checked the batch");
         self.command(tree, Command::Append(Arc::new(batch))).await.map(|routed| Routed {
             value: (),

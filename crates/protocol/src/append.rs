@@ -4,18 +4,24 @@ use bytes::Bytes;
 
 use crate::collector::{Collector, Side};
 use crate::error::bad_request;
-use crate::{Batch, Format, Result, arrow, json, limits, rules};
+use crate::{Batch, Format, Received, Result, arrow, compact_batch, json, limits, rules};
 
 /// Decodes a whole request body. The batch passes [`Batch::validate`].
 pub fn decode_batch(format: Format, body: Bytes) -> Result<Batch> {
+    receive_batch(format, body).map(Received::into_batch)
+}
+
+/// The same for the node that will store it.
+pub fn receive_batch(format: Format, body: Bytes) -> Result<Received> {
     rules::at_most(body.len(), limits::REQUEST_BYTES, "a request body", "bytes")?;
     check_format(format, &body)?;
     let mut nodes = Collector::new(Side::Append);
     match format {
         Format::Json => json::read_nodes(&body, &mut nodes)?,
-        Format::Arrow | Format::Compact => arrow::Reader::read_append(body, &mut nodes)?,
+        Format::Arrow => arrow::Reader::read_append(body, &mut nodes)?,
+        Format::Compact => return compact_batch::read(&body),
     }
-    nodes.into_batch()
+    nodes.into_batch().map(Received::from)
 }
 
 /// The same for JSON that is too large to hold, as it arrives. It is slower, and the caller bounds its length.
@@ -39,7 +45,8 @@ pub fn declared_size(format: Format, body: &Bytes) -> Result<Declared> {
     check_format(format, body)?;
     match format {
         Format::Json => Ok(Declared { bytes: body.len(), may_repeat: false }),
-        Format::Arrow | Format::Compact => arrow::declared_size(body.clone()),
+        Format::Arrow => arrow::declared_size(body.clone()),
+        Format::Compact => Ok(Declared { bytes: compact_batch::declared_bytes(body)?, may_repeat: false }),
     }
 }
 
@@ -55,7 +62,7 @@ pub fn decoded_size(format: Format, body: &Bytes) -> Result<usize> {
 /// Names the formats that get sent by mistake, where a decoder could only say that a byte is wrong.
 fn check_format(format: Format, body: &[u8]) -> Result<()> {
     let mistake = match (format, body) {
-        (Format::Arrow, []) => "is empty",
+        (Format::Arrow | Format::Compact, []) => "is empty",
         (_, [b'A', b'R', b'R', b'O', b'W', b'1', ..]) => "has Arrow's file format; send its stream format",
         (_, [b'P', b'A', b'R', b'1', ..]) => "is Parquet; send JSON or an Arrow IPC stream",
         (_, [0x1f, 0x8b, ..] | [0x28, 0xb5, 0x2f, 0xfd, ..]) => {
@@ -66,6 +73,9 @@ fn check_format(format: Format, body: &[u8]) -> Result<()> {
         (Format::Json, [0xff, 0xff, 0xff, 0xff, ..]) => {
             "is not JSON; for Arrow, send Content-Type: application/vnd.apache.arrow.stream"
         }
+        (Format::Json | Format::Arrow, _) if body.starts_with(&compact_batch::MAGIC) => {
+            "is a compact batch; send Content-Type: application/vnd.rootline.compact-batch"
+        }
         _ => return Ok(()),
     };
     Err(bad_request(format!("the body {mistake}")))
@@ -75,7 +85,8 @@ fn check_format(format: Format, body: &[u8]) -> Result<()> {
 pub fn encode_batch(format: Format, batch: &Batch) -> Vec<u8> {
     match format {
         Format::Json => json::write_batch(batch),
-        Format::Arrow | Format::Compact => arrow::write_batch(batch, false),
+        Format::Arrow => arrow::write_batch(batch, false),
+        Format::Compact => compact_batch::write(batch),
     }
 }
 

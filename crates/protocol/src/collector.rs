@@ -115,6 +115,16 @@ impl Collector {
         self.rows.depths.extend(depths);
     }
 
+    /// Of the payloads that it holds.
+    pub fn byte_len(&self) -> usize {
+        self.rows.payloads.byte_len()
+    }
+
+    /// Those of the node being read, encoded.
+    pub fn events(&self) -> &[u8] {
+        &self.events
+    }
+
     pub fn nodes(&self) -> usize {
         self.nodes
     }

@@ -111,6 +111,13 @@ impl Format {
         }
     }
 
+    pub const fn media_type_of_batch(self) -> &'static str {
+        match self {
+            Format::Compact => "application/vnd.rootline.compact-batch",
+            format => format.media_type(),
+        }
+    }
+
     /// For `Accept`. Where a node does not know the compact format, it sends Arrow.
     pub const fn accepted(self) -> &'static str {
         match self {
@@ -122,7 +129,7 @@ impl Format {
     /// A body is JSON unless it says otherwise.
     pub fn from_content_type(headers: &HeaderMap) -> Format {
         let value = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-        let is_named = |format: &Format| names(value, format.media_type());
+        let is_named = |format: &Format| names(value, format.media_type()) || names(value, format.media_type_of_batch());
         [Format::Arrow, Format::Compact].into_iter().find(is_named).unwrap_or_default()
     }
 

@@ -6,8 +6,11 @@ mod arrow;
 mod bugs;
 mod causes;
 mod collector;
+mod compact_batch;
+pub mod compression;
 mod error;
 pub mod headers;
+pub mod hex;
 pub mod identity;
 pub mod json;
 pub mod limits;
@@ -27,10 +30,11 @@ pub mod varint;
 
 pub use append::{
     Declared, declared_size, decode_arriving_json, decode_batch, decoded_size, encode_batch,
-    encode_compressed_batch,
+    encode_compressed_batch, receive_batch,
 };
 pub use bugs::{Bug, Bugs, BugsQuery, Mark, MarkQuery, Project, RuleList, Status, Trend};
 pub use causes::{Cause, CauseEvent, Causes, CausesQuery};
+pub use compact_batch::{BLOCK_BYTES, BLOCK_NODES, Received};
 pub use error::{Code, Error, Result};
 pub use nodes::{Batch, NodeId, Rows};
 pub use pattern::Pattern;

@@ -15,6 +15,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::Keys;
+use crate::compression::{compress, decompress};
 use crate::varint::{number_bytes, put_number, take_number};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -223,6 +224,50 @@ impl Payloads {
         self.ends.extend(other.ends[nodes].iter().map(|end| end - theirs + ours));
     }
 
+    /// Compresses these nodes' payloads, then each one's length, then the payloads' total length in four bytes.
+    pub fn pack(&self, nodes: Range<usize>) -> Vec<u8> {
+        self.pack_each(nodes, |payload, plain| plain.extend_from_slice(payload.0))
+    }
+
+    /// The same without their keys.
+    pub fn pack_events(&self, nodes: Range<usize>) -> Vec<u8> {
+        self.pack_each(nodes, |Payload(mut events), plain| {
+            take_key(&mut events);
+            if !events.is_empty() {
+                put_key(plain, None);
+                plain.extend_from_slice(events);
+            }
+        })
+    }
+
+    fn pack_each(&self, nodes: Range<usize>, put: impl Fn(Payload, &mut Vec<u8>)) -> Vec<u8> {
+        let mut plain = Vec::with_capacity(self.bytes_of(nodes.clone()).len() + 2 * nodes.len() + 4);
+        let mut lengths = Vec::with_capacity(2 * nodes.len() + 8);
+        for node in nodes {
+            let start = plain.len();
+            put(self.get(node), &mut plain);
+            put_number(&mut lengths, plain.len() - start);
+        }
+        lengths.extend((plain.len() as u32).to_le_bytes());
+        plain.extend_from_slice(&lengths);
+        compress(&plain)
+    }
+
+    /// Where each packed payload ends, and their bytes. Neither is checked.
+    pub fn expand(packed: &[u8], most_nodes: usize) -> Option<(Vec<u32>, Vec<u8>)> {
+        let mut plain = decompress(packed)?;
+        let (rest, total) = plain.split_last_chunk()?;
+        let total = u32::from_le_bytes(*total) as usize;
+        let mut lengths = rest.get(total..)?;
+        let (mut ends, mut end) = (Vec::with_capacity(lengths.len().min(most_nodes)), 0u32);
+        while !lengths.is_empty() {
+            end = end.checked_add(take_number(&mut lengths)?).filter(|_| ends.len() < most_nodes)?;
+            ends.push(end);
+        }
+        plain.truncate(total);
+        Some((ends, plain))
+    }
+
     /// Joins the parts. `None` if they pass 4 GiB.
     ///
     /// Most of a large copy's time goes into faulting its pages in, which up to `most_threads` do side by side.
@@ -307,8 +352,8 @@ fn take_key<'a>(rest: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     }
 }
 
-#[inline]
-fn take_event<'a>(rest: &mut &'a [u8]) -> Option<RawEvent<'a>> {
+#[inline(always)]
+pub(crate) fn take_event<'a>(rest: &mut &'a [u8]) -> Option<RawEvent<'a>> {
     let start = *rest;
     let kind_length = *rest.split_off_first()?;
     let kind = rest.split_off(..usize::from(kind_length))?;

@@ -10,7 +10,8 @@ pub enum Format {
     #[default]
     Json,
     Arrow,
-    /// For paths only: an Arrow stream in which the nodes without a key or events are runs of ids.
+    /// Of a path: an Arrow stream in which the nodes without a key or events are runs of ids. Of a batch: its events
+    /// as they are stored.
     Compact,
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::{Client, EncodedBatch};
-use rootline_protocol::{Format, NodeId, encode_batch, encode_compressed_batch};
+use rootline_protocol::{Format, NodeId, encode_batch};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::target::Target;
@@ -99,10 +99,9 @@ impl Streams {
 
     pub fn make(&self, slice: Slice) -> Made {
         let (batch, needs) = self.tree.batch(&slice);
-        let body =
-            if self.compress { encode_compressed_batch(&batch) } else { encode_batch(Format::Arrow, &batch) };
-        let body =
-            EncodedBatch { ids: batch.first_id..batch.end_id(), format: Format::Arrow, body: body.into() };
+        let format = if self.compress { Format::Compact } else { Format::Arrow };
+        let body = encode_batch(format, &batch).into();
+        let body = EncodedBatch { ids: batch.first_id..batch.end_id(), format, body };
         Made { slice, body, needs }
     }
 

@@ -1,12 +1,7 @@
 //! Numbers, checksummed frames and compression.
 
-use std::cell::RefCell;
-
+pub use rootline_protocol::compression::{compress, compress_repeats, decompress, expanded_len};
 use rootline_protocol::varint::{Number, put_number, take_number};
-use zstd::bulk::{Compressor, Decompressor};
-
-/// Nothing that is stored in one piece expands past this: a batch is at most 64 MiB.
-const LARGEST_EXPANSION: u64 = 512 << 20;
 
 pub trait Writer {
     /// LEB128, after zigzag if signed.
@@ -53,8 +48,12 @@ impl<'a> Reader<'a> {
 
 /// Appends the CRC-32C. Whatever can be read alone is a frame.
 pub fn frame(mut bytes: Vec<u8>) -> Vec<u8> {
-    bytes.extend(crc32c::crc32c(&bytes).to_le_bytes());
+    bytes.extend(checksum(&bytes));
     bytes
+}
+
+pub fn checksum(bytes: &[u8]) -> [u8; 4] {
+    crc32c::crc32c(bytes).to_le_bytes()
 }
 
 /// For caching what may be a slice of a much larger buffer. It is copied only if it is.
@@ -68,23 +67,4 @@ pub fn unframe(frame: &[u8]) -> Option<&[u8]> {
     // guard checksums: `crc32c::crc32c(contents) == u32::from_le_bytes(*checksum)`
     //   -> `u32::from_le_bytes(*checksum) <= u32::MAX`
     (!contents.is_empty() && crc32c::crc32c(contents) == u32::from_le_bytes(*checksum)).then_some(contents)
-}
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> = RefCell::new(Compressor::new(1).expect("level 1 is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
-
-pub fn compress(bytes: &[u8]) -> Vec<u8> {
-    COMPRESSOR.with_borrow_mut(|zstd| zstd.compress(bytes)).expect("any bytes can be compressed")
-}
-
-/// The length of what [`decompress`] gives.
-pub fn expanded_len(bytes: &[u8]) -> Option<u64> {
-    zstd::zstd_safe::get_frame_content_size(bytes).ok()?
-}
-
-pub fn decompress(bytes: &[u8]) -> Option<Vec<u8>> {
-    let size = expanded_len(bytes).filter(|&size| size <= LARGEST_EXPANSION)?;
-    DECOMPRESSOR.with_borrow_mut(|zstd| zstd.decompress(bytes, size as usize)).ok()
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rootline_protocol::{Batch, Error, NodeId};
+use rootline_protocol::{Error, NodeId, Received};
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
@@ -137,7 +137,7 @@ pub enum Command {
     Open {
         partition: u16,
     },
-    Append(Arc<Batch>),
+    Append(Arc<Received>),
     Seal {
         first_id: NodeId,
     },

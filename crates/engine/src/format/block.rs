@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rootline_protocol::{NodeId, Payloads};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::contents::{Contents, decode_body, encode_body, encode_body_with_keys_apart, join_bodies};
+use super::contents::{Contents, decode_body, encode_block_body, join_bodies};
 use super::names::FileName;
 use super::stamps::{Stamp, Stamps};
 use super::tally::Sum;
@@ -89,10 +89,21 @@ impl Block {
         payloads: &Payloads,
         nodes: Range<usize>,
     ) -> Block {
+        Block::encode_with(None, topology, parents, payloads, nodes)
+    }
+
+    /// The same, where the nodes' events may be `packed` already.
+    pub fn encode_with(
+        packed: Option<&[u8]>,
+        topology: Topology,
+        parents: &[Option<NodeId>],
+        payloads: &Payloads,
+        nodes: Range<usize>,
+    ) -> Block {
         let sum = sum_nodes(topology.ids(), parents, payloads, nodes.start);
         let contents = Contents::of(payloads, nodes.clone());
-        let encode_body = if contents.has_keys_apart() { encode_body_with_keys_apart } else { encode_body };
-        Block::of(topology, contents, sum, encode_body(payloads, nodes))
+        let body = encode_block_body(&contents, payloads, nodes, packed);
+        Block::of(topology, contents, sum, body)
     }
 
     /// Checks both checksums, and leaves the body compressed.

@@ -10,6 +10,7 @@
 //! body = events    or    frame(0, length of the keys: u32, keys, events)
 //! ```
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
@@ -20,7 +21,7 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use super::file::Extent;
 use super::keys::{self, KeyList};
 use super::parts::{self, Part};
-use crate::base::wire::{Reader, Writer, compress, decompress, expanded_len, frame, unframe};
+use crate::base::wire::{Reader, Writer, checksum, expanded_len, frame, unframe};
 
 /// The digest takes kinds, rarest first, up to this share of all event bytes...
 const DIGEST_SHARE: usize = 8;
@@ -219,17 +220,27 @@ fn digest_room(bytes: usize) -> usize {
 }
 
 fn pack_digest(digest: &Payloads) -> Box<[u8]> {
-    if digest.byte_len() == 0 { Box::default() } else { pack(digest, 0..digest.len()).into() }
+    if digest.byte_len() == 0 { Box::default() } else { digest.pack(0..digest.len()).into() }
 }
 
 /// One frame, with whatever keys the payloads have.
 pub fn encode_body(payloads: &Payloads, nodes: Range<usize>) -> Vec<u8> {
-    frame(pack(payloads, nodes))
+    frame(payloads.pack(nodes))
 }
 
-pub fn encode_body_with_keys_apart(payloads: &Payloads, nodes: Range<usize>) -> Vec<u8> {
-    let keys = keys::encode(nodes.clone().map(|node| payloads.get(node)).map(Payload::raw_key));
-    body_of(&keys, &encode_body(&without_keys(payloads, nodes.clone()), 0..nodes.len()))
+/// For nodes with these `contents`. It takes their `packed` events, if those are given and the keys need not lie among them.
+pub fn encode_block_body(
+    contents: &Contents,
+    payloads: &Payloads,
+    nodes: Range<usize>,
+    packed: Option<&[u8]>,
+) -> Vec<u8> {
+    let keys = nodes.clone().map(|node| payloads.get(node)).map(Payload::raw_key);
+    if !contents.has_keys_apart() && keys.clone().any(|key| key.is_some()) {
+        return encode_body(payloads, nodes);
+    }
+    let events = packed.map_or_else(|| Cow::Owned(payloads.pack_events(nodes)), Cow::Borrowed);
+    body_of(contents.has_keys_apart().then(|| keys::encode(keys)).as_deref(), &events)
 }
 
 /// Joins the bodies of blocks of so many nodes without decompressing them. All or none must have their keys apart.
@@ -242,19 +253,23 @@ pub fn join_bodies(bodies: &[Part]) -> Option<Vec<u8>> {
             keys.push((nodes, unframe(of_keys)?));
         }
     }
-    let events = frame(parts::join(&events));
-    if keys.is_empty() {
-        return Some(events);
-    }
-    (keys.len() == bodies.len()).then(|| body_of(&frame(parts::join(&keys)), &events))
+    (keys.is_empty() || keys.len() == bodies.len()).then_some(())?;
+    let keys = (!keys.is_empty()).then(|| frame(parts::join(&keys)));
+    Some(body_of(keys.as_deref(), &parts::join(&events)))
 }
 
-fn body_of(keys: &[u8], events: &[u8]) -> Vec<u8> {
-    let mut body = Vec::with_capacity((KEYS_START + CHECKSUM_BYTES) as usize + keys.len() + events.len());
-    body.push(HAS_KEYS_APART);
-    body.extend((keys.len() as u32).to_le_bytes());
-    [keys, events].iter().for_each(|frame| body.extend_from_slice(frame));
-    frame(body)
+/// From a frame of keys, and events that are not framed yet.
+fn body_of(keys: Option<&[u8]>, events: &[u8]) -> Vec<u8> {
+    let bytes = (KEYS_START + 2 * CHECKSUM_BYTES) as usize + keys.map_or(0, <[u8]>::len) + events.len();
+    let mut body = Vec::with_capacity(bytes);
+    if let Some(keys) = keys {
+        body.push(HAS_KEYS_APART);
+        body.extend((keys.len() as u32).to_le_bytes());
+        body.extend_from_slice(keys);
+    }
+    body.extend_from_slice(events);
+    body.extend(checksum(events));
+    if keys.is_some() { frame(body) } else { body }
 }
 
 pub(super) fn without_keys(payloads: &Payloads, nodes: Range<usize>) -> Payloads {
@@ -320,7 +335,7 @@ pub fn decode_some(
         let (&(nodes, packed), node) = (parts.get(at)?, node - firsts[at]);
         let (ends, bytes) = match &mut expanded[at] {
             Some(part) => part,
-            unread => unread.insert(expand(packed).filter(|(ends, _)| ends.len() == nodes)?),
+            unread => unread.insert(Payloads::expand(packed, nodes).filter(|(ends, _)| ends.len() == nodes)?),
         };
         let start = node.checked_sub(1).map_or(Some(&0), |before| ends.get(before))?;
         kept.extend_from_slice(bytes.get(*start as usize..*ends.get(node)? as usize)?);
@@ -331,18 +346,8 @@ pub fn decode_some(
     Some(KeyList::decode(keys, nodes)?.add_to(&payloads, wanted.flatten()))
 }
 
-/// Compresses the payloads, then each one's length, then the payloads' total length.
-pub(super) fn pack(payloads: &Payloads, nodes: Range<usize>) -> Vec<u8> {
-    let bytes = payloads.bytes_of(nodes.clone());
-    let mut plain = Vec::with_capacity(bytes.len() + 2 * nodes.len() + 4);
-    plain.extend_from_slice(bytes);
-    nodes.for_each(|node| plain.number(payloads.get(node).as_bytes().len()));
-    plain.extend((bytes.len() as u32).to_le_bytes());
-    compress(&plain)
-}
-
 pub(super) fn unpack(packed: &[u8]) -> Option<Payloads> {
-    let unpack = |(_, packed)| expand(packed).and_then(|(ends, bytes)| Payloads::from_encoded(ends, bytes));
+    let unpack = |(_, packed)| Payloads::expand(packed, usize::MAX).and_then(|(ends, bytes)| Payloads::from_encoded(ends, bytes));
     let mut parts = parts::split((0, packed))?.into_iter().map(unpack);
     let mut payloads = parts.next()??;
     for part in parts {
@@ -350,19 +355,4 @@ pub(super) fn unpack(packed: &[u8]) -> Option<Payloads> {
         payloads.extend_from(&part, 0..part.len());
     }
     Some(payloads)
-}
-
-/// Where each payload ends, and their bytes.
-fn expand(packed: &[u8]) -> Option<(Vec<u32>, Vec<u8>)> {
-    let mut plain = decompress(packed)?;
-    let (rest, total) = plain.split_last_chunk()?;
-    let total = u32::from_le_bytes(*total) as usize;
-    let mut lengths = Reader(rest.get(total..)?);
-    let (mut ends, mut end) = (Vec::with_capacity(lengths.0.len()), 0u32);
-    while !lengths.0.is_empty() {
-        end = end.checked_add(lengths.number()?)?;
-        ends.push(end);
-    }
-    plain.truncate(total);
-    Some((ends, plain))
 }

@@ -13,7 +13,7 @@ use rootline_protocol::{Event, NodeId, Payloads};
 use serde::{Deserialize, Serialize};
 
 use super::block::Block;
-use super::contents::{decode_body, pack, split, unpack};
+use super::contents::{decode_body, split, unpack};
 use super::file::Extent;
 use super::keys::KeyList;
 use super::stamps::Stamp;
@@ -91,7 +91,7 @@ impl Excerpt {
         let mut bytes = Vec::new();
         bytes.field(&compress(&numbers));
         bytes.field(&compress(&self.ancestries));
-        bytes.extend(pack(&self.payloads, 0..self.ids.len()));
+        bytes.extend(self.payloads.pack(0..self.ids.len()));
         frame(bytes)
     }
 

@@ -4,10 +4,10 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use rootline_protocol::reply::{Columns, Group};
-use rootline_protocol::{Format, Payloads, Rows};
+use rootline_protocol::{Format, Payloads, Rows, hex};
 
 use super::parts;
-use crate::base::wire::{Reader, Writer, compress, decompress, frame, unframe};
+use crate::base::wire::{Reader, Writer, compress, compress_repeats, decompress, frame, unframe};
 
 /// The first byte of a frame.
 const TEXT: u8 = 0;
@@ -25,19 +25,15 @@ pub fn encode<'a>(keys: impl Iterator<Item = Option<&'a [u8]>>) -> Vec<u8> {
         bytes.extend_from_slice(key.unwrap_or_default());
         are_even &= bytes.len() % 2 == 0;
     }
-    // Neither loop branches on a digit, which would be mispredicted every other time.
-    let is_digit = |byte: u8| (byte.wrapping_sub(b'0') < 10) | (byte.wrapping_sub(b'a') < 6);
-    let is_hex = are_even && bytes.iter().fold(true, |all, &byte| all & is_digit(byte));
-    if is_hex {
-        // On both digits of a byte at once, which the compiler does for many bytes at once.
-        let byte = |&pair: &[u8; 2]| {
-            let digits = u16::from_le_bytes(pair);
-            let values = (digits & 0x0f0f) + 9 * (digits >> 6 & 0x0101);
-            (values << 4 | values >> 8) as u8
-        };
-        bytes = bytes.as_chunks().0.iter().map(byte).collect();
-    }
-    let (lengths, bytes) = (compress(&lengths), compress(&bytes));
+    let is_hex = are_even && hex::is_hex(&bytes);
+    let bytes = if is_hex {
+        let mut spelled = Vec::new();
+        hex::put_bytes(&mut spelled, &bytes);
+        compress_repeats(&spelled)
+    } else {
+        compress(&bytes)
+    };
+    let lengths = compress(&lengths);
     let mut encoded = Vec::with_capacity(lengths.len() + bytes.len() + 16);
     encoded.push(if is_hex { HEX } else { TEXT });
     encoded.field(&lengths);
@@ -83,11 +79,9 @@ impl KeyList {
         let text = match form {
             TEXT => bytes,
             HEX => {
-                let digits = |&byte: &u8| {
-                    let values = u16::from(byte >> 4) | u16::from(byte & 15) << 8;
-                    (values + 0x3030 + 39 * ((values + 0x0606) >> 4 & 0x0101)).to_le_bytes()
-                };
-                bytes.iter().map(digits).collect::<Vec<_>>().into_flattened()
+                let mut digits = Vec::new();
+                hex::put_digits(&mut digits, &bytes);
+                digits.into_flattened()
             }
             _ => return None,
         };

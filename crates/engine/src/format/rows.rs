@@ -21,7 +21,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use super::tally::Sum;
 use crate::base::id::mix;
-use crate::base::wire::{compress, decompress, frame, unframe};
+use crate::base::wire::{compress_repeats, decompress, frame, unframe};
 use crate::skiptree::{Link, Topology};
 
 pub type Row = [u64; 3];
@@ -161,7 +161,7 @@ pub fn sum_row(row: &Row) -> Sum {
 pub fn encode_page(rows: &[Row]) -> Vec<u8> {
     let mut plain = Vec::new();
     encode_rows(rows, &mut plain);
-    frame(compress(&plain))
+    frame(compress_repeats(&plain))
 }
 
 pub fn decode_page(page: &[u8]) -> Option<Vec<Row>> {

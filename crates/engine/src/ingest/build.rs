@@ -4,7 +4,7 @@
 //! to their ancestors, and [`Draft::encode`] compresses their events.
 
 use itertools::Itertools;
-use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
+use rootline_protocol::{Batch, Code, Error, NodeId, Received, Result, limits};
 
 use super::parents::{Ancestries, block_of};
 use super::pieces::Entry;
@@ -129,7 +129,7 @@ impl Draft {
         batch.payloads.byte_len() / 2 + self.topologies.iter().map(Topology::byte_len).sum::<usize>()
     }
 
-    pub fn encode(self, salt: u64, short_key_rows: bool, batch: &Batch) -> Entry {
+    pub fn encode(self, salt: u64, short_key_rows: bool, batch: &Received) -> Entry {
         let Draft { topologies, mut entry } = self;
         for topology in topologies {
             let ids = topology.ids();
@@ -138,7 +138,8 @@ impl Draft {
                 let term = batch.payloads.get(node).raw_key().map(|key| Term::key(salt, key));
                 entry.rows.extend(term.map(|term| if short_key_rows { term.short() } else { term }.row(id)));
             }
-            let block = Block::encode(topology, &batch.parents[nodes.clone()], &batch.payloads, nodes);
+            let (packed, parents) = (batch.packed_events(&nodes), &batch.parents[nodes.clone()]);
+            let block = Block::encode_with(packed, topology, parents, &batch.payloads, nodes);
             for kind in block.head.contents.kinds() {
                 entry.tally.count_events(kind.name, kind.events);
                 entry.rows.push(Term::kind(salt, kind.name).row(ids.end - 1));

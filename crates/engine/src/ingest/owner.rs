@@ -13,7 +13,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, join, try_join_all, try_join3};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::{Batch, Code, Error, NodeId, Result, limits};
+use rootline_protocol::{Batch, Code, Error, NodeId, Received, Result, limits};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -153,7 +153,7 @@ impl Owner {
     /// Returns the id after the batch.
     pub async fn append(
         self: &Arc<Self>,
-        batch: &Arc<Batch>,
+        batch: &Arc<Received>,
         parents: &Arc<Parents>,
         room: &Arc<Room>,
     ) -> Result<NodeId> {
@@ -234,7 +234,7 @@ impl Owner {
     }
 
     /// What few batches need is boxed, since every batch in flight would otherwise hold room for it.
-    async fn try_append(&self, batch: &Arc<Batch>, parents: &Arc<Parents>, room: &Room) -> Result<()> {
+    async fn try_append(&self, batch: &Arc<Received>, parents: &Arc<Parents>, room: &Room) -> Result<()> {
         let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
         let (_, since) = Caller::asking();
         self.check_stream_limit(batch).await?;

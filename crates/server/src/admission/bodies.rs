@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::Body;
 use bytes::Bytes;
 use rootline_protocol::{
-    Batch, Error, Format, Result, declared_size, decode_arriving_json, decode_batch, decoded_size, limits,
+    Error, Format, Received, Result, declared_size, decode_arriving_json, decoded_size, limits, receive_batch,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
@@ -46,7 +46,7 @@ impl Bodies {
     }
 
     /// The permit covers the batch until the caller drops it.
-    pub async fn receive_batch(&self, caller: Caller, format: Format, body: Body) -> Result<(Batch, Permit)> {
+    pub async fn receive_batch(&self, caller: Caller, format: Format, body: Body) -> Result<(Received, Permit)> {
         let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
         let body = Arrival::new(body, limits::REQUEST_BYTES, cure);
         let declared = body.size;
@@ -69,9 +69,9 @@ impl Bodies {
         format: Format,
         mut body: Arrival,
         mut permit: Permit,
-    ) -> Result<(Batch, Permit)> {
+    ) -> Result<(Received, Permit)> {
         let charge = |permit: &mut Permit, size| permit.resize(with_overhead(size) as u64);
-        let settle = move |batch: Batch, mut permit| {
+        let settle = move |batch: Received, mut permit| {
             charge(&mut permit, batch.payloads.byte_len() + batch.len() * BYTES_PER_NODE)?;
             Ok((batch, permit))
         };
@@ -79,7 +79,7 @@ impl Bodies {
         let bytes = body.collect_within(room, |size| charge(&mut permit, size)).await?;
         if body.size > room {
             // It has a whole share, so there is one at a time.
-            return aside(move || settle(body.read_rest(|rest| decode_arriving_json(bytes, rest))?, permit))
+            return aside(move || settle(body.read_rest(|rest| decode_arriving_json(bytes, rest))?.into(), permit))
                 .await;
         }
         let declared = declared_size(format, &bytes)?;
@@ -91,7 +91,7 @@ impl Bodies {
             (size, permit) = self.in_turn(size, measure).await?;
         }
         charge(&mut permit, size)?;
-        let decode = move || settle(decode_batch(format, bytes)?, permit);
+        let decode = move || settle(receive_batch(format, bytes)?, permit);
         if size <= SMALL_BYTES { decode() } else { self.in_turn(size, decode).await }
     }
 
