@@ -4,12 +4,12 @@ use std::ops::Range;
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::HeaderName;
+use axum::http::{HeaderName, Method, Request};
 use axum::http::header::CONTENT_ENCODING;
 use axum::response::IntoResponse;
 use rootline_protocol::identity::{Incarnation, Receipt};
 use rootline_protocol::json::{AppendBody, Id, StreamOpened, StreamSealed};
-use rootline_protocol::{Code, Format, NodeId, headers, query_string};
+use rootline_protocol::{Code, Format, NodeId, headers, query_string, validate_tree_name};
 
 use super::call::Call;
 use super::openapi::{ArrowStream, TreeName};
@@ -17,6 +17,16 @@ use super::refusal::Reply;
 use super::trees::Done;
 use crate::admission::Caller;
 use crate::tokens::Right;
+
+pub const ROUTE: &str = "/v1/trees/{tree}/nodes";
+
+/// Where the tree's name lies in the path, if this is an append with no escapes.
+pub fn tree_in<B>(request: &Request<B>) -> Option<Range<usize>> {
+    let before = "/v1/trees/";
+    let name = request.uri().path().strip_prefix(before)?.strip_suffix("/nodes")?;
+    (request.method() == Method::POST && validate_tree_name(name).is_ok())
+        .then(|| before.len()..before.len() + name.len())
+}
 
 /// Opens a stream: one writer's range of node ids
 #[utoipa::path(
@@ -65,7 +75,7 @@ pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
     ))
 )]
 pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
-    let (node, tree) = (call.node(Right::Append)?, call.tree()?);
+    let (node, tree) = (call.node(Right::Append)?.clone(), call.tree()?.to_owned());
     let wait = query_string::parse_parent_wait(call.query())?;
     if call
         .headers
@@ -76,19 +86,17 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
         let message = "Content-Encoding is not supported; to compress, send Arrow with LZ4 or ZSTD buffers";
         return Err(Code::BadRequest.error(message).into());
     }
-    let format = Format::from_content_type(&call.headers);
-    let (batch, _permit) = call
-        .app
-        .bodies
-        .receive_batch(call.caller(), format, body)
-        .await
-        .inspect_err(|error| node.note_refusal(error))?;
+    let (format, caller, since) = (Format::from_content_type(&call.headers), call.caller(), call.since);
+    let received = call.app.bodies.receive_batch(caller, format, body).await;
+    // Its headers lie in the connection's buffer, and hyper would take a second one.
+    drop(call);
+    let (batch, _permit) = received.inspect_err(|error| node.note_refusal(error))?;
     let ids = batch.first_id..batch.end_id();
     if let Some(wait) = wait {
-        call.command(node.await_parents(tree, &batch, wait)).await?;
+        caller.asks(since, node.await_parents(&tree, &batch, wait)).await?;
     }
-    let saved = call.command(node.append(tree, batch)).await?;
-    Ok(([(headers::ROUTE, saved.owner), receipt(tree, saved.tree, ids)], Json(Done {})))
+    let saved = caller.asks(since, node.append(&tree, batch)).await?;
+    Ok(([(headers::ROUTE, saved.owner), receipt(&tree, saved.tree, ids)], Json(Done {})))
 }
 
 /// Ends a stream for good, and says how much of it is saved

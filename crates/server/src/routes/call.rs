@@ -1,5 +1,6 @@
 //! What every handler starts from. The engine can be reached only by naming the right that the call needs.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, RawPathParams};
@@ -16,41 +17,46 @@ use super::{Refusal, origin};
 use crate::admission::{Caller, Permit, caller};
 use crate::server::App;
 use crate::tokens::{Right, Trees, bearer};
-use crate::transport::connections::{ClientAddress, Place};
-use crate::transport::parking::Watch;
+use crate::transport::connections::Client;
 
 pub struct Call {
     pub app: Arc<App>,
     pub headers: HeaderMap,
     version: Version,
     uri: Uri,
-    /// `None` if a part of the path is not UTF-8.
-    path: Option<RawPathParams>,
-    client: Option<ClientAddress>,
-    place: Place,
-    pub watch: Watch,
+    path: Path,
+    pub client: Client,
     pub since: Instant,
+}
+
+enum Path {
+    /// `None` if a part is not UTF-8.
+    Matched(Option<RawPathParams>),
+    /// Where the tree's name lies in a path that has no other parameter and no escapes.
+    Tree(Range<usize>),
 }
 
 impl FromRequestParts<Arc<App>> for Call {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, app: &Arc<App>) -> Result<Self, Refusal> {
-        Ok(Call {
-            path: RawPathParams::from_request_parts(parts, app).await.ok(),
-            app: app.clone(),
-            headers: std::mem::take(&mut parts.headers),
-            version: parts.version,
-            uri: parts.uri.clone(),
-            client: parts.extensions.get().copied(),
-            place: parts.extensions.remove().unwrap_or_default(),
-            watch: parts.extensions.remove().unwrap_or_default(),
-            since: Instant::now(),
-        })
+        let path = Path::Matched(RawPathParams::from_request_parts(parts, app).await.ok());
+        let client = parts.extensions.remove().expect("each request is given its client");
+        Ok(Call::new(app, parts, path, client))
     }
 }
 
 impl Call {
+    fn new(app: &Arc<App>, parts: &mut Parts, path: Path, client: Client) -> Self {
+        let (headers, uri) = (std::mem::take(&mut parts.headers), parts.uri.clone());
+        Call { app: app.clone(), headers, version: parts.version, uri, path, client, since: Instant::now() }
+    }
+
+    /// For a request that has not passed the router.
+    pub fn on_tree(app: &Arc<App>, mut parts: Parts, name: Range<usize>, client: Client) -> Self {
+        Call::new(app, &mut parts, Path::Tree(name), client)
+    }
+
     /// Checks the right on the URL's tree, if it names one, and says on which trees the caller has it.
     pub fn require(&self, right: Right) -> Result<Trees> {
         if right != Right::Read {
@@ -81,7 +87,7 @@ impl Call {
         let token = self.app.tokens.read().name(self.headers.get(AUTHORIZATION)).map(String::from);
         let caller = self.headers.get(headers::CALLER).and_then(|name| name.to_str().ok());
         let (tree, client) =
-            (self.tree()?, self.client.map(|ClientAddress(address)| tracing::field::display(address)));
+            (self.tree()?, tracing::field::display(self.client.address));
         tracing::info!(target: "audit", action, tree, token, client, caller, "requested");
         let result = change.await;
         match &result {
@@ -95,13 +101,13 @@ impl Call {
 
     /// Counts the request among those that keep a connection busy.
     pub fn take_place(&self, caller: Caller) -> Result<()> {
-        self.place.take(&self.app.requests, caller)
+        self.client.place.take(&self.app.requests, caller)
     }
 
     /// Its origin is its token and its address. Its name is its token and the name that it gives, or else its origin.
     pub fn caller(&self) -> Caller {
         let (token, name) = (self.headers.get(AUTHORIZATION), self.headers.get(headers::CALLER));
-        let (token, address) = (token.and_then(bearer), self.client.map(|ClientAddress(address)| address));
+        let (token, address) = (token.and_then(bearer), Some(self.client.address));
         // A node without tokens takes any, so there they are only names.
         let proven = token.filter(|_| !self.app.tokens.read().is_open());
         caller((proven, address), (token, name, address.filter(|_| name.is_none())))
@@ -173,7 +179,10 @@ impl Call {
     }
 
     pub fn path_part(&self, name: &str) -> Result<&str> {
-        let found = self.path.iter().flatten().find(|&(key, _)| key == name);
-        found.map(|(_, value)| value).ok_or_else(|| Code::BadRequest.error("the URL's path is not UTF-8"))
+        let found = match &self.path {
+            Path::Matched(parts) => parts.iter().flatten().find_map(|(key, value)| (key == name).then_some(value)),
+            Path::Tree(place) => (name == "tree").then(|| &self.uri.path()[place.clone()]),
+        };
+        found.ok_or_else(|| Code::BadRequest.error("the URL's path is not UTF-8"))
     }
 }

@@ -138,7 +138,7 @@ pub async fn answer_peer(call: Call, body: Body) -> Reply<Response> {
     node.admit(address).await?;
     let (caller, since) = forwarded::sender(&sender);
     call.take_place(caller)?;
-    call.watch.note_relay();
+    call.client.watch.note_relay();
     let (query, permit) =
         call.parse(call.app.queries.admit(caller, 1)?, call.query(), PathQuery::parse).await?;
     let (reply, permit) = permit.run(node.rest_of_path(tree, leaf, &held, query, format)).await?;

@@ -20,20 +20,27 @@ mod trees;
 mod unread;
 mod web;
 
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 
+use axum::body::Body;
 use axum::http::HeaderValue;
 use axum::http::header::CACHE_CONTROL;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Router, middleware};
+use futures::{FutureExt, TryFutureExt};
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
 use rootline_protocol::Role;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use crate::server::App;
-use crate::telemetry::requests::{Requests, observe};
+use crate::telemetry::requests::{Record, Requests, observe};
+use crate::transport::connections;
 use crate::transport::peers::PEER_ROUTE;
+use call::Call;
 pub use homes::Relay;
 pub use proofs::Prover;
 pub use refusal::Refusal;
@@ -80,12 +87,28 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
 }
 
 /// A cache may keep a GET's 200 or 404 unless told not to, and would then hide acknowledged appends.
-async fn forbid_caching(mut response: Response) -> Response {
+fn forbid_caching(mut response: Response) -> Response {
     response.headers_mut().entry(CACHE_CONTROL).or_insert(HeaderValue::from_static("no-store"));
     response
 }
 
-pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {
+/// A plainly spelled append goes straight to its handler. Axum's layers would be an eighth of all that it costs.
+pub fn router(app: Arc<App>, requests: Arc<Requests>) -> connections::Router {
+    let layers = TowerToHyperService::new(layers(app.clone(), requests.clone()));
+    Arc::new(move |mut request, client| {
+        let Some(tree) = appends::tree_in(&request).filter(|_| app.role != Role::Compact) else {
+            request.extensions_mut().insert(client);
+            return layers.call(request).unwrap_or_else(|never| match never {}).boxed();
+        };
+        let record = Record::begin(requests.clone(), &request, appends::ROUTE.into(), Some(client.address));
+        let (head, body) = request.into_parts();
+        let reply = appends::append(Call::on_tree(&app, head, tree, client), Body::new(body));
+        let reply = reply.map(|reply| forbid_caching(reply.into_response()));
+        AssertUnwindSafe(reply).catch_unwind().map(|outcome| record.follow(outcome)).boxed()
+    })
+}
+
+fn layers(app: Arc<App>, requests: Arc<Requests>) -> Router {
     let mut router = Router::from(api(app.role))
         .route_layer(middleware::from_fn(unread::refuse))
         .route(PEER_ROUTE, post(node::answer_peer));
@@ -98,7 +121,7 @@ pub fn router(app: Arc<App>, requests: Arc<Requests>) -> Router {
         .fallback(refusal::unknown_route)
         .method_not_allowed_fallback(refusal::wrong_method)
         .layer(middleware::from_fn_with_state(repeats::Questions::default(), repeats::refuse))
-        .layer(middleware::map_response(forbid_caching))
+        .layer(middleware::map_response(async |response| forbid_caching(response)))
         .layer(middleware::from_fn_with_state(requests, observe))
         .with_state(app)
 }

@@ -1,6 +1,7 @@
 //! Follows each request to its reply's last byte: gives it an id, counts it, and logs it if it failed
 //! or was slow.
 
+use std::borrow::Cow;
 use std::net::IpAddr;
 use std::panic::AssertUnwindSafe;
 use std::pin::Pin;
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{MatchedPath, Request, State};
-use axum::http::{HeaderName, HeaderValue, Method, Uri};
+use axum::http::{HeaderName, HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -28,7 +29,7 @@ use tracing::Instrument;
 use super::logs::Throttle;
 use crate::routes::Refusal;
 use crate::transport::body_error;
-use crate::transport::connections::ClientAddress;
+use crate::transport::connections::Client;
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("rootline-request-id");
 const SLOW: Duration = Duration::from_secs(5);
@@ -39,7 +40,7 @@ const CLIENT_GONE: u16 = 499;
 #[derive(Clone, Debug, PartialEq, Eq, Hash, EncodeLabelSet)]
 struct Labels {
     method: &'static str,
-    route: String,
+    route: Cow<'static, str>,
     status: u16,
 }
 
@@ -76,39 +77,55 @@ impl Requests {
 }
 
 pub async fn observe(State(requests): State<Arc<Requests>>, request: Request, next: Next) -> Response {
-    let mut record = Record {
-        requests,
-        id: format!("{:016x}", rand::random::<u64>()),
-        started: Instant::now(),
-        method: request.method().clone(),
-        uri: request.uri().clone(),
-        route: request.extensions().get().cloned(),
-        client: request.extensions().get().map(|&ClientAddress(address)| address),
-        status: CLIENT_GONE,
-        error: None,
-    };
+    let route = request.extensions().get::<MatchedPath>().map_or("other", MatchedPath::as_str).to_owned();
+    let client = request.extensions().get::<Client>().map(|client| client.address);
+    let record = Record::begin(requests, &request, route.into(), client);
     let span = tracing::info_span!("request", request_id = record.id);
-    let mut response = match AssertUnwindSafe(next.run(request)).catch_unwind().instrument(span).await {
-        Ok(response) => response,
-        Err(_) => Refusal(Error::unavailable("the request met a bug; the node's log has it")).into_response(),
-    };
-    response.headers_mut().insert(REQUEST_ID, HeaderValue::from_str(&record.id).expect("hex digits"));
-    record.status = response.status().as_u16();
-    record.error = response.extensions_mut().remove();
-    response.map(|body| Body::new(Observed { body, record, ended: false }))
+    record.follow(AssertUnwindSafe(next.run(request)).catch_unwind().instrument(span).await)
 }
 
 /// Reported on drop, however the request ends.
-struct Record {
+pub struct Record {
     requests: Arc<Requests>,
     id: String,
     started: Instant,
     method: Method,
-    uri: Uri,
-    route: Option<MatchedPath>,
+    path: String,
+    route: Cow<'static, str>,
     client: Option<IpAddr>,
     status: u16,
     error: Option<Error>,
+}
+
+impl Record {
+    pub fn begin<B>(
+        requests: Arc<Requests>,
+        request: &Request<B>,
+        route: Cow<'static, str>,
+        client: Option<IpAddr>,
+    ) -> Self {
+        Record {
+            requests,
+            id: format!("{:016x}", rand::random::<u64>()),
+            started: Instant::now(),
+            method: request.method().clone(),
+            path: request.uri().path().to_owned(),
+            route,
+            client,
+            status: CLIENT_GONE,
+            error: None,
+        }
+    }
+
+    /// Takes what the handler has given, or its panic.
+    pub fn follow(mut self, outcome: std::thread::Result<Response>) -> Response {
+        let bug = |_| Refusal(Error::unavailable("the request met a bug; the node's log has it")).into_response();
+        let mut response = outcome.unwrap_or_else(bug);
+        response.headers_mut().insert(REQUEST_ID, HeaderValue::from_str(&self.id).expect("hex digits"));
+        self.status = response.status().as_u16();
+        self.error = response.extensions_mut().remove();
+        response.map(|body| Body::new(Observed { body, record: self, ended: false }))
+    }
 }
 
 impl Drop for Record {
@@ -116,7 +133,7 @@ impl Drop for Record {
         let (requests, elapsed) = (&self.requests, self.started.elapsed());
         // Labels come from fixed sets, whatever a client sends.
         let method = ["GET", "POST", "PUT", "DELETE"].into_iter().find(|known| self.method == *known);
-        let route = self.route.as_ref().map_or("other", MatchedPath::as_str).to_owned();
+        let route = std::mem::take(&mut self.route);
         let labels = Labels { method: method.unwrap_or("other"), route, status: self.status };
         requests.counts.get_or_create(&labels).inc();
         requests.durations.get_or_create(&labels).observe(elapsed.as_secs_f64());
@@ -129,7 +146,7 @@ impl Drop for Record {
                 tracing::$level!(
                     request_id = self.id,
                     method = self.method.as_str(),
-                    path = self.uri.path(),
+                    path = self.path,
                     status = self.status,
                     ms = elapsed.as_millis() as u64,
                     client = self.client.map(tracing::field::display),

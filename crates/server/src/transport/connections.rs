@@ -12,15 +12,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use axum::Router;
-use futures::{FutureExt, TryFutureExt};
+use axum::response::Response;
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use http_body_util::BodyExt;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::service_fn;
 use hyper::{Request, Version};
 use hyper_util::rt::TokioIo;
-use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -53,9 +53,16 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
 const BIND_RETRIES: u32 = 40;
 const BIND_PAUSE: Duration = Duration::from_millis(50);
 
-/// Where a request came from.
-#[derive(Clone, Copy)]
-pub struct ClientAddress(pub IpAddr);
+/// The connection that a request came on.
+#[derive(Clone)]
+pub struct Client {
+    pub address: IpAddr,
+    pub place: Place,
+    pub watch: Watch,
+}
+
+/// Answers requests.
+pub type Router = Arc<dyn Fn(Request<Upload>, Client) -> BoxFuture<'static, Response> + Send + Sync>;
 
 /// A request's place among those that keep a connection busy. It is given back once the reply has left.
 #[derive(Clone, Default)]
@@ -254,18 +261,16 @@ impl Connections {
         router: Router,
         activity: &Activity,
     ) -> anyhow::Result<Option<(Socket<S>, Pause)>> {
-        let (router, watch) = (TowerToHyperService::new(router), &activity.watch);
+        let watch = &activity.watch;
         let (leftover, place, is_used, is_last): &(Leftover, Place, AtomicBool, AtomicBool) =
             &Default::default();
-        let service = service_fn(|mut request| {
+        let service = service_fn(|request| {
             activity.last_use.store(self.now(), Relaxed);
             is_used.store(true, Relaxed);
             is_last.store(is_its_last(&request), Relaxed);
-            request.extensions_mut().insert(ClientAddress(client));
-            request.extensions_mut().insert(place.clone());
-            request.extensions_mut().insert(watch.clone());
+            let client = Client { address: client, place: place.clone(), watch: watch.clone() };
             let replying = watch.note_request();
-            router.call(Upload::wrap(request, self.limits.patience, leftover)).map_ok(|mut reply| {
+            let reply = router(Upload::wrap(request, self.limits.patience, leftover), client).map(|mut reply| {
                 if leftover.is_chunked() && !reply.status().is_success() {
                     reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
                     is_last.store(true, Relaxed);
@@ -276,7 +281,8 @@ impl Connections {
                         error
                     })
                 })
-            })
+            });
+            reply.never_error()
         });
         let mut builder = http1::Builder::new();
         builder.timer(watch.clone()).header_read_timeout(IDLE_TIMEOUT);
@@ -339,6 +345,7 @@ async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 
 #[cfg(test)]
 mod tests {
+    use axum::response::IntoResponse;
     use tokio::io::AsyncReadExt;
 
     use super::*;
@@ -350,7 +357,8 @@ mod tests {
             (all.keep(0, CancellationToken::new()), tokio::io::duplex(4096));
         client.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
         activity.close.cancel();
-        all.serve_or_park(socket, [127, 0, 0, 1].into(), Router::new(), &activity).await.unwrap();
+        let router: Router = Arc::new(|_, _| async { hyper::StatusCode::NOT_FOUND.into_response() }.boxed());
+        all.serve_or_park(socket, [127, 0, 0, 1].into(), router, &activity).await.unwrap();
         let mut reply = String::new();
         client.read_to_string(&mut reply).await.unwrap();
         assert!(reply.starts_with("HTTP/1.1 404"), "{reply:?}");
