@@ -15,7 +15,8 @@ use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
 use rootline_protocol::{
-    Received, SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, copies_tree, validate_tree_name,
+    Received, SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, copies_tree,
+    validate_tree_name,
 };
 use tokio::time::sleep;
 

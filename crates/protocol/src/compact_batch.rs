@@ -118,7 +118,8 @@ pub(crate) fn declared_bytes(body: &[u8]) -> Result<usize> {
 
 /// The nodes pass through the same checks as those of any other format.
 pub(crate) fn read(body: &[u8]) -> Result<Received> {
-    let (mut reader, mut nodes, mut sections) = (Reader::new(body)?, Collector::new(Side::Append), Vec::new());
+    let (mut reader, mut nodes, mut sections) =
+        (Reader::new(body)?, Collector::new(Side::Append), Vec::new());
     nodes.reserve(reader.nodes, reader.bytes);
     while nodes.nodes() < reader.nodes {
         let start = nodes.nodes();
@@ -143,7 +144,8 @@ impl<'a> Reader<'a> {
     fn new(body: &'a [u8]) -> Result<Self> {
         let rest = body.strip_prefix(&MAGIC).ok_or_else(|| malformed("it does not begin with RLB1"))?;
         let mut reader = Reader { rest, first_id: 0, nodes: 0, bytes: 0 };
-        (reader.first_id, reader.nodes, reader.bytes) = (reader.number()?, reader.number()?, reader.number()?);
+        (reader.first_id, reader.nodes, reader.bytes) =
+            (reader.number()?, reader.number()?, reader.number()?);
         rules::check_ids(reader.first_id, reader.nodes)?;
         rules::check_batch_bytes(reader.bytes)?;
         Ok(reader)
@@ -153,7 +155,10 @@ impl<'a> Reader<'a> {
     fn section(&mut self, nodes: &mut Collector) -> Result<Option<&'a [u8]>> {
         let (count, length): (usize, _) = (self.number()?, self.number()?);
         let packed = self.take(length)?;
-        let room = self.bytes.checked_sub(nodes.byte_len()).filter(|_| (1..=self.nodes - nodes.nodes()).contains(&count));
+        let room = self
+            .bytes
+            .checked_sub(nodes.byte_len())
+            .filter(|_| (1..=self.nodes - nodes.nodes()).contains(&count));
         let room = room.map(|bytes| (bytes + LENGTH_BYTES * (count + 1)) as u64);
         if !is_plain_frame(packed) {
             return Err(malformed("a section's events are not one ZSTD frame that says its size"));

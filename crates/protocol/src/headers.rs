@@ -129,7 +129,8 @@ impl Format {
     /// A body is JSON unless it says otherwise.
     pub fn from_content_type(headers: &HeaderMap) -> Format {
         let value = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-        let is_named = |format: &Format| names(value, format.media_type()) || names(value, format.media_type_of_batch());
+        let is_named =
+            |format: &Format| names(value, format.media_type()) || names(value, format.media_type_of_batch());
         [Format::Arrow, Format::Compact].into_iter().find(is_named).unwrap_or_default()
     }
 

@@ -237,7 +237,8 @@ impl Transport {
         if request.body.is_empty() {
             sent.headers_mut().insert(http::header::TE, HeaderValue::from_static("trailers"));
         } else {
-            sent.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(request.format.media_type_of_batch()));
+            sent.headers_mut()
+                .insert(CONTENT_TYPE, HeaderValue::from_static(request.format.media_type_of_batch()));
         }
 
         let upload = Duration::from_secs(request.body.len() as u64 / SLOW_UPLOAD_BYTES_PER_S);

@@ -347,7 +347,9 @@ pub fn decode_some(
 }
 
 pub(super) fn unpack(packed: &[u8]) -> Option<Payloads> {
-    let unpack = |(_, packed)| Payloads::expand(packed, usize::MAX).and_then(|(ends, bytes)| Payloads::from_encoded(ends, bytes));
+    let unpack = |(_, packed)| {
+        Payloads::expand(packed, usize::MAX).and_then(|(ends, bytes)| Payloads::from_encoded(ends, bytes))
+    };
     let mut parts = parts::split((0, packed))?.into_iter().map(unpack);
     let mut payloads = parts.next()??;
     for part in parts {

@@ -115,8 +115,13 @@ impl Ingest {
         }
     }
 
-    /// Runs a command here, taking the partition over first if need be.
+    /// For a command that another node has forwarded.
     pub async fn execute(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<NodeId> {
+        in_time(self.run_here(tree, command)).await
+    }
+
+    /// Takes the partition over first if need be.
+    async fn run_here(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<NodeId> {
         let partition = partition_of(&tree, &command)?;
         if !self.keeps(&tree, partition) {
             // guard doubts-of-owners: drop
@@ -124,28 +129,18 @@ impl Ingest {
             return Err(Error::unavailable(format!("partition {partition} is moving to another node")));
         }
         self.membership.note_work(tree.key(partition), route::work(&command));
-        let run = async {
-            match command {
-                Command::Open { .. } => self.open_here(tree, partition).boxed().await,
-                Command::Append(batch) => {
-                    let owner = self.owner(tree, partition).await?;
-                    owner.prove(owner.append(&batch, &self.parents, &self.room).await).await
-                }
-                Command::Seal { first_id } => {
-                    let owner = self.owner(tree, partition).await?;
-                    owner.prove(owner.seal(first_id, &self.parents).boxed().await).await
-                }
-                Command::AwaitTurn { first_id } => {
-                    let owner = self.owner(tree, partition).await?;
-                    owner.prove(owner.await_turn(first_id).boxed().await).await
-                }
-                Command::AwaitSaved { ids, wait } => {
-                    let owner = self.owner(tree, partition).await?;
-                    owner.prove(owner.await_saved(ids, wait).boxed().await).await
-                }
-            }
+        if let Command::Open { .. } = command {
+            return self.open_here(tree, partition).boxed().await;
+        }
+        let owner = self.owner(tree, partition).await?;
+        let outcome = match command {
+            Command::Append(batch) => owner.append(&batch, &self.parents, &self.room).await,
+            Command::Seal { first_id } => owner.seal(first_id, &self.parents).boxed().await,
+            Command::AwaitTurn { first_id } => owner.await_turn(first_id).boxed().await,
+            Command::AwaitSaved { ids, wait } => owner.await_saved(ids, wait).boxed().await,
+            Command::Open { .. } => unreachable!("it needs no owner yet"),
         };
-        in_time(run).await
+        owner.prove(outcome).await
     }
 
     /// The stream may be in another of this node's partitions, if the caller of a slow opening has left it there.
@@ -206,7 +201,7 @@ impl Ingest {
             ingest.owners.lock().insert(key, owner.clone());
             Ok(owner)
         };
-        Ok(self.takeovers.run(&self.storage.runtime, key, &Trace::default(), take_over).await?)
+        Ok(self.takeovers.run(&self.storage.runtime, key, &Trace::default(), take_over).boxed().await?)
     }
 
     fn working_owner(&self, key: PartitionKey) -> Option<Arc<Owner>> {
@@ -220,8 +215,11 @@ impl Ingest {
 }
 
 fn in_time<T>(command: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
-    timeout(COMMAND_DEADLINE, command)
-        .map(|outcome| outcome.map_err(|_| Error::unavailable("the append is taking too long"))?)
+    timeout(COMMAND_DEADLINE, command).map(|outcome| outcome.map_err(|_| too_slow())?)
+}
+
+fn too_slow() -> Error {
+    Error::unavailable("the append is taking too long")
 }
 
 fn partition_of(tree: &Tree, command: &Command) -> Result<u16> {

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, Role};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, timeout, timeout_at};
 
-use super::{COMMAND_DEADLINE, Ingest, Routed, build, in_time, partition_of};
+use super::{COMMAND_DEADLINE, Ingest, Routed, build, in_time, partition_of, too_slow};
 use crate::base::{Backoff, Caller, may_be_refused};
 use crate::catalog::Tree;
 use crate::cluster::{Command, LARGE_FORWARD_BYTES, Reply, Request, Roster};
@@ -25,17 +25,17 @@ const COMMAND_WORK: usize = 32 << 10;
 impl Ingest {
     pub async fn route(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<Routed<NodeId>> {
         if !tree.is_closed() {
-            match in_time(self.follow_owner(tree.clone(), command.clone())).await {
+            match self.follow_owner(&tree, &command).await {
                 // The owner has heard of it first.
-                Err(error) if error.code == Code::Closed => tree.clone().confirm().await?,
+                Err(error) if error.code == Code::Closed => Box::pin(tree.clone().confirm()).await?,
                 outcome => return outcome,
             }
         }
         in_time(self.answer_if_saved(&tree, &command)).await
     }
 
-    async fn follow_owner(self: &Arc<Self>, tree: Arc<Tree>, command: Command) -> Result<Routed<NodeId>> {
-        let (partition, began, mut retries) = (partition_of(&tree, &command)?, Instant::now(), RETRIES);
+    async fn follow_owner(self: &Arc<Self>, tree: &Arc<Tree>, command: &Command) -> Result<Routed<NodeId>> {
+        let (partition, began, mut retries) = (partition_of(tree, command)?, Instant::now(), RETRIES);
         loop {
             self.membership.note_client();
             let roster = self.membership.roster();
@@ -43,8 +43,8 @@ impl Ingest {
                 None => Err(Error::unavailable("no ingest node is running")),
                 Some(owner) => tokio::select! {
                     biased;
-                    result = self.run_at(owner, &tree, &command) => result,
-                    moved = self.until_moved(&tree, partition, owner, roster.clone()) => Err(moved),
+                    result = self.run_at(owner, tree, command) => result,
+                    error = self.until_moved_or_late(tree, partition, owner, roster.clone(), began) => Err(error),
                 },
             };
             // The client of a node that is cut off does better to try another.
@@ -72,7 +72,7 @@ impl Ingest {
         command: &Command,
     ) -> Result<Routed<NodeId>> {
         let (value, incarnation) = if self.membership.is_me(Some(owner)) {
-            (self.execute(tree.clone(), command.clone()).await?, tree.id)
+            (self.run_here(tree.clone(), command.clone()).await?, tree.id)
         } else {
             Box::pin(again_if_refused_late(|| self.forward(tree, owner, command))).await?
         };
@@ -111,21 +111,24 @@ impl Ingest {
         }
     }
 
-    async fn until_moved(
+    async fn until_moved_or_late(
         &self,
         tree: &Tree,
         partition: u16,
         owner: &Member,
         mut roster: Arc<Roster>,
+        began: Instant,
     ) -> Error {
-        loop {
-            let _either_way = timeout(REROUTE_INTERVAL, self.membership.changed_from(&roster)).await;
+        while began.elapsed() < COMMAND_DEADLINE {
+            let again = (began + COMMAND_DEADLINE).min(Instant::now() + REROUTE_INTERVAL);
+            let _either_way = timeout_at(again, self.membership.changed_from(&roster)).await;
             self.membership.note_client();
             roster = self.membership.roster();
             if tree.keeper(&roster, Role::Ingest, partition) != Some(owner) {
                 return Error::unavailable(format!("the partition has left {}", owner.url));
             }
         }
+        too_slow()
     }
 }
 

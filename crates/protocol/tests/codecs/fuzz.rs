@@ -59,7 +59,7 @@ fn append(format: Format, body: Bytes) -> Result<()> {
 
 #[test]
 fn our_appends() {
-    for format in FORMATS {
+    for format in FORMATS.into_iter().chain([Format::Compact]) {
         fuzz(&encode_batch(format, &batch(1, 6)), |body| append(format, body));
     }
 }

@@ -4,6 +4,7 @@ mod across;
 mod arrow_expansion;
 mod arrow_input;
 mod compact;
+mod compact_batches;
 mod fuzz;
 mod http_parts;
 mod json_input;

@@ -46,7 +46,12 @@ impl Bodies {
     }
 
     /// The permit covers the batch until the caller drops it.
-    pub async fn receive_batch(&self, caller: Caller, format: Format, body: Body) -> Result<(Received, Permit)> {
+    pub async fn receive_batch(
+        &self,
+        caller: Caller,
+        format: Format,
+        body: Body,
+    ) -> Result<(Received, Permit)> {
         let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
         let body = Arrival::new(body, limits::REQUEST_BYTES, cure);
         let declared = body.size;
@@ -79,8 +84,10 @@ impl Bodies {
         let bytes = body.collect_within(room, |size| charge(&mut permit, size)).await?;
         if body.size > room {
             // It has a whole share, so there is one at a time.
-            return aside(move || settle(body.read_rest(|rest| decode_arriving_json(bytes, rest))?.into(), permit))
-                .await;
+            return aside(move || {
+                settle(body.read_rest(|rest| decode_arriving_json(bytes, rest))?.into(), permit)
+            })
+            .await;
         }
         let declared = declared_size(format, &bytes)?;
         let mut size = declared.bytes.max(bytes.len());

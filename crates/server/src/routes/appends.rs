@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use axum::Json;
 use axum::body::Body;
-use axum::http::{HeaderName, Method, Request};
 use axum::http::header::CONTENT_ENCODING;
+use axum::http::{HeaderName, Method, Request};
 use axum::response::IntoResponse;
 use rootline_protocol::identity::{Incarnation, Receipt};
 use rootline_protocol::json::{AppendBody, Id, StreamOpened, StreamSealed};

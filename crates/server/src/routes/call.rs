@@ -86,8 +86,7 @@ impl Call {
     pub async fn audited<T>(&self, action: &str, change: impl Future<Output = Result<T>>) -> Result<T> {
         let token = self.app.tokens.read().name(self.headers.get(AUTHORIZATION)).map(String::from);
         let caller = self.headers.get(headers::CALLER).and_then(|name| name.to_str().ok());
-        let (tree, client) =
-            (self.tree()?, tracing::field::display(self.client.address));
+        let (tree, client) = (self.tree()?, tracing::field::display(self.client.address));
         tracing::info!(target: "audit", action, tree, token, client, caller, "requested");
         let result = change.await;
         match &result {
@@ -180,7 +179,9 @@ impl Call {
 
     pub fn path_part(&self, name: &str) -> Result<&str> {
         let found = match &self.path {
-            Path::Matched(parts) => parts.iter().flatten().find_map(|(key, value)| (key == name).then_some(value)),
+            Path::Matched(parts) => {
+                parts.iter().flatten().find_map(|(key, value)| (key == name).then_some(value))
+            }
             Path::Tree(place) => (name == "tree").then(|| &self.uri.path()[place.clone()]),
         };
         found.ok_or_else(|| Code::BadRequest.error("the URL's path is not UTF-8"))

@@ -29,9 +29,7 @@ use axum::http::header::CACHE_CONTROL;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Router, middleware};
-use futures::{FutureExt, TryFutureExt};
-use hyper::service::Service;
-use hyper_util::service::TowerToHyperService;
+use futures::FutureExt;
 use rootline_protocol::Role;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -94,11 +92,10 @@ fn forbid_caching(mut response: Response) -> Response {
 
 /// A plainly spelled append goes straight to its handler. Axum's layers would be an eighth of all that it costs.
 pub fn router(app: Arc<App>, requests: Arc<Requests>) -> connections::Router {
-    let layers = TowerToHyperService::new(layers(app.clone(), requests.clone()));
-    Arc::new(move |mut request, client| {
+    let layers = connections::through(layers(app.clone(), requests.clone()));
+    Arc::new(move |request, client| {
         let Some(tree) = appends::tree_in(&request).filter(|_| app.role != Role::Compact) else {
-            request.extensions_mut().insert(client);
-            return layers.call(request).unwrap_or_else(|never| match never {}).boxed();
+            return layers(request, client);
         };
         let record = Record::begin(requests.clone(), &request, appends::ROUTE.into(), Some(client.address));
         let (head, body) = request.into_parts();

@@ -169,7 +169,7 @@ mod tests {
     use super::*;
     use crate::admission::{Limits, Pool, PoolMetrics};
     use crate::telemetry::requests::{Requests, observe};
-    use crate::transport::connections::{Connections, listen};
+    use crate::transport::connections::{Connections, listen, through};
 
     /// An Arrow stream that is cut between messages would read as a whole, shorter one.
     #[tokio::test]
@@ -199,7 +199,7 @@ mod tests {
         let listener = listen(([127, 0, 0, 1], 0).into()).unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap());
         let connections = Connections::new(Default::default(), Limits::for_memory(1 << 30), &mut registry);
-        tokio::spawn(connections.serve(listener, router, CancellationToken::new()));
+        tokio::spawn(connections.serve(listener, through(router), CancellationToken::new()));
 
         let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
         let response = client.get(url).send().await.unwrap();

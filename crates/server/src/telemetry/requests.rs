@@ -119,7 +119,8 @@ impl Record {
 
     /// Takes what the handler has given, or its panic.
     pub fn follow(mut self, outcome: std::thread::Result<Response>) -> Response {
-        let bug = |_| Refusal(Error::unavailable("the request met a bug; the node's log has it")).into_response();
+        let bug =
+            |_| Refusal(Error::unavailable("the request met a bug; the node's log has it")).into_response();
         let mut response = outcome.unwrap_or_else(bug);
         response.headers_mut().insert(REQUEST_ID, HeaderValue::from_str(&self.id).expect("hex digits"));
         self.status = response.status().as_u16();

@@ -13,14 +13,15 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use axum::response::Response;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use http_body_util::BodyExt;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
-use hyper::service::service_fn;
+use hyper::service::{Service, service_fn};
 use hyper::{Request, Version};
 use hyper_util::rt::TokioIo;
+use hyper_util::service::TowerToHyperService;
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
@@ -63,6 +64,14 @@ pub struct Client {
 
 /// Answers requests.
 pub type Router = Arc<dyn Fn(Request<Upload>, Client) -> BoxFuture<'static, Response> + Send + Sync>;
+
+pub fn through(routes: axum::Router) -> Router {
+    let routes = TowerToHyperService::new(routes);
+    Arc::new(move |mut request, client| {
+        request.extensions_mut().insert(client);
+        routes.call(request).unwrap_or_else(|never| match never {}).boxed()
+    })
+}
 
 /// A request's place among those that keep a connection busy. It is given back once the reply has left.
 #[derive(Clone, Default)]
@@ -270,18 +279,19 @@ impl Connections {
             is_last.store(is_its_last(&request), Relaxed);
             let client = Client { address: client, place: place.clone(), watch: watch.clone() };
             let replying = watch.note_request();
-            let reply = router(Upload::wrap(request, self.limits.patience, leftover), client).map(|mut reply| {
-                if leftover.is_chunked() && !reply.status().is_success() {
-                    reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-                    is_last.store(true, Relaxed);
-                }
-                reply.map(|body| {
-                    body.map_err(move |error| {
-                        let _held = &replying;
-                        error
+            let reply =
+                router(Upload::wrap(request, self.limits.patience, leftover), client).map(|mut reply| {
+                    if leftover.is_chunked() && !reply.status().is_success() {
+                        reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                        is_last.store(true, Relaxed);
+                    }
+                    reply.map(|body| {
+                        body.map_err(move |error| {
+                            let _held = &replying;
+                            error
+                        })
                     })
-                })
-            });
+                });
             reply.never_error()
         });
         let mut builder = http1::Builder::new();
@@ -345,7 +355,6 @@ async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 
 #[cfg(test)]
 mod tests {
-    use axum::response::IntoResponse;
     use tokio::io::AsyncReadExt;
 
     use super::*;
@@ -357,7 +366,7 @@ mod tests {
             (all.keep(0, CancellationToken::new()), tokio::io::duplex(4096));
         client.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
         activity.close.cancel();
-        let router: Router = Arc::new(|_, _| async { hyper::StatusCode::NOT_FOUND.into_response() }.boxed());
+        let router = through(axum::Router::new());
         all.serve_or_park(socket, [127, 0, 0, 1].into(), router, &activity).await.unwrap();
         let mut reply = String::new();
         client.read_to_string(&mut reply).await.unwrap();

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use rootline_protocol::{Batch, Code, Error, NodeId, Result};
+use rootline_protocol::{Batch, Code, Error, Format, NodeId, Result, encode_batch, receive_batch};
 
 use super::{Began, Life, Tree};
 
@@ -98,6 +98,11 @@ impl Tree {
 
     async fn send(&self, via: &str, batch: Batch) -> (Began, Result<String>) {
         let (name, what) = (self.name, ("append", batch.first_id..batch.end_id()));
+        // Half of them come with their events compressed.
+        let batch = match batch.first_id % 2 {
+            0 => receive_batch(Format::Compact, encode_batch(Format::Compact, &batch).into()).unwrap(),
+            _ => batch.into(),
+        };
         self.request(via, what, |node| async move { Ok(node.append(name, batch).await?.owner) }).await
     }
 }
