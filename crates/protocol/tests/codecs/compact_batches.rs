@@ -64,7 +64,9 @@ fn events_meet_the_usual_checks_and_must_be_one_frame_of_the_declared_size() {
     let good = packed(b"\0\x01k\0");
     receive(body(4, &good)).unwrap();
     let skipped = [0x50, 0x2a, 0x4d, 0x18, 1, 0, 0, 0, 9];
-    let of_no_size = zstd::stream::encode_all(&decompress(&good).unwrap()[..], 1).unwrap();
+    let mut zstd = zstd::bulk::Compressor::default();
+    zstd.include_contentsize(false).unwrap();
+    let of_no_size = zstd.compress(&decompress(&good).unwrap()).unwrap();
     for (body, cause) in [
         (body(4, &packed(b"\0\x01,\0")), "nodes[0].events[0]: kind"),
         (body(4, &packed(b"\0\x01\xff\0")), "nodes[0].events[0].kind: is not UTF-8"),
