@@ -9,6 +9,7 @@ use futures::FutureExt;
 use http::StatusCode;
 use parking_lot::Mutex;
 use rand::prelude::*;
+use rand::prelude::*;
 use rootline_client::WriterOptions;
 use rootline_client::protocol::{Batch, Code, Error, Event, Format, decode_batch, limits};
 use tokio::sync::Semaphore;
@@ -231,7 +232,8 @@ async fn batches_are_cut_to_pass_a_proxys_limit_and_a_node_past_it_is_an_error()
         .await;
     let options = WriterOptions { batch_bytes: 200_000, buffer_bytes: 1_000_000, ..Default::default() };
     let (writer, mut parent) = (node.client().writer_with("t", options).await.unwrap(), None);
-    let body = |step: usize| vec![step as u8; step * 37 % 2000];
+    let noise = |seed, bytes| Vec::<u8>::from_iter(StdRng::seed_from_u64(seed).random_iter().take(bytes));
+    let body = |step: usize| noise(step as u64, step * 37 % 2000);
     for step in 0..5000 {
         parent = Some(writer.append(parent, None, &log(&body(step))).await.unwrap());
     }
@@ -244,7 +246,7 @@ async fn batches_are_cut_to_pass_a_proxys_limit_and_a_node_past_it_is_an_error()
     let refused = appends(&node).iter().filter(|seen| seen.body.len() > 30_000).count();
     assert!((1..60).contains(&refused), "the limit was not learned: {refused} refusals");
 
-    writer.append(None, None, &log(&[0; 30_000])).await.unwrap();
+    writer.append(None, None, &log(&noise(0, 30_000))).await.unwrap();
     assert_eq!(writer.close().await.unwrap_err().code, Code::TooLarge);
 }
 
