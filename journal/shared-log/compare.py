@@ -1,8 +1,9 @@
 """Runs the brief's appends on a local cluster, and prints one row of figures.
 
-    compare.py --bench ROOTLINE --program ROOTLINE [--stores N] [--loaded DIR] [bench's options]
+    compare.py --bench ROOTLINE --program ROOTLINE [--stores N] [--cores N] [--perf] [bench's options]
 
 With PROBES set, more workers beside the load time the way from an append to its whole path, and 100 hand-overs in a row.
+CPU is in microseconds for each node: the ingest nodes' without merges, then the log's merges on them and on compact nodes.
 """
 
 import argparse
@@ -19,6 +20,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parents[2] / "tests/repro"))
+from cpu_split import split
 from rig import append, call, must, node, stream, wait_for
 
 parser = argparse.ArgumentParser(allow_abbrev=False)
@@ -26,19 +28,21 @@ parser.add_argument("--bench", required=True, help="the program that runs the st
 parser.add_argument("--program", required=True, help="the program that the nodes run")
 parser.add_argument("--stores", type=int, default=1)
 parser.add_argument("--ingest", type=int, default=2)
-parser.add_argument("--loaded", help="keeps the loaded history. If it is absent, this only loads")
+parser.add_argument("--cores", type=int, help="pins each ingest node to so many")
+parser.add_argument("--env", action="append", default=[], help="NAME=VALUE for the ingest nodes")
+parser.add_argument("--perf", action="store_true", help="splits their CPU; build with frame pointers")
 args, options = parser.parse_known_args()
-SECONDS = 18
+SECONDS = 14
 ENV = {"AWS_ACCESS_KEY_ID": "local", "AWS_SECRET_ACCESS_KEY": "local", "ROOTLINE_MEMORY": "4GiB"}
 ENV |= {"AWS_REGION": "us-east-1", "ROOTLINE_REPLICA_LAG": "12"}
 
 
-def start(stack, *command):
+def start(stack, *command, prefix=()):
     with socket.create_server(("127.0.0.1", 0)) as free:
         address = f"127.0.0.1:{free.getsockname()[1]}"
     quiet = {"stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
     process = stack.enter_context(
-        subprocess.Popen([*command, "--listen", address], env=os.environ | ENV, **quiet)
+        subprocess.Popen([*prefix, *command, "--listen", address], env=os.environ | ENV, **quiet)
     )
     stack.callback(process.kill)
     url, ready = f"http://{address}", "/_stats" if command[1] == "store" else "/healthz"
@@ -59,6 +63,12 @@ def metrics(processes, name):
                 label = line.split('"')[1] if '"' in line else ""
                 totals[label] = totals.get(label, 0) + float(line.split()[-1])
     return totals
+
+
+def totals(ingest, compact):
+    merges = [metrics(nodes, "stage_cpu_microseconds")["log_merge"] for nodes in [ingest, compact]]
+    sent = metrics(ingest, "stage_written_bytes")["serving"]
+    return [metrics(ingest, "appended_nodes")[""], 1e6 * cpu_seconds(ingest), *merges, sent]
 
 
 def time_paths(ingest, query, parent, until):
@@ -95,10 +105,8 @@ def time_hand_overs(url, firsts):
 
 
 def measure(stack, folder):
-    has_history = not args.loaded or os.path.exists(args.loaded)
-    if args.loaded and has_history:
-        shutil.copytree(args.loaded, folder, dirs_exist_ok=True)
-    folder = folder if has_history else args.loaded
+    if args.cores:
+        os.sched_setaffinity(0, range(args.ingest * args.cores, os.cpu_count()))
     stores = [start(stack, args.bench, "store", "--dir", f"{folder}/{n}")[0] for n in range(args.stores)]
     serve = [
         args.program,
@@ -108,23 +116,24 @@ def measure(stack, folder):
         *(f"--endpoint={url}" for url in stores),
         "--role",
     ]
-    ingest, query, _ = (
-        [start(stack, *serve, role) for _ in range(count)]
-        for role, count in [("ingest", args.ingest), ("query", 2), ("compact", 2)]
-    )
 
-    # Until the roster of a loaded history is replaced, it names nodes that are gone.
-    def is_member(url):
-        return url in call(ingest[0][0], "GET", "/v1/status")[1].decode()
+    def prefix(number):
+        cores = args.cores and f"{number * args.cores}-{(number + 1) * args.cores - 1}"
+        return ["env", *args.env, *(["taskset", "-c", cores] if cores else [])]
 
-    assert wait_for(lambda: all(is_member(url) for url, _ in ingest + query), 30)
-    time.sleep(2)
+    ingest = [start(stack, *serve, "ingest", prefix=prefix(number)) for number in range(args.ingest)]
+    query, compact = ([start(stack, *serve, role) for _ in range(2)] for role in ["query", "compact"])
+    time.sleep(1)
+    if args.perf:
+        # It cannot attach while threads come and go.
+        (control, orders), pids = os.pipe(), ",".join(str(pid) for _, pid in ingest)
+        record = f"perf record -q -F 499 -g -D -1 --control fd:{control} -o {folder}/perf -p {pids}"
+        perf = subprocess.Popen(record.split(), pass_fds=[control], stderr=subprocess.DEVNULL)
+        stack.callback(perf.kill)
+    time.sleep(1)
     bench = [args.bench, "bench", "--tree=t", "--json", "--store-url", ",".join(stores), *options]
     bench += ["--url", ",".join(url for url, _ in ingest + query)]
-    if not (args.loaded and has_history):
-        subprocess.run([*bench, "--phases=load"], check=True, capture_output=True)
-    if not has_history:
-        return
+    subprocess.run([*bench, "--phases=load"], check=True, capture_output=True)
     via = ingest[0][0]
     crashes = must(query[0][0], "GET", "/v1/trees/t/events?kinds=crash&limit=500")["nodes"]
     deep = max(crashes, key=lambda crash: crash["depth"], default={"id": None})["id"]
@@ -137,22 +146,31 @@ def measure(stack, folder):
     with ThreadPoolExecutor(9) as pool:
         firsts = list(pool.map(lambda _: stream(via, "t"), range(8)))
         time.sleep(2)
-        cpu, nodes, until = cpu_seconds(ingest), metrics(ingest, "appended_nodes")[""], time.time() + SECONDS
+        before, until = totals(ingest, compact), time.time() + SECONDS
+        if args.perf:
+            os.write(orders, b"enable\n")
         probes = 4 * ("PROBES" in os.environ)
         paths = [pool.submit(time_paths, via, query[0][0], deep, until) for _ in range(probes)]
         hand_overs = probes and pool.submit(time_hand_overs, via, firsts)
         time.sleep(SECONDS)
-        cpu = (cpu_seconds(ingest) - cpu) / (metrics(ingest, "appended_nodes")[""] - nodes) * 1e6
+        nodes, *used = (now - then for now, then in zip(totals(ingest, compact), before, strict=True))
+        cpu, own_merges, other_merges, sent = (total / nodes for total in used)
+        if args.perf:
+            perf.terminate()
     report = json.loads(load.communicate()[0])["phases"][-1]
     report = report.get("figures", report)
     row = f"{report['appends']['nodes_per_s'] / 1e6:.2f}M/s ack {report['ack_ms']['p50']:.0f}/{report['ack_ms']['p99']:.0f}"
-    row += f" ${report['store_traffic']['dollars_per_hour']:.2f}/h {cpu:.2f}us"
+    row += f" ${report['store_traffic']['dollars_per_hour']:.2f}/h"
+    row += f" {cpu - own_merges:.2f}+{own_merges:.2f}+{other_merges:.2f}us {sent:.0f}B"
     if probes:
         times = sorted(1000 * took for path in paths for took in path.result()[1:])
         row += f" path {times[len(times) // 2]:.0f}/{times[len(times) * 99 // 100]:.0f} hand-overs {hand_overs.result():.1f}s"
     slots = metrics(ingest, "log_slots")[""]
     stages = sorted(metrics(ingest, "log_slot_microseconds").items())
     print(row, *(f"{stage[0]}{total / slots / 1000:.0f}" for stage, total in stages))
+    if args.perf:
+        perf.wait()
+        print(split(f"{folder}/perf", cpu))
 
 
 with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
