@@ -1,7 +1,7 @@
 //! Sends an ingest node's small questions to the others in **bundles**, since a call costs as much as several batches.
 //!
-//! If each node called every other, calls would grow with the square of their number. So they form a ring, and a question
-//! makes one hop for each octal digit of its distance. A node then calls at most 8 of 9, 14 of 64, or 21 of 512.
+//! If each node called every other, calls would grow with the square of their number. So many form a ring, and a question
+//! makes one hop for each octal digit of its distance. A node then calls at most 14 of 64, or 21 of 512.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -15,7 +15,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Error, Result, Role};
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::base::Runtime;
 use crate::base::limits::STORE_DEADLINE;
@@ -29,10 +29,12 @@ const PATIENCE: Duration = Duration::from_millis(700);
 /// A question that others pass on is also sent directly after this long, in case one of them has failed.
 const RELAY_PATIENCE: Duration = Duration::from_millis(300);
 /// Between two calls on one line. All together make about two calls in the first figure.
-const CALL_INTERVAL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(30);
+const CALL_INTERVAL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(24);
 /// On one line. A call is answered on one thread, which is too little when every parent is another writer's.
 const CALLS_IN_FLIGHT: usize = 16;
 const RADIX: usize = 8;
+/// A second hop adds 35 ms to an append, so up to this many nodes call each other directly.
+const MOST_WITHOUT_A_RING: usize = 20;
 
 /// With the members through which it goes on, the last one first.
 pub type Question = (Vec<MemberId>, Request);
@@ -43,6 +45,7 @@ type Waiting = Vec<(Question, oneshot::Sender<Reply>)>;
 pub struct Bundles {
     membership: Arc<Membership>,
     runtime: Runtime,
+    began: Instant,
     /// A line is present while a task sends its questions.
     waiting: Mutex<BTreeMap<Line, Waiting>>,
 }
@@ -54,7 +57,7 @@ fn stops(distance: usize) -> impl Iterator<Item = usize> {
 
 impl Bundles {
     pub fn new(membership: Arc<Membership>, runtime: Runtime) -> Arc<Self> {
-        Arc::new(Bundles { membership, runtime, waiting: Mutex::default() })
+        Arc::new(Bundles { membership, runtime, began: Instant::now(), waiting: Mutex::default() })
     }
 
     pub async fn ask(self: &Arc<Self>, to: MemberId, request: impl Fn() -> Request + Sync) -> Result<Reply> {
@@ -85,6 +88,7 @@ impl Bundles {
         let roster = self.membership.roster();
         let ring = roster.serving().iter().filter(|member| member.role == Role::Ingest);
         let ring = ring.map(|member| member.id).collect_vec();
+        (ring.len() > MOST_WITHOUT_A_RING).then_some(())?;
         let [from, to] = [self.membership.me.id, to].map(|id| ring.iter().position(|&member| member == id));
         let (from, to) = (from?, to? + ring.len());
         Some(stops((to - from) % ring.len()).map(|stop| ring[(from + stop) % ring.len()]).collect())
@@ -114,7 +118,10 @@ impl Bundles {
                 self.runtime.spawn(self.clone().call(line, waiting).map(|_| place));
             }
             let lines = self.waiting.lock().len() as u32;
-            sleep((lines * CALL_INTERVAL.start / 2).clamp(CALL_INTERVAL.start, CALL_INTERVAL.end)).await;
+            let interval = (lines * CALL_INTERVAL.start / 2).clamp(CALL_INTERVAL.start, CALL_INTERVAL.end);
+            // All lines call at the same moments, since a batch waits for the last of its parents' owners.
+            let past = self.began.elapsed().as_micros() % interval.as_micros();
+            sleep(interval - Duration::from_micros(past as u64)).await;
         }
     }
 

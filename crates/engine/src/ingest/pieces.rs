@@ -4,7 +4,8 @@
 //!
 //! | what | when |
 //! |---|---|
-//! | the epoch, its receipt, and the descriptor with the partition's banks | until a slot that came after them is saved, and after a long silence |
+//! | the epoch, its receipt, and the descriptor with the partition's banks | until a slot that came after them is saved |
+//! | the epoch | after a long silence or a slow write |
 //! | a parent that came with its owner's mark | that mark, once for all pieces of the slot |
 //! | any other parent from a partition that is not written here | the last pieces of that partition |
 
@@ -199,14 +200,14 @@ impl Pieces {
 
     async fn try_commit(&self, seat: Seat, number: u64, before: Option<Commit>) -> Result<()> {
         let (storage, tree, slot) = (&self.partition.storage, &self.nudger.tree, seat.slot);
-        let (cut, began) = (seat.until_cut().await, Instant::now());
+        let cut = seat.until_cut().await;
         let mut piece = self.state.lock().gathering.remove(&number).expect("a seat comes with an entry");
         let (cut, has_marks, unconfirmed) = (cut?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));
         let write = async {
             let made = self.make(number, piece).await;
             let File { bytes, prelude, .. } = &made.file;
-            let extent = seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end()).await?;
-            Result::<_>::Ok((made, extent))
+            let saved = seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end()).await?;
+            Result::<_>::Ok((made, saved))
         };
         let confirm = async |other| tree.partition(other).confirm_view(&Trace::default()).await;
         let has_parent_logs = async {
@@ -219,9 +220,9 @@ impl Pieces {
         );
         // The slot waits for every piece, whatever becomes of its checks.
         let (written, checked) = join(write, checks).await;
-        let ((has_parent_logs, ..), (Made { file, earliest, held }, extent)) = (checked?, written?);
+        let ((has_parent_logs, ..), (Made { file, earliest, held }, (extent, took))) = (checked?, written?);
         // guard manifest-after-a-stall: if $ && false
-        if began.elapsed() > TIME_FOR_A_TAKEOVER {
+        if took > TIME_FOR_A_TAKEOVER {
             self.confirm_home(number).boxed().await?;
         }
 
@@ -280,7 +281,7 @@ impl Pieces {
     async fn confirm_epoch(&self, number: u64, slot: u64, &Cut { saved, silence, .. }: &Cut) -> Result<()> {
         let (partition, tree, logged) = (&self.partition, &self.nudger.tree, &self.epoch.tenure.logged);
         let banks = tree.bank_count();
-        let since = {
+        let (since, is_covered) = {
             let grown = &mut self.state.lock().grown;
             // This slot was cut after the epoch had opened, but perhaps before the banks were added.
             let first = if grown.take_if(|grown| grown.0 != banks).is_some() {
@@ -290,15 +291,20 @@ impl Pieces {
             };
             match *grown.get_or_insert((banks, first, false)) {
                 (.., true) if silence < TIME_FOR_A_TAKEOVER => return Ok(()),
-                (_, since, _) => since,
+                (_, since, is_covered) => (since, is_covered),
             }
         };
         let receipt =
             OptionFuture::from((number == logged.epoch.start + 1).then(|| partition.write_receipt(logged)));
+        let descriptor = OptionFuture::from((!is_covered).then(|| tree.clone().confirm()));
         // guard look-at-a-new-epoch: `self.confirm_home(number)` -> `std::future::ready(Ok(()))`
-        try_join3(receipt.map(Option::transpose), self.confirm_home(number), tree.clone().confirm())
-            .boxed()
-            .await?;
+        try_join3(
+            receipt.map(Option::transpose),
+            self.confirm_home(number),
+            descriptor.map(Option::transpose),
+        )
+        .boxed()
+        .await?;
         if saved > since
             && let Some(grown) = self.state.lock().grown.as_mut().filter(|grown| grown.0 == banks)
         {

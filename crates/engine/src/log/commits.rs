@@ -150,8 +150,12 @@ mod tests {
 
     use super::*;
 
+    fn replica(slot: u64, key: u8) -> Replica {
+        Replica { key, nonce: 10 * slot + u64::from(key) }
+    }
+
     fn write(commits: &mut Commits, slot: u64, keys: &[u8]) {
-        keys.iter().for_each(|&key| commits.note_written(slot, Replica { key, nonce: slot }));
+        keys.iter().for_each(|&key| commits.note_written(slot, replica(slot, key)));
     }
 
     /// Lets all due reads find their slots. Returns those slots, and the ones that are then acknowledged.
@@ -183,6 +187,8 @@ mod tests {
             write(commits, slot, &[0, 1]);
             assert_eq!(look(commits), (Vec::from_iter(reach..slot), vec![slot]));
         }
+        let Mark { first, replicas, .. } = commits.mark();
+        assert_eq!((first, replicas), (6, [6, 7].map(|slot| [0, 1].map(|key| replica(slot, key))).to_vec()));
     }
 
     #[test]

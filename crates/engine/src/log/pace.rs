@@ -118,3 +118,21 @@ impl Pace {
 fn slots_without_wait(fruitless_waits: u32) -> u32 {
     (1u32 << fruitless_waits).saturating_sub(2)
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_slots_in_flight_are_bounded_and_few_until_some_are_acknowledged() {
+    let fill = |pace: &mut Pace| {
+        while pace.due(Load::Urgent).is_some() && pace.in_flight.len() < 1000 {
+            pace.note_cut(Waiting { load: Load::Urgent, last_joined: None });
+        }
+        pace.in_flight.len()
+    };
+    let mut pace = Pace::new(Duration::from_millis(140));
+    for window in [4, 12, 36, 64, 64] {
+        assert_eq!(fill(&mut pace), window);
+        (0..window).for_each(|_| pace.note_acknowledgement());
+    }
+    pace.note_cut(Waiting { load: Load::Urgent, last_joined: None });
+    tokio::time::sleep(2 * STALL).await;
+    assert_eq!(fill(&mut pace), 4);
+}

@@ -95,19 +95,10 @@ fn a_few_slow_keys_hold_few_appends_up() {
 }
 
 #[test]
-fn a_store_that_is_slow_for_all_keys_still_takes_the_whole_load() {
+fn a_store_that_is_slow_for_all_keys_takes_the_whole_load_in_two_requests_time() {
     stories(0..2, |world| async move {
         let waits = waits_with(&world, SlowKeys { one_in: 1, salt: 0, delay: Duration::from_secs(1) }).await;
-        // A write and up to two reads. If slots queued, the waits would keep growing.
-        assert!(waits[1] < 5000.min(waits[0] * 5 / 4), "{waits:?}");
-    });
-}
-
-#[test]
-#[should_panic(expected = "known issue")]
-fn a_commit_to_a_store_that_is_slow_for_all_keys_takes_about_two_requests_time() {
-    stories(0..1, |world| async move {
-        let waits = waits_with(&world, SlowKeys { one_in: 1, salt: 0, delay: Duration::from_secs(1) }).await;
-        assert!(waits[1] < 2500, "known issue: {waits:?}");
+        // A write and a read. If slots queued, the waits would keep growing.
+        assert!(waits[1] < 2500.min(waits[0] * 5 / 4), "{waits:?}");
     });
 }

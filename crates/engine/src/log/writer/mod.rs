@@ -27,7 +27,6 @@ use crate::base::{Refresher, Settings};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::slot::{Directory, Entry, EpochKey, Mark, Replica};
-use crate::store::SHARED_READ_PATIENCE;
 
 /// A slot with so many entries or bytes is worth its requests.
 const BUSY_ENTRIES: usize = 48;
@@ -36,6 +35,8 @@ const BUSY_BYTES: usize = 1 << 20;
 const MEMORY_IN_SLOTS: usize = 256;
 /// Appends are refused while a full slot has waited this long behind others: they would outlast their clients' patience.
 const LONGEST_QUEUE: Duration = Duration::from_secs(5);
+/// Other nodes' commits wait for a look that they have asked for, so after this long it runs beside the one before.
+const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(20);
 
 pub struct Writer {
     pub id: LogId,
@@ -86,6 +87,7 @@ struct Group {
 }
 
 struct Sent {
+    cut: Instant,
     stage_began: Instant,
     /// When it began to be gathered, if it is full.
     full_since: Option<Instant>,
@@ -94,7 +96,8 @@ struct Sent {
     directory: Option<Directory>,
 }
 
-type Acknowledged = Arc<Directory>;
+/// With the time from the slot's cut until it was saved.
+type Acknowledged = (Arc<Directory>, Duration);
 
 /// Room for one piece in one slot.
 pub struct Seat {
@@ -137,11 +140,19 @@ impl Seat {
         self.cut.clone().await.map_err(|_| has_changed_hands())
     }
 
-    /// Returns where the piece lies in its slot. Success also proves that the epoch had not ended when the seat was taken.
-    pub async fn fill(self, number: u64, piece: Bytes, index_end: u32, heads_end: u32) -> Result<Extent> {
+    /// Returns where the piece lies in its slot, and how long that took to be saved. Success also proves that the epoch had
+    /// not ended when the seat was taken.
+    pub async fn fill(
+        self,
+        number: u64,
+        piece: Bytes,
+        index_end: u32,
+        heads_end: u32,
+    ) -> Result<(Extent, Duration)> {
         let entry = Entry { epoch: self.epoch, number, extent: Extent::default(), index_end, heads_end };
         let _or_the_log_has_ended = self.piece.send((entry, piece));
-        Ok(self.acknowledged.await.map_err(|_| has_changed_hands())?.entries[self.position].extent)
+        let (directory, took) = self.acknowledged.await.map_err(|_| has_changed_hands())?;
+        Ok((directory.entries[self.position].extent, took))
     }
 }
 
@@ -162,7 +173,7 @@ impl Writer {
             full_bytes: (settings.slot_bytes / 2).min(settings.memory_bytes as usize / MEMORY_IN_SLOTS),
             store_deadline: settings.store_deadline,
             successes: 0.into(),
-            confirmations: Refresher::with_patience(SHARED_READ_PATIENCE),
+            confirmations: Refresher::with_patience(CONFIRMATION_PATIENCE),
             state: Mutex::new(state),
             woken: Notify::new(),
         });
@@ -332,9 +343,11 @@ impl Writer {
     ) -> Option<Instant> {
         while state.commits.next_acknowledgement().is_some() {
             let mut sent = state.sent.pop_front().expect("it was sent");
+            let took = sent.stage_began - sent.cut;
             self.end_stage(&mut sent, "look");
             state.pace.note_acknowledgement();
-            let _or_nobody_waits = sent.acknowledged.send(sent.directory.expect("it is saved").into());
+            let _or_nobody_waits =
+                sent.acknowledged.send((sent.directory.expect("it is saved").into(), took));
         }
         let due = loop {
             let due = state.waiting.front().and_then(|group| state.pace.due(group.waiting.load));
@@ -360,7 +373,8 @@ impl Writer {
         let marks = Arc::new(Marks { by_log: marks, are_kept: OnceCell::new() });
         let _or_nobody_waits = cut.0.send(Cut { saved, silence, marks });
         let full_since = (bytes >= self.full_bytes).then_some(began);
-        let mut sent = Sent { stage_began: began, full_since, acknowledged, directory: None };
+        let mut sent =
+            Sent { cut: Instant::now(), stage_began: began, full_since, acknowledged, directory: None };
         self.end_stage(&mut sent, "gather");
         state.sent.push_back(sent);
         self.clone().write(directory, pieces, silence).boxed()
