@@ -9,10 +9,10 @@ use futures::future::BoxFuture;
 use prometheus_client::registry::Registry;
 use rootline_macros::boxed;
 use rootline_protocol::{
-    Batch, ClusterStatus, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
+    ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
 use rootline_protocol::{
-    ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
+    ClusterStatus, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
 };
 use rootline_protocol::{
     Received, SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, copies_tree,
@@ -257,23 +257,25 @@ impl Node {
         self.0.catalog.with_tree(tree, Freshness::All, &Trace::default(), open).await
     }
 
-    /// Success means that the batch is durable.
+    /// Gives the id after the batch, once that is durable.
     #[boxed]
-    pub async fn append(&self, tree: &str, batch: impl Into<Received> + Send) -> Result<Routed<()>> {
+    pub async fn append(&self, tree: &str, batch: impl Into<Received> + Send) -> Result<Routed<NodeId>> {
         let batch = batch.into();
         debug_assert_eq!(batch.validate(), Ok(()), "decoding has checked the batch");
-        self.command(tree, Command::Append(Arc::new(batch))).await.map(|routed| Routed {
-            value: (),
-            owner: routed.owner,
-            tree: routed.tree,
-        })
+        self.command(tree, Command::Append(Arc::new(batch))).await
     }
 
-    /// Waits until the batch's parents in other streams are saved, for use before [`Self::append`].
+    /// The same for a batch that may `wait` so long for its parents in other streams.
     #[boxed]
-    pub async fn await_parents(&self, tree: &str, batch: &Batch, wait: Duration) -> Result<()> {
-        let wait = |tree| self.0.ingest.await_parents(tree, batch, wait);
-        self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), wait).await
+    pub async fn append_after_parents(
+        &self,
+        tree: &str,
+        batch: Received,
+        wait: Duration,
+    ) -> Result<Routed<NodeId>> {
+        let batch = Arc::new(batch);
+        let append = |tree| self.0.ingest.append_after_parents(tree, &batch, wait);
+        self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), append).await
     }
 
     /// Says that an append was refused before it got here, so that those behind it do not wait for it.

@@ -149,6 +149,7 @@ pub enum Command {
     AwaitSaved {
         ids: Vec<NodeId>,
         wait: Duration,
+        or_queued: bool,
     },
 }
 

@@ -1,29 +1,52 @@
 //! Lets a batch wait for parents that other writers have numbered, and that are not saved yet.
 //!
 //! The batch waits in the memory of the node that received it, and asks the parents' owners. Then it is appended like any
-//! other, so this decides only when that happens, and never what is saved.
+//! other, so this decides only when that happens, and never what is saved. A parent in the batch's own partition need only be
+//! queued, so a chain of hand-overs there can share one commit.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
-use rootline_protocol::{Batch, NodeId, Result, limits};
+use rootline_protocol::{Batch, Code, NodeId, Received, Result, limits};
+use tokio::time::Instant;
 
-use super::Ingest;
+use super::{Ingest, Routed};
 use crate::base::{Trace, id};
 use crate::catalog::Tree;
 use crate::cluster::Command;
 
 impl Ingest {
-    /// Succeeds once no parent in another stream is still to come. Otherwise it gives `parent_pending` after `wait`,
+    /// Appends once no parent in another stream is still to come. Otherwise it gives `parent_pending` after `wait`,
     /// or `unknown_parent` if the parent's stream has ended.
-    pub async fn await_parents(
+    pub async fn append_after_parents(
         self: &Arc<Self>,
         tree: Arc<Tree>,
-        batch: &Batch,
+        batch: &Arc<Received>,
         wait: Duration,
+    ) -> Result<Routed<NodeId>> {
+        let deadline = Instant::now() + wait.min(limits::PARENT_WAIT);
+        self.await_parents(&tree, batch, deadline, tree.known_partition_of(batch.first_id)).await?;
+        match self.route(tree.clone(), Command::Append(batch.clone())).boxed().await {
+            // A parent that was only queued may have gone with its owner, and will be sent again.
+            // guard queued-parents-that-are-lost: `error.code == Code::UnknownParent` -> `$ && false`
+            Err(error) if error.code == Code::UnknownParent => {}
+            outcome => return outcome,
+        }
+        self.await_parents(&tree, batch, deadline, None).await?;
+        self.route(tree, Command::Append(batch.clone())).boxed().await
+    }
+
+    /// In the partition `queued_in`, they need not be saved.
+    async fn await_parents(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        batch: &Batch,
+        deadline: Instant,
+        queued_in: Option<u16>,
     ) -> Result<()> {
         let others = batch.parents.iter().flatten().filter(|&&id| !id::same_stream(id, batch.first_id));
         // A stream is saved in order.
@@ -40,8 +63,17 @@ impl Ingest {
             return Ok(());
         }
         let memory = self.room.try_reserve_for_hand_over(batch);
-        let wait = if memory.is_some() { wait.min(limits::PARENT_WAIT) } else { Duration::ZERO };
-        let ask = |ids| self.route(tree.clone(), Command::AwaitSaved { ids, wait });
-        try_join_all(by_partition.into_values().map(ask)).await.map(drop)
+        let wait = if memory.is_some() {
+            deadline.saturating_duration_since(Instant::now())
+        } else {
+            Duration::ZERO
+        };
+        let ask = |(partition, ids)| {
+            self.route(
+                tree.clone(),
+                Command::AwaitSaved { ids, wait, or_queued: Some(partition) == queued_in },
+            )
+        };
+        try_join_all(by_partition.into_iter().map(ask)).await.map(drop)
     }
 }

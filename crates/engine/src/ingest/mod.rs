@@ -137,7 +137,9 @@ impl Ingest {
             Command::Append(batch) => owner.append(&batch, &self.parents, &self.room).await,
             Command::Seal { first_id } => owner.seal(first_id, &self.parents).boxed().await,
             Command::AwaitTurn { first_id } => owner.await_turn(first_id).boxed().await,
-            Command::AwaitSaved { ids, wait } => owner.await_saved(ids, wait).boxed().await,
+            Command::AwaitSaved { ids, wait, or_queued } => {
+                owner.await_saved(ids, wait, or_queued).boxed().await
+            }
             Command::Open { .. } => unreachable!("it needs no owner yet"),
         };
         owner.prove(outcome).await

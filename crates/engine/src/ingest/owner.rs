@@ -5,6 +5,7 @@
 //! cannot make. [`Owner::prove`] sees to that for every refusal. Only the retry of a slow command that it has
 //! committed needs none.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +22,7 @@ use super::build::{build, work_bytes};
 use super::bundles::Bundles;
 use super::growth::Growth;
 use super::numbering::Numbering;
-use super::parents::{Ancestries, Parents, outside_parents};
+use super::parents::{Ancestries, Parents, block_of, outside_parents};
 use super::pieces::{Entry, Pieces};
 use super::resend;
 use super::room::Room;
@@ -34,6 +35,7 @@ use crate::cluster::{Tail, WantedHead};
 use crate::format::file::Item;
 use crate::jobs::Nudger;
 use crate::lsm::Partition;
+use crate::skiptree::PackedBlock;
 
 /// A partition that knows more streams than one for each of these bytes of memory forgets them much sooner.
 const MEMORY_PER_STREAM: u64 = 64 << 10;
@@ -168,9 +170,12 @@ impl Owner {
     }
 
     /// Waits for nodes of this partition that a child in another stream has named. Returns how many they are.
-    pub async fn await_saved(&self, ids: Vec<NodeId>, wait: Duration) -> Result<u64> {
+    pub async fn await_saved(&self, ids: Vec<NodeId>, wait: Duration, or_queued: bool) -> Result<u64> {
         let (deadline, storage) = (Instant::now() + wait, &self.tree.storage);
-        let saved = async |id| self.stream(id).until_saved(&self.numbering, id, deadline).await;
+        let saved = async |id| match self.stream(id).until_queued(&self.numbering, id, deadline).await? {
+            Some(commit) if !or_queued => commit.wait().await,
+            _ => Ok(()),
+        };
         let unsaved = ids.iter().copied().filter(|&id| storage.cached_parent(self.tree.id, id).is_none());
         try_join_all(unsaved.map(saved).collect_vec()).await?;
         // A stream counts what a failed log has queued as if it were saved.
@@ -243,7 +248,9 @@ impl Owner {
         let memory = room.reserve(batch, since).await?;
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
-        let (own, committed) = outside_parents(batch, stream.committed());
+        let (mut own, mut committed) = outside_parents(batch, stream.committed());
+        let mut pending = self.queued_in_other_streams(batch, &committed).await;
+        own.extend(committed.extract_if(.., |id| block_of(&pending, *id).is_some()));
         let number = self.partition.key.number;
         let mut ancestries = parents.look_up_for_commit(&self.tree, committed, number).await?;
         let (youngest, sources) =
@@ -282,7 +289,8 @@ impl Owner {
             Box::pin(self.compare_with_saved(batch, saved.clone())).await?;
         }
 
-        let pending = turn.pending_blocks();
+        pending.extend(turn.pending_blocks());
+        pending.sort_by_key(|block| block.ids().start);
         let saved_parents = batch
             .parents
             .iter()
@@ -305,6 +313,25 @@ impl Owner {
         let commit = self.pieces.push_unmade(bytes, size, sources, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(drop)
+    }
+
+    /// The uncommitted blocks of this partition's other streams that may hold these `parents`, in order. The batch's own commit
+    /// succeeds only after theirs.
+    async fn queued_in_other_streams(&self, batch: &Batch, parents: &[NodeId]) -> Vec<PackedBlock> {
+        let is_near =
+            |id: NodeId| id::bank(id) == id::bank(batch.first_id) && !id::same_stream(id, batch.first_id);
+        let unsettled = |id: NodeId| {
+            let streams = self.streams.lock();
+            let (&start, (stream, _)) = streams.get_key_value(&id::stream_start(id))?;
+            (stream.committed() <= id).then(|| (start, stream.clone()))
+        };
+        let streams =
+            BTreeMap::from_iter(parents.iter().copied().filter(|&id| is_near(id)).filter_map(unsettled));
+        let mut blocks = Vec::new();
+        for stream in streams.into_values() {
+            blocks.extend(stream.pending_blocks().await);
+        }
+        blocks
     }
 
     /// The batch may be saved only because it has landed beside a failed check of its parents, so a resend checks them again.

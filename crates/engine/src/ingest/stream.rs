@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
-use futures::future::OptionFuture;
 use rootline_protocol::{Code, Error, NodeId, Result};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
@@ -87,6 +86,10 @@ impl Stream {
         self.committed.load(SeqCst)
     }
 
+    pub async fn pending_blocks(&self) -> Vec<PackedBlock> {
+        self.progress.lock().await.as_mut().map(Progress::pending_blocks).unwrap_or_default()
+    }
+
     /// Whether the partition's files say all that is known here.
     pub fn is_settled(&self) -> bool {
         let committed = |progress: &Progress| progress.pending.iter().all(|(commit, _)| commit.is_done());
@@ -128,8 +131,13 @@ impl Stream {
         }
     }
 
-    /// Waits until the stream is saved past `id`. The `deadline` is for that node to arrive.
-    pub async fn until_saved(&self, numbering: &Numbering, id: NodeId, deadline: Instant) -> Result<()> {
+    /// Waits until the stream has `id`, and returns its commit unless that is known to be done.
+    pub async fn until_queued(
+        &self,
+        numbering: &Numbering,
+        id: NodeId,
+        deadline: Instant,
+    ) -> Result<Option<Commit>> {
         let refusal =
             |code: Code, why| Error { parent: Some(id), ..code.error(format!("parent {id} {why}")) };
         loop {
@@ -138,11 +146,7 @@ impl Stream {
                 refusal(Code::UnknownParent, "is not in the tree, and its stream is not open")
             })?;
             if id < turn.next_id {
-                let commit = turn.commit_of(id);
-                drop(turn);
-                return OptionFuture::from(commit.map(async |commit| commit.wait().await))
-                    .await
-                    .unwrap_or(Ok(()));
+                return Ok(turn.commit_of(id));
             }
             let advanced = pin!(self.advanced.notified());
             drop(turn);

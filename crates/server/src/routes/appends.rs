@@ -92,10 +92,11 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
     drop(call);
     let (batch, _permit) = received.inspect_err(|error| node.note_refusal(error))?;
     let ids = batch.first_id..batch.end_id();
-    if let Some(wait) = wait {
-        caller.asks(since, node.await_parents(&tree, &batch, wait)).await?;
-    }
-    let saved = caller.asks(since, node.append(&tree, batch)).await?;
+    let save = match wait {
+        Some(wait) => node.append_after_parents(&tree, batch, wait),
+        None => node.append(&tree, batch),
+    };
+    let saved = caller.asks(since, save).await?;
     Ok(([(headers::ROUTE, saved.owner), receipt(&tree, saved.tree, ids)], Json(Done {})))
 }
 

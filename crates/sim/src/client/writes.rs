@@ -1,7 +1,9 @@
 //! Checked writes: promises 1 and 2.
 
 use std::ops::Range;
+use std::time::Duration;
 
+use rootline_engine::Node;
 use rootline_protocol::{Batch, Code, Error, Format, NodeId, Result, encode_batch, receive_batch};
 
 use super::{Began, Life, Tree};
@@ -25,12 +27,22 @@ impl Tree {
 
     /// Sends numbered nodes as one batch, for the first time or again. Returns the stream's owner.
     pub async fn append(&self, via: &str, ids: Range<NodeId>) -> Result<String> {
+        self.append_waiting(via, ids, None).await
+    }
+
+    /// The same, where it may `wait` for its parents.
+    pub async fn append_waiting(
+        &self,
+        via: &str,
+        ids: Range<NodeId>,
+        wait: Option<Duration>,
+    ) -> Result<String> {
         let batch = {
             let mut model = self.model.lock();
             model.stream_of(ids.start).batch_ends.insert(ids.end);
             model.batch(ids.clone())
         };
-        let (began, reply) = self.send(via, batch).await;
+        let (began, reply) = self.send(via, batch, wait).await;
         let mut model = self.model.lock();
         match reply {
             Ok(owner) => {
@@ -65,7 +77,7 @@ impl Tree {
     /// any later reply that holds one fails.
     pub async fn append_wrongly(&self, via: &str, batch: Batch, expected: Code) -> Result<Error> {
         let ids = batch.first_id..batch.end_id();
-        match self.send(via, batch).await.1 {
+        match self.send(via, batch, None).await.1 {
             Ok(_) => panic!("{ids:?} was acknowledged, but deserves {expected:?}"),
             Err(error) if error.code == expected => Ok(error),
             Err(error) => Err(self.excuse_if_closed(error, ("append", ids, expected))),
@@ -96,13 +108,20 @@ impl Tree {
         self.excuse(error, is_closed, what)
     }
 
-    async fn send(&self, via: &str, batch: Batch) -> (Began, Result<String>) {
+    async fn send(&self, via: &str, batch: Batch, wait: Option<Duration>) -> (Began, Result<String>) {
         let (name, what) = (self.name, ("append", batch.first_id..batch.end_id()));
         // Half of them come with their events compressed.
         let batch = match batch.first_id % 2 {
             0 => receive_batch(Format::Compact, encode_batch(Format::Compact, &batch).into()).unwrap(),
             _ => batch.into(),
         };
-        self.request(via, what, |node| async move { Ok(node.append(name, batch).await?.owner) }).await
+        let append = |node: Node| async move {
+            let saved = match wait {
+                Some(wait) => node.append_after_parents(name, batch, wait),
+                None => node.append(name, batch),
+            };
+            Ok(saved.await?.owner)
+        };
+        self.request(via, what, append).await
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, NodeId, Result, limits};
 use rootline_sim::layout::Object;
@@ -33,10 +34,7 @@ fn hand_over(from: &mut Pen, to: &mut Pen) -> (Range<NodeId>, Range<NodeId>) {
 }
 
 async fn append_waiting(tree: &Tree, ids: Range<NodeId>, seconds: f64) -> Result<String> {
-    let (batch, wait) = (tree.model.lock().batch(ids.clone()), Duration::from_secs_f64(seconds));
-    let await_parents = |node: Node| async move { node.await_parents("main", &batch, wait).await };
-    tree.cluster.call("query-0", await_parents).await?;
-    tree.append("query-0", ids).await
+    tree.append_waiting("query-0", ids, Some(Duration::from_secs_f64(seconds))).await
 }
 
 #[test]
@@ -93,8 +91,7 @@ fn a_parent_outside_every_opened_stream_is_unknown_at_once() {
             let (began, mut batch) = (world.now(), tree.model.lock().batch(ids.clone()));
             batch.parents[0] = Some(parent);
             let append = |node: Node| async move {
-                node.await_parents("main", &batch, Duration::from_secs(10)).await?;
-                node.append("main", batch).await.map(drop)
+                node.append_after_parents("main", batch.into(), Duration::from_secs(10)).await.map(drop)
             };
             let refusal = tree.cluster.call("query-0", append).await.unwrap_err();
             assert_eq!((refusal.code, refusal.parent), (Code::UnknownParent, Some(parent)));
@@ -106,9 +103,9 @@ fn a_parent_outside_every_opened_stream_is_unknown_at_once() {
 /// Its writer will send it again, so the child must get no final refusal.
 #[test]
 fn a_parent_whose_commit_fails_or_whose_owner_dies_is_still_waited_for() {
-    for is_killed in [false, true] {
+    for (is_killed, are_apart) in [(false, true), (true, true), (false, false), (true, false)] {
         story(|world| async move {
-            let (tree, mut parents, mut children) = two_pens(&world, true).await;
+            let (tree, mut parents, mut children) = two_pens(&world, are_apart).await;
             let ((parent, child), owner) = (hand_over(&mut parents, &mut children), parents.owner.clone());
             let name = owner.clone();
             let outage = world.store.trap_all(Mishap::Error, move |request| {
@@ -143,5 +140,27 @@ fn a_chain_of_hand_overs_that_is_sent_at_once_is_saved_in_order() {
         let sent = join_all(batches.into_iter().rev().map(|ids| append_waiting(&tree, ids, 20.0))).await;
         assert!(sent.iter().all(Result::is_ok), "{sent:?}");
         assert_eq!(tree.path("query-0", tip.unwrap()).await.unwrap().nodes, 82);
+    });
+}
+
+#[test]
+fn hand_overs_within_one_partition_share_their_commits() {
+    story(|world| async move {
+        let (tree, first, second) = two_pens(&world, false).await;
+        let mut pens = [first, second];
+        let mut batches = Vec::new();
+        for _ in 0..100 {
+            batches.push(pens[0].number(2));
+            pens[1].tip = pens[0].tip;
+            pens.reverse();
+        }
+        world.store.faults.lock().is_like_s3 = true;
+        let (began, send) = (world.now(), |ids| append_waiting(&tree, ids, 20.0));
+        let sent = stream::iter(batches).map(send).buffered(2 * limits::STREAM_BATCHES_IN_FLIGHT);
+        sent.try_collect::<Vec<_>>().await.unwrap();
+        let took = world.now() - began;
+        assert!(took < Duration::from_secs(2), "{took:?}");
+        assert_eq!(tree.path("query-0", pens[0].leaf()).await.unwrap().nodes, 201);
+        assert_intact(&tree).await;
     });
 }
