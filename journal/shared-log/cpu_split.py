@@ -27,7 +27,8 @@ def split(profile, total):
     stacks = subprocess.run(script, capture_output=True, text=True).stdout.strip().split("\n\n")
     stacks = [[frame.split(None, 1)[-1] for frame in stack.strip().splitlines()] for stack in stacks]
     parts = Counter(
-        next(part for part, pattern in PARTS.items() if re.search(pattern, " ".join(stack))) for stack in stacks
+        next(part for part, pattern in PARTS.items() if re.search(pattern, " ".join(stack)))
+        for stack in stacks
     )
     leaves = Counter(stack[0][-28:] for stack in stacks if stack).most_common(16)
     shares = [(part, parts[part]) for part in PARTS] + leaves

@@ -101,7 +101,7 @@ pub struct Args {
     /// The Python processes that share the queriers, as threads
     #[arg(long, default_value = "8", value_parser = clap::value_parser!(u16).range(1..), help_heading = TRAFFIC)]
     pub(crate) python_processes: u16,
-    /// Send compact batches, as the Rust client does, and not Arrow, as the Python client does
+    /// Send compact batches, as the Rust writer does, and not Arrow, as the Python writer does
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) compress: bool,
     /// Measured seconds of each phase with steady traffic

@@ -31,10 +31,15 @@ pub struct EncodedBatch {
     pub body: Bytes,
 }
 
+impl EncodedBatch {
+    pub fn new(format: Format, batch: &Batch) -> Self {
+        EncodedBatch { ids: batch.first_id..batch.end_id(), format, body: encode_batch(format, batch).into() }
+    }
+}
+
 impl From<&Batch> for EncodedBatch {
     fn from(batch: &Batch) -> Self {
-        let format = Format::Compact;
-        EncodedBatch { ids: batch.first_id..batch.end_id(), format, body: encode_batch(format, batch).into() }
+        EncodedBatch::new(Format::Arrow, batch)
     }
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::{Client, EncodedBatch};
-use rootline_protocol::{Format, NodeId, encode_batch};
+use rootline_protocol::{Format, NodeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::target::Target;
@@ -100,8 +100,7 @@ impl Streams {
     pub fn make(&self, slice: Slice) -> Made {
         let (batch, needs) = self.tree.batch(&slice);
         let format = if self.compress { Format::Compact } else { Format::Arrow };
-        let body = encode_batch(format, &batch).into();
-        let body = EncodedBatch { ids: batch.first_id..batch.end_id(), format, body };
+        let body = EncodedBatch::new(format, &batch);
         Made { slice, body, needs }
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use rootline_protocol::{Batch, Code, NodeId, Result, decode_batch};
+use rootline_protocol::{Batch, Code, Format, NodeId, Result, decode_batch};
 use tokio::time::{Instant, sleep_until};
 
 use super::Shared;
@@ -60,7 +60,7 @@ impl Sender {
 async fn send(shared: &Shared, Unsent { batch, bytes, .. }: Unsent) -> Result<(NodeId, usize)> {
     let (first_id, end_id) = (batch.first_id, batch.end_id());
     // The next to send is the last.
-    let mut parts = vec![EncodedBatch::from(&batch)];
+    let mut parts = vec![EncodedBatch::new(Format::Compact, &batch)];
     drop(batch);
     while let Some(part) = parts.pop() {
         let can_be_cut = part.ids.end - part.ids.start > 1;
@@ -80,7 +80,7 @@ async fn send(shared: &Shared, Unsent { batch, bytes, .. }: Unsent) -> Result<(N
                 (whole.first_id + nodes.start as u64, whole.parents[nodes.clone()].to_vec());
             let mut half = Batch { first_id, parents, ..Batch::default() };
             half.payloads.extend_from(&whole.payloads, nodes);
-            EncodedBatch::from(&half)
+            EncodedBatch::new(Format::Compact, &half)
         }));
     }
     Ok((end_id, bytes))
