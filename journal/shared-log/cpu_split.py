@@ -24,7 +24,7 @@ PARTS = {
 
 def split(profile, total):
     script = ["perf", "script", "-i", profile, "-F", "ip,sym"]
-    stacks = subprocess.run(script, capture_output=True, text=True).stdout.strip().split("\n\n")
+    stacks = subprocess.check_output(script, text=True).strip().split("\n\n")
     stacks = [[frame.split(None, 1)[-1] for frame in stack.strip().splitlines()] for stack in stacks]
     parts = Counter(
         next(part for part, pattern in PARTS.items() if re.search(pattern, " ".join(stack)))

@@ -9,7 +9,6 @@ use futures::FutureExt;
 use http::StatusCode;
 use parking_lot::Mutex;
 use rand::prelude::*;
-use rand::prelude::*;
 use rootline_client::WriterOptions;
 use rootline_client::protocol::{Batch, Code, Error, Event, Format, decode_batch, limits};
 use tokio::sync::Semaphore;
