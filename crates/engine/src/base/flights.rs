@@ -213,3 +213,26 @@ impl<K: Hash + Eq, V> Drop for InUse<K, V> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::future::pending;
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::base::testing;
+
+    /// A reply polls a later part only after its earlier ones, which may be waiting for that memory.
+    #[tokio::test]
+    async fn a_caller_that_joins_a_flight_frees_the_memory_of_its_own_work_at_once() {
+        let runtime = Runtime::new(&testing::environment(Arc::new(InMemory::new()), 1));
+        let (flights, trace) = (Flights::<(), ()>::default(), Trace::default());
+        let memory = Arc::new(tokio::sync::Semaphore::new(2));
+        let mut callers = [(); 2].map(|()| {
+            let permit = memory.clone().try_acquire_owned().unwrap();
+            flights.run(&runtime, (), &trace, |_| pending().inspect(|_| drop(permit))).boxed()
+        });
+        assert!(callers.iter_mut().all(|caller| caller.now_or_never().is_none()));
+        assert_eq!(memory.available_permits(), 1);
+    }
+}
