@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, RawPathParams};
 use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, Uri, Version};
-use rootline_engine::{Node, PATIENCE};
+use rootline_engine::{Node, PATIENCE, Queue};
 use rootline_protocol::{
     Code, Error, Format, NodeId, Result, headers, parse_id, query_string, validate_tree_name,
 };
@@ -145,8 +145,7 @@ impl Call {
         if !query_string::has_pattern(query) {
             return Ok((parse(query)?, permit));
         }
-        let refusal = |_| Error::overloaded("this node is busy compiling other regular expressions");
-        let turn = timeout(PATIENCE, self.app.patterns.take(self.caller(), 0)).await.map_err(refusal)?;
+        let turn = turn_to_compile(&self.app.patterns, self.caller()).await?;
         let query = query.to_owned();
         let compile = move || {
             let _turn = turn;
@@ -186,4 +185,21 @@ impl Call {
         };
         found.ok_or_else(|| Code::BadRequest.error("the URL's path is not UTF-8"))
     }
+}
+
+async fn turn_to_compile(patterns: &Queue, caller: Caller) -> Result<rootline_engine::Permit> {
+    let refusal = |_| Error::overloaded("this node is busy compiling other regular expressions");
+    timeout(PATIENCE, patterns.take(caller, 0)).await.map_err(refusal)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_waits_for_its_own_patterns_and_leaves_turns_for_others() {
+    let (patterns, greedy, other) = (Queue::of_turns(2), Caller::named(1), Caller::named(2));
+    let take = |caller| turn_to_compile(&patterns, caller);
+    let (held, began) = ([take(greedy).await.unwrap(), take(greedy).await.unwrap()], Instant::now());
+    let (refused, granted) = tokio::join!(take(greedy), take(other));
+    assert!(refused.is_err_and(|error| error.is_retryable()) && granted.is_ok());
+    assert_eq!(began.elapsed().as_millis(), 1500);
+    drop(held);
+    assert!(take(greedy).await.is_ok());
 }

@@ -15,7 +15,7 @@ use tokio::task::JoinHandle;
 
 use crate::rig::*;
 
-fn tokens(cluster: &str) -> Tokens {
+pub fn tokens(cluster: &str) -> Tokens {
     Tokens {
         read: vec!["old-read".into(), "read".into()],
         append: vec!["append".into()],
@@ -24,7 +24,7 @@ fn tokens(cluster: &str) -> Tokens {
     }
 }
 
-fn admin_client(roots: Option<Certificate>) -> Client {
+pub fn admin_client(roots: Option<Certificate>) -> Client {
     let token = HeaderMap::from_iter([(AUTHORIZATION, "Bearer admin".parse().unwrap())]);
     Client::builder().no_proxy().tls_certs_only(roots).default_headers(token).build().unwrap()
 }
@@ -191,7 +191,7 @@ async fn a_node_calls_another_in_plain_text_beyond_loopback_only_if_it_was_told_
 }
 
 /// Makes an authority and a certificate for 127.0.0.1 in this folder.
-fn issue(folder: &Path) -> (TlsArgs, Certificate) {
+pub fn issue(folder: &Path) -> (TlsArgs, Certificate) {
     issue_as(folder, CertificateParams::new(["127.0.0.1".to_owned()]).unwrap())
 }
 

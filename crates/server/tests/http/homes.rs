@@ -5,7 +5,9 @@ use rand::Rng;
 use reqwest::Method;
 use rootline_engine::Settings;
 use rootline_protocol::{Event, Format, NodeId, Payloads, Role, reply};
+use rootline_server::Config;
 
+use crate::access::{admin_client, issue, tokens};
 use crate::rig::*;
 
 const PASSED_ON: &str =
@@ -15,10 +17,13 @@ const NODES: usize = 100;
 const BODY_BYTES: usize = 2000;
 
 /// An ingest node, and two query nodes that can each cache so many of the lineages.
-async fn cluster(cached_lineages: usize) -> (Rig, [Rig; 2], Vec<(NodeId, Payloads)>) {
+async fn cluster(
+    cached_lineages: usize,
+    listen: impl Fn(Role) -> Rig,
+) -> (Rig, [Rig; 2], Vec<(NodeId, Payloads)>) {
     let (store, most_cache_bytes) = (store(), (cached_lineages * NODES * BODY_BYTES) as u64);
     let start = async |role| {
-        let (rig, usual) = (Rig::listen(config(role)), Settings::for_memory(1 << 30));
+        let (rig, usual) = (listen(role), Settings::for_memory(1 << 30));
         let settings = Settings {
             most_cache_bytes,
             block_bytes: 2048,
@@ -45,6 +50,10 @@ async fn cluster(cached_lineages: usize) -> (Rig, [Rig; 2], Vec<(NodeId, Payload
     (ingest, queries, lineages)
 }
 
+fn open(role: Role) -> Rig {
+    Rig::listen(config(role))
+}
+
 async fn read_all(rig: &Rig, lineages: &[(NodeId, Payloads)]) {
     for (leaf, payloads) in lineages {
         let response =
@@ -56,21 +65,51 @@ async fn read_all(rig: &Rig, lineages: &[(NodeId, Payloads)]) {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_crowded_node_relays_paths_from_their_home_and_answers_itself_once_that_is_gone() {
-    let (_ingest, [entry, home], lineages) = cluster(LINEAGES / 4).await;
+async fn read_until_passed_on(entry: &Rig, home: &Rig, lineages: &[(NodeId, Payloads)]) {
     eventually("paths are passed on", async || {
-        read_all(&entry, &lineages).await;
+        read_all(entry, lineages).await;
         home.metric(PASSED_ON).await > Some(LINEAGES as f64)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn paths_are_relayed_over_tls_with_the_cluster_token_and_no_other() {
+    let folder = tempfile::tempdir().unwrap();
+    let (tls, root) = issue(folder.path());
+    let guarded = |role| Rig {
+        client: admin_client(Some(root.clone())),
+        ..Rig::listen(Config { tokens: tokens("cluster"), tls: tls.clone(), ..config(role) })
+    };
+    let (_ingest, [entry, home], lineages) = cluster(LINEAGES / 4, guarded).await;
+    read_until_passed_on(&entry, &home, &lineages).await;
+
+    let before = home.metric(PASSED_ON).await;
+    eventually("a reader's paths are passed on, with what it holds", async || {
+        for (leaf, _) in &lineages {
+            let ask = |token| entry.get(&path_to(*leaf)).bearer_auth(token).header("rootline-held", leaf - 9);
+            assert_eq!(json(ask("read")).await["nodes"].as_array().unwrap().len(), 10);
+            refused(ask("stale"), 401, "unauthorized").await;
+        }
+        home.metric(PASSED_ON).await > before
+    })
+    .await;
+    for token in ["read", "admin"] {
+        refused(home.post("/v1/peer/path/t").bearer_auth(token), 403, "forbidden").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowded_node_relays_paths_from_their_home_and_answers_itself_once_that_is_gone() {
+    let (_ingest, [entry, home], lineages) = cluster(LINEAGES / 4, open).await;
+    read_until_passed_on(&entry, &home, &lineages).await;
     drop(home);
     read_all(&entry, &lineages).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_that_holds_all_trunks_passes_nothing_on() {
-    let (_ingest, [entry, other], lineages) = cluster(4 * LINEAGES).await;
+    let (_ingest, [entry, other], lineages) = cluster(4 * LINEAGES, open).await;
     for _ in 0..5 {
         read_all(&entry, &lineages).await;
     }
