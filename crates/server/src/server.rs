@@ -1,10 +1,12 @@
 //! One node's life: listen, start the engine, serve, drain, stop.
 
+use std::iter::successors;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
+use futures::TryFutureExt;
 use object_store::ObjectStore;
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
@@ -19,7 +21,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::admission::{Bodies, Limits, Pool, PoolMetrics};
 use crate::health::{Health, State};
 use crate::reread::{self, Live};
-use crate::store::{Checkup, Striped};
+use crate::store::{Checkup, Striped, retry};
 use crate::telemetry::process;
 use crate::telemetry::requests::Requests;
 use crate::tokens::TokenArgs;
@@ -198,16 +200,15 @@ impl Server {
                 started => started,
             }
         };
-        let (mut pause, longest_pause) = START_PAUSES;
-        let node = loop {
-            match attempt().await {
-                Ok(node) => break node,
-                Err(error) if error.is_retryable() => tracing::warn!(%error, "waiting for the object store"),
-                Err(error) => return Err(error).context("cannot use this object store"),
-            }
-            sleep(pause).await;
-            pause = longest_pause.min(pause * 2);
+        let logged = || {
+            attempt().inspect_err(|error| {
+                if error.is_retryable() {
+                    tracing::warn!(%error, "waiting for the object store");
+                }
+            })
         };
+        let pauses = successors(Some(START_PAUSES.0), |&pause| Some(START_PAUSES.1.min(2 * pause)));
+        let node = retry(pauses, logged).await.context("cannot use this object store")?;
         node.register_metrics(&mut self.app.registry.write());
         ensure!(self.app.node.set(node.clone()).is_ok(), "the server was started twice");
         self.app.health.set(State::Ready);

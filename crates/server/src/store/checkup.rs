@@ -2,6 +2,7 @@
 //!
 //! It runs only after the engine has met a failure, and costs a healthy node nothing.
 
+use std::iter::from_fn;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -12,8 +13,8 @@ use rootline_engine::REWRITE_INTERVAL;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Striped;
 use super::diagnosis::diagnose;
+use super::{Striped, retry};
 
 /// A store that fails one kind of request for this long is down. Shorter spells pass unnoticed.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -52,20 +53,17 @@ where
     F: Future<Output = object_store::Result<T>>,
 {
     let deadline = Instant::now() + PATIENCE;
-    loop {
-        let error = match timeout(REQUEST_TIMEOUT, request()).await {
-            Ok(Ok(_)) => return Ok(()),
-            Ok(Err(error)) => diagnose(error),
-            Err(_) => Error::unavailable("no reply"),
-        };
-        match error.code {
-            // A store that throttles is up.
-            Code::Overloaded if Instant::now() >= deadline => return Ok(()),
-            _ if Instant::now() >= deadline || !error.is_retryable() => {
-                return Err(error.at(format!("{action} in the object store fails")));
-            }
-            _ => sleep(pause).await,
+    let pauses = from_fn(move || (Instant::now() < deadline).then_some(pause));
+    let attempt = || async {
+        let reply = timeout(REQUEST_TIMEOUT, request()).await.map_err(|_| Error::unavailable("no reply"))?;
+        reply.map(drop).map_err(diagnose)
+    };
+    match retry(pauses, attempt).await {
+        // A store that throttles is up.
+        Err(error) if error.code != Code::Overloaded => {
+            Err(error.at(format!("{action} in the object store fails")))
         }
+        _ => Ok(()),
     }
 }
 

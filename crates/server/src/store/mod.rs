@@ -9,6 +9,7 @@ mod dns;
 mod marker;
 mod pages;
 mod renewal;
+mod retry;
 mod services;
 mod striped;
 
@@ -31,12 +32,13 @@ use bucket::Service;
 pub(crate) use checkup::Checkup;
 use connector::Connector;
 pub use marker::describe_marker;
+pub(crate) use retry::retry;
 pub(crate) use services::Credentials;
 use services::{Client, variable};
 pub(crate) use striped::Striped;
 
 /// How often a command that ends by itself tries a store that does not answer.
-const OPEN_ATTEMPTS: u32 = 8;
+const OPEN_ATTEMPTS: usize = 8;
 const OPEN_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Debug, clap::Args)]
@@ -84,12 +86,7 @@ impl StoreArgs {
     ) -> anyhow::Result<Striped> {
         let mut store = Striped::new(self.connect(Limits::MOST_STORE_READS)?);
         store.limit_rewrites = self.limits_rewrites();
-        let mut attempts = 1;
-        while let Err(error) = prepare(&store).await {
-            ensure!(error.is_retryable() && attempts < OPEN_ATTEMPTS, error);
-            attempts += 1;
-            tokio::time::sleep(OPEN_PAUSE).await;
-        }
+        retry([OPEN_PAUSE; OPEN_ATTEMPTS - 1].into_iter(), || prepare(&store)).await?;
         Ok(store)
     }
 
