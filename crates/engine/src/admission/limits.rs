@@ -72,10 +72,11 @@ pub(super) struct ClassLimits {
 impl Limits {
     pub fn new(bytes: u64, cores: usize) -> Self {
         let (pool, most_places) = (Pool::new(bytes), PLACES.max(cores as u64 / 2));
-        let class = |name, percent, percent_in_places: u64, most_places| {
+        let class = |name, percent, percent_for_answers, percent_in_places: u64, most_places| {
             let in_places = bytes * percent_in_places / 100;
             let places = (in_places / PLACE_BYTES).clamp(2, most_places);
             let mut shares = [Share::Percent(percent); _];
+            shares[Need::Answer as usize] = Share::Percent(percent_for_answers);
             shares[Need::Place as usize] = Share::Permits(places);
             shares[Need::LongWork as usize] = Share::Permits(places.div_ceil(PLACES_PER_TURN));
             shares[Need::Prefetch as usize] = Share::Percent(percent / 5);
@@ -87,10 +88,11 @@ impl Limits {
         };
         Limits {
             classes: [
-                class("paths", 50, 12, 2 * most_places),
-                class("scans", 33, 10, most_places),
-                class("exports and unions of paths", 33, 10, most_places),
-                class("queries with a regular expression", 12, 4, most_places),
+                class("paths", 50, 50, 12, 2 * most_places),
+                // Two of the largest answers fit, even while streams hold their whole share.
+                class("scans", 33, 50, 10, most_places),
+                class("exports and unions of paths", 33, 33, 10, most_places),
+                class("queries with a regular expression", 12, 12, 4, most_places),
             ],
             largest_answer: (bytes / 7).max(4 << 20),
         }

@@ -9,6 +9,7 @@ mod query;
 mod queue;
 mod read_ahead;
 mod standing;
+mod waiters;
 
 pub use limits::{Class, Limits, Need};
 pub use query::Admission;

@@ -4,16 +4,16 @@
 //! divide it by their shares, and some of it is always free for another. A queue that holds nothing grants its next
 //! request whatever the size, so no queue can stop another.
 //!
-//! Within a queue, the caller that holds the least goes first, and then the oldest request.
+//! Within a queue, the caller that holds the least goes first, and then the oldest request. In a queue for bytes, a caller
+//! that is served goes to the back, so one that asks for little waits briefly even if most of the others hold nothing.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use itertools::Itertools;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
+use super::waiters::{Turn, Waiters};
 use crate::base::{Caller, Holdings};
 
 pub struct Pool(Arc<Shared>);
@@ -27,7 +27,7 @@ struct State {
     capacity: u64,
     used: u64,
     queues: Vec<QueueState>,
-    /// Numbers the requests that have had to wait.
+    /// Numbers the places in the queues.
     requests: u64,
 }
 
@@ -45,14 +45,10 @@ struct QueueState {
     bytes: u64,
     /// In the unit of the share.
     holdings: Holdings,
-    waiting: BTreeMap<Order, Request>,
+    waiting: Waiters<Request>,
 }
 
-/// A request's origin, when it came, and its number.
-type Order = (u64, Option<Instant>, u64);
-
 struct Request {
-    caller: Caller,
     bytes: u64,
     reply: oneshot::Sender<Permit>,
 }
@@ -71,7 +67,7 @@ pub struct Permit {
 }
 
 /// Takes a request out of its queue when nobody waits for it any more.
-struct Waiting(Queue, Order);
+struct Waiting(Queue, Turn);
 
 impl Pool {
     pub fn new(bytes: u64) -> Self {
@@ -82,7 +78,7 @@ impl Pool {
     pub fn queue(&self, share: Share) -> Queue {
         let holdings = Holdings::new(if let Share::Permits(permits) = share { permits } else { 0 });
         let queues = &mut self.0.state.lock().queues;
-        queues.push(QueueState { share, bytes: 0, holdings, waiting: BTreeMap::new() });
+        queues.push(QueueState { share, bytes: 0, holdings, waiting: Waiters::default() });
         Queue { pool: self.0.clone(), index: queues.len() - 1 }
     }
 }
@@ -91,6 +87,11 @@ impl Queue {
     /// For turns at something other than memory. One caller gets so many at once.
     pub fn of_turns(turns: usize) -> Self {
         Pool::new(0).queue(Share::Permits(turns as u64))
+    }
+
+    /// One that has so many bytes to itself.
+    pub fn of_bytes(bytes: u64) -> Self {
+        Pool::new(bytes).queue(Share::Percent(100))
     }
 
     pub async fn take(&self, caller: Caller, bytes: u64) -> Permit {
@@ -106,12 +107,12 @@ impl Queue {
     ) -> impl Future<Output = Permit> + use<> {
         let ((reply, permit), mut state) = (oneshot::channel(), self.pool.state.lock());
         state.requests += 1;
-        let order = (caller.origin, Some(since), state.requests);
-        state.queues[self.index].waiting.insert(order, Request { caller, bytes, reply });
+        let turn = Turn { caller, age: (since, state.requests) };
+        state.queues[self.index].waiting.insert(turn, Request { bytes, reply });
         self.serve(state);
         let waiting = permit.is_empty().then(|| {
             self.pool.has_new_waiter.notify_waiters();
-            Waiting(self.clone(), order)
+            Waiting(self.clone(), turn)
         });
         async move {
             let _waiting = waiting;
@@ -144,6 +145,13 @@ impl Queue {
         queue.waiting.is_empty() && queue.bytes + bytes <= state.limit(self.index) / 2
     }
 
+    /// The most bytes for which that holds.
+    pub fn plenty(&self) -> u64 {
+        let state = self.pool.state.lock();
+        let queue = &state.queues[self.index];
+        if queue.waiting.is_empty() { (state.limit(self.index) / 2).saturating_sub(queue.bytes) } else { 0 }
+    }
+
     pub fn has_waiters(&self) -> bool {
         !self.pool.state.lock().queues[self.index].waiting.is_empty()
     }
@@ -163,7 +171,7 @@ impl Queue {
     fn serve(&self, mut state: MutexGuard<State>) {
         let mut granted = Vec::new();
         for index in 0..state.queues.len() {
-            while let Some(Request { caller, bytes, reply }) = state.next_grant(index) {
+            while let Some((caller, Request { bytes, reply })) = state.next_grant(index) {
                 granted
                     .push((reply, Permit { queue: Queue { pool: self.pool.clone(), index }, caller, bytes }));
             }
@@ -183,14 +191,17 @@ impl State {
         }
     }
 
-    fn next_grant(&mut self, index: usize) -> Option<Request> {
+    fn next_grant(&mut self, index: usize) -> Option<(Caller, Request)> {
         let queue = &self.queues[index];
-        let (&order, request) = queue.first()?;
+        let (turn, request) = queue.first()?;
         if queue.bytes > 0 && queue.bytes + request.bytes > self.limit(index) {
             return None;
         }
-        self.change(index, request.caller, None, Some(request.bytes));
-        self.queues[index].waiting.remove(&order)
+        self.change(index, turn.caller, None, Some(request.bytes));
+        self.requests += 1;
+        let queue = &mut self.queues[index];
+        let back = matches!(queue.share, Share::Percent(_)).then(|| (Instant::now(), self.requests));
+        Some((turn.caller, queue.waiting.remove(turn, back)?))
     }
 
     /// Notes that a permit has come, changed its size or gone.
@@ -212,28 +223,11 @@ impl QueueState {
         matches!(self.share, Share::Percent(_)) || self.holdings.has_room(caller, 0, 1)
     }
 
-    /// The oldest request of those callers that hold the least. A busy node asks this for every turn at a socket, so it
-    /// looks at few requests.
-    fn first(&self) -> Option<(&Order, &Request)> {
-        let mut origin = self.waiting.first_key_value().map(|(order, _)| order.0);
-        origin.take_if(|_| matches!(self.share, Share::Permits(_)) && self.holdings.is_full());
-        let mut best = None;
-        while let Some((&start, _)) = origin.and_then(|origin| self.waiting.range((origin, None, 0)..).next())
-        {
-            let of_origin = self.waiting.range(start..).take_while(|(order, _)| order.0 == start.0);
-            for (order, request) in of_origin.dedup_by(|a, b| a.1.caller == b.1.caller) {
-                let held @ (_, by_name) = self.holdings.held(request.caller);
-                let rank = (held, order.1, order.2);
-                if best.is_none_or(|(least, _)| rank < least) && self.admits(request.caller) {
-                    best = Some((rank, (order, request)));
-                }
-                if by_name == 0 {
-                    break;
-                }
-            }
-            origin = start.0.checked_add(1);
+    fn first(&self) -> Option<(Turn, &Request)> {
+        if matches!(self.share, Share::Permits(_)) && self.holdings.is_full() {
+            return None;
         }
-        best.map(|(_, first)| first)
+        self.waiting.first(&self.holdings, |caller| self.admits(caller))
     }
 }
 
@@ -265,9 +259,9 @@ impl Drop for Permit {
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        let Waiting(queue, order) = self;
+        let Waiting(queue, turn) = self;
         let mut state = queue.pool.state.lock();
-        if state.queues[queue.index].waiting.remove(order).is_some() {
+        if state.queues[queue.index].waiting.remove(*turn, None).is_some() {
             queue.serve(state);
         }
     }
@@ -326,6 +320,18 @@ mod tests {
             held.remove(0);
             let at = waiting.iter().position(|(at, _)| *at == expected).unwrap();
             held.push(waiting.remove(at).1.now_or_never().unwrap());
+        }
+    }
+
+    #[test]
+    fn callers_that_hold_nothing_take_turns() {
+        let queue = Queue::of_bytes(10);
+        let mut held = queue.try_take(GREEDY, 10);
+        let mut waiting = [1, 1, 1, 3, 3, 3, 2]
+            .map(|name| queue.take_since(Instant::now(), Caller::named(name), 10).boxed());
+        for expected in [0, 3, 6, 1, 4, 2, 5] {
+            drop(held);
+            held = Some((&mut waiting[expected]).now_or_never().unwrap());
         }
     }
 

@@ -9,14 +9,14 @@
 //! before it can enter in the other two thirds, at the pace that it has seen. So most refusals come early.
 //! One of a few callers that has no other append waiting always stays, since its turn is near.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootline_engine::may_be_refused;
+use rootline_engine::{Permit, Queue, may_be_refused};
 use rootline_protocol::{Error, Result};
-use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::Caller;
@@ -35,19 +35,16 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 pub struct Door {
     bytes: usize,
     longest_wait: Duration,
+    tickets: Queue,
     state: Mutex<State>,
 }
 
 struct State {
-    /// The bytes of the tickets that are out.
-    out: usize,
-    /// Those among them that wait for the next trip through the queues, and whether a trip is under way.
-    used: usize,
+    /// The tickets that wait for the next trip through the threads' queues, their bytes, and whether a trip is under way.
+    used: (Vec<Permit>, usize),
     is_returning: bool,
-    /// Origins take turns, and so do the callers of each. So one that sends little never waits long.
-    turns: VecDeque<u64>,
-    callers: HashMap<u64, VecDeque<Caller>>,
-    waiting: HashMap<Caller, VecDeque<(usize, oneshot::Sender<Ticket>)>>,
+    /// How many appends each caller has waiting.
+    waiting: HashMap<Caller, usize>,
     /// The bytes that have ever entered, and those that have stayed past a third of their wait.
     entered: usize,
     staying: usize,
@@ -60,30 +57,32 @@ struct State {
 /// Starts on its way when it is dropped.
 pub struct Ticket {
     door: Arc<Door>,
-    bytes: usize,
+    permit: Option<Permit>,
 }
 
-struct Staying<'a> {
+struct Waiting<'a> {
     door: &'a Door,
-    bytes: usize,
+    caller: Caller,
+    entered_before: usize,
+    is_next: bool,
+    staying: usize,
 }
 
 impl Door {
     pub fn new(cores: usize, longest_wait: Duration) -> Arc<Self> {
-        let (turns, waiting, now) = (VecDeque::new(), HashMap::new(), Instant::now());
+        let (bytes, now) = (cores * BYTES_PER_CORE, Instant::now());
         let state = State {
-            out: 0,
-            used: 0,
+            used: Default::default(),
             is_returning: false,
-            turns,
-            callers: HashMap::new(),
-            waiting,
+            waiting: HashMap::new(),
             entered: 0,
             staying: 0,
             pace: (0.0, now),
             last_return: now,
         };
-        Arc::new(Door { bytes: cores * BYTES_PER_CORE, longest_wait, state: Mutex::new(state) })
+        // Any append fits beside the tickets that wait for a trip.
+        let tickets = Queue::of_bytes((bytes + bytes / TRIPS) as u64);
+        Arc::new(Door { bytes, longest_wait, tickets, state: Mutex::new(state) })
     }
 
     pub async fn enter(self: &Arc<Self>, caller: Caller, body_bytes: usize) -> Result<Ticket> {
@@ -97,32 +96,32 @@ impl Door {
         caller: Caller,
         body_bytes: usize,
     ) -> Result<Ticket> {
-        let (bytes, (sender, mut ticket)) = (self.cost(body_bytes), oneshot::channel());
-        let (entered_before, is_next) = {
-            let state = &mut *self.state.lock();
-            let are_few = state.waiting.len() < ALWAYS_STAYING;
-            let queue = state.waiting.entry(caller).or_default();
-            let callers = state.callers.entry(caller.origin).or_default();
-            state.turns.extend(callers.is_empty().then_some(caller.origin));
-            callers.extend(queue.is_empty().then_some(caller));
-            let is_next = are_few && queue.iter().rev().all(|(_, sender)| sender.is_closed());
-            queue.push_back((bytes, sender));
-            self.let_in(state);
-            (state.entered, is_next)
+        let bytes = self.cost(body_bytes);
+        let permit = match self.tickets.try_take(caller, bytes as u64) {
+            Some(permit) => permit,
+            None => Box::pin(self.wait(since, caller, body_bytes)).await?,
         };
+        let state = &mut *self.state.lock();
+        let (lately, then) = state.pace;
+        state.pace = (lately * (-then.elapsed().as_secs_f64()).exp() + bytes as f64, Instant::now());
+        state.entered += bytes;
+        Ok(Ticket { door: self.clone(), permit: Some(permit) })
+    }
+
+    async fn wait(&self, since: Instant, caller: Caller, body_bytes: usize) -> Result<Permit> {
+        let (mut waiting, bytes) = (Waiting::begin(self, caller), self.cost(body_bytes));
+        let mut permit = pin!(self.tickets.take_since(since, caller, bytes as u64));
         let left = self.longest_wait.saturating_sub(since.elapsed());
         if left.is_zero() && !may_be_refused(since) {
-            return Ok(ticket.await.expect("one that waits keeps its turn"));
+            return Ok(permit.await);
         }
         let (first, rest) = (left / 3, left * 2 / 3);
-        let unspent = match timeout(first, &mut ticket).await {
-            Ok(Ok(ticket)) => return Ok(ticket),
-            _ => match self.stay(bytes, entered_before, is_next) {
-                None => rest,
-                Some(_staying) => match timeout(rest, ticket).await {
-                    Ok(Ok(ticket)) => return Ok(ticket),
-                    _ => Duration::ZERO,
-                },
+        let unspent = match timeout(first, &mut permit).await {
+            Ok(permit) => return Ok(permit),
+            Err(_) if !waiting.stays(bytes) => rest,
+            Err(_) => match timeout(rest, permit).await {
+                Ok(permit) => return Ok(permit),
+                Err(_) => Duration::ZERO,
             },
         };
         let late = Error::overloaded("this node's CPU is behind with the appends that it has");
@@ -132,21 +131,11 @@ impl Door {
         Err(refusal)
     }
 
-    fn stay(&self, bytes: usize, entered_before: usize, is_next: bool) -> Option<Staying<'_>> {
-        let state = &mut *self.state.lock();
-        // Less than twice, since the pace varies.
-        let room = (state.entered - entered_before) * 3 / 2;
-        (is_next || state.staying < room.max(ALWAYS_STAYING * self.bytes)).then(|| {
-            state.staying += bytes;
-            Staying { door: self, bytes }
-        })
-    }
-
     /// While appends wait, asks a refused one to come back when there will be time for it. Its body has to be
     /// received all the same, so prompt retries would take the CPU and the link from those that got in.
     pub fn defer(&self, refusal: Error, body_bytes: usize) -> Error {
         let (state, now) = (&mut *self.state.lock(), Instant::now());
-        let Some(least_ms) = refusal.retry_after_ms.filter(|_| !state.turns.is_empty()) else {
+        let Some(least_ms) = refusal.retry_after_ms.filter(|_| !state.waiting.is_empty()) else {
             return refusal;
         };
         let share = self.cost(body_bytes) as f64 / state.pace.0.max(self.bytes as f64);
@@ -162,60 +151,53 @@ impl Door {
     /// All that are used travel together, which saves waking a thread for each.
     async fn return_tickets(self: Arc<Self>) {
         loop {
-            let bytes = std::mem::take(&mut self.state.lock().used);
+            let used = std::mem::take(&mut self.state.lock().used);
             _ = COMPUTE.spawn_blocking(|| ()).await;
+            drop(used);
             let state = &mut *self.state.lock();
-            state.out -= bytes;
-            self.let_in(state);
-            state.is_returning = state.used >= self.bytes / TRIPS;
+            state.is_returning = state.used.1 >= self.bytes / TRIPS;
             if !state.is_returning {
                 return;
             }
         }
     }
+}
 
-    fn let_in(self: &Arc<Self>, state: &mut State) {
-        while state.out < self.bytes
-            && let Some(origin) = state.turns.pop_front()
-        {
-            let callers = state.callers.entry(origin).or_default();
-            let caller = callers.pop_front().expect("an origin with a turn has a caller");
-            let queue = state.waiting.get_mut(&caller).expect("a caller with a turn is waiting");
-            let next = std::iter::from_fn(|| queue.pop_front()).find(|(_, sender)| !sender.is_closed());
-            if queue.is_empty() {
-                state.waiting.remove(&caller);
-            } else {
-                callers.push_back(caller);
-            }
-            if callers.is_empty() {
-                state.callers.remove(&origin);
-            } else {
-                state.turns.push_back(origin);
-            }
-            if let Some((bytes, sender)) = next {
-                let (lately, since) = state.pace;
-                state.pace = (lately * (-since.elapsed().as_secs_f64()).exp() + bytes as f64, Instant::now());
-                (state.out, state.entered) = (state.out + bytes, state.entered + bytes);
-                // Its caller has just left. Dropping the ticket here would take the lock again.
-                if let Err(unused) = sender.send(Ticket { door: self.clone(), bytes }) {
-                    tokio::spawn(async move { drop(unused) });
-                }
-            }
-        }
+impl<'a> Waiting<'a> {
+    fn begin(door: &'a Door, caller: Caller) -> Self {
+        let state = &mut *door.state.lock();
+        let is_next = state.waiting.len() < ALWAYS_STAYING && !state.waiting.contains_key(&caller);
+        *state.waiting.entry(caller).or_default() += 1;
+        Waiting { door, caller, entered_before: state.entered, is_next, staying: 0 }
+    }
+
+    fn stays(&mut self, bytes: usize) -> bool {
+        let state = &mut *self.door.state.lock();
+        // Less than twice, since the pace varies.
+        let room = (state.entered - self.entered_before) * 3 / 2;
+        let stays = self.is_next || state.staying < room.max(ALWAYS_STAYING * self.door.bytes);
+        self.staying = if stays { bytes } else { 0 };
+        state.staying += self.staying;
+        stays
     }
 }
 
-impl Drop for Staying<'_> {
+impl Drop for Waiting<'_> {
     fn drop(&mut self) {
-        self.door.state.lock().staying -= self.bytes;
+        let state = &mut *self.door.state.lock();
+        state.staying -= self.staying;
+        if *state.waiting.entry(self.caller).and_modify(|appends| *appends -= 1).or_default() == 0 {
+            state.waiting.remove(&self.caller);
+        }
     }
 }
 
 impl Drop for Ticket {
     fn drop(&mut self) {
-        let state = &mut *self.door.state.lock();
-        state.used += self.bytes;
-        if state.used >= self.door.bytes / TRIPS && !std::mem::replace(&mut state.is_returning, true) {
+        let (state, permit) = (&mut *self.door.state.lock(), self.permit.take().expect("it is dropped once"));
+        state.used.1 += permit.bytes() as usize;
+        state.used.0.push(permit);
+        if state.used.1 >= self.door.bytes / TRIPS && !std::mem::replace(&mut state.is_returning, true) {
             tokio::spawn(self.door.clone().return_tickets());
         }
     }
@@ -297,11 +279,11 @@ mod tests {
         let (door, since) = (Door::new(1, Duration::from_millis(1500)), Instant::now());
         let ticket = door.enter(GREEDY, usize::MAX).await.unwrap();
         tokio::time::sleep(Duration::from_millis(1200)).await;
-        assert!(door.enter_after(since, POLITE, 0).await.is_err());
+        assert!(door.enter_after(since, POLITE, 1 << 20).await.is_err());
         assert_eq!(since.elapsed(), Duration::from_millis(1500));
 
         tokio::time::sleep(Duration::from_secs(1)).await;
-        let mut late = door.enter_after(since, POLITE, 0).boxed();
+        let mut late = door.enter_after(since, POLITE, 1 << 20).boxed();
         assert!(timeout(Duration::from_secs(60), &mut late).await.is_err());
         drop(ticket);
         assert!(late.await.is_ok());
