@@ -73,7 +73,7 @@ impl<A: clap::Args> Connected<A> {
         let token = leading.token.or(token).filter(|token| !token.is_empty());
         let options =
             Options { token, ca_file, deadline: Duration::from_secs(retry_for.into()), ..Options::default() };
-        let client = Client::with_options(&leading.url.unwrap_or(url), options)?;
+        let client = Client::with_options(&leading.url.unwrap_or(url), options)?.with_cache_bytes(0);
         if io::stderr().is_terminal() {
             tokio::spawn(explain_silence(client.fork(), retry_for));
         }

@@ -164,7 +164,7 @@ fn main() -> ExitCode {
         // It needs no more, and each thread's stack counts against a limit on memory.
         runtime.worker_threads(2);
     }
-    if let Command::Path(_) = &command {
+    if let Command::Path(_) | Command::Paths(_) = &command {
         // It reads one reply. Each further thread would cost more to start than it gains.
         runtime.worker_threads(1).max_blocking_threads(8);
     }

@@ -12,7 +12,7 @@ use rootline_protocol::{TreeDescription, TreeStatus};
 use rootline_protocol::{json, query_string, validate_tree_name};
 use serde::de::DeserializeOwned;
 
-use crate::decoding::{BatchCache, DEFAULT_CACHE_BYTES};
+use crate::held::{DEFAULT_CACHE_BYTES, HeldPaths};
 use crate::transport::{Outcome, Reply, Request, Transport, unreadable};
 use crate::{NodeName, Options};
 
@@ -23,7 +23,7 @@ const ANCESTOR_GROUP: usize = 300;
 #[derive(Clone)]
 pub struct Client {
     pub(crate) transport: Transport,
-    pub(crate) batches: Option<Arc<BatchCache>>,
+    pub(crate) held: Option<Arc<HeldPaths>>,
 }
 
 impl Client {
@@ -33,16 +33,13 @@ impl Client {
     }
 
     pub fn with_options(urls: &str, options: Options) -> Result<Client> {
-        Ok(Client {
-            transport: Transport::new(urls, &options)?,
-            batches: BatchCache::new(DEFAULT_CACHE_BYTES),
-        })
+        Ok(Client { transport: Transport::new(urls, &options)?, held: HeldPaths::new(DEFAULT_CACHE_BYTES) })
     }
 
     /// A cheap copy with its own connections and its own `Rootline-Route` hint, which prefers the next
     /// URL. Forks share the TLS set-up and what they learn about nodes being down.
     pub fn fork(&self) -> Client {
-        Client { transport: self.transport.fork(), batches: self.batches.clone() }
+        Client { transport: self.transport.fork(), held: self.held.clone() }
     }
 
     pub fn with_caller(mut self, caller: &str) -> Result<Client> {
@@ -64,10 +61,10 @@ impl Client {
         self
     }
 
-    /// Memory for the decoded parts that paths share, in this client and its later clones and forks: 128 MiB
-    /// by default, and 0 for none. Every query is still sent.
+    /// Memory for recent paths, so that only the rest of a related one is fetched. This client shares it with its later
+    /// clones and forks. It is 128 MiB by default, and 0 means none. Every query is still sent.
     pub fn with_cache_bytes(mut self, bytes: usize) -> Client {
-        self.batches = BatchCache::new(bytes);
+        self.held = HeldPaths::new(bytes);
         self
     }
 

@@ -1,166 +1,160 @@
-//! Decodes a path's record batches side by side as they arrive, and spares decoding again those that recur.
-//!
-//! Paths that share a trunk come as the same record batches, byte for byte. A kept batch stands in only for
-//! exactly the bytes that it was decoded from, so it can change no answer.
+//! Decodes a streamed reply's record batches as they arrive, side by side.
 
-use std::hash::{BuildHasher, RandomState};
-use std::sync::{Arc, LazyLock};
+use std::mem::take;
+use std::sync::LazyLock;
 
-use bytes::{Bytes, BytesMut};
-use quick_cache::Weighter;
-use quick_cache::sync::Cache;
+use bytes::Bytes;
+use futures::future::{BoxFuture, ready};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
 use rootline_protocol::{Code, Error, Format, Payloads, Result, Rows, reply};
 use tokio::sync::Semaphore;
-use tokio::task::{JoinSet, spawn_blocking};
+use tokio::task::spawn_blocking;
 
-pub(crate) const DEFAULT_CACHE_BYTES: usize = 128 << 20;
-/// A batch is looked up by this many first bytes, which is its header and more. A shorter one is not kept.
-const KEY_BYTES: usize = 4096;
-/// About what a batch of a trunk takes in the cache.
-const USUAL_BYTES: usize = 1 << 20;
-const ENTRY_BYTES: usize = 256;
+use crate::transport::{Reply, unreadable};
+
 /// A shorter batch is decoded sooner than it is handed to another thread.
 const ASIDE_BYTES: usize = 8 << 10;
+/// So many batches of one reply keep the cores busy while an earlier, larger one is decoded.
+const BATCHES_AHEAD: usize = 64;
 const MOST_COPIERS: usize = 8;
 
 static CORES: LazyLock<usize> = LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
 /// All replies of the process share one turn for each core.
 static TURNS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(*CORES));
 
-/// A batch is kept once it comes a second time. Until then its entry is `None`.
-pub(crate) struct BatchCache {
-    entries: Cache<u64, Option<Arc<Kept>>, BySize>,
-    hasher: RandomState,
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cores {
+    /// For one of several replies that are read at once. It holds the least memory.
+    One,
+    All,
 }
 
-struct Kept {
+/// Hands over the rows in order, and never an empty list. They are all there only if this succeeds.
+pub(crate) async fn read_rows(
+    reply: &mut Reply,
+    cores: Cores,
+    mut take: impl FnMut(Rows) -> Result<()>,
+) -> Result<()> {
+    let mut take = |rows: Result<Rows>| match rows.map_err(undecodable)? {
+        rows if rows.is_empty() => Ok(()),
+        rows => take(rows),
+    };
+    let mut decoder = Decoder::new(Format::from_content_type(&reply.head.headers), cores);
+    while let Some(chunk) = reply.chunk().await? {
+        decoder.read(chunk).map_err(undecodable)?;
+        while let Some(rows) = match decoder.parts.len() {
+            ..=BATCHES_AHEAD => decoder.parts.next().now_or_never().flatten(),
+            _ => decoder.parts.next().await,
+        } {
+            take(rows)?;
+        }
+    }
+    let mut rest = decoder.finish().map_err(undecodable)?;
+    while let Some(rows) = rest.next().await {
+        take(rows)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn undecodable(error: Error) -> Error {
+    if error.code == Code::TooLarge { error } else { unreadable(error) }
+}
+
+type Parts = FuturesOrdered<BoxFuture<'static, Result<Rows>>>;
+
+struct Decoder {
     format: Format,
-    message: Box<[u8]>,
-    rows: Arc<Rows>,
+    /// `None` if nothing is decoded side by side.
+    messages: Option<Messages>,
+    /// Reads all but the batches of Rootline's own schemas, and so checks that the reply is whole.
+    in_order: reply::Decoder,
+    /// The schema, if it is one of those and the end marker has not come.
+    own_schema: Option<Bytes>,
+    parts: Parts,
 }
 
-#[derive(Clone)]
-struct BySize;
-
-impl Weighter<u64, Option<Arc<Kept>>> for BySize {
-    fn weight(&self, _: &u64, kept: &Option<Arc<Kept>>) -> u64 {
-        let size = |kept: &Kept| kept.message.len() + kept.rows.memory_bytes();
-        (ENTRY_BYTES + kept.as_deref().map_or(0, size)) as u64
-    }
-}
-
-impl BatchCache {
-    /// `None` for no bytes.
-    pub fn new(bytes: usize) -> Option<Arc<Self>> {
-        let entries = || Cache::with_weighter(bytes.div_ceil(USUAL_BYTES), bytes as u64, BySize);
-        (bytes > 0).then(|| Arc::new(BatchCache { entries: entries(), hasher: RandomState::new() }))
-    }
-
-    fn decode(&self, format: Format, message: Bytes) -> Result<Arc<Rows>> {
-        let Some(start) = message.get(..KEY_BYTES) else { return decode(format, message).map(Arc::new) };
-        let key = self.hasher.hash_one((format, start));
-        let (kept, rows) = match self.entries.get(&key) {
-            Some(Some(kept)) if kept.format == format && *kept.message == *message => {
-                return Ok(kept.rows.clone());
-            }
-            Some(None) => {
-                // The clone has no spare capacity.
-                let rows = Arc::new(Rows::clone(&decode(format, message.clone())?));
-                (Some(Arc::new(Kept { format, message: (*message).into(), rows: rows.clone() })), rows)
-            }
-            _ => (None, Arc::new(decode(format, message)?)),
-        };
-        self.entries.insert(key, kept);
-        Ok(rows)
-    }
-}
-
-/// A record batch in Rootline's own schema.
-fn decode(format: Format, message: Bytes) -> Result<Rows> {
-    reply::decode_chunks(format, [reply::opening(format), message, reply::closing(format)])
-}
-
-/// Decodes one reply as it arrives.
-pub(crate) struct PathDecoder {
-    format: Format,
-    cache: Option<Arc<BatchCache>>,
-    /// Reads all but the batches of Rootline's own schema, and so checks that the reply is whole.
-    decoder: reply::Decoder,
-    /// The start of a message that spans chunks.
-    partial: BytesMut,
-    /// The schema has come and is Rootline's own, and the end marker has not.
-    among_own_batches: bool,
-    /// One for each of those batches. It is empty until its task has ended.
-    parts: Vec<Arc<Rows>>,
-    tasks: JoinSet<Result<(usize, Arc<Rows>)>>,
-}
-
-impl PathDecoder {
-    pub fn new(format: Format, cache: Option<Arc<BatchCache>>) -> Self {
-        PathDecoder {
+impl Decoder {
+    fn new(format: Format, cores: Cores) -> Self {
+        let messages = (cores == Cores::All && format != Format::Json).then(Messages::default);
+        Decoder {
             format,
-            cache,
-            decoder: reply::Decoder::new(format),
-            partial: BytesMut::new(),
-            among_own_batches: false,
-            parts: Vec::new(),
-            tasks: JoinSet::new(),
+            messages,
+            in_order: reply::Decoder::new(format),
+            own_schema: None,
+            parts: Parts::new(),
         }
     }
 
-    pub fn read(&mut self, chunk: Bytes) -> Result<()> {
-        if self.format == Format::Json {
-            return self.decoder.read(chunk);
-        }
-        self.partial.extend_from_slice(&chunk);
-        while let Some(length) = reply::arrow_message_length(&self.partial)?
-            && length <= self.partial.len()
-        {
-            let message = self.partial.split_to(length).freeze();
-            if self.among_own_batches && message != reply::closing(self.format) {
-                self.add_batch(message)?;
-            } else {
-                self.among_own_batches = message == reply::opening(self.format);
-                self.decoder.read(message)?;
-            }
-        }
-        Ok(())
-    }
-
-    fn add_batch(&mut self, message: Bytes) -> Result<()> {
-        let (format, cache, is_short) = (self.format, self.cache.clone(), message.len() < ASIDE_BYTES);
-        let rows = move || match cache {
-            Some(cache) => cache.decode(format, message),
-            None => decode(format, message).map(Arc::new),
-        };
-        if is_short {
-            self.parts.push(rows()?);
+    fn read(&mut self, mut chunk: Bytes) -> Result<()> {
+        let Some(messages) = &mut self.messages else {
+            self.parts.push_back(ready(Ok(self.in_order.push(chunk)?)).boxed());
             return Ok(());
+        };
+        let (format, end) = (self.format, reply::closing(self.format));
+        while let Some(message) = messages.next(&mut chunk)? {
+            let length: usize = message.iter().map(Bytes::len).sum();
+            let part = match self.own_schema.clone().filter(|_| length > end.len()) {
+                Some(schema) => aside(length, move || {
+                    reply::decode_chunks(format, [schema, message.concat().into(), reply::closing(format)])
+                }),
+                None => {
+                    let message = Bytes::from(message.concat());
+                    let own = [reply::opening, reply::forest_opening].into_iter();
+                    self.own_schema = own.map(|opening| opening(format)).find(|own| *own == message);
+                    ready(Ok(self.in_order.push(message)?)).boxed()
+                }
+            };
+            self.parts.push_back(part);
         }
-        let place = self.parts.len();
-        self.parts.push(Arc::default());
-        self.tasks.spawn(async move {
-            let _turn = TURNS.acquire().await;
-            Ok((place, spawn_blocking(rows).await.map_err(stopped)??))
-        });
         Ok(())
     }
 
-    /// The rows in order. No part is empty.
-    pub async fn finish(mut self) -> Result<Vec<Arc<Rows>>> {
-        self.decoder.read(self.partial.freeze())?;
-        self.parts.push(self.decoder.finish()?.into());
-        while let Some(ended) = self.tasks.join_next().await {
-            let (place, rows) = ended.map_err(stopped)??;
-            self.parts[place] = rows;
-        }
-        self.parts.retain(|rows| !rows.is_empty());
+    /// The parts that have not been taken.
+    fn finish(mut self) -> Result<Parts> {
+        self.in_order.read(self.messages.unwrap_or_default().begun.concat().into())?;
+        self.parts.push_back(ready(Ok(self.in_order.finish()?)).boxed());
         Ok(self.parts)
     }
 }
 
-fn stopped(cause: tokio::task::JoinError) -> Error {
-    Error::unavailable(format!("decoding has stopped: {cause}"))
+/// Begins at once.
+fn aside(
+    bytes: usize,
+    decode: impl FnOnce() -> Result<Rows> + Send + 'static,
+) -> BoxFuture<'static, Result<Rows>> {
+    if bytes < ASIDE_BYTES {
+        return ready(decode()).boxed();
+    }
+    let task = tokio::spawn(async move {
+        let _turn = TURNS.acquire().await;
+        spawn_blocking(decode).await
+    });
+    let stopped = |cause| Error::unavailable(format!("decoding has stopped: {cause}"));
+    task.map(move |rows| rows.flatten().map_err(stopped)?).boxed()
+}
+
+/// Cuts a stream between its Arrow messages. It leaves each in pieces, since one thread that joined them all would hold up the others.
+#[derive(Default)]
+struct Messages {
+    begun: Vec<Bytes>,
+    /// What that message lacks, once its header has come.
+    missing: Option<usize>,
+}
+
+impl Messages {
+    fn next(&mut self, chunk: &mut Bytes) -> Result<Option<Vec<Bytes>>> {
+        if self.missing.is_none() && !chunk.is_empty() {
+            if let Some(start) = self.begun.pop() {
+                *chunk = [start, take(chunk)].concat().into();
+            }
+            self.missing = reply::arrow_message_length(chunk)?;
+        }
+        let piece = chunk.split_to(chunk.len().min(self.missing.unwrap_or(usize::MAX)));
+        self.missing = self.missing.map(|missing| missing - piece.len());
+        self.begun.extend(Some(piece).filter(|piece| !piece.is_empty()));
+        Ok(self.missing.take_if(|missing| *missing == 0).map(|_| take(&mut self.begun)))
+    }
 }
 
 pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a Rows> + Clone) -> Result<Rows> {
@@ -176,69 +170,64 @@ pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a Rows> + Clone) -> Result<
 
 #[cfg(test)]
 mod tests {
+    use futures::TryStreamExt;
     use rand::rngs::SmallRng;
     use rand::{Rng, SeedableRng};
     use rootline_protocol::Event;
 
     use super::*;
 
-    /// The last node's body differs in place, and nothing else, with `variant`.
-    fn part(number: u32, variant: u8) -> Bytes {
-        let (mut rows, mut rng) = (Rows::default(), SmallRng::seed_from_u64(number.into()));
-        for depth in number * 500..(number + 1) * 500 {
-            let mut body: [u8; 32] = rng.random();
-            body[0] ^= if depth % 500 == 499 { variant } else { 0 };
+    fn part(format: Format, depths: std::ops::Range<u32>, has_parents: bool) -> Bytes {
+        let (mut rows, mut rng) = (Rows::default(), SmallRng::seed_from_u64(depths.start.into()));
+        for depth in depths {
             rows.depths.push(depth);
             rows.ids.push(depth.into());
-            rows.payloads.push(None, [Event { kind: "log", time: None, body: &body }]);
+            rows.parents.extend(has_parents.then_some(u64::from(depth).checked_sub(1)));
+            rows.payloads.push(None, [Event { kind: "log", time: None, body: &rng.random::<[u8; 32]>() }]);
         }
-        reply::encode_part(Format::Arrow, &rows)
+        reply::encode_part(format, &rows)
     }
 
-    fn stream(parts: &[Bytes]) -> Bytes {
-        [reply::opening(Format::Arrow), parts.concat().into(), reply::closing(Format::Arrow)].concat().into()
+    fn stream(format: Format, has_parents: bool) -> Bytes {
+        let opening = if has_parents { reply::forest_opening(format) } else { reply::opening(format) };
+        let parts =
+            [0..5000, 5000..5002, 5002..5500, 5500..5501].map(|depths| part(format, depths, has_parents));
+        [opening, parts.concat().into(), reply::closing(format)].concat().into()
     }
 
     #[tokio::main(flavor = "current_thread")]
-    async fn decode(cache: &Arc<BatchCache>, stream: &Bytes, chunk_bytes: usize) -> Result<Rows> {
-        let mut decoder = PathDecoder::new(Format::Arrow, Some(cache.clone()));
-        stream.chunks(chunk_bytes).try_for_each(|chunk| decoder.read(stream.slice_ref(chunk)))?;
-        join(decoder.finish().await?.iter().map(Arc::as_ref))
+    async fn decode(format: Format, stream: &Bytes, chunk_bytes: usize) -> Result<Rows> {
+        let mut decoder = Decoder::new(format, Cores::All);
+        for chunk in stream.chunks(chunk_bytes) {
+            decoder.read(stream.slice_ref(chunk))?;
+            decoder.read(Bytes::new())?;
+        }
+        join(decoder.finish()?.try_collect::<Vec<_>>().await?.iter())
     }
 
     #[test]
-    fn rows_are_the_same_whatever_is_kept_and_the_cache_keeps_to_its_size() {
-        for (cache_bytes, least_used) in [(1, 0), (100_000, 30_000), (DEFAULT_CACHE_BYTES, 200_000)] {
-            let cache = BatchCache::new(cache_bytes).unwrap();
-            for (round, chunk_bytes) in (0..).zip([7, 4096, 1 << 20, 5000, 100, 9000]) {
-                let numbers = [0, 1, 10 + round, 2, 3, 4, 5, 20 + round];
-                let stream = stream(&numbers.map(|number| part(number, 0)));
-                assert_eq!(decode(&cache, &stream, chunk_bytes), reply::decode(Format::Arrow, stream));
+    fn rows_are_the_same_however_the_stream_is_cut_into_chunks() {
+        for (format, has_parents) in [(Format::Arrow, false), (Format::Arrow, true), (Format::Compact, false)]
+        {
+            let stream = stream(format, has_parents);
+            let expected = reply::decode(format, stream.clone()).unwrap();
+            for chunk_bytes in [7, 100, 4096, 5000, 9000, 1 << 20] {
+                assert!(decode(format, &stream, chunk_bytes).unwrap() == expected);
             }
-            assert!((least_used..=cache_bytes as u64).contains(&cache.entries.weight()), "{cache_bytes}");
         }
     }
 
     #[test]
-    fn a_batch_that_only_begins_like_a_kept_one_is_decoded() {
-        let cache = BatchCache::new(DEFAULT_CACHE_BYTES).unwrap();
-        assert_eq!(part(0, 0)[..KEY_BYTES], part(0, 1)[..KEY_BYTES]);
-        for variant in [0, 0, 0, 1, 1, 1, 0] {
-            let stream = stream(&[part(0, variant)]);
-            assert_eq!(decode(&cache, &stream, 5000), reply::decode(Format::Arrow, stream));
-        }
-    }
-
-    #[test]
-    fn a_kept_batch_does_not_mend_a_broken_stream() {
-        let (cache, whole) = (BatchCache::new(DEFAULT_CACHE_BYTES).unwrap(), stream(&[part(0, 0)]));
-        (0..3).for_each(|_| drop(decode(&cache, &whole, 5000).unwrap()));
+    fn a_broken_stream_is_an_error() {
+        let (whole, part) = (stream(Format::Arrow, false), part(Format::Arrow, 0..500, false));
         let broken = [
+            whole.slice(..whole.len() - 3),
             whole.slice(..whole.len() - 8),
             whole.slice(..whole.len() - 9),
-            [whole.clone(), part(0, 0)].concat().into(),
-            [part(0, 0), whole.clone()].concat().into(),
+            [whole.clone(), part.clone()].concat().into(),
+            [whole.clone(), part.slice(..3)].concat().into(),
+            [part, whole.clone()].concat().into(),
         ];
-        assert!(broken.iter().all(|stream| decode(&cache, stream, 5000).is_err()));
+        assert!(broken.iter().all(|stream| decode(Format::Arrow, stream, 5000).is_err()));
     }
 }

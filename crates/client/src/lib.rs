@@ -37,7 +37,6 @@ mod writer;
 
 pub use across::{Export, Follower};
 pub use client::Client;
-pub use held::HeldPath;
 pub use names::NodeName;
 pub use options::Options;
 pub use path::{Path, RawPath, check_whole};

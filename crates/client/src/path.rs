@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::Method;
-use rootline_protocol::{Code, Error, Format, NodeId, PathQuery, PathSummary, Result, Rows, reply};
+use rootline_protocol::{Code, Format, NodeId, PathQuery, PathSummary, Result, Rows, reply};
 
 use crate::client::on_tree;
-use crate::decoding::{PathDecoder, join};
+use crate::decoding::{Cores, join, read_rows, undecodable};
+use crate::held::{Offer, Parts};
 use crate::transport::{Outcome, Reply, Request, unreadable};
 use crate::{Client, NodeName};
 
@@ -42,40 +43,43 @@ impl RawPath {
 impl Client {
     /// The nodes from the root to `leaf`, as narrowed by `query`. A reply that is not whole is retried.
     pub async fn path(&self, tree: &str, leaf: impl Into<NodeName>, query: &PathQuery) -> Result<Path> {
-        let (summary, parts) = self.read_path(tree, leaf.into(), query).await?;
+        let (summary, parts) = self.path_in_parts(tree, leaf, query).await?;
         Ok(Path { summary, rows: join(parts.iter().map(Arc::as_ref))? })
     }
 
-    /// As [`Client::path`], but the rows stay in the parts that they came in. That spares a copy, and they may pass 4 GiB.
+    /// As [`Client::path`], but the rows stay in parts, which related paths share. That spares a copy, and they may pass 4 GiB.
     pub async fn path_in_parts(
         &self,
         tree: &str,
         leaf: impl Into<NodeName>,
         query: &PathQuery,
-    ) -> Result<(PathSummary, Vec<Rows>)> {
-        let (summary, parts) = self.read_path(tree, leaf.into(), query).await?;
-        Ok((summary, parts.into_iter().map(Arc::unwrap_or_clone).collect()))
-    }
-
-    async fn read_path(
-        &self,
-        tree: &str,
-        leaf: NodeName,
-        query: &PathQuery,
     ) -> Result<(PathSummary, Vec<Arc<Rows>>)> {
-        let leaf = self.resolve(tree, leaf).await?;
-        let read = |mut reply: Reply| async move {
-            let format = Format::from_content_type(&reply.head.headers);
-            let mut decoder = PathDecoder::new(format, self.batches.clone());
-            while let Some(chunk) = reply.chunk().await? {
-                decoder.read(chunk).map_err(undecodable)?;
-            }
-            let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
-            let parts = decoder.finish().await.map_err(undecodable)?;
-            check_parts(&summary, &Vec::from_iter(parts.iter().map(Arc::as_ref)), leaf, query)?;
-            Ok((summary, parts))
+        let leaf = self.resolve(tree, leaf.into()).await?;
+        let is_whole = !query.matching_only && query.from_depth.or(query.to_depth).or(query.last).is_none();
+        let offer = match self.held.as_ref().filter(|_| is_whole) {
+            Some(held) => Some(held.offer(format!("{tree}?{}", query.to_query_string())).await),
+            None => None,
         };
-        self.transport.call(&request(tree, leaf, query, query.best_format())?, read).await.result
+        let held = offer.as_ref().map(Offer::leaves).unwrap_or_default();
+        let read = |reply: Reply| async {
+            let (mut reply, mut rest) = (reply, Parts::new());
+            let keep = |rows: Rows| {
+                rest.push(rows.into());
+                Ok(())
+            };
+            read_rows(&mut reply, Cores::All, keep).await?;
+            let mut summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
+            let mut whole = offer.as_ref().map(|offer| offer.above(&rest)).unwrap_or_default();
+            let held_rows = whole.iter().map(|rows| rows.len() as u64).sum();
+            summary.rows = summary.rows.saturating_add(held_rows);
+            check_parts(&summary, held_rows, &Vec::from_iter(rest.iter().map(Arc::as_ref)), leaf, query)?;
+            whole.extend_from_slice(&rest);
+            Ok((summary, whole, rest))
+        };
+        let request = Request { held, ..request(tree, leaf, query, query.best_format())? };
+        let (summary, whole, rest) = self.transport.call(&request, read).await.result?;
+        offer.into_iter().for_each(|offer| offer.end(leaf, &whole, &rest));
+        Ok((summary, whole))
     }
 
     /// The reply's bytes as they came, neither copied nor decoded. A broken transfer is retried.
@@ -120,21 +124,24 @@ fn request(tree: &str, leaf: NodeId, query: &PathQuery, format: Format) -> Resul
     Ok(Request { accepted: format, ..request.with_query(&query.to_query_string()) })
 }
 
-pub(crate) fn undecodable(error: Error) -> Error {
-    if error.code == Code::TooLarge { error } else { unreadable(error) }
-}
-
 /// Checks a reply's rows against its headers and the question.
 ///
 /// With `matching_only` gaps are expected, so there only the count, the order and the range are known.
 pub fn check_whole(summary: &PathSummary, rows: &Rows, leaf: NodeId, query: &PathQuery) -> Result<()> {
-    check_parts(summary, &[rows], leaf, query)
+    check_parts(summary, 0, &[rows], leaf, query)
 }
 
-fn check_parts(summary: &PathSummary, parts: &[&Rows], leaf: NodeId, query: &PathQuery) -> Result<()> {
+/// The `parts` follow so many rows from the root on, which were checked before.
+fn check_parts(
+    summary: &PathSummary,
+    held_rows: u64,
+    parts: &[&Rows],
+    leaf: NodeId,
+    query: &PathQuery,
+) -> Result<()> {
     let broken =
         |why: String| Err(Code::Unavailable.error(format!("the path to {leaf} is not whole: {why}")));
-    let count: u64 = parts.iter().map(|rows| rows.len() as u64).sum();
+    let count = held_rows + parts.iter().map(|rows| rows.len() as u64).sum::<u64>();
     if count != summary.rows || summary.nodes == 0 {
         return broken(format!(
             "{count} nodes came, but {} of {} were announced",
@@ -148,7 +155,7 @@ fn check_parts(summary: &PathSummary, parts: &[&Rows], leaf: NodeId, query: &Pat
         return broken(format!("{count} nodes came where {most} were asked for"));
     }
     if !query.matching_only {
-        start = end - most;
+        start = end - most + held_rows;
     }
     // Rising depths that fill their range can have no gap.
     for depth in parts.iter().flat_map(|rows| &rows.depths).copied().map(u64::from) {

@@ -2,7 +2,6 @@
 //! come, so no input can make it hold much more than a batch, and it knows the place for a message.
 
 use std::mem::take;
-use std::ops::Range;
 
 use crate::error::bad_request;
 use crate::payloads::{event_bytes, payload_bytes, put_event};
@@ -107,12 +106,15 @@ impl Collector {
         self.rows.parents.push(parent);
     }
 
-    /// Adds a reply's nodes that have no key and no events, at consecutive ids and depths.
-    pub fn add_bare_nodes(&mut self, id: NodeId, depths: Range<u32>) {
-        self.nodes += depths.len();
-        self.rows.ids.extend((0..depths.len() as u64).map(|position| id.wrapping_add(position)));
-        self.rows.payloads.push_empty(depths.len());
-        self.rows.depths.extend(depths);
+    /// Adds a reply's nodes that have been checked in bulk.
+    pub fn add_rows(&mut self, rows: Rows) -> Result<()> {
+        check_reply_bytes(self.rows.payloads.byte_len() + rows.payloads.byte_len())?;
+        self.nodes += rows.len();
+        match self.rows.is_empty() {
+            true => self.rows = rows,
+            false => self.rows.extend_from(&rows, 0..rows.len()),
+        }
+        Ok(())
     }
 
     /// Of the payloads that it holds.
@@ -145,9 +147,7 @@ impl Collector {
     }
 
     fn end_replied(&mut self, depth: Option<u64>) -> Result<()> {
-        if self.rows.payloads.byte_len() > REPLY_BYTES {
-            return Err(Code::TooLarge.error("the reply is too large to decode at once; narrow it"));
-        }
+        check_reply_bytes(self.rows.payloads.byte_len())?;
         let depth = depth.and_then(|depth| u32::try_from(depth).ok());
         let depth = depth.ok_or_else(|| self.in_node("depth", bad_request("is not a 32-bit number")))?;
         self.rows.depths.push(depth);
@@ -176,6 +176,13 @@ impl Collector {
     #[cold]
     pub fn in_event(&self, field: &str, error: Error) -> Error {
         self.in_node(&format!("events[{}]{}{field}", self.event_count, dot_before(field)), error)
+    }
+}
+
+pub(crate) fn check_reply_bytes(bytes: usize) -> Result<()> {
+    match bytes {
+        ..=REPLY_BYTES => Ok(()),
+        _ => Err(Code::TooLarge.error("the reply is too large to decode at once; narrow it")),
     }
 }
 

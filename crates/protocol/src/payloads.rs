@@ -140,14 +140,38 @@ impl Payloads {
     /// # Panics
     /// If a kind is longer than [`crate::limits::KIND_BYTES`], or the buffer passes 4 GiB.
     pub fn push<'a>(&mut self, key: Option<&str>, events: impl IntoIterator<Item = Event<'a>>) {
-        let mut events = events.into_iter().peekable();
-        if key.is_some() || events.peek().is_some() {
-            put_key(&mut self.bytes, key.map(str::as_bytes));
-        }
-        for event in events {
-            put_event(&mut self.bytes, event.kind.as_bytes(), event.time, event.body);
+        let events = events.into_iter().map(|event| (event.kind.as_bytes(), event.time, event.body));
+        self.push_raw(key.map(str::as_bytes), events);
+    }
+
+    /// The same from each event's kind, time and body. The key and the kinds must be text.
+    #[inline]
+    pub(crate) fn push_raw<'a>(
+        &mut self,
+        key: Option<&[u8]>,
+        events: impl Iterator<Item = (&'a [u8], Option<i64>, &'a [u8])>,
+    ) {
+        let start = self.bytes.len();
+        put_key(&mut self.bytes, key);
+        events.for_each(|(kind, time, body)| put_event(&mut self.bytes, kind, time, body));
+        if key.is_none() && self.bytes.len() == start + 1 {
+            self.bytes.pop();
         }
         self.end_node();
+    }
+
+    /// Makes each node the last of a run of that length, whose other nodes have no key and no events.
+    pub(crate) fn at_ends_of_runs(self, lengths: &[u32]) -> Payloads {
+        let nodes = lengths.iter().map(|&length| length as usize).sum();
+        if nodes == self.len() {
+            return self;
+        }
+        let mut ends = Vec::with_capacity(nodes);
+        for (node, &length) in lengths.iter().enumerate() {
+            ends.extend(std::iter::repeat_n(self.start(node) as u32, length as usize - 1));
+            ends.push(self.ends[node]);
+        }
+        Payloads { ends, ..self }
     }
 
     /// Adds a node whose events were written by [`put_event`].

@@ -1,27 +1,31 @@
-"""Decodes a path while it arrives, on several cores.
+"""Decodes a stream of nodes while it arrives, on several cores.
 
     stream  = message* 0xFFFFFFFF 0x00000000
     message = 0xFFFFFFFF (header length: 4 bytes) header body     the header gives the body's length
 
-pyarrow decodes a stream one record batch after another. So the reply is cut between its messages into
+pyarrow decodes a stream one record batch after another. So a long reply is cut between its messages into
 shorter streams, which each begin with the schema. A cut in a wrong place can only make decoding fail.
 """
 
+import io
 from collections.abc import Callable, Iterator
 from contextlib import suppress
-from functools import lru_cache
+from functools import lru_cache, partial
 
 import pyarrow as pa
 
 from rootline.errors import IncompleteReply
 from rootline.parallel import map_on_threads
-from rootline.tables import EVENTS, NODE_SCHEMA
+from rootline.tables import EVENTS, FOREST_SCHEMA, NODE_SCHEMA
 
 PREFIX_BYTES = 8
+END_MARKER = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 #: Where a flatbuffer's table of fields has the fourth, which in Arrow's `Message` is `bodyLength`.
 BODY_LENGTH_SLOT = 10
 #: A damaged length could otherwise ask for any amount of memory. The server's messages are far smaller.
 HEADER_BYTES, BODY_BYTES = 1 << 20, 1 << 31
+#: A shorter reply is decoded whole, without a look at its messages.
+SHORT_BYTES = 128 << 10
 #: Decoding this much takes a millisecond or two, which is worth a thread.
 PART_BYTES = 512 << 10
 #: A part is read from a socket in about a quarter of the time that it takes to decode.
@@ -39,57 +43,83 @@ SENT_SCHEMA = pa.schema([
     pa.field("key", pa.string()),
     pa.field("events", pa.list_(pa.field("item", _EVENT, False)), False),
 ])  # fmt: skip
+SENT_FOREST_SCHEMA = SENT_SCHEMA.insert(2, FOREST_SCHEMA.field("parent"))
 
 #: Fills the view, and gives fewer bytes only at the stream's end.
 ReadInto = Callable[[memoryview], int]
 
 
-def decode(read_into: ReadInto) -> pa.Table:
-    """An Arrow IPC stream of nodes, as `NODE_SCHEMA`."""
-    return pa.concat_tables(map_on_threads(_decode, _parts(read_into), min(pa.cpu_count(), MOST_THREADS)))
+def decode(read_into: ReadInto, schema: pa.Schema = NODE_SCHEMA, start: bytes | None = None) -> pa.Table:
+    """An Arrow IPC stream of nodes, with these columns. `start` is what `read_start` has taken of it."""
+    start = read_start(read_into) if start is None else start
+    if len(start) < SHORT_BYTES:
+        length = PREFIX_BYTES + _number(start, 4, 4)
+        table = _decode(schema, pa.py_buffer(_loosened(start[:length]) + start[length:]))
+        _check_end(start[-PREFIX_BYTES:])
+        return table
+    parts = _parts(partial(_read_after, io.BytesIO(start), read_into))
+    return pa.concat_tables(map_on_threads(partial(_decode, schema), parts, min(pa.cpu_count(), MOST_THREADS)))
 
 
-def _decode(part: pa.Buffer) -> pa.Table:
+def read_start(read_into: ReadInto) -> bytes:
+    """The whole stream, if that is shorter than `SHORT_BYTES`."""
+    return _read(read_into, SHORT_BYTES)
+
+
+def _decode(schema: pa.Schema, part: pa.Buffer) -> pa.Table:
     try:
         table = pa.ipc.open_stream(part, options=ONE_THREAD).read_all()
-        return table if table.schema == NODE_SCHEMA else table.select(NODE_SCHEMA.names).cast(NODE_SCHEMA)
+        return table if table.schema == schema else table.select(schema.names).cast(schema)
     except (pa.ArrowException, OSError, KeyError, ValueError) as cause:
         raise IncompleteReply(f"cannot be decoded: {cause}") from cause
+
+
+def _check_end(last: bytes) -> None:
+    """pyarrow accepts a stream that is cut between its batches."""
+    if last != END_MARKER:
+        raise IncompleteReply("is cut short")
 
 
 def _parts(read_into: ReadInto) -> Iterator[pa.Buffer]:
     """The socket fills Arrow's memory, since each copy would cost about as much as the transfer."""
 
-    def read(length: int) -> bytes:
-        view = memoryview(bytearray(length))
-        return bytes(view[: read_into(view)])
-
     def head() -> bytes:
-        prefix = read(PREFIX_BYTES)
-        return prefix + read(min(_number(prefix, 4, 4), HEADER_BYTES))
+        prefix = _read(read_into, PREFIX_BYTES)
+        return prefix + _read(read_into, min(_number(prefix, 4, 4), HEADER_BYTES))
 
     schema, next_head = _loosened(head()), head()
     while True:
         part = pa.allocate_buffer(len(schema) + max(PART_BYTES, _length(next_head)), resizable=True)
         with memoryview(part).cast("B") as view:
             view[: (end := len(schema))] = schema
-            while next_head and end + _length(next_head) <= len(view):
+            while len(next_head) > PREFIX_BYTES and (stop := end + _length(next_head)) <= len(view):
                 body = end + len(next_head)
                 view[end:body] = next_head
-                end = body + read_into(view[body : end + _length(next_head)])
+                end = body + read_into(view[body:stop])
                 next_head = head()
         part.resize(end, shrink_to_fit=True)  # A table keeps it, for the buffers that came uncompressed.
         yield part
-        if not next_head:
-            return
+        if len(next_head) <= PREFIX_BYTES:
+            return _check_end(next_head + _read(read_into, 1))
+
+
+def _read(read_into: ReadInto, length: int) -> bytes:
+    view = memoryview(bytearray(length))
+    return bytes(view[: read_into(view)])
+
+
+def _read_after(start: io.BytesIO, read_into: ReadInto, view: memoryview) -> int:
+    count = start.readinto(view)
+    return count + read_into(view[count:]) if count < len(view) else count
 
 
 @lru_cache(maxsize=8)
 def _loosened(schema: bytes) -> bytes:
-    """The server's record batches also fit `NODE_SCHEMA`, so they need no cast."""
+    """The server's record batches also fit the client's schemas, so they need no cast."""
     with suppress(pa.ArrowException, OSError):  # Decoding will say so.
-        if pa.ipc.open_stream(schema).schema == SENT_SCHEMA:
-            return NODE_SCHEMA.serialize().to_pybytes()
+        for sent, loose in (SENT_SCHEMA, NODE_SCHEMA), (SENT_FOREST_SCHEMA, FOREST_SCHEMA):
+            if pa.ipc.open_stream(schema).schema == sent:
+                return loose.serialize().to_pybytes()
     return schema
 
 

@@ -9,15 +9,22 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.compute as pc
 
+from rootline.decoding import END_MARKER, ReadInto, decode
 from rootline.errors import BadRequest, IncompleteReply, RetryableError
 from rootline.filters import Parameters
 from rootline.parallel import as_finished
 from rootline.tables import FOREST_SCHEMA, schema_with_since
 from rootline.transport import ARROW, Reply, Request, Transport
 
-END_MARKER = b"\xff\xff\xff\xff\x00\x00\x00\x00"
 #: A node streams at most 16 replies of this sort, and others may want some.
 PARTS_IN_FLIGHT = 8
+
+
+def read(read_into: ReadInto, url: str) -> pa.Table:
+    try:
+        return decode(read_into, FOREST_SCHEMA)
+    except IncompleteReply as error:
+        raise IncompleteReply(f"the reply from {url} {error}") from error.__cause__
 
 
 def union(transport: Transport, path: str, leaves: list[int] | list[str], query: Parameters) -> pa.Table:
@@ -26,13 +33,13 @@ def union(transport: Transport, path: str, leaves: list[int] | list[str], query:
     body = json.dumps({"ids" if len(ids) == len(leaves) else "keys": list(map(str, leaves))}).encode()
     headers = {"Accept": ARROW, "Content-Type": "application/json"}
 
-    def read(reply: Reply) -> pa.Table:
-        nodes = pa.Table.from_batches(_decode(reply.body(), reply.url), FOREST_SCHEMA)
+    def read_and_check(reply: Reply) -> pa.Table:
+        nodes = read(reply.read_into, reply.url)
         if flaw := _flaw(nodes, ids, query):
             raise IncompleteReply(f"the paths from {reply.url} {flaw}")
         return nodes
 
-    return transport.call(Request("POST", f"{path}/paths", query, headers, body, only_reads=True), read)
+    return transport.call(Request("POST", f"{path}/paths", query, headers, body, only_reads=True), read_and_check)
 
 
 def _flaw(nodes: pa.Table, leaves: list[int], query: Parameters) -> str | None:

@@ -8,7 +8,7 @@ that it holds that very node.
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
-from typing import Self
+from typing import NamedTuple, Self
 
 import pyarrow as pa
 
@@ -28,12 +28,19 @@ REMEMBERED_SORTS = 1024
 MOST_MISSES = 2
 
 
+class Allocation(NamedTuple):
+    #: Of the first node that keeps it alive.
+    depth: int
+    size: int
+
+
 @dataclass(frozen=True, eq=False)
 class Held:
     #: The tree and the filter. Only paths of one sort can stand in for one another.
     sort: Hashable
     leaf: int
     nodes: pa.Table
+    memory: list[Allocation]
     size: int
 
     def has_middle_of(self, other: pa.Table) -> bool:
@@ -75,23 +82,26 @@ class HeldPaths:
 
     def join(self, sort: Hashable, leaf: int, base: Held | None, rest: pa.Table) -> pa.Table:
         """The whole path, read-only, which is held from now on if `rest` adds enough to `base`."""
+        if not self._most_bytes:
+            return rest
         rest_bytes, used = rest.get_total_buffer_size(), [base] if base else []
         is_worth_holding = rest_bytes >= (WORTH_HOLDING_BYTES // 8 if base else WORTH_HOLDING_BYTES)
-        nodes = rest
-        if base:
-            shared = rest["depth"][0].as_py()
-            if is_worth_holding and rest_bytes < JOINED_BYTES:
-                rest = rest.combine_chunks()
-            nodes = pa.concat_tables([base.nodes[:shared], rest])
-            if is_worth_holding and base.nodes[shared:].nbytes < WORTH_HOLDING_BYTES:
-                used = []
+        shared = rest["depth"][0].as_py()
+        if is_worth_holding:
+            rest = rest.combine_chunks() if base and rest_bytes < JOINED_BYTES else rest
+            memory = [each for each in (base.memory if base else ()) if each.depth < shared]
+            memory += _memory_of(rest, shared)
+        rest = _read_only(rest)
+        nodes = pa.concat_tables([base.nodes[:shared], rest]) if base else rest
+        if base and is_worth_holding and base.nodes[shared:].nbytes < WORTH_HOLDING_BYTES:
+            used = []
         if latest := self._latest(sort):
-            is_related = any(path.has_middle_of(nodes) for path in latest)
+            is_related = shared > len(nodes) // 2 or any(path.has_middle_of(nodes) for path in latest)
             self._misses[sort] = 0 if is_related else self._misses.get(sort, 0) + 1
         if is_worth_holding:
-            used.insert(0, Held(sort, leaf, nodes, _memory_of(nodes)))
+            used.insert(0, Held(sort, leaf, nodes, memory, sum(each.size for each in memory)))
         self._keep(used + [path for path in self._paths if path is not base])
-        return _read_only(nodes)
+        return nodes
 
     def _latest(self, sort: Hashable) -> list[Held]:
         return [path for path in self._paths if path.sort == sort][:OFFERED_PATHS]
@@ -110,13 +120,14 @@ def _read_only(nodes: pa.Table) -> pa.Table:
     return pa.RecordBatchReader.from_stream(nodes).read_all()
 
 
-def _memory_of(nodes: pa.Table) -> int:
-    """A buffer that came uncompressed keeps the whole part of the reply that it lies in."""
-    sizes = {}
-    for column in nodes.columns:
-        for chunk in column.chunks:
-            for buffer in filter(None, chunk.buffers()):
+def _memory_of(nodes: pa.Table, depth: int) -> list[Allocation]:
+    """For nodes from this depth on. A buffer that came uncompressed keeps its whole part of the reply."""
+    by_address: dict[int, Allocation] = {}
+    for batch in nodes.to_batches():
+        for column in batch.columns:
+            for buffer in filter(None, column.buffers()):
                 while buffer.parent:
                     buffer = buffer.parent
-                sizes[buffer.address] = buffer.size
-    return sum(sizes.values())
+                by_address.setdefault(buffer.address, Allocation(depth, buffer.size))
+        depth += len(batch)
+    return list(by_address.values())

@@ -1,5 +1,7 @@
 """Searches and children, which come a page at a time, and following a search."""
 
+import io
+import json
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from types import EllipsisType
@@ -7,12 +9,12 @@ from typing import Self
 
 import pyarrow as pa
 
-from rootline import limits, tables
+from rootline import forest, limits
 from rootline.errors import IncompleteReply, TooLarge
 from rootline.filters import Parameters, exact_number
 from rootline.host import time
 from rootline.reports import SearchPage
-from rootline.transport import Reply, Request, Transport
+from rootline.transport import ARROW, Reply, Request, Transport
 
 #: The least time between the starts of two searches of a follower.
 FOLLOW_PERIOD_S = 0.2
@@ -27,7 +29,7 @@ class Pages:
 
     def page(self, limit: int, cursor: str | None) -> SearchPage:
         query = {**self.parameters, "limit": limit, "cursor": cursor, "since": self.since}
-        return self.transport.call(Request("GET", self.path, query), self._read)
+        return self.transport.call(Request("GET", self.path, query, {"Accept": ARROW}), self._read)
 
     def join(self, limit: int | EllipsisType | None, refused_past: int) -> SearchPage:
         """All pages as one, up to `limit` nodes."""
@@ -46,11 +48,13 @@ class Pages:
                 return replace(page, nodes=pa.concat_tables(parts))
 
     def _read(self, reply: Reply) -> SearchPage:
-        page = reply.json()
-        cursor, since = page["cursor"], page.get("since")
-        if self.path.endswith("/events") and cursor is None and since is None:
-            raise IncompleteReply(f"the last page from {reply.url} has no since; is it older than 0.3.0?")
-        return SearchPage(tables.from_json(page["nodes"]), cursor, page.get("unknown_kinds", {}), since)
+        body = reply.body()
+        nodes = forest.read(io.BytesIO(body).readinto, reply.url)
+        try:
+            page = json.loads((pa.ipc.open_stream(body).schema.metadata or {})[b"rootline.page"])
+            return SearchPage(nodes, page["cursor"], page["unknown_kinds"], page.get("since"))
+        except (KeyError, ValueError) as cause:
+            raise IncompleteReply(f"the page from {reply.url} does not say where it ends") from cause
 
 
 class Follower:

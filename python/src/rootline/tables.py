@@ -1,7 +1,6 @@
 """Nodes on their way out, as Arrow tables."""
 
 import base64
-import dataclasses
 import json
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -17,7 +16,7 @@ EVENTS = pa.list_(pa.struct({"kind": pa.string(), "time": pa.int64(), "body": pa
 #: One row for each node, in paths and diffs.
 NODE_SCHEMA = pa.schema({"depth": pa.uint32(), "id": pa.uint64(), "key": pa.string(), "events": EVENTS})
 
-_FOR_FORESTS = for_pandas("parent", "events")
+_FOR_PATHS, _FOR_FORESTS = for_pandas("events"), for_pandas("parent", "events")
 #: The same for nodes that are not one path. A root's parent is null.
 FOREST_SCHEMA = NODE_SCHEMA.insert(2, pa.field("parent", pa.uint64())).with_metadata(_FOR_FORESTS)
 
@@ -64,7 +63,7 @@ def with_since(nodes: pa.Table, token: str | None) -> pa.Table:
 
 def with_summary(path: pa.Table, summary: PathSummary) -> pa.Table:
     return path.replace_schema_metadata(
-        {**for_pandas("events"), _SUMMARY: json.dumps(dataclasses.asdict(summary)).encode()}
+        {**_FOR_PATHS, _SUMMARY: json.dumps(vars(summary)).encode()}
     )
 
 
@@ -75,19 +74,6 @@ def kinds_not_in(nodes: pa.Table, kinds: Iterable[str]) -> set[str]:
             break
         absent -= set(pc.unique(pc.struct_field(pc.list_flatten(events), "kind")).to_pylist())
     return absent
-
-
-def from_json(nodes: Iterable[Mapping[str, Any]]) -> pa.Table:
-    rows = [
-        {
-            **node,
-            "id": int(node["id"]),
-            "parent": node["parent"] and int(node["parent"]),
-            "events": [{**e, "body": json_body(e)} for e in node["events"]],
-        }
-        for node in nodes
-    ]
-    return pa.Table.from_pylist(rows, FOREST_SCHEMA)
 
 
 def json_body(event: Mapping[str, str]) -> bytes:

@@ -1,6 +1,7 @@
 //! `rootline path` and `rootline paths`
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -118,6 +119,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     };
     let read = async |ids: &[NodeId]| Ok(client.path_in_parts(&tree, ids[0], &query).await?);
     let (summary, parts) = with_ids(&client, &tree, &[leaf], numbers, read).await?;
+    let parts = Vec::from_iter(parts.into_iter().map(Arc::unwrap_or_clone));
     check_kinds(&client, &tree, &query.filter, &Vec::from_iter(&parts)).await?;
     let payloads = parts.iter().flat_map(|rows| rows.payloads.iter());
     let events = (is_text && (output.is_terminal() || summary.rows == 0))

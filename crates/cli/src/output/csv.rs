@@ -40,22 +40,22 @@ pub fn rows(rows: &Rows, shape: Shape, is_terminal: bool) -> Vec<u8> {
     for (node, payload) in rows.payloads.iter().enumerate() {
         start.bytes.clear();
         start.number(rows.depths[node]).comma().number(rows.ids[node]).comma();
-        start.text(payload.key().unwrap_or_default()).comma();
+        start.name(payload.raw_key().unwrap_or_default()).comma();
         end.bytes.clear();
         if shape == Shape::Forest {
             end.comma().number(rows.parents[node].unwrap_or(rows.ids[node]));
         }
         end.raw(b"\n");
         let before = out.bytes.len();
-        for event in payload.events() {
-            out.raw(&start.bytes).text(event.kind).comma();
+        for event in payload.raw_events() {
+            out.raw(&start.bytes).name(event.kind).comma();
             if let Some(time) = event.time {
                 out.number(time);
             }
-            match str::from_utf8(event.body) {
-                Ok(text) => out.comma().text(text).comma(),
+            match out.comma().text(event.body) {
+                Some(out) => out.comma(),
                 // Base64 may begin with `+`, but has none of the marks that make a formula call anything.
-                Err(_) => out.raw(b",,").raw(BASE64_STANDARD.encode(event.body).as_bytes()),
+                None => out.comma().raw(BASE64_STANDARD.encode(event.body).as_bytes()),
             };
             out.raw(&end.bytes);
         }
@@ -90,7 +90,20 @@ impl Cells {
         self.raw(itoa::Buffer::new().format(number).as_bytes())
     }
 
-    fn text(&mut self, text: &str) -> &mut Self {
+    fn name(&mut self, key_or_kind: &[u8]) -> &mut Self {
+        self.text(key_or_kind).expect("keys and kinds are text")
+    }
+
+    /// Writes nothing and gives `None` if the bytes are not UTF-8.
+    #[inline]
+    fn text(&mut self, text: &[u8]) -> Option<&mut Self> {
+        let is_special = |byte: &u8| matches!(byte, ..b' ' | b',' | b';' | b'"' | 0x7f..);
+        let is_plain = text.first().is_none_or(u8::is_ascii_alphanumeric)
+            && !text.iter().fold(false, |any, byte| any | is_special(byte));
+        Some(if is_plain { self.raw(text) } else { self.escaped(str::from_utf8(text).ok()?) })
+    }
+
+    fn escaped(&mut self, text: &str) -> &mut Self {
         let apostrophe: &[u8] = if needs_apostrophe(text) { b"'" } else { b"" };
         let escaped = self.is_terminal.then(|| Escaped(text.as_bytes()).to_string());
         let text = escaped.as_deref().unwrap_or(text).as_bytes();

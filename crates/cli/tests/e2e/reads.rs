@@ -13,7 +13,7 @@ use arrow_ipc::reader::StreamReader;
 use arrow_ipc::writer::{IpcWriteOptions, StreamWriter};
 use arrow_schema::Field;
 use rootline_client::Client;
-use rootline_client::protocol::{Code, EventFilter, Keys, PathQuery};
+use rootline_client::protocol::{Code, Event, PathQuery};
 use serde_json::{Value, json};
 
 use crate::support::{Http, World, chain, event, eventually, ids_of, node, on_each_store};
@@ -266,20 +266,32 @@ async fn a_tree_is_described() {
 }
 
 #[tokio::test]
-async fn a_held_path_moves_to_any_leaf_and_outlives_its_tree() {
+async fn a_client_fetches_only_the_rest_of_a_path_and_gives_the_same_rows() {
     let world = World::start().await;
-    let (http, client) = (world.http(), Client::new(world.cluster.url()).unwrap());
-    let query = PathQuery { filter: EventFilter::of_kinds(["fault"]), ..PathQuery::default() };
-    let mut held = client.held_path("t", query.filter.clone(), Keys::All);
+    let client = Client::new(world.cluster.url()).unwrap();
+    let plain = client.clone().with_cache_bytes(0);
     for _ in 0..2 {
         client.create_tree("t", None).await.unwrap();
-        let (trunk, branch) = faulty_tree(&http).await;
-        for leaf in [trunk + 70, trunk + 99, trunk + 99, branch + 1, trunk + 3, trunk, trunk + 99] {
-            assert_eq!(
-                held.move_to(leaf).await.unwrap(),
-                &client.path("t", leaf, &query).await.unwrap().rows
-            );
-            assert_eq!(held.move_to(trunk + 100).await.unwrap_err().code, Code::UnknownNode);
+        let (writer, mut ids) = (client.writer("t").await.unwrap(), Vec::new());
+        // A trunk, a short and a long branch, and a stranger.
+        for (fork, nodes) in [(None, 3000), (Some(2900), 5), (Some(1000), 3000), (None, 3000)] {
+            let mut parent = fork.map(|depth: usize| ids[depth]);
+            for _ in 0..nodes {
+                let (text, kind) = (format!("{:100}", ids.len()), ["log", "fault"][ids.len() % 2]);
+                let event = Event { kind, time: None, body: text.as_bytes() };
+                parent = Some(writer.append(parent, Some(&text), &[event]).await.unwrap());
+                ids.extend(parent);
+            }
+        }
+        writer.close().await.unwrap();
+        for query in ["", "kinds=fault", "keys=none", "last=2990"].map(|text| PathQuery::parse(text).unwrap())
+        {
+            for leaf in [2999, 3004, 2999, 6004, 0, 70, 9004, 6000, 2950].map(|node| ids[node]) {
+                let (path, expected) =
+                    tokio::try_join!(client.path("t", leaf, &query), plain.path("t", leaf, &query)).unwrap();
+                assert!(path.rows == expected.rows && path.summary.rows == expected.summary.rows);
+            }
+            assert_eq!(client.path("t", ids[9004] + 1, &query).await.unwrap_err().code, Code::UnknownNode);
         }
         client.drop_tree("t").await.unwrap();
     }

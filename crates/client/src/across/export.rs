@@ -11,6 +11,7 @@ use tokio::task::JoinSet;
 
 use super::{not_whole, read_forest};
 use crate::client::on_tree;
+use crate::decoding::Cores;
 use crate::transport::{Reply, Request};
 use crate::{Client, NodeName};
 
@@ -120,7 +121,7 @@ impl Source {
                 sink.extend([rows]);
                 Ok(())
             };
-            read_forest(reply, take).await?;
+            read_forest(reply, Cores::One, take).await?;
             Ok((sink, tally))
         };
         // Forks prefer the URLs in turn.

@@ -7,6 +7,7 @@ use rootline_protocol::{Format, NodeId, Result, Rows};
 use super::{not_whole, read_forest};
 use crate::Client;
 use crate::client::on_tree;
+use crate::decoding::Cores;
 use crate::transport::{Reply, Request};
 
 impl Client {
@@ -42,7 +43,7 @@ impl Client {
                 sink.extend([rows]);
                 Ok(())
             };
-            read_forest(reply, take).await?;
+            read_forest(reply, Cores::One, take).await?;
             came.sort_unstable();
             if came == ids { Ok(sink) } else { Err(not_whole("it has other nodes than were asked for")) }
         };

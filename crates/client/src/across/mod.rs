@@ -7,12 +7,12 @@ mod union;
 
 use http::Method;
 use rootline_protocol::{ChildrenQuery, Counts, CountsQuery, Error, Format, Outcomes, OutcomesQuery};
-use rootline_protocol::{Result, Rows, SearchPage, SearchQuery, reply};
+use rootline_protocol::{Result, Rows, SearchPage, SearchQuery};
 
 pub use self::export::Export;
 pub use self::follow::Follower;
 use crate::client::on_tree;
-use crate::path::undecodable;
+use crate::decoding::{Cores, read_rows};
 use crate::transport::{Reply, Request, unreadable};
 use crate::{Client, NodeName};
 
@@ -55,26 +55,24 @@ impl Client {
 
     async fn page(&self, request: Request, fits: impl Fn(&SearchPage) -> bool) -> Result<SearchPage> {
         let read = |reply: Reply| async {
-            let page = SearchPage::from_json(&reply.bytes().await?).map_err(unreadable)?;
+            let page = match Format::from_content_type(&reply.head.headers) {
+                Format::Json => SearchPage::from_json(&reply.bytes().await?),
+                _ => SearchPage::from_arrow(reply.bytes().await?.into()),
+            };
+            let page = page.map_err(unreadable)?;
             check_parents(&page.rows)?;
             match page.rows.ids.is_sorted_by(|a, b| a < b) && fits(&page) {
                 true => Ok(page),
                 false => Err(not_whole("the page is out of order, or answers another question")),
             }
         };
-        self.transport.call(&request, read).await.result
+        self.transport.call(&Request { accepted: Format::Arrow, ..request }, read).await.result
     }
 }
 
 /// Hands over a streamed reply's rows as they arrive. They are all there only if this succeeds.
-async fn read_forest(mut reply: Reply, mut take: impl FnMut(Rows) -> Result<()>) -> Result<()> {
-    let mut decoder = reply::Decoder::new(Format::from_content_type(&reply.head.headers));
-    let mut take =
-        |rows: Rows| if rows.is_empty() { Ok(()) } else { check_parents(&rows).and_then(|()| take(rows)) };
-    while let Some(chunk) = reply.chunk().await? {
-        take(decoder.push(chunk).map_err(undecodable)?)?;
-    }
-    take(decoder.finish().map_err(undecodable)?)
+async fn read_forest(mut reply: Reply, cores: Cores, mut take: impl FnMut(Rows) -> Result<()>) -> Result<()> {
+    read_rows(&mut reply, cores, |rows| check_parents(&rows).and_then(|()| take(rows))).await
 }
 
 fn check_parents(rows: &Rows) -> Result<()> {

@@ -8,7 +8,7 @@ use rootline_protocol::{Format, Leaves, NodeId, PathQuery, PathsQuery, Result, R
 use super::{not_whole, read_forest};
 use crate::Client;
 use crate::client::on_tree;
-use crate::decoding::join;
+use crate::decoding::{Cores, join};
 use crate::transport::{Reply, Request};
 
 impl Client {
@@ -28,7 +28,7 @@ impl Client {
         let request = Request { body: query.to_body().into(), accepted: Format::Arrow, ..request };
         let read = |reply: Reply| async {
             let (mut sink, mut check) = (new_sink(), Check::new(&query.path));
-            read_forest(reply, |rows| check.add(&rows).map(|()| sink.extend([rows]))).await?;
+            read_forest(reply, Cores::All, |rows| check.add(&rows).map(|()| sink.extend([rows]))).await?;
             check.finish(&query.leaves).map(|()| sink)
         };
         self.transport.call(&request, read).await.result

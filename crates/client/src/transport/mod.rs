@@ -54,6 +54,8 @@ pub(crate) struct Request {
     pub retries_gaps: bool,
     /// Of a batch.
     pub first_id: Option<NodeId>,
+    /// Of a path: the leaves whose paths the client holds.
+    pub held: Vec<NodeId>,
 }
 
 impl Request {
@@ -68,6 +70,7 @@ impl Request {
             follows_hint: false,
             retries_gaps: true,
             first_id: None,
+            held: Vec::new(),
         }
     }
 
@@ -234,6 +237,10 @@ impl Transport {
             .map_err(|cause| Code::TooLarge.error(format!("the query does not fit in a URL: {cause}")))?;
         *sent.headers_mut() = HeaderMap::clone(&self.headers);
         sent.headers_mut().insert(ACCEPT, HeaderValue::from_static(request.accepted.accepted()));
+        if !request.held.is_empty() {
+            let leaves = Vec::from_iter(request.held.iter().map(NodeId::to_string)).join(",");
+            sent.headers_mut().insert(headers::HELD, leaves.try_into().expect("ids are digits"));
+        }
         if request.body.is_empty() {
             sent.headers_mut().insert(http::header::TE, HeaderValue::from_static("trailers"));
         } else {

@@ -3,6 +3,7 @@
 mod across;
 mod calls;
 mod failover;
+mod held;
 mod hints;
 mod losses;
 mod mock;

@@ -164,13 +164,14 @@ impl Contents {
         self.kinds().filter(move |kind| wanted.is_none_or(|wanted| wanted.contains(kind.name)))
     }
 
-    /// Forgets all kinds but a few. They still say whether it has none, one or several of those that are `wanted`, and
-    /// whether the digest has them all.
+    /// Forgets all kinds but a few. They still say whether it has none, one or several of those that are `wanted`,
+    /// whether the digest has them all, and whether it has others.
     pub fn narrow_kinds(&mut self, wanted: Option<&BTreeSet<String>>) {
         let two =
             |in_digest| self.kinds_among(wanted).filter(move |kind| kind.in_digest == in_digest).take(2);
+        let other = wanted.and_then(|wanted| self.kinds().find(|kind| !wanted.contains(kind.name)));
         let mut encoded = Vec::new();
-        for kind in two(true).chain(two(false)) {
+        for kind in two(true).chain(two(false)).chain(other) {
             Kind::encode(kind.name.as_bytes(), kind.events, kind.in_digest, &mut encoded);
         }
         self.kinds = encoded.into();

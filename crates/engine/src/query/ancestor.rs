@@ -9,7 +9,7 @@ use rootline_protocol::{Code, CommonAncestor, NodeId, Result, limits};
 
 use super::Queries;
 use super::allowance::Allowance;
-use super::piece::id_at;
+use super::piece::{Piece, id_at};
 use super::resolve::{Found, Path, find};
 use crate::admission::{Admission, Class};
 use crate::base::Trace;
@@ -114,20 +114,25 @@ impl Paths<'_> {
         let first = paths.try_next().await?.unwrap_or_default();
         let mut shared_end = depths.end;
         while let Some(path) = paths.try_next().await? {
-            // Paths that share a node share all above it, so a binary search finds where they part.
-            let mut same_until = depths.start;
-            while same_until < shared_end {
-                let middle = same_until.midpoint(shared_end);
-                if id_at(&first, middle) == id_at(&path, middle) {
-                    same_until = middle + 1
-                } else {
-                    shared_end = middle
-                }
-            }
+            shared_end = first_difference(&first, &path)?.map_or(shared_end, |depth| depth.min(shared_end));
         }
         let depth = (depths.start..shared_end).next_back();
         Ok(depth.and_then(|depth| Some(CommonAncestor { id: id_at(&first, depth)?, depth })))
     }
+}
+
+/// The first depth at which two paths have different nodes. Their pieces cover the same depths.
+fn first_difference(ours: &[Piece], theirs: &[Piece]) -> Result<Option<u32>> {
+    // Paths that share a node share all above it. A piece knows its last id, but may have to decode the others.
+    let parting_piece = |own: &[Piece], other: &[Piece]| {
+        let is_shared =
+            |piece: &Piece| piece.id_at(piece.depths.end - 1) == id_at(other, piece.depths.end - 1);
+        own.get(own.partition_point(is_shared)).cloned()
+    };
+    let Some((a, b)) = parting_piece(ours, theirs).zip(parting_piece(theirs, ours)) else { return Ok(None) };
+    let depths = a.depths.start.max(b.depths.start)..a.depths.end.min(b.depths.end);
+    let [a, b] = [a, b].map(|piece| Piece { depths: depths.clone(), ..piece }.ids());
+    Ok(Some(depths.start + a?.iter().zip(b?.iter()).take_while(|(a, b)| a == b).count() as u32))
 }
 
 fn deepest_shared_link(tree: &Tree, leaves: &[Found]) -> Result<Option<Link>> {

@@ -37,6 +37,16 @@ impl Piece {
             Nodes::Span(span) => span.head.id_at(wanted),
         }
     }
+
+    pub fn ids(&self) -> Result<IdRuns> {
+        let within = |first| self.depths.start - first..self.depths.end - first;
+        match &self.nodes {
+            Nodes::Stay { depth, ids, .. } => Ok(ids.slice(within(*depth))),
+            Nodes::Span(span) => {
+                Ok(span.head.ids().ok_or_else(|| span.damaged())?.slice(within(span.head.depth)))
+            }
+        }
+    }
 }
 
 /// The id at `depth` in pieces that are in order.

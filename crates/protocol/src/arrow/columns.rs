@@ -7,6 +7,7 @@ use arrow_array::{Array, ArrayAccessor, ArrayRef, GenericListArray, GenericListV
 use arrow_array::{OffsetSizeTrait, RecordBatch, downcast_dictionary_array, downcast_integer_array};
 use arrow_schema::DataType;
 
+use super::usual;
 use crate::collector::{Collector, Side};
 use crate::error::{bad_request, quoted};
 use crate::payloads::is_text;
@@ -32,6 +33,15 @@ pub(super) struct Event<'a> {
 }
 
 pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> {
+    if nodes.side == Side::Reply
+        && let Some(rows) = usual::rows_of(batch)
+    {
+        return nodes.add_rows(rows);
+    }
+    collect_any(batch, nodes)
+}
+
+pub(super) fn collect_any(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> {
     let link_name = nodes.side.link_name();
     let ids = integers("id", batch.column_by_name("id"))?;
     let links = integers(link_name, batch.column_by_name(link_name))?;

@@ -12,11 +12,11 @@ use std::sync::{Arc, LazyLock};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Int64Type, UInt32Type};
-use arrow_array::{Array, ArrayRef, Int64Array, RecordBatch, UInt32Array};
+use arrow_array::{ArrayRef, Int64Array, RecordBatch, UInt32Array};
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use bytes::Bytes;
 
-use super::{malformed, schema, write};
+use super::{malformed, schema, usual, write};
 use crate::collector::Collector;
 use crate::{Payloads, Result, Rows, limits};
 
@@ -71,39 +71,30 @@ pub(super) fn runs_of_one(rows: &Rows) -> (SchemaRef, Vec<ArrayRef>) {
 }
 
 pub(super) fn check_schema(sent: &Schema) -> Result<SchemaRef> {
-    (sent.fields() == SCHEMA.fields()).then(|| SCHEMA.clone()).ok_or_else(|| malformed("not a compact path"))
+    (sent.fields() == SCHEMA.fields()).then_some(()).ok_or_else(|| malformed("not a compact path"))?;
+    Ok(Arc::new(Schema::new(schema::loosen_all(sent.fields())?)))
 }
 
 /// Expands a batch of this format's own schema.
 pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> {
-    let [gaps, lengths] = [0, 2].map(|column| batch.column(column).as_primitive::<UInt32Type>());
-    let (jumps, keys) = (batch.column(1).as_primitive::<Int64Type>(), batch.column(3).as_string::<i32>());
-    let lists = batch.column(4).as_list::<i32>();
-    let (offsets, events) = (lists.value_offsets(), lists.values().as_struct());
-    let (kinds, times) = (events.column(0).as_string::<i32>(), events.column(1).as_primitive::<Int64Type>());
-    let bodies = events.column(2).as_binary::<i32>();
+    let [gaps, lengths] = [0, 2].map(|column| batch.column(column).as_primitive::<UInt32Type>().values());
+    let jumps = batch.column(1).as_primitive::<Int64Type>().values();
+    let sent = usual::payloads_of(batch).ok_or_else(|| malformed("a key or an event passes its limits"))?;
 
+    // A few bytes could otherwise expand without bound.
+    let too_long = || malformed("a run is empty, or passes the longest path");
+    let count = lengths.iter().map(|&length| length as usize).sum::<usize>();
+    (nodes.nodes() + count <= limits::PATH_NODES as usize).then_some(()).ok_or_else(too_long)?;
+    let (mut depths, mut ids) = (Vec::with_capacity(count), Vec::with_capacity(count));
     let (mut depth, mut id) = (0u32, 0u64);
-    for row in 0..batch.num_rows() {
-        let (first, length) = (depth.saturating_add(gaps.value(row)), lengths.value(row));
-        let (first_id, most) = (id.wrapping_add_signed(jumps.value(row)), limits::PATH_NODES);
+    for ((&gap, &jump), &length) in gaps.iter().zip(jumps).zip(lengths) {
+        let (first, first_id) = (depth.saturating_add(gap), id.wrapping_add_signed(jump));
         (depth, id) = (first.saturating_add(length), first_id.wrapping_add(length.into()));
-        // A few bytes could otherwise expand without bound.
-        if length == 0 || depth > most || nodes.nodes() + length as usize > most as usize {
-            return Err(malformed("a run is empty, or passes the longest path"));
+        if length == 0 || depth > limits::PATH_NODES {
+            return Err(too_long());
         }
-        let items = offsets[row] as usize..offsets[row + 1] as usize;
-        let key = keys.is_valid(row).then(|| keys.value(row).as_bytes());
-        if items.is_empty() && key.is_none() {
-            nodes.add_bare_nodes(first_id, first..depth);
-            continue;
-        }
-        nodes.add_bare_nodes(first_id, first..depth - 1);
-        for item in items {
-            let time = times.is_valid(item).then(|| times.value(item));
-            nodes.add_event(kinds.value(item).as_bytes(), time, bodies.value(item))?;
-        }
-        nodes.end_node(id.wrapping_sub(1), Some(u64::from(depth) - 1), key)?;
+        depths.extend(first..depth);
+        ids.extend((0..u64::from(length)).map(|position| first_id.wrapping_add(position)));
     }
-    Ok(())
+    nodes.add_rows(Rows { depths, ids, parents: Vec::new(), payloads: sent.at_ends_of_runs(lengths) })
 }

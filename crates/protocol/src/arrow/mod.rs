@@ -7,12 +7,14 @@ mod columns;
 pub(crate) mod compact;
 mod frames;
 mod last_schema;
+mod page;
 mod plain;
 mod progression;
 mod read;
 mod schema;
 mod sizes;
 mod splice;
+mod usual;
 mod write;
 
 pub(crate) use frames::{END_MARKER, message_length};

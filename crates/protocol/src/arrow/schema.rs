@@ -118,7 +118,7 @@ fn list_item(list: &DataType) -> Option<&FieldRef> {
     }
 }
 
-fn loosen_all(fields: &Fields) -> Result<Fields> {
+pub(super) fn loosen_all(fields: &Fields) -> Result<Fields> {
     fields.iter().map(loosen).collect()
 }
 

@@ -9,7 +9,7 @@ use std::sync::{Arc, LazyLock};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{Int64Type, UInt32Type, UInt64Type};
-use arrow_array::{Array, RecordBatch};
+use arrow_array::{Array, ArrayRef, RecordBatch, UInt64Array};
 use arrow_buffer::Buffer as PlainBuffer;
 use arrow_data::ArrayData;
 use arrow_ipc::{
@@ -81,6 +81,10 @@ impl Columns {
             Group::Keys => (group.schema(), vec![write::keys(&rows.payloads)]),
             Group::Events => (group.schema(), vec![write::events(&rows.payloads)]),
         };
+        Columns::compress(schema, arrays)
+    }
+
+    fn compress(schema: SchemaRef, arrays: Vec<ArrayRef>) -> Columns {
         let batch = RecordBatch::try_new(schema, arrays).expect("every column has one entry a node");
         let message = write::compressed_message(&batch).into();
         let columns = Columns::cut(message, |fields, buffers| Some((0..fields, 0..buffers)));
@@ -198,6 +202,16 @@ impl Columns {
         header.extend_from_slice(builder.finished_data());
         header.resize(PREFIX + padded, 0);
         [header.into()].into_iter().chain(groups.iter().map(|group| group.body.clone())).collect()
+    }
+
+    /// Gives a path's message, whose nodes must follow one another, the column of parents that other replies have.
+    pub fn with_parents(message: Bytes, first_parent: Option<NodeId>) -> Option<Vec<Bytes>> {
+        let [ids, keys, events] = Group::ALL.map(|group| Columns::of(message.clone(), group));
+        let (_, own_ids) = ids.as_ref()?.ids()?;
+        let parents = [first_parent].into_iter().chain(own_ids.split_last()?.1.iter().copied().map(Some));
+        let schema = Arc::new(Schema::new([schema::FOREST.fields().find("parent")?.1.clone()]));
+        let parents = Columns::compress(schema, vec![Arc::new(UInt64Array::from_iter(parents))]);
+        Some(Columns::join(&[&ids?, &parents, &keys?, &events?]))
     }
 
     /// Of [`Group::Ids`] in standard Arrow: the depths and the ids.

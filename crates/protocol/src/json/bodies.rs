@@ -155,10 +155,8 @@ impl SearchPage {
     }
 
     fn around(&self, mut json: Vec<u8>) -> Vec<u8> {
-        let (cursor, since) = (self.cursor.clone(), self.since.clone());
-        let tail = SearchTail { cursor, since, unknown_kinds: self.unknown_kinds.clone() };
-        let tail = serde_json::to_vec(&tail).expect("writing to memory");
-        let tail_after_its_brace = &tail[1..];
+        let tail = self.tail();
+        let tail_after_its_brace = &tail.as_bytes()[1..];
         json.splice(..0, OPENING.iter().copied());
         json.extend([b"],", tail_after_its_brace].concat());
         json.shrink_to_fit();
@@ -168,9 +166,20 @@ impl SearchPage {
     pub fn from_json(json: &[u8]) -> Result<SearchPage> {
         let mut nodes = Collector::new(Side::Reply);
         read_nodes(json, &mut nodes)?;
+        SearchPage::with_tail(nodes.take_rows(), json)
+    }
+
+    /// All but its nodes, as a JSON object.
+    pub(crate) fn tail(&self) -> String {
+        let (cursor, since) = (self.cursor.clone(), self.since.clone());
+        let tail = SearchTail { cursor, since, unknown_kinds: self.unknown_kinds.clone() };
+        serde_json::to_string(&tail).expect("writing to memory")
+    }
+
+    pub(crate) fn with_tail(rows: crate::Rows, json: &[u8]) -> Result<SearchPage> {
         let SearchTail { cursor, since, unknown_kinds } =
             serde_json::from_slice(json).map_err(|error| bad_request(format!("search page: {error}")))?;
-        Ok(SearchPage { rows: nodes.take_rows(), cursor, since, unknown_kinds })
+        Ok(SearchPage { rows, cursor, since, unknown_kinds })
     }
 }
 

@@ -4,7 +4,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 
 use super::packed::pack;
 use super::{CLOSING, OPENING};
-use crate::{Batch, Event, NodeId, Payload, Payloads, Rows};
+use crate::{Batch, NodeId, Payload, Payloads, RawEvent, Rows};
 
 /// Smaller parts are not worth unpacking for each client.
 const PACKED_FROM_BYTES: usize = 4 << 20;
@@ -77,17 +77,28 @@ impl Json {
         }
     }
 
-    fn text(&mut self, text: &str) -> &mut Self {
+    /// Writes nothing and gives `None` if the bytes are not UTF-8.
+    #[inline]
+    fn text(&mut self, text: &[u8]) -> Option<&mut Self> {
+        // Without a branch for each byte, this is several times as fast as checking and escaping.
+        let is_plain = text
+            .iter()
+            .fold(true, |is_plain, byte| is_plain & !matches!(byte, ..b' ' | b'"' | b'\\' | 0x80..));
+        if is_plain {
+            self.raw(b"\"").raw(text).raw(b"\"");
+        } else {
+            self.escaped(str::from_utf8(text).ok()?);
+        }
+        Some(self)
+    }
+
+    fn escaped(&mut self, text: &str) {
         if self.is_packed {
             self.raw(b"\"").bytes.extend(text.bytes().map(pack));
-            return self.raw(b"\"");
+            self.raw(b"\"");
+        } else {
+            serde_json::to_writer(&mut self.bytes, text).expect("writing to memory");
         }
-        // Without a branch for each byte, this is several times as fast as escaping.
-        if text.bytes().fold(true, |is_plain, byte| is_plain & !matches!(byte, ..b' ' | b'"' | b'\\')) {
-            return self.raw(b"\"").raw(text.as_bytes()).raw(b"\"");
-        }
-        serde_json::to_writer(&mut self.bytes, text).expect("writing to memory");
-        self
     }
 
     fn list<T>(&mut self, items: impl Iterator<Item = T>, mut write: impl FnMut(&mut Self, T)) -> &mut Self {
@@ -109,22 +120,24 @@ impl Json {
     }
 
     fn payload(&mut self, payload: Payload<'_>) -> &mut Self {
-        if let Some(key) = payload.key() {
-            self.raw(br#","key":"#).text(key);
+        if let Some(key) = payload.raw_key() {
+            self.raw(br#","key":"#).text(key).expect("a payload's key is text");
         }
-        self.raw(br#","events":["#).list(payload.events(), Self::event).raw(b"]")
+        self.raw(br#","events":["#).list(payload.raw_events(), Self::event).raw(b"]")
     }
 
-    fn event(&mut self, event: Event<'_>) {
-        self.raw(br#"{"kind":"#).text(event.kind).raw(br#","time":"#);
+    fn event(&mut self, event: RawEvent<'_>) {
+        self.raw(br#"{"kind":"#).text(event.kind).expect("a payload's kinds are text").raw(br#","time":"#);
         match event.time {
             Some(time) => self.number(time),
             None => self.raw(b"null"),
         };
-        match str::from_utf8(event.body) {
-            Ok(text) => self.raw(br#","body":"#).text(text).raw(b"}"),
-            Err(_) => self.raw(br#","body_base64":""#).base64(event.body).raw(b"\"}"),
-        };
+        let before = self.bytes.len();
+        if self.raw(br#","body":"#).text(event.body).is_none() {
+            self.bytes.truncate(before);
+            self.raw(br#","body_base64":""#).base64(event.body).raw(b"\"");
+        }
+        self.raw(b"}");
     }
 
     fn base64(&mut self, bytes: &[u8]) -> &mut Self {

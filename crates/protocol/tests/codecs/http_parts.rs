@@ -25,7 +25,7 @@ fn queries_come_back_unchanged() {
     for filter in [EventFilter::default(), EventFilter { kinds: kinds(&[]), ..EventFilter::default() }, odd] {
         let search = SearchQuery {
             filter: filter.clone(),
-            limit: 10_000,
+            limit: 100_000,
             cursor: Some("a/+=".to_owned()),
             ..SearchQuery::default()
         };
@@ -87,7 +87,7 @@ fn a_wrong_parameter_is_named() {
     assert_refused(parse_ids("ids=1,,2"), Code::BadRequest, "ids");
     assert_refused(parse_nothing("a=1"), Code::BadRequest, "takes none");
 
-    assert_refused(SearchQuery::parse("limit=10001"), Code::TooLarge, "limit");
+    assert_refused(SearchQuery::parse("limit=100001"), Code::TooLarge, "limit");
     assert_refused(parse_partitions("partitions=513"), Code::TooLarge, "partitions");
     assert_refused(parse_ids(&format_ids(&[1; 1001])), Code::TooLarge, "ids");
     assert_refused(parse_key(&format_key(&"k".repeat(1025))), Code::TooLarge, "key");

@@ -38,11 +38,14 @@ const ENTRY_BYTES: usize = 160;
         ("since" = Option<String>, Query, description = "From an earlier search's last page, or `now`"),
         ("until" = Option<String>, Query, description = "Such a token too; keeps what was committed before it")
     ),
-    responses((status = 200, body = SearchBody))
+    responses((
+        status = 200,
+        content((SearchBody = "application/json"), (ArrowStream = "application/vnd.apache.arrow.stream"))
+    ))
 )]
 pub async fn search(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
-    Ok(render_page(call.ask(SearchQuery::parse, |query| node.search(tree, query)).await?).await?)
+    Ok(render_page(&call, call.ask(SearchQuery::parse, |query| node.search(tree, query)).await?).await?)
 }
 
 /// A node's children, in id order
@@ -51,11 +54,15 @@ pub async fn search(call: Call) -> Reply<impl IntoResponse> {
 #[utoipa::path(
     get, path = "/v1/trees/{tree}/nodes/{id}/children", tag = "reading",
     params(TreeName, ("id" = Id, Path), EventFilter, Paging),
-    responses((status = 200, body = SearchBody))
+    responses((
+        status = 200,
+        content((SearchBody = "application/json"), (ArrowStream = "application/vnd.apache.arrow.stream"))
+    ))
 )]
 pub async fn children(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, parent) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    Ok(render_page(call.ask(ChildrenQuery::parse, |query| node.children(tree, parent, query)).await?).await?)
+    Ok(render_page(&call, call.ask(ChildrenQuery::parse, |query| node.children(tree, parent, query)).await?)
+        .await?)
 }
 
 /// Counts the selected events in groups, each with its shallowest and its newest node
@@ -161,8 +168,12 @@ pub(super) fn stream((chunks, permit): (Chunks, Permit), format: Format) -> impl
     ([(CONTENT_TYPE, format.media_type()), (VARY, "accept")], Body::from_stream(chunks))
 }
 
-async fn render_page((page, permit): (SearchPage, Permit)) -> Result<impl IntoResponse> {
-    render(permit, JSON_GROWTH * page.rows.memory_bytes(), move || page.to_packed_json()).await
+async fn render_page(call: &Call, (page, permit): (SearchPage, Permit)) -> Result<impl IntoResponse + use<>> {
+    let format =
+        if Format::from_accept(&call.headers) == Format::Json { Format::Json } else { Format::Arrow };
+    let bytes = JSON_GROWTH * page.rows.memory_bytes();
+    let write = move || if format == Format::Json { page.to_packed_json() } else { page.to_arrow() };
+    Ok(([(VARY, "accept")], render(permit, format, bytes, write).await?))
 }
 
 pub async fn render_json(
@@ -170,5 +181,5 @@ pub async fn render_json(
     bytes: usize,
     reply: impl Serialize + Send + 'static,
 ) -> Result<impl IntoResponse> {
-    render(permit, bytes, move || serde_json::to_vec(&reply).expect("writing to memory")).await
+    render(permit, Format::Json, bytes, move || serde_json::to_vec(&reply).expect("writing to memory")).await
 }

@@ -27,7 +27,7 @@ pub async fn find_keys(call: Call, body: Body) -> Reply<impl IntoResponse> {
         let ids = ids.into_iter().map(|ids| ids.into_iter().map(Id).collect()).collect();
         serde_json::to_vec(&MatchesOfKeys { ids }).expect("ids are text")
     };
-    Ok(render(permit, bytes, write).await?)
+    Ok(render(permit, rootline_protocol::Format::Json, bytes, write).await?)
 }
 
 /// These nodes with all their events, each once and in no order

@@ -92,7 +92,7 @@ pub async fn find_key(call: Call) -> Reply<impl IntoResponse> {
     let (ids, permit) = call.admit(node.find_key(tree, &query_string::parse_key(call.query())?)).await?;
     let bytes = ID_BYTES * ids.len();
     let write = move || serde_json::to_vec(&KeyMatches { ids: ids.into_iter().map(Id).collect() });
-    Ok(render(permit, bytes, move || write().expect("ids are text")).await?)
+    Ok(render(permit, Format::Json, bytes, move || write().expect("ids are text")).await?)
 }
 
 /// The deepest node that is an ancestor of all these
@@ -123,35 +123,36 @@ pub async fn unknown_kinds(call: Call) -> Reply<Json<UnknownKinds>> {
     Ok(Json(UnknownKinds { unknown_kinds }))
 }
 
-/// Writes JSON, which may be packed and takes about `bytes`, off the I/O threads, and keeps the permit for as long as it lives.
+/// Writes a reply of about `bytes` off the I/O threads, and keeps the permit for as long as it lives. JSON may be packed.
 pub(super) async fn render(
     mut permit: Permit,
+    format: Format,
     bytes: usize,
     write: impl FnOnce() -> Vec<u8> + Send + 'static,
 ) -> Result<impl IntoResponse> {
     struct Rendered {
-        json: Vec<u8>,
+        content: Vec<u8>,
         _permit: Permit,
     }
     impl AsRef<[u8]> for Rendered {
         fn as_ref(&self) -> &[u8] {
-            &self.json
+            &self.content
         }
     }
     permit.resize_to_finish(query_places(bytes))?;
-    let write = move || Ok(write()).map(|json| (unpacked_len(&json), json));
-    let ((unpacked_len, json), mut permit) = permit.run_aside(write).await?;
-    permit.resize_to_finish(query_places(json.len()))?;
-    let json = Bytes::from_owner(Rendered { json, _permit: permit });
-    let body = match unpacked_len {
-        None => Body::from(json),
-        Some(_) => Body::from_stream(in_turns(iter(unpack(json).map(Ok)), None)),
+    let write = move || {
+        Ok(write()).map(|content| {
+            (Some(&content).filter(|_| format == Format::Json).and_then(|text| unpacked_len(text)), content)
+        })
     };
-    Ok((
-        [(CONTENT_TYPE, Format::Json.media_type())],
-        unpacked_len.map(|length| [(CONTENT_LENGTH, length)]),
-        body,
-    ))
+    let ((unpacked_len, content), mut permit) = permit.run_aside(write).await?;
+    permit.resize_to_finish(query_places(content.len()))?;
+    let content = Bytes::from_owner(Rendered { content, _permit: permit });
+    let body = match unpacked_len {
+        None => Body::from(content),
+        Some(_) => Body::from_stream(in_turns(iter(unpack(content).map(Ok)), None)),
+    };
+    Ok(([(CONTENT_TYPE, format.media_type())], unpacked_len.map(|length| [(CONTENT_LENGTH, length)]), body))
 }
 
 #[cfg(test)]

@@ -15,7 +15,6 @@ use rootline_protocol::{NodeId, Result};
 use rustc_hash::FxHashMap;
 
 use super::hits::Hits;
-use super::pieces::ids_of;
 use super::survey::Survey;
 use crate::base::fault::broken_links;
 use crate::query::resolve::Found;
@@ -50,7 +49,7 @@ impl Line {
         let (mut depths, mut runs) = (0..leaf.link.depth + 1, Vec::new());
         while !depths.is_empty() {
             for piece in survey.last_pieces(leaf, &mut depths, None).await?.iter().rev() {
-                let (ids, mut depth) = (ids_of(piece)?, piece.depths.end);
+                let (ids, mut depth) = (piece.ids()?, piece.depths.end);
                 survey.keep(ids.0.len() * size_of::<Link>(), "ask a node with more memory")?;
                 for run in ids.0.iter().rev() {
                     depth -= (run.end - run.start) as u32;

@@ -41,6 +41,7 @@ mod survey;
 mod token;
 mod turning_point;
 mod union;
+mod union_parts;
 mod unsent;
 
 pub use children::children;

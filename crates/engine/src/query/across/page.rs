@@ -12,9 +12,18 @@ use rootline_protocol::{NodeId, Result, Rows};
 use super::hits::Hits;
 use super::scan::Scan;
 use super::sources::Sources;
+use super::survey::Survey;
 
 const READS_IN_FLIGHT: usize = 128;
 const USUAL_HIT_BYTES: usize = 256;
+/// Up to twice a page's hits are gathered before they are trimmed, and then they are copied.
+const COPIES: usize = 3;
+
+/// The memory for a page of so many hits. One that does not fit in the question's place gets spare memory, if there is plenty.
+pub fn page_bytes(survey: &Survey, hits: usize) -> usize {
+    let (in_place, usual) = (survey.admission.most_bytes() / 4, hits.saturating_mul(USUAL_HIT_BYTES));
+    in_place + survey.spare_up_to(COPIES * usual.saturating_sub(in_place)) / COPIES
+}
 
 pub struct Least {
     scan: Arc<Scan>,
@@ -27,11 +36,7 @@ pub struct Least {
 impl Least {
     pub fn new(scan: &Arc<Scan>, most_rows: usize) -> Arc<Self> {
         scan.end.store(NodeId::MAX, Relaxed);
-        // A page that does not fit takes a further reading.
-        let (in_place, usual) =
-            (scan.survey.admission.most_bytes() / 4, most_rows.saturating_mul(USUAL_HIT_BYTES));
-        let is_wide = usual > in_place && scan.survey.takes_spare(8 * in_place);
-        let most_bytes = if is_wide { 3 * in_place } else { in_place };
+        let most_bytes = page_bytes(&scan.survey, most_rows);
         Arc::new(Least { scan: scan.clone(), most_rows, most_bytes, state: Mutex::default() })
     }
 

@@ -19,16 +19,6 @@ use crate::query::select::Selector;
 use crate::query::span::SpanNeeds;
 use crate::skiptree::IdRuns;
 
-pub fn ids_of(piece: &Piece) -> Result<IdRuns> {
-    let within = |first| piece.depths.start - first..piece.depths.end - first;
-    match &piece.nodes {
-        Nodes::Stay { depth, ids, .. } => Ok(ids.slice(within(*depth))),
-        Nodes::Span(span) => {
-            Ok(span.head.ids().ok_or_else(|| span.damaged())?.slice(within(span.head.depth)))
-        }
-    }
-}
-
 impl Survey {
     /// The pieces at the deepest of these depths, which are all of them unless that takes too much memory. They are
     /// taken off `depths`. `selector` is that of [`Path`].
@@ -111,7 +101,7 @@ impl Survey {
     }
 
     async fn rows_of_stay(&self, piece: &Piece, selector: &Arc<Selector>) -> Result<Rows> {
-        let (ids, depths, for_job) = (ids_of(piece)?, piece.depths.clone(), selector.clone());
+        let (ids, depths, for_job) = (piece.ids()?, piece.depths.clone(), selector.clone());
         let payloads = self.payloads(&ids, selector.wants()).await?;
         let mut parent = depths.start.checked_sub(1).and_then(|above| piece.id_at(above));
         let bytes = payloads.byte_len();

@@ -18,7 +18,6 @@ use super::census::{Census, shared_links};
 use super::hits::Hits;
 use super::matches::Matches;
 use super::memo::Memo;
-use super::pieces::ids_of;
 use super::survey::Survey;
 use crate::base::fault::broken_links;
 use crate::query::block::Wants;
@@ -204,7 +203,7 @@ impl Precursors {
         if let Nodes::Span(_) = piece.nodes {
             return Ok(self.spans.last(&piece, 1).await?.map(|(depth, _)| depth));
         }
-        let positions = self.in_stay(&ids_of(&piece)?, &LastBlock::default()).await?;
+        let positions = self.in_stay(&piece.ids()?, &LastBlock::default()).await?;
         Ok(positions.map(|(_, last)| piece.depths.start + last))
     }
 

@@ -48,10 +48,9 @@ impl Survey {
     /// How many parts fit in the place, or in spare memory if there is plenty.
     pub fn parts_ahead(&self, format: Format) -> usize {
         let part_bytes = PART_BYTES * if format == Format::Json { 4 } else { 1 };
-        match self.takes_spare(MOST_PARTS_AHEAD * (part_bytes + PART_BYTES)) {
-            true => MOST_PARTS_AHEAD,
-            false => (self.admission.most_bytes() / part_bytes).clamp(2, MOST_PARTS_AHEAD),
-        }
+        let in_spare =
+            self.spare_up_to(MOST_PARTS_AHEAD * (part_bytes + PART_BYTES)) / (part_bytes + PART_BYTES);
+        in_spare.max(self.admission.most_bytes() / part_bytes).clamp(2, MOST_PARTS_AHEAD)
     }
 
     /// Empty if there are no rows.

@@ -11,7 +11,7 @@ use rootline_protocol::{NodeId, Result, SearchPage, SearchQuery};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::page::{Least, fill};
+use super::page::{Least, fill, page_bytes};
 use super::scan::{Scan, Wanted};
 use super::sieve::Sieve;
 use super::sources::{BANKS_IN_FLIGHT, Candidates};
@@ -27,6 +27,7 @@ use crate::query::select::Selector;
 /// A page ends early, with a cursor, once its batches of candidates have taken this long.
 const PAGE_TIME: Duration = Duration::from_secs(2);
 const BATCH_CANDIDATES: std::ops::Range<usize> = 128..4096;
+const MANY_HITS_A_BLOCK: usize = 256;
 const GROWTH: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -62,11 +63,12 @@ pub async fn search(
     let scan = Scan::new(&survey, Selector::new(query.filter.clone(), true), Wanted::All);
 
     let (mut page, mut began) = (SearchPage { unknown_kinds, ..SearchPage::default() }, None);
-    let (page_bytes, terms) = (survey.admission.most_bytes() / 4, candidates.terms.len().max(1));
+    let (page_bytes, terms) = (page_bytes(&survey, query.limit + 1), candidates.terms.len().max(1));
     let candidate_bytes = BANKS_IN_FLIGHT * terms * size_of::<Row>();
     let largest_batch = (page_bytes / candidate_bytes).clamp(BATCH_CANDIDATES.start, BATCH_CANDIDATES.end);
     // One more than the limit tells a last page from a full one.
-    let (mut batch, mut rows) = (BATCH_CANDIDATES.start.min(query.limit + 1), query.limit + 1);
+    let mut rows = query.limit + 1;
+    let mut batch = (rows / MANY_HITS_A_BLOCK).clamp(BATCH_CANDIDATES.start, largest_batch).min(rows);
     while cursor.next_id < NodeId::MAX {
         if began.is_some_and(|began: Instant| began.elapsed() > PAGE_TIME)
             || page.rows.memory_bytes() > page_bytes

@@ -117,10 +117,12 @@ impl Survey {
         self.admission.take(Need::Decode, bytes).await
     }
 
-    /// Whether the question has so much beside its place, to its end. It gets that only while memory is plenty.
-    pub fn takes_spare(&self, bytes: usize) -> bool {
-        let is_plenty = || self.admission.queue(Need::Spare).has_plenty(bytes as u64);
-        self.spare.get_or_init(|| is_plenty().then(|| self.admission.try_take(Need::Spare, bytes))?).is_some()
+    /// How much of this the question has beside its place, to its end. It takes memory once, and only what leaves plenty.
+    pub fn spare_up_to(&self, bytes: usize) -> usize {
+        let plenty = || self.admission.queue(Need::Spare).plenty() as usize;
+        let take = || self.admission.try_take(Need::Spare, bytes.min(plenty()));
+        let spare = if bytes > 0 { self.spare.get_or_init(take).as_ref() } else { None };
+        spare.map_or(0, |spare| bytes.min(spare.bytes() as usize))
     }
 
     /// Accounts for more memory that the question keeps to its end. `cure` says how to ask for less.
@@ -205,5 +207,45 @@ impl Survey {
         let (_, known) = kinds::count(admission, tree, views, trace).await?;
         let (kind, nearest) = mistyped.map_or(("", &[][..]), |kind| (kind, &unknown[kind]));
         Err(kinds::refusal(kind, nearest, &known).at("parameter not_preceded_by"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use rootline_protocol::Role;
+    use tokio::time::sleep;
+
+    use super::*;
+    use crate::base::{Settings, testing};
+    use crate::catalog::{Catalog, lifecycle};
+    use crate::lsm::Storage;
+
+    #[tokio::test(start_paused = true)]
+    async fn large_streams_that_wait_for_their_clients_keep_no_other_answer_from_its_memory() {
+        let (environment, settings) = (testing::environment(Arc::new(InMemory::new()), 1), Settings::tiny());
+        let (shares, storage) =
+            (settings.shares(Role::Query), Storage::new(&environment, settings, Role::Query));
+        lifecycle::create(&storage, "t", None).await.unwrap();
+        let queries = Queries::new(&storage, &shares);
+        let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();
+        let largest_answer = async |is_stream, seconds| {
+            let query = || async {
+                let survey = Survey::begin(&queries, tree.clone(), &EventFilter::default(), is_stream);
+                sleep(Duration::from_secs(seconds)).await;
+                survey.keep(queries.limits.largest_answer as usize, "").map(|()| survey)
+            };
+            queries.run(|| query().boxed()).await
+        };
+        let mut held = Vec::new();
+        while let Ok(stream) = largest_answer(true, 0).await {
+            held.push(stream);
+        }
+        assert!(held.len() >= 2);
+        for seconds in [0, 2] {
+            held.push(largest_answer(false, seconds).await.unwrap());
+        }
     }
 }

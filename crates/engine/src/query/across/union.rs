@@ -8,19 +8,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
-use rootline_protocol::{Code, Format, Leaves, NodeId, PathQuery, PathsQuery, Result, Rows, limits};
+use rootline_protocol::{Code, Format, Leaves, NodeId, PathQuery, PathsQuery, Result, limits};
 
 use super::kept_parents::KeptParents;
 use super::matches::Matches;
-use super::pieces::ids_of;
 use super::reply::{Chunks, chunks};
 use super::survey::Survey;
+use super::union_parts::Encoder;
 use super::unsent::{Planned, Unsent};
 use crate::base::fault::broken_links;
 use crate::base::{Trace, chunks};
@@ -28,7 +26,7 @@ use crate::catalog::Tree;
 use crate::levels::Span;
 use crate::query::piece::{Nodes, Piece};
 use crate::query::recall::Recall;
-use crate::query::resolve::find_for;
+use crate::query::resolve::{Found, find_for};
 use crate::query::select::Selector;
 use crate::query::{Queries, keys};
 use crate::skiptree::Link;
@@ -71,7 +69,8 @@ pub async fn union(
         distinct: Mutex::default(),
     });
     let resolve = |leaf| queries.runtime.spawn_child(gathering.clone().add_path(leaf));
-    stream::iter(leaves).map(resolve).buffer_unordered(PATHS_IN_FLIGHT).try_collect::<()>().await?;
+    let resolved = stream::iter(leaves).map(resolve).buffer_unordered(PATHS_IN_FLIGHT);
+    let any_leaf = resolved.try_fold(None, async |_, leaf| Ok(Some(leaf))).await?;
     let distinct = std::mem::take(&mut *gathering.distinct.lock());
     let (bytes, distinct) = (distinct.bytes, distinct.into_pieces());
     let work = distinct.iter().map(|piece| piece.depths.len()).sum();
@@ -85,14 +84,13 @@ pub async fn union(
         .collect_vec();
     let (runtime, ahead) = (queries.runtime.clone(), survey.parts_ahead(format));
     let parts = Unsent::new(&survey, parts, bytes);
+    let encoder = Encoder::new(&survey, any_leaf, &query.path, kept_parents, format);
     let begin = move |part: Planned| {
-        let (survey, selector, kept_parents) = (survey.clone(), selector.clone(), kept_parents.clone());
+        let (survey, selector, encoder) = (survey.clone(), selector.clone(), encoder.clone());
         runtime.spawn_child(async move {
-            let (for_part, pieces) = (survey.clone(), Arc::new(part.pieces(&survey).await?));
+            let pieces = Arc::new(part.pieces(&survey).await?);
             let bytes = pieces.iter().map(|piece| weight(piece, &selector)).sum();
-            let make = move || {
-                encode(for_part.clone(), pieces.clone(), selector.clone(), kept_parents.clone(), format)
-            };
+            let make = move || encoder.clone().encode(pieces.clone());
             let now = async {
                 let _memory = survey.room_to_decode(2 * bytes).await;
                 make().await
@@ -101,21 +99,6 @@ pub async fn union(
         })
     };
     Ok(chunks(stream::iter(parts).map(begin).buffered(ahead).boxed(), format))
-}
-
-async fn encode(
-    survey: Arc<Survey>,
-    pieces: Arc<Vec<Piece>>,
-    selector: Arc<Selector>,
-    kept_parents: Option<Arc<KeptParents>>,
-    format: Format,
-) -> Result<Bytes> {
-    let mut rows: Vec<Rows> =
-        try_join_all(pieces.iter().map(|piece| survey.rows_of(piece, &selector))).await?;
-    if let Some(kept_parents) = kept_parents {
-        rows.iter_mut().for_each(|rows| kept_parents.apply(rows));
-    }
-    Ok(survey.encode(rows, format).await)
 }
 
 fn weight(piece: &Piece, selector: &Selector) -> usize {
@@ -158,7 +141,7 @@ struct Distinct {
 }
 
 impl Gathering {
-    async fn add_path(self: Arc<Self>, leaf: NodeId) -> Result<()> {
+    async fn add_path(self: Arc<Self>, leaf: NodeId) -> Result<Found> {
         let Gathering { survey, query, selector, .. } = &*self;
         let leaf = find_for(&survey.tree, leaf, Some(selector), &Trace::default()).await?;
         survey.keep_head(&leaf.head);
@@ -187,7 +170,7 @@ impl Gathering {
                 survey.keep(bytes, "ask for fewer paths at once")?;
             }
         }
-        Ok(())
+        Ok(leaf)
     }
 }
 
@@ -237,14 +220,14 @@ fn disjoint(pieces: Vec<Piece>) -> Result<Vec<Piece>> {
         let longest =
             starting_here.iter().position_max_by_key(|piece| piece.depths.end).expect("no list is empty");
         let piece = starting_here.swap_remove(longest);
-        let ids = ids_of(&piece)?;
+        let ids = piece.ids()?;
         let inside = ids
             .0
             .iter()
             .flat_map(|run| waiting.by_first_id.extract_if(run.clone(), |_, _| true).collect_vec());
         for mut other in inside.flat_map(|(_, pieces)| pieces).collect_vec() {
             let (theirs, ours) =
-                (ids_of(&other)?, ids.slice(other.depths.start - piece.depths.start..ids.len()));
+                (other.ids()?, ids.slice(other.depths.start - piece.depths.start..ids.len()));
             let shared = theirs.iter().zip(ours.iter()).take_while(|(a, b)| a == b).count() as u32;
             other.depths.start += shared;
             theirs.nth(shared).into_iter().for_each(|first| waiting.add(first, other.clone()));
