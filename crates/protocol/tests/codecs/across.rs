@@ -118,7 +118,12 @@ fn rows_keep_their_parents() {
         assert_eq!(reply::decode(format, Bytes::from(body.concat())).as_ref(), Ok(&rows));
     }
     let page = SearchPage { rows, since: Some("t".into()), ..SearchPage::default() };
-    assert_eq!(SearchPage::from_json(&page.to_json()), Ok(page));
+    for page in [SearchPage { cursor: Some("c".into()), ..SearchPage::default() }, page] {
+        assert_eq!(SearchPage::from_json(&page.to_json()).as_ref(), Ok(&page));
+        let arrow = bytes::Bytes::from(page.to_arrow());
+        assert!((0..arrow.len()).all(|cut| SearchPage::from_arrow(arrow.slice(..cut)).is_err()));
+        assert_eq!(SearchPage::from_arrow(arrow), Ok(page));
+    }
 }
 
 #[test]
