@@ -17,7 +17,7 @@ from cluster import Cluster, program
 from proxy import Answer, Call, Proxy, refusal
 
 import rootline
-from rootline import Event, Tree
+from rootline import Event, Tree, forest
 
 
 @dataclass
@@ -286,3 +286,19 @@ def test_a_follower_misses_and_repeats_nothing(
     assert [ids(tree.search("crash", since=token)) for token in tokens] == [sorted(new)] * 2
     for w in writers:
         w.close()
+
+
+def test_a_union_passes_only_if_it_has_each_node_once_with_its_parent_and_the_leaves() -> None:
+    rng, query = random.Random(1), dict.fromkeys(["nodes", "last", "from_depth", "to_depth"])
+    verdicts = set()
+    for _ in range(3000):
+        found, leaves = rng.choices(range(7), k=rng.randrange(6)), rng.choices(range(7), k=rng.randrange(3))
+        parents = [rng.choice([None, *range(7), *found * 5]) for _ in found]
+        rows = [
+            {"depth": rng.randrange(2), "id": id, "parent": p} for id, p in zip(found, parents, strict=True)
+        ]
+        wanted = {row["parent"] for row in rows if row["depth"]} | set(leaves)
+        flaw = forest._flaw(pa.Table.from_pylist(rows, rootline.FOREST_SCHEMA), leaves, query)
+        assert (flaw is None) == (len(set(found)) == len(found) and wanted <= set(found))
+        verdicts.add(flaw)
+    assert len(verdicts) == 4

@@ -58,7 +58,9 @@ def decode(read_into: ReadInto, schema: pa.Schema = NODE_SCHEMA, start: bytes | 
         _check_end(start[-PREFIX_BYTES:])
         return table
     parts = _parts(partial(_read_after, io.BytesIO(start), read_into))
-    return pa.concat_tables(map_on_threads(partial(_decode, schema), parts, min(pa.cpu_count(), MOST_THREADS)))
+    return pa.concat_tables(
+        map_on_threads(partial(_decode, schema), parts, min(pa.cpu_count(), MOST_THREADS))
+    )
 
 
 def read_start(read_into: ReadInto) -> bytes:

@@ -39,22 +39,40 @@ def union(transport: Transport, path: str, leaves: list[int] | list[str], query:
             raise IncompleteReply(f"the paths from {reply.url} {flaw}")
         return nodes
 
-    return transport.call(Request("POST", f"{path}/paths", query, headers, body, only_reads=True), read_and_check)
+    return transport.call(
+        Request("POST", f"{path}/paths", query, headers, body, only_reads=True), read_and_check
+    )
 
 
 def _flaw(nodes: pa.Table, leaves: list[int], query: Parameters) -> str | None:
-    ids = nodes["id"].combine_chunks()
-    if len(ids.unique()) < len(ids):
+    """Most nodes follow their parent and have the next id, so only the others are sorted or looked up."""
+    ids, parents = nodes["id"].combine_chunks(), nodes["parent"].combine_chunks()
+    if _has_repeats(ids):
         return "repeat a node"
     if query["nodes"] == "matching" or query["last"] is not None:
         return None
-    below_top = pc.greater(nodes["depth"], pa.scalar(int(query["from_depth"] or 0)))
-    if pc.index_in(nodes["parent"].filter(below_top), ids).null_count:
+    below_top = pc.greater(nodes["depth"].combine_chunks(), pa.scalar(int(query["from_depth"] or 0)))
+    is_elsewhere: Any = pc.fill_null(pc.not_equal(parents[1:], ids[:-1]), pa.scalar(True))
+    wanted = [parents[:1].filter(below_top[:1]), parents[1:].filter(pc.and_(below_top[1:], is_elsewhere))]
+    if _lacks_any(ids, pa.concat_arrays(wanted)):
         return "lack a node's parent"
     keeps_leaves = query["from_depth"] is None and query["to_depth"] is None
-    if keeps_leaves and pc.index_in(pa.array(leaves, pa.uint64()), ids).null_count:
+    if keeps_leaves and _lacks_any(ids, pa.array(leaves, pa.uint64())):
         return "lack a leaf"
     return None
+
+
+def _has_repeats(ids: Any) -> bool:
+    """Whether any two runs of consecutive ids overlap."""
+    is_jump = pc.not_equal(pc.subtract(ids[1:], ids[:-1]), pa.scalar(1, pa.uint64()))
+    firsts = pa.concat_arrays([ids[:1], ids[1:].filter(is_jump)]).sort()
+    lasts = pa.concat_arrays([ids[:-1].filter(is_jump), ids[-1:]]).sort()
+    return bool(pc.any(pc.less_equal(firsts[1:], lasts[:-1])).as_py())
+
+
+def _lacks_any(ids: Any, wanted: Any) -> bool:
+    """`ids` has no repeats."""
+    return (pc.sum(pc.is_in(ids, wanted)).as_py() or 0) < len(wanted.unique())
 
 
 def export(transport: Transport, path: str, top: int | None, query: Parameters) -> pa.RecordBatchReader:

@@ -62,9 +62,7 @@ def with_since(nodes: pa.Table, token: str | None) -> pa.Table:
 
 
 def with_summary(path: pa.Table, summary: PathSummary) -> pa.Table:
-    return path.replace_schema_metadata(
-        {**_FOR_PATHS, _SUMMARY: json.dumps(vars(summary)).encode()}
-    )
+    return path.replace_schema_metadata({**_FOR_PATHS, _SUMMARY: json.dumps(vars(summary)).encode()})
 
 
 def kinds_not_in(nodes: pa.Table, kinds: Iterable[str]) -> set[str]:

@@ -4,7 +4,7 @@ import encodings.idna  # noqa: F401  # Sockets load it at first use, which a des
 import json
 import operator
 from collections.abc import Callable, Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache, partial
 from typing import Any, Self, TypeVar
 from urllib.parse import quote, urlencode
@@ -169,8 +169,8 @@ class Transport:
         The errors that are retried are added to `setbacks`.
         """
         exits.put_libraries_back()
-        deadline = time.monotonic() + self.retry_for
-        pause, silence = FIRST_PAUSE_S, request.silence_s
+        began = time.monotonic()
+        deadline, pause, silence = began + self.retry_for, FIRST_PAUSE_S, request.silence_s
         while True:
             url, pool = self._choose(route)
             try:
@@ -197,6 +197,9 @@ class Transport:
                     setbacks.append(error)
                 time.sleep(wait)
                 pause = min(2 * pause, LONGEST_PAUSE_S)
+                if request.is_question:
+                    age = {"Rootline-Age-Ms": f"{1000 * (time.monotonic() - began):.0f}"}
+                    request = replace(request, headers={**request.headers, **age})
 
     def take_hint(self, tree: str, reply: Reply) -> str | None:
         """Where a reply says that the stream's owner is. Calls go on as before until that is proven."""
