@@ -11,8 +11,8 @@ use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use super::Lookup;
 use super::lookup::Matches;
+use super::{Lookup, overlap};
 use crate::exit::has_code;
 use crate::import::plan::Parent;
 use crate::import::spill::{Records, Sorter};
@@ -45,6 +45,12 @@ pub struct Candidates {
 }
 
 pub async fn find(tree: &Lookup, plan: &Plan, progress: &Progress) -> Result<Candidates> {
+    // A tree of about the plan's size, as after an earlier import of its file, is read sooner than its keys are looked up.
+    let ours = u64::from(plan.nodes);
+    let has_room = || Memory::of_machine().check(overlap::MEMORY_PER_NODE * (ours + tree.nodes), "").is_ok();
+    if (ours / 2..=ours * 2).contains(&tree.nodes) && has_room() {
+        return read_all(tree, plan, None, progress).await;
+    }
     let mut keys = tree.new_keys();
     block_in_place(|| plan.for_each(|node| node.payload.key().map_or(Ok(()), |key| keys.push(key))))?;
     let matches = match tree.find(keys, progress).await {
@@ -88,10 +94,22 @@ async fn scan(tree: &Lookup, plan: &Plan, progress: &Progress) -> Result<Candida
             Ok(())
         })
     })?;
-    let (export, wanted) = (tree.client.export(&tree.tree).await?, Arc::new(wanted));
+    read_all(tree, plan, Some(wanted.into()), progress).await
+}
+
+async fn read_all(
+    tree: &Lookup,
+    plan: &Plan,
+    wanted: Option<Arc<HashSet<u64>>>,
+    progress: &Progress,
+) -> Result<Candidates> {
+    let export = tree.client.export(&tree.tree).await?;
     progress.begin("Comparing", export.plan.nodes.unwrap_or(0));
-    let parts = export.parts_into(move || Part { wanted: Some(wanted.clone()), rows: 0, nodes: Vec::new() });
-    Ok(Candidates { may_be_saved: vec![true; depths.len()], nodes: sort(parts.err_into(), progress).await? })
+    let parts = export.parts_into(move || Part { wanted: wanted.clone(), rows: 0, nodes: Vec::new() });
+    Ok(Candidates {
+        may_be_saved: vec![true; plan.nodes as usize],
+        nodes: sort(parts.err_into(), progress).await?,
+    })
 }
 
 /// What a scan knows a node by.

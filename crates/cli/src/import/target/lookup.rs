@@ -19,6 +19,7 @@ const KEY_BYTES_AT_ONCE: usize = limits::UNION_REQUEST_BYTES / 6 - limits::KEY_B
 pub struct Lookup {
     pub(super) client: Client,
     pub(super) tree: String,
+    pub(super) nodes: u64,
     origin: Incarnation,
 }
 
@@ -95,6 +96,7 @@ impl Lookup {
                 Ok((description.nodes > 0).then(|| Lookup {
                     client: client.clone(),
                     tree: tree.into(),
+                    nodes: description.nodes,
                     origin,
                 }))
             }

@@ -4,10 +4,9 @@
 //! history. Where keys are unique, that is the node with its key. Several with one history are [paired](super::pairing).
 //! A node that a copy from this source has recorded stands for the node that it came from, and for no other.
 
-use std::collections::HashMap;
-
 use anyhow::{Context, Result};
 use rootline_protocol::NodeId;
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::candidates::{Candidate, Candidates, content_hash, key_hash};
@@ -19,7 +18,7 @@ use crate::import::spill::DAMAGED;
 use crate::import::{Memory, Plan};
 
 /// For a node of the plan that may be saved, or one of the tree that has its history, in all the tables here.
-const MEMORY_PER_NODE: u64 = 100;
+pub const MEMORY_PER_NODE: u64 = 100;
 
 #[derive(Default)]
 pub struct Overlap {
@@ -38,7 +37,7 @@ pub struct Clash {
 }
 
 /// Numbers each history. It is known by the parent's history, or by none at the top of a plan, and by a hash.
-type Histories = HashMap<(u32, u64), u32>;
+type Histories = FxHashMap<(u32, u64), u32>;
 
 /// At the top of a plan, the hash also covers a saved parent.
 fn at_top(parent: Option<NodeId>, content: u64) -> (u32, u64) {
@@ -57,7 +56,7 @@ pub fn find(plan: &Plan, candidates: Candidates, copied: Option<(&[NodeId], &Ori
     let (ours, positions, histories) = our_side(plan, &may_be_saved, our_count)?;
 
     let (mut candidates, mut theirs, mut ids) = (nodes.read()?, Side::default(), Vec::new());
-    let (mut numbers, mut strangers) = (HashMap::new(), HashMap::new());
+    let (mut numbers, mut strangers) = (FxHashMap::default(), FxHashMap::default());
     while let Some((_, node)) = candidates.take()? {
         let node: Candidate = postcard::from_bytes(node).context(DAMAGED)?;
         let parent = node.parent.and_then(|parent| numbers.get(&parent).copied());
@@ -92,7 +91,8 @@ pub fn find(plan: &Plan, candidates: Candidates, copied: Option<(&[NodeId], &Ori
 /// The `count` nodes that may be saved, and their positions.
 fn our_side(plan: &Plan, may_be_saved: &[bool], count: usize) -> Result<(Side, Vec<u32>, Histories)> {
     let (mut ours, mut positions) = (Side::default(), Vec::with_capacity(count));
-    let (mut cursor, mut histories) = (plan.read()?, Histories::with_capacity(count));
+    let (mut cursor, mut histories) =
+        (plan.read()?, Histories::with_capacity_and_hasher(count, Default::default()));
     let mut numbers = Vec::new();
     while positions.len() < count {
         let node = cursor.take()?.context(DAMAGED)?;
@@ -123,7 +123,7 @@ fn pair_recorded(
     (theirs, their_ids): (&Side, &[NodeId]),
     origins: &Origins,
 ) {
-    let numbers: HashMap<NodeId, u32> = our_ids.zip(0..).collect();
+    let numbers: FxHashMap<NodeId, u32> = our_ids.zip(0..).collect();
     for (other, origin) in (0..).zip(their_ids).filter_map(|(other, &id)| Some((other, origins.get(id)?))) {
         pairs.is_taken[other as usize] = true;
         if let Some(&node) = numbers.get(&origin)
@@ -138,7 +138,7 @@ fn pair_recorded(
 fn first_clash(
     plan: &Plan,
     saved: &[(u32, NodeId)],
-    strangers: &HashMap<u64, (NodeId, u64)>,
+    strangers: &FxHashMap<u64, (NodeId, u64)>,
 ) -> Result<Option<Clash>> {
     if strangers.is_empty() {
         return Ok(None);
