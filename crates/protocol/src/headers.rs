@@ -23,6 +23,8 @@ pub const RECEIPT: HeaderName = HeaderName::from_static("rootline-receipt");
 pub const CALLER: HeaderName = HeaderName::from_static("rootline-caller");
 /// On a request: a random number that a question shares with its copies.
 pub const QUESTION: HeaderName = HeaderName::from_static("rootline-question");
+/// How long the caller of a repeated query has waited already.
+pub const AGE_MS: HeaderName = HeaderName::from_static("rootline-age-ms");
 /// On a request for a path: the leaves whose paths the caller holds already.
 pub const HELD: HeaderName = HeaderName::from_static("rootline-held");
 

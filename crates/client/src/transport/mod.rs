@@ -174,8 +174,10 @@ impl Transport {
                 }
             }
             let (node, sent) = (self.router.choose(request.follows_hint), Instant::now());
-            let haste = unused_haste.clone();
-            let error = match async { read(Reply { haste, ..self.send(&node, request).await? }).await }.await
+            let (haste, age) =
+                (unused_haste.clone(), (request.is_query && retries > 0).then(|| started.elapsed()));
+            let error = match async { read(Reply { haste, ..self.send(&node, request, age).await? }).await }
+                .await
             {
                 Err(error) if request.is_retried_after(&error) => error,
                 result => {
@@ -222,14 +224,14 @@ impl Transport {
     async fn prove(self, vouching_route: String, owner: Arc<Node>) -> Option<()> {
         let request =
             Request::new(Method::GET, vouching_route).with_query(&query_string::format_member(&owner.url));
-        let proof = self.send(&self.router.choose(false), &request).await.ok()?.bytes().await.ok()?;
+        let proof = self.send(&self.router.choose(false), &request, None).await.ok()?.bytes().await.ok()?;
         let challenge = Challenge::new(&owner.url, serde_json::from_slice(&proof).ok()?)?;
         challenge.connect(self.router.cluster.connector.clone()).await.ok()?;
         *owner.standing.lock() = Standing::Proven(challenge.into());
         Some(())
     }
 
-    async fn send(&self, node: &Arc<Node>, request: &Request) -> Result<Reply> {
+    async fn send(&self, node: &Arc<Node>, request: &Request, age: Option<Duration>) -> Result<Reply> {
         let mut sent = http::Request::new(Full::new(request.body.clone()));
         *sent.method_mut() = request.method.clone();
         *sent.uri_mut() = format!("{}{}", node.url, request.target)
@@ -237,6 +239,7 @@ impl Transport {
             .map_err(|cause| Code::TooLarge.error(format!("the query does not fit in a URL: {cause}")))?;
         *sent.headers_mut() = HeaderMap::clone(&self.headers);
         sent.headers_mut().insert(ACCEPT, HeaderValue::from_static(request.accepted.accepted()));
+        sent.headers_mut().extend(age.map(|age| (headers::AGE_MS, (age.as_millis() as u64).into())));
         if !request.held.is_empty() {
             let leaves = Vec::from_iter(request.held.iter().map(NodeId::to_string)).join(",");
             sent.headers_mut().insert(headers::HELD, leaves.try_into().expect("ids are digits"));

@@ -63,6 +63,9 @@ async fn replies_that_are_not_whole_are_retried() {
     assert_eq!((path.summary, path.rows), (summary(10), rows(0..10)));
     assert_eq!(node.calls().len(), 5);
     assert_eq!(node.calls()[0].line, "GET /v1/trees/t/nodes/109/path");
+    let age =
+        |call: usize| node.calls()[call].headers.get("rootline-age-ms")?.to_str().ok()?.parse::<u64>().ok();
+    assert!(age(0).is_none() && age(1) >= Some(20) && age(4) > age(1));
 
     let once = node.client().with_deadline(Duration::ZERO);
     let error = once.path("t", 42, &PathQuery::default()).await.unwrap_err();

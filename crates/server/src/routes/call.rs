@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::{FromRequestParts, RawPathParams};
 use axum::http::header::AUTHORIZATION;
@@ -110,6 +111,12 @@ impl Call {
         // A node without tokens takes any, so there they are only names.
         let proven = token.filter(|_| !self.app.tokens.read().is_open());
         caller((proven, address), (token, name, address.filter(|_| name.is_none())))
+    }
+
+    /// When the caller first asked, by its own word. That only orders replies, and gains it little.
+    pub fn first_asked(&self) -> Instant {
+        let ms = self.headers.get(headers::AGE_MS).and_then(|ms| ms.to_str().ok()?.parse().ok());
+        self.since - PATIENCE.min(Duration::from_millis(ms.unwrap_or(0)))
     }
 
     /// Runs a writer's command, which takes its caller and its age along if it is forwarded.

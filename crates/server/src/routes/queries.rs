@@ -58,7 +58,10 @@ pub async fn path(call: Call) -> Reply<impl IntoResponse> {
             return Ok(after_reads(cost, reply));
         }
         let reply = node.rest_of_path(tree, leaf, &held, query, format).await?;
-        Ok(after_reads(cost, send_path(&call.app.downloads, (call.caller(), call.since), reply, format)))
+        Ok(after_reads(
+            cost,
+            send_path(&call.app.downloads, (call.caller(), call.first_asked()), reply, format),
+        ))
     };
     let (reply, permit) = call.ask(PathQuery::parse, answer).await?;
     Ok(permit.hold_during(reply))
