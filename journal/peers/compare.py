@@ -69,7 +69,7 @@ def time_rootline(cluster: Cluster, tree: Tree) -> dict[Burst, float]:
         return run([node.address for node in cluster.query], tree, leaves, burst)
 
     others, p99s = tree.other_leaves(), {}
-    clients = ((CORES, 1), (len(tree.leaves), CORES))
+    clients = ((CORES, 1), (len(tree.leaves), 1), (len(tree.leaves), CORES))
     for kinds, client, client_cache in product(KINDS, clients, (True, False)):
         burst = Burst(kinds, *client, client_cache)
         cluster.replace_query_nodes()

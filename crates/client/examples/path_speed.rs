@@ -19,16 +19,25 @@ async fn main() -> Result<(), Box<dyn Error>> {
         ("all events, no cache", "", &uncached),
         ("faults, no cache", "kinds=fault", &uncached),
     ];
-    for (name, query, client) in cases {
+    for ((name, query, client), call) in
+        cases.into_iter().flat_map(|case| [(case, "path"), (case, "path_in_parts")])
+    {
         let query = PathQuery::parse(query)?;
         let mut times = Vec::new();
         for _ in 0..11 {
             let started = Instant::now();
-            client.path(tree, leaf, &query).await?;
+            match call {
+                "path" => drop(client.path(tree, leaf, &query).await?),
+                _ => drop(client.path_in_parts(tree, leaf, &query).await?),
+            }
             times.push(started.elapsed());
         }
         times[1..].sort();
-        println!("path, {name}: first {:.1?}, then a median of {:.1?}", times[0], (times[5] + times[6]) / 2);
+        println!(
+            "{call}, {name}: first {:.1?}, then a median of {:.1?}",
+            times[0],
+            (times[5] + times[6]) / 2
+        );
     }
     Ok(())
 }
