@@ -171,7 +171,8 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
 /// The slots at the start of the log that are due to become a run.
 pub fn log_merge(view: &View, has_waited: bool, room: u64, settings: &Settings) -> Option<Range<u64>> {
     let floor = view.manifest.floor;
-    let is_due = has_waited || is_full(view, settings);
+    let fills_a_merge = first_slots(view, u64::MAX, settings).end < view.end();
+    let is_due = has_waited || is_full(view, settings) || fills_a_merge;
     if view.tail.is_empty() || !is_due || view.manifest.is_claimed(&(floor..u64::MAX)) {
         return None;
     }
