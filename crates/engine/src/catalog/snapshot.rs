@@ -40,8 +40,10 @@ const FILES_IN_FLIGHT: usize = 128;
 pub struct Cut(Vec<u64>);
 
 impl Cut {
+    /// Epochs that have no commit yet are left out. Only the manifest has them, and one that is rebuilt does not.
     pub fn of(views: &[Arc<View>]) -> Cut {
-        Cut(views.iter().map(|view| view.end()).collect())
+        // guard cuts-end-at-stored-pieces: `end_of_stored` -> `end`
+        Cut(views.iter().map(|view| view.end_of_stored()).collect())
     }
 
     /// What has been merged into runs. It may hold a child without its parent.

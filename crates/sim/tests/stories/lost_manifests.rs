@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootline_engine::Settings;
-use rootline_protocol::{Code, Role};
+use rootline_protocol::{Code, Role, SearchQuery};
 use rootline_sim::Tree;
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::{assert_verified, read_back};
 use rootline_sim::world::{Mishap, World};
 
@@ -142,5 +142,38 @@ fn a_receipt_that_lands_after_its_manifest_was_written_again_loses_no_append_and
         });
         cluster.add(Role::Compact).await;
         assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_token_outlives_an_epoch_without_commits_that_a_rebuilt_manifest_lacks() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 5).await;
+        let old_log = world.commits().pop().unwrap();
+        cluster.restart("ingest-0").await;
+        // A new log's first slot has only the opening.
+        let commit = world.store.trap_all(Mishap::Error, move |request| {
+            request.writes(Object::FolderSlot)
+                || request.is_write()
+                    && !request.concerns_log_of(&old_log)
+                    && SlotKey::parse(request.key.as_ref()).is_some_and(|slot| slot.number > 0)
+        });
+        let opener = tree.clone();
+        world.spawn(async move { opener.open_stream("ingest-0").await });
+        commit.sprung().await;
+        cluster.kill("ingest-0");
+        commit.release();
+
+        let search = |since| {
+            cluster.call("query-0", |node| async move {
+                node.search("main", SearchQuery { since, ..SearchQuery::default() }).await
+            })
+        };
+        let token = search(None).await.unwrap().since.unwrap();
+        lose_the_manifest(&world);
+        cluster.restart_all().await;
+        Pen::start(&tree, 1).await;
+        search(Some(token)).await.unwrap();
     });
 }

@@ -81,6 +81,14 @@ impl View {
         last.map_or(self.manifest.floor, |slot| slot.header.number + 1)
     }
 
+    /// Only the starts of epochs follow it, which the view has from the manifest.
+    pub fn end_of_stored(&self) -> u64 {
+        self.tail
+            .iter()
+            .rfind(|slot| slot.bytes > 0)
+            .map_or(self.manifest.floor, |slot| slot.header.number + 1)
+    }
+
     /// With a later manifest, and the slots that follow that.
     pub fn under(&self, manifest: Manifest) -> View {
         let mut view = View { key: self.key, manifest: Arc::new(manifest), tail: Vec::new() };
