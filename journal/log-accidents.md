@@ -41,7 +41,7 @@ In all cases that are marked worse, two objects are lost or the store has gone b
 |---|---|---|---|
 | One slot is lost, and others follow it | `a_gap_near_a_busy_logs_end_gives_corrupt_and_costs_no_later_slot`, `a_hole_in_a_busy_log_gives_corrupt`, `a_hole_in_a_log_gives_corrupt_and_no_shorter_log`, `verify_names_a_slot_that_is_missing_from_the_middle_of_the_log`, `stored/gap_in_busy_log_reads_as_its_end`, `stored/old_log_with_a_gap_reads_as_its_end` | `corrupt`, also without witnesses. Whole once it is put back | **Better:** one copy costs nothing. Both: `corrupt`. Whole once they are put back |
 | Several neighbouring slots are lost | `a_wide_gap_gives_corrupt_to_a_reader_that_has_just_proven_the_log`, `stored/two_lost_slots_shorten_the_log` | `corrupt` | The same for both copies |
-| The last slots are lost, also at once after their acknowledgement | `the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it`, `the_loss_of_the_last_slot_shows_although_every_node_ends_at_its_acknowledgement`, `a_repair_leaves_the_record_of_a_lost_last_slot`, `stored/last_slots_lost_with_their_owner`, `stored/lost_last_slots_shorten_the_log`, `stored/repair_calls_a_shortened_log_sound`, `stored/repair_gives_up_acknowledged_nodes` | `corrupt`, and no repair hides it. Whole once they are put back | **Better:** one copy costs nothing. **Worse:** the loss of both copies shows only once the log is fenced or the epoch has ended, or while its writer lives. That exits, and leaves a record only if its next slot has landed |
+| The last slots are lost, also at once after their acknowledgement | `the_loss_of_a_logs_last_slots_gives_corrupt_and_no_repair_hides_it`, `the_loss_of_the_last_slot_shows_although_every_node_ends_at_its_acknowledgement`, `a_repair_leaves_the_record_of_a_lost_last_slot`, `stored/last_slots_lost_with_their_owner`, `stored/lost_last_slots_shorten_the_log`, `stored/repair_calls_a_shortened_log_sound`, `stored/repair_gives_up_acknowledged_nodes` | `corrupt`, and no repair hides it. Whole once they are put back | **Better:** one copy costs nothing. **Worse:** the loss of both copies does not show if the writer was killed within 4 s of them, until the log is fenced |
 | A restored tree loses its last slot or its manifest | `a_restored_tree_shows_the_loss_of_its_last_slot_or_its_manifest`, `stored/restored_tree_has_no_second_records` | `corrupt` | Same |
 | A lost slot comes back, also during a read | `a_log_is_merged_when_its_lost_slot_is_put_back`, `a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown` | Merged unasked. No node that was shown is hidden | Same |
 | A slot is damaged, cut short or longer | `a_damaged_slot_is_not_the_end_of_the_log`, `a_flipped_bit_anywhere_is_named_by_verify_and_never_changes_a_path`, `verify_names_a_file_with_bytes_after_its_last_frame`, `stored/verify_misses_bytes_after_a_slot` | `corrupt` where it is read. `verify` names it | **Better:** one copy costs nothing, and is repaired. Both: the same |
@@ -114,7 +114,7 @@ In all cases that are marked worse, two objects are lost or the store has gone b
 | lifecycle | `a_dead_nodes_fence_that_lands_in_an_idle_partition_is_no_lag` | `a_dead_nodes_takeover_that_lands_after_its_log_was_collected_is_no_lag_and_no_damage` |
 | losses | `a_commit_that_lands_in_a_lost_fences_place_adds_no_node_and_verify_asks_for_the_fence`, `a_commit_in_a_lost_fences_place_is_not_merged_before_the_fence_is_put_back`, `a_fence_in_a_lost_slots_place_is_neither_built_on_nor_merged`, `a_new_owner_keeps_the_record_of_the_slot_whose_place_its_fence_has_taken`, `a_commit_in_the_place_of_the_first_of_two_fences_hides_no_loss` | `a_commit_that_lands_in_a_lost_fences_place_adds_no_node_and_hides_none`, `a_fence_in_the_place_of_a_lost_copy_costs_no_node` |
 | mended_logs | `a_late_repair_spares_the_slots_that_were_acknowledged_after_another`, `a_repairs_request_that_lands_again_spares_the_slots_that_were_acknowledged_since`, `a_void_that_lands_below_the_floor_spares_a_token` | `a_late_recovery_spares_the_slots_that_were_acknowledged_after_another`, `a_recoverys_request_that_lands_again_spares_the_slots_that_were_acknowledged_since`, `a_failed_recoverys_write_spares_a_log_that_was_put_back`, `a_recovery_gives_up_the_descendants_in_other_logs_and_nothing_before_them`, `a_void_that_lies_below_the_floor_spares_a_token` |
-| overtaken | `a_drop_looks_at_the_descriptor_again_before_it_closes_a_log_a_second_time`, `files_that_overtaken_deletes_take_from_a_copy_are_put_back`, `a_slot_that_may_land_a_second_time_gives_a_child_no_footing`, `only_a_parent_that_is_younger_than_the_logs_last_slot_costs_a_slot`, `an_owner_whose_record_a_restore_overtakes_puts_its_slot_back`, `an_owner_puts_its_fence_back_too_unless_the_copy_lacks_the_slot_before`, `an_owner_that_has_written_on_puts_its_slot_back_unless_the_next_has_lost_a_parent`, `an_owner_puts_its_slot_back_for_a_record_that_lands_a_second_time`, `a_fence_that_lands_twice_hides_no_failover_from_the_new_owner`, `no_slot_is_put_back_behind_another_writers`, `an_overtaken_record_whose_writer_has_ended_stays_until_it_is_deleted`, `a_repair_leaves_the_record_of_a_lost_last_slot`, `a_fence_that_lands_in_a_lost_slots_place_hides_no_loss` | `no_swap_of_a_drop_that_a_restore_overtakes_closes_a_manifest_of_the_copy`, `overtaken_deletes_cost_a_copy_no_node_while_their_collector_lives`, `a_slot_that_lands_a_second_time_before_a_child_hides_no_lost_parent`, `no_parent_in_another_partition_costs_a_slot`, `a_slot_of_which_a_restore_overtakes_one_copy_is_completed_with_no_recovery`, `a_receipt_that_a_restore_overtakes_takes_a_recovery_that_keeps_the_copy`, `slots_that_a_restore_overtakes_stay_unless_they_have_lost_a_parent`, `a_copy_of_a_slot_that_lands_a_second_time_in_an_older_store_needs_no_recovery`, `a_takeover_that_lands_twice_hides_no_failover_from_the_new_owner` |
+| overtaken | `a_drop_looks_at_the_descriptor_again_before_it_closes_a_log_a_second_time`, `files_that_overtaken_deletes_take_from_a_copy_are_put_back`, `a_slot_that_may_land_a_second_time_gives_a_child_no_footing`, `only_a_parent_that_is_younger_than_the_logs_last_slot_costs_a_slot`, `an_owner_whose_record_a_restore_overtakes_puts_its_slot_back`, `an_owner_puts_its_fence_back_too_unless_the_copy_lacks_the_slot_before`, `an_owner_that_has_written_on_puts_its_slot_back_unless_the_next_has_lost_a_parent`, `an_owner_puts_its_slot_back_for_a_record_that_lands_a_second_time`, `a_fence_that_lands_twice_hides_no_failover_from_the_new_owner`, `no_slot_is_put_back_behind_another_writers`, `an_overtaken_record_whose_writer_has_ended_stays_until_it_is_deleted`, `a_repair_leaves_the_record_of_a_lost_last_slot`, `a_fence_that_lands_in_a_lost_slots_place_hides_no_loss` | `no_swap_of_a_drop_that_a_restore_overtakes_closes_a_manifest_of_the_copy`, `overtaken_deletes_cost_a_copy_no_node_while_their_collector_lives`, `a_slot_that_lands_a_second_time_before_a_child_hides_no_lost_parent`, `no_parent_in_another_partition_costs_a_slot`, `a_slot_of_which_a_restore_overtakes_one_copy_is_completed_with_no_recovery`, `a_receipt_that_a_restore_overtakes_takes_a_recovery_that_keeps_the_copy`, `slots_that_a_restore_overtakes_stay_unless_they_have_lost_a_parent`, `a_copy_of_a_slot_that_lands_a_second_time_in_an_older_store_is_kept`, `a_takeover_that_lands_twice_hides_no_failover_from_the_new_owner` |
 | replica_lag | `a_repair_gives_up_no_slot_behind_a_hole_that_an_overtaken_record_hides` | `a_repair_gives_up_no_slot_behind_a_hole_in_a_copy_that_a_later_slot_has_reached` |
 | restores | `a_busy_owner_acknowledges_nothing_after_a_restore_and_leaves_no_hole`, `a_restore_under_the_write_of_a_quiet_owner_leaves_no_hole`, `a_search_for_orphans_spares_the_fence_that_has_replaced_a_stray` | `a_busy_owner_acknowledges_nothing_after_a_restore_and_a_recovery_keeps_the_copy`, `a_restore_under_the_write_of_a_quiet_owner_costs_no_node_of_the_copy`, `a_search_for_orphans_spares_the_receipt_that_has_replaced_a_stray` |
 | strangers | `no_child_is_acknowledged_once_one_store_has_lost_the_merge_of_its_parent` | `a_childs_path_is_corrupt_once_one_store_has_lost_the_merge_of_its_parent` |

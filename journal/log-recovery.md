@@ -57,11 +57,46 @@ Two wrong answers turned up on the way:
 
 ## Orphans
 
-The design says that merges wait for their ties, and they did not. Nodes that restart after a failover merged an orphan within seconds, and `recover` cannot give up merged nodes.
-Checking every tie in every merge would cost a proof of each other partition. So a merge checks only the pieces that no running owner has acknowledged.
-It goes on if the other partition cannot be read in time. A child that was acknowledged while the store went back can still be merged in the few seconds before its owner stops.
+An **orphan** is a child that has outlived its parent, since its write was on its way when the store went back. `recover` cannot give up merged nodes, so no orphan may be merged.
+The first version checked the direct ties of pieces that no running owner had acknowledged. That left three holes:
 
-Appends to the orphan's partition go on until the recovery, which then gives them up too and says so. Refusing them would take the same check in every takeover.
+- A child whose checks had passed before the rollback was acknowledged, and so merged unchecked.
+- An orphan's own children in a third partition have ties that hold. They were merged, and `recover` then made them orphans for good. On a busy tree this needed only a restart before the recovery.
+- The orphan's partition took appends until its log was full, all of which the recovery gave up. Seed 3000310000055 showed that.
+
+| option | verdict |
+|---|---|
+| `recover` cuts runs | It would have to rewrite a run, the totals, the kinds, the archive and the levels. Cutting only at runs' ends would give up sound nodes, whose children cut the next partition further back, and so on |
+| Merges wait until every node would have noticed a rollback | Seven more seconds of log in each owner's memory, and nothing for descendants after a restart |
+| Each merge follows its ties through all unmerged pieces | Exact, but every owner would follow every partition, with about eight reads for each at each merge |
+| One search of the tree's unmerged ties, repeated only when a rollback cannot be ruled out | Chosen |
+
+A rollback that loses an acknowledged parent fails its writer's look, or that writer is gone. So a merge asks each ingest node to confirm its log. If the same logs have done so since five seconds before the last search,
+that search still holds. This costs a merge with ties one call and a few reads for each ingest node, and one read of the witness for each store. Merges that come together share them.
+
+A new owner that inherits pieces with ties starts the same search, and refuses appends once that has found an orphan. It does not wait for it, so a takeover depends on no other partition, and its first append may still be given up.
+A merge in doubt now waits, until its log is half full. Only then can an orphan be merged, which takes a rollback and an unreadable partition together.
+
+## The last slots
+
+Nothing vouched for a log's last slots until it was fenced or its epochs had ended, which takes two idle minutes. Even a writer that noticed their loss exited with no trace.
+
+| option | verdict |
+|---|---|
+| A record of the end before each acknowledgement, as in 0.7.0 | A second round trip |
+| A third object beside the two copies | It proves nothing, since a crash can leave it alone too. One round trip cannot do better: a store that has lost all of the last round looks like a crash just before it |
+| The writer fences its own log when it is idle or stops | Each pause would cost a takeover of every partition. And a fence lands in any copy, however old, so every failover would need `recover` |
+| An empty slot after a pause | Two more writes for each pause, and it is lost together with its neighbours |
+| The witness holds each log's end | Chosen. It is written every 4 s anyway, in another folder, and by a swap that no older copy takes |
+
+A node that leaves or stops writes it once more. A reader reads it beside its listings, so only when the owner does not answer. What remains silent is a kill within 4 s of the slots, followed by the loss of both copies before the fence.
+
+The price is that a rollback by under 4 s now needs `recover` also where the writer was idle. Before, the copy served, and the loss of acknowledged appends went unreported.
+
+## A node that exits twice
+
+`restore_under_busy_ingest_corrupts` restarts the nodes one by one, and its new ingest node sometimes exited again. A node that had not noticed the rollback yet had answered its heartbeat with a roster of the lost history.
+The new node then read an older one in the store, and took that for a second rollback.
 
 ## `--auto-recover`
 

@@ -132,16 +132,25 @@ impl Node {
     #[boxed]
     pub async fn drain(&self) {
         self.0.membership.leave().await;
+        // guard log-ends-of-a-node-that-leaves: drop
+        self.0.storage.witness.record_log_ends().await;
     }
 
-    /// Ends when the node has found that it must not go on, and gives the cause. It first puts back what its
-    /// last requests have taken from a restored store.
+    /// Ends when the node has found that it must not go on, and gives the cause. It first records how far its
+    /// logs have come, and puts back what its last requests have taken from a restored store.
     #[boxed]
     pub async fn stopped(&self) -> Error {
-        let Storage { runtime, settings, spares, .. } = &*self.0.storage;
+        let Storage { runtime, settings, spares, witness, .. } = &*self.0.storage;
         let cause = runtime.stopped().await;
+        // guard log-ends-of-a-node-that-stops: drop
+        let _if_the_store_answers =
+            tokio::time::timeout(settings.store_deadline, witness.record_log_ends()).await;
         let _all_are_settled = tokio::time::timeout(settings.store_deadline, spares.reserve(u64::MAX)).await;
         cause
+    }
+
+    pub fn has_stopped(&self) -> bool {
+        self.0.storage.runtime.unless_stopped().is_err()
     }
 
     pub fn register_metrics(&self, registry: &mut Registry) {
@@ -517,6 +526,7 @@ impl Node {
             Request::Tail { partition, epoch, from, heads } => {
                 Ok(self.0.ingest.tail(partition, epoch, from, &heads).map_or(Reply::Done, Reply::Tail))
             }
+            Request::ConfirmNewestLog => self.0.storage.logs.confirm_newest().await.map(Reply::LogsBegun),
             Request::Release { partition, epoch } => {
                 Ok(Reply::Released(self.0.storage.logs.release(partition, epoch).await))
             }

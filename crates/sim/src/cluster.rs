@@ -102,7 +102,7 @@ impl Cluster {
 
     /// A real node then exits. This one stays, so that a story can see what it would still answer.
     pub fn has_stopped(&self, name: &str) -> bool {
-        self.world.network.listener(name).is_ok_and(|(_, node)| node.stopped().now_or_never().is_some())
+        self.world.network.listener(name).is_ok_and(|(_, node)| node.has_stopped())
     }
 
     pub fn pause(&self, name: &str) {

@@ -1,6 +1,6 @@
 //! Trees: the `directory` leads from a name to its `tree`, `lifecycle` creates and drops one, and `dropping`
 //! stops a dropped one's writers. `closing` ends the appends of one that stays. A `snapshot` is a whole tree at one
-//! moment, and `ties` show if that lacks a parent.
+//! moment, and `ties` show if that lacks a parent. Such `orphans` are kept out of runs.
 
 mod bulk;
 mod closing;
@@ -9,6 +9,7 @@ mod directory;
 mod dropping;
 mod latest;
 pub mod lifecycle;
+mod orphans;
 mod pruned;
 mod snapshot;
 mod spread;

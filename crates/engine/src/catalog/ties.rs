@@ -4,6 +4,7 @@
 //! only if that node is proven absent. Most hold by the views at hand, with no read.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -12,13 +13,12 @@ use object_store::path::Path;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 use rustc_hash::FxHashMap;
-use tokio::time::timeout;
 
 use super::{Cut, Tree, load_descriptor, unknown_tree};
 use crate::base::{Trace, id};
 use crate::format::names;
 use crate::format::ties::{Tie, Ties};
-use crate::lsm::{Partition, Slot, View};
+use crate::lsm::View;
 
 pub(super) const LOOKUPS_IN_FLIGHT: usize = 128;
 
@@ -53,36 +53,6 @@ impl Tree {
         Ok(())
     }
 
-    /// Succeeds unless one of these `pieces` has a child of a lost node. `rootline recover` can give that up only until it is merged.
-    #[boxed]
-    pub async fn rule_out_orphans(&self, partition: &Arc<Partition>, pieces: &[Arc<Slot>]) -> Result<()> {
-        let trace = &Trace::default();
-        if pieces.iter().all(|piece| piece.header.ties.as_slice().is_empty()) {
-            return Ok(());
-        }
-        // An owner has looked for the parents of all that it has acknowledged.
-        let acknowledged = partition.acknowledged_by_owner(trace).await?;
-        let doubtful = pieces.iter().filter(|piece| !acknowledged.contains(&piece.header.number));
-        let check = async |tie: Tie| match self.has_parent(tie, trace).await {
-            Ok(false) => Err(self.broken(tie)),
-            // A damaged file is no absence, but a gap in the parent's log may be.
-            Err(error) if error.code == Code::Corrupt => {
-                self.partition_of(tie.parent, trace).await?.prove(trace).await.map(drop)
-            }
-            found => found.map(drop),
-        };
-        let checks = Ties::from_iter(doubtful.flat_map(|piece| piece.header.ties.iter()))
-            .iter()
-            .map(check)
-            .collect_vec();
-        let checks = stream::iter(checks).buffer_unordered(LOOKUPS_IN_FLIGHT).try_collect::<()>();
-        match timeout(self.storage.settings.store_deadline, checks).await {
-            Ok(Err(loss)) if loss.code == Code::Corrupt => Err(loss),
-            // A partition that cannot be read must not stop the others' appends.
-            _ => Ok(()),
-        }
-    }
-
     /// The same ties, with one for all of a bank's that hold. Any other stays, so that no later parent hides a lost one.
     pub async fn fewer_ties(&self, ties: &Ties) -> Ties {
         let of_bank = async |ties: &[Tie]| {
@@ -114,10 +84,13 @@ impl Tree {
             // Its owner may have passed on pieces that are lost.
             afresh.partition_of(tie.parent, trace).await?.confirm_view(trace).await
         };
-        try_join_all(ties.iter().map(confirm).collect_vec()).await.map(drop)
+        let confirmed = try_join_all(ties.iter().map(confirm).collect_vec()).await;
+        // Their children are written already.
+        self.orphans.are_suspected.fetch_or(confirmed.is_err(), Relaxed);
+        confirmed.map(drop)
     }
 
-    async fn has_parent(&self, tie: Tie, trace: &Trace) -> Result<bool> {
+    pub(super) async fn has_parent(&self, tie: Tie, trace: &Trace) -> Result<bool> {
         let Some(partition) = self.find_partition(tie.parent, trace).await? else { return Ok(false) };
         let (view, is_in_epoch) =
             (partition.known(), |view: &View| tie.epoch != 0 && view.epoch().id == tie.epoch);
@@ -136,7 +109,7 @@ impl Tree {
         }
     }
 
-    fn broken(&self, tie: Tie) -> Error {
+    pub(super) fn broken(&self, tie: Tie) -> Error {
         self.storage.logs.note_loss(&self.name);
         let (parent, holder) = (tie.parent, self.holder_of(tie));
         Code::Corrupt.error(format!(

@@ -14,6 +14,7 @@ use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::latest::Latest;
+use super::orphans::Orphans;
 use super::spread::Spread;
 use super::unknown_tree;
 use super::used_names::load_descriptor;
@@ -54,6 +55,7 @@ pub struct Tree {
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
     /// Those that the last check of the ties had to look up.
     pub(super) found_parents: Mutex<FxHashSet<NodeId>>,
+    pub(super) orphans: Orphans,
 }
 
 #[derive(Default)]
@@ -99,6 +101,7 @@ impl Tree {
             spread: Spread::default(),
             doubt: Mutex::default(),
             partitions: RwLock::default(),
+            orphans: Orphans::default(),
             found_parents: Mutex::default(),
         })
     }

@@ -83,6 +83,8 @@ pub enum Request {
     ReadRoster,
     /// From the coordinator, which cannot call this node: can you?
     Reach(Member),
+    /// To an ingest node: does the store have all that your newest log has acknowledged?
+    ConfirmNewestLog,
     /// To an owner: add no more pieces to this epoch of this log, or to any of the partition.
     Release {
         partition: PartitionKey,
@@ -247,6 +249,8 @@ pub enum Reply {
     /// The slot before which all the epoch's pieces lie, unless one may still land.
     Released(Option<u64>),
     PruningTask(Bytes),
+    /// It does, and the node has begun so many logs.
+    LogsBegun(u32),
 }
 
 impl Record for Call {

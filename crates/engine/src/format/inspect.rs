@@ -15,12 +15,13 @@ use super::levels::{LevelsManifest, NodeList};
 use super::log_end::LogEnd;
 use super::manifest::{Manifest, Run};
 use super::project::ProjectRecord;
-use super::record::{Beat, Count, Record};
+use super::record::{Beat, Record};
 use super::roster::StoredRoster;
 use super::rows::decode_page;
 use super::slot::{self, Directory, Entry, EpochKey};
 use super::stream_name::StreamName;
 use super::watermark::Watermark;
+use super::witness::StoredWitness;
 
 /// Describes any object that Rootline stores, and checks its checksums on the way.
 pub fn inspect(object: Bytes) -> Result<String> {
@@ -43,7 +44,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| LogEnd::decode(&object).map(|end| format!("{end:?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
         .or_else(|| Watermark::decode(&object).map(|mark| format!("{mark:?}\n")))
-        .or_else(|| Count::decode(&object).map(|count| format!("{count:?}\n")))
+        .or_else(|| StoredWitness::decode(&object).map(|witness| format!("{witness:?}\n")))
         .or_else(|| LevelsManifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| {
             NodeList::decode(&object).map(|list| format!("{} nodes that wait for spans\n", list.nodes.len()))

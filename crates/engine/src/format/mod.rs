@@ -36,6 +36,7 @@ pub mod table;
 pub mod tally;
 pub mod ties;
 pub mod watermark;
+pub mod witness;
 
 /// The version of the slots and files that this program writes.
 pub const LATEST: u16 = 4;

@@ -43,7 +43,7 @@ impl Record for Beat {
     const MAGIC: [u8; 4] = *b"RLHB";
 }
 
-/// What a node's witness holds.
+/// The second record of a tree's name. It has the bytes of a witness with no logs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, serde::Deserialize)]
 pub struct Count {
     version: u64,

@@ -82,6 +82,7 @@ impl Owner {
         // Even a takeover that failed may have left a fence to merge.
         nudger.nudge();
         let tenure = noted.and(tenure)?;
+        tree.seek_inherited_orphans(&partition);
         tree.storage.metrics.takeovers.inc();
         tracing::info!(tree = tree.name, partition = number, log = %tenure.logged.log, "took a partition over");
         let pieces = Pieces::new(partition.clone(), tenure, nudger, bundles);
@@ -243,6 +244,7 @@ impl Owner {
         let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
         let (_, since) = Caller::asking();
         self.check_stream_limit(batch).await?;
+        self.tree.refuse_if_orphaned().await?;
         // guard backpressure: drop
         self.check_backlog().await?;
         let memory = room.reserve(batch, since).await?;

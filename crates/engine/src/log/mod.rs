@@ -21,6 +21,7 @@ mod pace;
 mod partition;
 mod pieces;
 mod reader;
+mod steady;
 mod storage;
 mod writer;
 
@@ -32,6 +33,7 @@ pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use partition::{OwnEpoch, Partition, Slot, Tenure, View, last_entry_up_to};
 pub use reader::{End, Reader};
+use steady::Steadiness;
 pub use storage::Storage;
 pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
 
@@ -52,6 +54,7 @@ pub struct Logs {
     directories: Arc<Cache<Place>>,
     small_slots: Cache<Place>,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
+    steadiness: Steadiness,
     /// The trees in which this node has found appends to be lost.
     losses: Mutex<BTreeSet<String>>,
 }
@@ -74,6 +77,7 @@ impl Logs {
             own: Mutex::default(),
             readers: Mutex::default(),
             turns: Mutex::default(),
+            steadiness: Steadiness::default(),
             losses: Mutex::default(),
         }
     }
@@ -129,6 +133,7 @@ impl Logs {
     /// For one that is collected.
     pub fn forget(&self, log: LogId) {
         self.own.lock().writers.remove(&log);
+        self.keys.witness.forget_log(log);
     }
 
     pub fn has_forgotten_any(&self) -> bool {

@@ -7,7 +7,7 @@
 //! | the slot and nothing | counts once the other copy is there. A reader waits briefly, and then writes it |
 //! | the slot and a fence | is decided by the third key, which is offered the slot |
 //! | a fence, and no slot | is decided by the third key. Whoever ends the log offers that a fence once it has seen two |
-//! | nothing | is the end, unless a later slot or fence vouches for it |
+//! | nothing | is the end, unless a later slot, a fence or the writer's witness vouches for it |
 //!
 //! So one lost object cannot undo a slot that was saved, nor bring one to life behind a fence.
 //!
@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, Shared, select, try_join, try_join_all};
 use futures::stream::FuturesOrdered;
-use futures::{FutureExt, StreamExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
@@ -67,8 +67,10 @@ pub struct Reader {
 #[derive(Clone)]
 pub struct End {
     pub slot: u64,
-    /// Then it never will.
+    /// Then it never will, unless it [is passed](End::is_passed).
     pub is_fenced: bool,
+    /// For a fence that has just taken the first two keys: the offer to the third, which says whether that has the slot.
+    third_key: Shared<BoxFuture<'static, Result<bool>>>,
     is_hole: Shared<BoxFuture<'static, Result<bool>>>,
 }
 
@@ -93,10 +95,12 @@ impl Cached for Directory {
 }
 
 impl End {
-    /// Whether a later slot vouches for this place, so that its slot is lost or collected, or has come since.
-    pub async fn is_hole(&self, trace: &Trace) -> Result<bool> {
+    /// Whether the log goes on after all, so that this place's slot is lost or collected, or has come since.
+    pub async fn is_passed(&self, trace: &Trace) -> Result<bool> {
         trace.count_read();
-        self.is_hole.clone().await.inspect(|_| trace.add_rounds(1))
+        let (has_come, is_hole) = try_join(self.third_key.clone(), self.is_hole.clone()).await?;
+        trace.add_rounds(1);
+        Ok(has_come || is_hole)
     }
 }
 
@@ -158,7 +162,13 @@ impl Reader {
 
     /// Makes sure that the log gains no more slots.
     #[boxed]
-    pub async fn fence(self: &Arc<Self>) -> Result<End> {
+    pub async fn fence(self: &Arc<Self>) -> Result<()> {
+        while self.begin_fence().await?.third_key.await? {}
+        Ok(())
+    }
+
+    #[boxed]
+    async fn begin_fence(self: &Arc<Self>) -> Result<End> {
         let fence = |trace| {
             let (reader, began) = (self.clone(), Instant::now());
             async move {
@@ -170,7 +180,12 @@ impl Reader {
                     } else if began.elapsed() > FENCE_PATIENCE {
                         return Err(Error::unavailable("another node keeps writing to its log").into());
                     } else if let Some(slot) = reader.offer_fences(end.slot).await? {
-                        return Ok(reader.end_at(slot, true));
+                        let third_key =
+                            reader.clone().offer_fence(slot, KEYS - 1).map_ok(|held| held != Prelude::Fence);
+                        return Ok(End {
+                            third_key: third_key.boxed().shared(),
+                            ..reader.end_at(slot, true)
+                        });
                     }
                 }
             }
@@ -178,9 +193,9 @@ impl Reader {
         self.fences.any(self.keys.store.runtime(), &Trace::default(), fence).await
     }
 
-    /// The same, and `meanwhile` is given a place before which all slots count.
+    /// The same, but only [`End::is_passed`] completes the fence. `meanwhile` is given a place before which all slots count.
     pub async fn fence_beside<F: Future>(self: &Arc<Self>, meanwhile: impl FnOnce(u64) -> F) -> Result<End> {
-        let fence = self.fence().shared();
+        let fence = self.begin_fence().shared();
         let is_at_end = select(self.is_at_end.notified().boxed(), fence.clone());
         let meanwhile = async {
             is_at_end.await;
@@ -196,14 +211,11 @@ impl Reader {
     }
 
     /// From a place on that does not count yet, for as long as the writer gets there first. Returns the
-    /// one that it has won.
-    async fn offer_fences(&self, from: u64) -> Result<Option<u64>> {
-        for place in (from..from + NEAR_SLOTS).map(|slot| self.log.at(slot)) {
-            let offer = async |copy| self.keys.store.offer(&place.path(copy), None, || ready(Ok(()))).await;
-            match try_join(offer(0), offer(1)).await? {
-                (Prelude::Fence, Prelude::Fence) if offer(KEYS - 1).await? == Prelude::Fence => {
-                    return Ok(Some(place.slot));
-                }
+    /// one whose first two keys it has won.
+    async fn offer_fences(self: &Arc<Self>, from: u64) -> Result<Option<u64>> {
+        for slot in from..from + NEAR_SLOTS {
+            match try_join(self.clone().offer_fence(slot, 0), self.clone().offer_fence(slot, 1)).await? {
+                (Prelude::Fence, Prelude::Fence) => return Ok(Some(slot)),
                 (Prelude::Slot { .. }, Prelude::Slot { .. }) => {}
                 _ => break,
             }
@@ -211,16 +223,24 @@ impl Reader {
         Ok(None)
     }
 
+    async fn offer_fence(self: Arc<Self>, slot: u64, copy: usize) -> Result<Prelude> {
+        self.keys.store.offer(&self.log.at(slot).path(copy), None, || ready(Ok(()))).await
+    }
+
     async fn find_distant_end(self: &Arc<Self>, patience: Duration, trace: &Trace) -> Outcome<End> {
         loop {
             let from = self.counted.load(SeqCst);
             let list = async |copy| self.keys.list(self.log, copy, from, PAGE_OBJECTS, &trace.fork()).await;
-            let listed = try_join_all((0..KEYS).map(list)).await?;
+            let (listed, witnessed) = try_join(
+                try_join_all((0..KEYS).map(list)),
+                self.keys.witness.end_of(self.log, &trace.fork()),
+            )
+            .await?;
             let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
             let copies = slots.sorted_unstable().dedup_with_count().collect_vec();
             let slots = copies.iter().map(|&(_, slot)| slot).collect_vec();
             let last = slots.last();
-            self.note_counted(first_fence(&listed));
+            self.note_counted(first_fence(&listed).max(witnessed));
             let count_whole_slots = || {
                 for &(_, slot) in copies.iter().filter(|&&(copies, _)| copies > 1) {
                     let _if_it_is_next = self.counted.compare_exchange(slot, slot + 1, SeqCst, SeqCst);
@@ -275,7 +295,12 @@ impl Reader {
     }
 
     fn end_at(self: &Arc<Self>, slot: u64, is_fenced: bool) -> End {
-        End { slot, is_fenced, is_hole: self.clone().is_hole(slot, is_fenced).boxed().shared() }
+        End {
+            slot,
+            is_fenced,
+            third_key: ready(Ok(false)).boxed().shared(),
+            is_hole: self.clone().is_hole(slot, is_fenced).boxed().shared(),
+        }
     }
 
     async fn judge(
@@ -353,8 +378,9 @@ impl Reader {
     }
 
     async fn is_hole(self: Arc<Self>, end: u64, is_fenced: bool) -> Result<bool> {
-        let listed = self.list_near(end).await?;
-        if first_fence(&listed) > end && !is_fenced {
+        let (listed, witnessed) =
+            try_join(self.list_near(end), self.keys.witness.end_of(self.log, &Trace::default())).await?;
+        if witnessed > end || first_fence(&listed) > end && !is_fenced {
             return Ok(true);
         }
         let later = slots_among(&listed);

@@ -4,10 +4,12 @@
 //! own, whose count it raises while it is in use. A store with a lower count has lost writes, however much
 //! other nodes have written since, and the node stops. Of several stores any may go back alone, so each has one.
 //!
+//! It also says how far the node's logs have come. Nothing else vouches for the last slots of a log that is not fenced.
+//!
 //! A witness or the roster may also be deleted alone. Then the other shows that the store has not gone back, and it is
 //! written again. But a store that is being emptied loses both, one after the other, so a node that has seen both go stops.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -26,9 +28,10 @@ use super::Store;
 use crate::base::fault::Fault;
 use crate::base::{Refresher, Trace};
 use crate::format::file::Voucher;
-use crate::format::names::{self, WITNESSES};
-use crate::format::record::{Count, Record};
+use crate::format::names::{self, LogId, Place, WITNESSES};
+use crate::format::record::Record;
 use crate::format::roster::StoredRoster;
+use crate::format::witness::StoredWitness;
 
 /// How often a node in use raises its count. A copy of the store that is younger may pass for the store.
 const INTERVAL: Duration = Duration::from_secs(4);
@@ -56,6 +59,7 @@ pub struct Witness {
     reads: Refresher<()>,
     /// The version and the coordinator of the newest roster that this node knows.
     roster: Mutex<Option<(u64, Option<u64>)>>,
+    log_ends: Mutex<BTreeMap<u32, u64>>,
     was_deleted: AtomicBool,
     was_roster_deleted: AtomicBool,
 }
@@ -77,6 +81,7 @@ impl Witness {
             in_use: Notify::new(),
             reads: Refresher::default(),
             roster: Mutex::default(),
+            log_ends: Mutex::default(),
             was_deleted: false.into(),
             was_roster_deleted: false.into(),
         })
@@ -94,8 +99,7 @@ impl Witness {
     #[boxed]
     pub async fn confirm(self: &Arc<Self>, before: Duration, trace: &Trace) -> Result<()> {
         self.store.runtime().unless_stopped()?;
-        *self.used.lock() = Instant::now();
-        self.in_use.notify_one();
+        self.note_use();
         if self.confirmed.lock().elapsed() < before || self.written.load(SeqCst) == 0 {
             return Ok(());
         }
@@ -117,6 +121,48 @@ impl Witness {
             return Ok(());
         }
         self.check(&self.paths[names::stripe_of(object, self.paths.len())], written, Trace::default()).await
+    }
+
+    /// From its next write on, the witness vouches for this slot and all before it.
+    pub fn vouch_for(&self, Place { log, slot }: Place) {
+        self.log_ends.lock().insert(log.serial, slot + 1);
+        self.note_use();
+    }
+
+    /// For one that is collected.
+    pub fn forget_log(&self, log: LogId) {
+        self.log_ends.lock().remove(&log.serial);
+    }
+
+    /// For a node that ends. A store with a lower count has certainly gone back, and is left as it is.
+    #[boxed]
+    pub async fn record_log_ends(&self) {
+        if self.log_ends.lock().is_empty() {
+            return;
+        }
+        let written = self.written.load(SeqCst);
+        let record = |stored: &mut StoredWitness| {
+            if stored.count >= written {
+                stored.log_ends.clone_from(&self.log_ends.lock());
+            }
+            Ok(())
+        };
+        let _or_a_fence_follows = join_all(self.paths.iter().map(|path| self.store.swap(path, record))).await;
+    }
+
+    /// The first slot of any node's log that its witness does not vouch for.
+    #[boxed]
+    pub async fn end_of(&self, log: LogId, trace: &Trace) -> Result<u64> {
+        let stripe = names::stripe_of(&log.folder(0), self.stores());
+        match self
+            .store
+            .load::<StoredWitness>(&names::witness_in(stripe, self.stores(), log.writer), trace)
+            .await
+        {
+            Err(error) if error.code == Code::Corrupt => Ok(0),
+            // guard witnesses-vouch: `.copied()` -> `$.filter(|_| false)`
+            stored => Ok(stored?.log_ends.get(&log.serial).copied().unwrap_or(0)),
+        }
     }
 
     pub fn note_roster(&self, roster: &StoredRoster) {
@@ -156,7 +202,7 @@ impl Witness {
         Ok(self.counts_of(witness, trace).await?.iter().all(|found| (1..count).contains(&found.count)))
     }
 
-    async fn counts_of(&self, id: u64, trace: &Trace) -> Result<Vec<Count>> {
+    async fn counts_of(&self, id: u64, trace: &Trace) -> Result<Vec<StoredWitness>> {
         let paths = paths_of(id, self.paths.len());
         try_join_all(paths.iter().map(|path| self.store.load(path, trace))).await
     }
@@ -181,9 +227,12 @@ impl Witness {
 
     async fn raise(&self) -> Result<()> {
         let (began, written) = (Instant::now(), self.written.load(SeqCst));
-        let raise = |stored: &mut Count| {
+        let raise = |stored: &mut StoredWitness| {
             // One that has fallen is left as it is.
-            stored.count += u64::from(stored.count == written);
+            if stored.count == written {
+                stored.count += 1;
+                stored.log_ends.clone_from(&self.log_ends.lock());
+            }
             Ok(())
         };
         let raise_one = |path| self.find(path, written + 1, move || self.store.swap(path, raise));
@@ -200,7 +249,7 @@ impl Witness {
     /// Succeeds if `request` finds a count of at `least` this, if need be after the witness is written again.
     async fn find<F>(&self, path: &Path, least: u64, request: impl Fn() -> F) -> Result<()>
     where
-        F: Future<Output = Result<Count>>,
+        F: Future<Output = Result<StoredWitness>>,
     {
         let mut stored = request().await;
         if stored.as_ref().is_ok_and(|stored| stored.count == 0) && self.paths.len() == 1 {
@@ -212,7 +261,7 @@ impl Witness {
 
     async fn write_again(&self, path: &Path) -> Result<()> {
         self.was_deleted.store(true, SeqCst);
-        let put_back = |stored: &mut Count| {
+        let put_back = |stored: &mut StoredWitness| {
             if stored.count == 0 {
                 stored.count = self.written.load(SeqCst);
             }
@@ -242,12 +291,17 @@ impl Witness {
         }
     }
 
+    fn note_use(&self) {
+        *self.used.lock() = Instant::now();
+        self.in_use.notify_one();
+    }
+
     fn note_found(&self, began: Instant) {
         let mut confirmed = self.confirmed.lock();
         *confirmed = began.max(*confirmed);
     }
 
-    fn judge(&self, path: &Path, least: u64, stored: Result<Count>) -> Result<()> {
+    fn judge(&self, path: &Path, least: u64, stored: Result<StoredWitness>) -> Result<()> {
         match stored {
             // guard witness: `stored.count >= least` -> `$ || least > 0`
             Ok(stored) if stored.count >= least => Ok(()),
@@ -264,7 +318,7 @@ impl Witness {
         let reads = Mutex::new(BTreeSet::new());
         let decode = |bytes: Bytes| {
             reads.lock().insert(bytes.clone());
-            Count::decode(&bytes)
+            StoredWitness::decode(&bytes)
         };
         self.store.load_roster().await?;
         let content = self.store.examine(path, decode).await?.content;

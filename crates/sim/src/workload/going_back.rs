@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootline_engine::{Node, Recovered};
+use rootline_engine::{GivenUp, Node, Recovered};
 use rootline_protocol::{Code, NodeId};
 use tokio::time::{sleep, sleep_until};
 
@@ -46,7 +46,8 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
     outage.inspect(|outage| outage.release());
 
     let streams = tree.model.lock().streams();
-    join_all(streams.iter().filter(|_| dice.chance(0.5)).map(|ids| append_to(&tree, ids.start))).await;
+    let late =
+        join_all(streams.iter().filter(|_| dice.chance(0.5)).map(|ids| append_to(&tree, ids.start))).await;
     sleep(dice.delay(8000)).await;
     // So that no incident is left to start a node.
     stage.calm.notified().await;
@@ -57,7 +58,19 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
 
     // The copy is older than the replica's lag, so a delete may have taken one of its files.
     let has_lost_a_file = overtakes && files.iter().any(|file| world.store.bucket.lock().get(file).is_err());
-    recover(&tree, has_lost_a_file).await;
+    let given_up = recover(&tree, has_lost_a_file).await;
+    for (id, parent) in late.into_iter().flatten() {
+        // It must last, with its ancestors, unless the recovery reports that it followed or descended from an orphan.
+        let old_parent = parent.filter(|parent| streams.iter().any(|ids| ids.contains(parent)));
+        let is_named = |GivenUp { partition, cause, .. }: &GivenUp| {
+            u64::from(*partition) == world.partition_of(tree.name, id)
+                && cause.starts_with("it has a child")
+                && old_parent.is_none_or(|parent| !cause.contains(&parent.to_string()))
+        };
+        if !given_up.iter().any(is_named) {
+            tree.model.lock().learn_saved(id);
+        }
+    }
     cluster.restart_all().await;
     cluster.excuses_stops.store(false, Relaxed);
     // It may also have taken one copy of a slot.
@@ -87,7 +100,7 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
 }
 
 /// A write that has landed in the copy may prove the loss. Until the operator comes, the nodes may run again.
-async fn recover(tree: &Tree, has_lost_a_file: bool) {
+async fn recover(tree: &Tree, has_lost_a_file: bool) -> Vec<GivenUp> {
     let (cluster, name) = (&tree.cluster, tree.name);
     let mut is_corrupt = None;
     if tree.dice().chance(0.5) {
@@ -98,14 +111,15 @@ async fn recover(tree: &Tree, has_lost_a_file: bool) {
     }
     let done = persist(|| cluster.recover(name)).await;
     if !has_lost_a_file {
-        let Recovered { given_up, problems, .. } = done.expect("recovering");
+        let Recovered { given_up, problems, .. } = done.clone().expect("recovering");
         assert_eq!(problems, [""; 0], "a recovery leaves damage");
         assert!(is_corrupt != Some(given_up.is_empty()), "corrupt: {is_corrupt:?}, given up: {given_up:?}");
     }
+    done.unwrap_or_default().given_up
 }
 
-/// What is acknowledged after the restore must last, with its ancestors. Any refusal may be right.
-async fn append_to(tree: &Tree, stream: NodeId) {
+/// Returns the node and its parent if it is acknowledged. Any refusal may be right.
+async fn append_to(tree: &Tree, stream: NodeId) -> Option<(NodeId, Option<NodeId>)> {
     let batch = {
         let mut model = tree.model.lock();
         let parent = tree.dice().pick(&model.streams()).last();
@@ -113,11 +127,9 @@ async fn append_to(tree: &Tree, stream: NodeId) {
         model.stream_of(stream).batch_ends.insert(id + 1);
         model.batch(id..id + 1)
     };
-    let (name, id) = (tree.name, batch.first_id);
+    let (name, node) = (tree.name, (batch.first_id, batch.parents[0]));
     let append = |node: Node| async move { node.append(name, batch).await.map(drop) };
-    if tree.cluster.call(&tree.cluster.any(), append).await.is_ok() {
-        tree.model.lock().learn_saved(id);
-    }
+    tree.cluster.call(&tree.cluster.any(), append).await.ok().map(|()| node)
 }
 
 /// Learns how much of a stream the copy has. It may not even have its opening.

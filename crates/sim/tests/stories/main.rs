@@ -30,6 +30,7 @@ mod keys;
 mod kinds;
 mod kit;
 mod last_resorts;
+mod last_slots;
 mod late_writes;
 mod levels;
 mod lifecycle;

@@ -199,6 +199,8 @@ fn overtaken_deletes_cost_a_copy_no_node_while_their_collector_lives() {
             let _or_it_has_not_noticed = timeout(Duration::from_secs(2), ended).await;
             cluster.kill(&collector);
             cluster.settings.lock().replica_lag = Duration::ZERO;
+            // An owner whose witness is whole reports the appends that the copy lacks.
+            assert!(is_witnessed || recover(&tree).await);
             assert_intact(&tree).await;
         });
     }
@@ -442,6 +444,8 @@ fn slots_that_a_restore_overtakes_stay_unless_they_have_lost_a_parent() {
             pen.tip = Some(if is_parent_lost { lost } else { kept });
             send_unchecked(&tree, &owner, pen.number(1));
             wait(0.2).await;
+            // Its witness would report the loss by itself.
+            cluster.kill(&other.owner);
             copy.restore_unwitnessed(&tree);
             *cluster.excuses_corrupt.lock() = true;
             slots.release();
@@ -457,7 +461,7 @@ fn slots_that_a_restore_overtakes_stay_unless_they_have_lost_a_parent() {
 /// Another attempt has landed, and the append is acknowledged. The owner may write on, and may notice the failover
 /// before the first attempt arrives.
 #[test]
-fn a_copy_of_a_slot_that_lands_a_second_time_in_an_older_store_needs_no_recovery() {
+fn a_copy_of_a_slot_that_lands_a_second_time_in_an_older_store_is_kept() {
     for mishap in [Mishap::SlowRequest, Mishap::LandsLate] {
         for (later_appends, delay) in [(0, 0.0), (3, 0.0), (0, 5.5), (3, 5.0)] {
             story(|world| async move {
@@ -477,7 +481,7 @@ fn a_copy_of_a_slot_that_lands_a_second_time_in_an_older_store_needs_no_recovery
                 wait(8.0).await;
                 assert!(later_appends == 0 || cluster.has_stopped("ingest-0"));
 
-                assert!(!recover(&tree).await);
+                assert_eq!(recover(&tree).await, later_appends > 0);
                 tree.path("query-0", leaf).await.unwrap();
                 assert_eq!(tree.describe("query-0").await.unwrap().nodes, 7);
                 Pen::start(&tree, 5).await;

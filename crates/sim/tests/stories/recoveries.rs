@@ -5,10 +5,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rootline_engine::Node;
 use rootline_protocol::{Code, Role};
+use rootline_sim::layout::Object;
 use rootline_sim::world::World;
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
+use crate::restores::{Backup, recover};
 
 /// Partition 1 has an unmerged child of a node that partition 0 has lost, in a gap of its log or at its end.
 async fn tree_with_an_orphan(world: &Arc<World>, is_gap: bool) -> Arc<Tree> {
@@ -76,4 +78,75 @@ fn nodes_that_are_told_to_recover_do_so_with_no_request() {
             assert_recovered(&tree).await;
         });
     }
+}
+
+/// The compact node has looked for orphans before, and only the parent's writer can tell it that the store has gone back since.
+#[test]
+fn a_child_that_is_acknowledged_during_a_failover_is_not_merged_without_its_parent() {
+    for earlier_children in [1, 16] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [2, 1, 1]).await;
+            tree.grow_to(2).await;
+            wait(2.0).await;
+            let (mut parents, mut children) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+            for _ in 0..earlier_children {
+                children.tip = Some(parents.write(1).await);
+                children.write_slowly(1).await;
+            }
+            assert_ne!(parents.owner, children.owner);
+            wait(1.0).await;
+            let (copy, nodes) = (Backup::of(&tree), tree.model.lock().saved().len());
+            cluster.pause("compact-0");
+            children.tip = Some(parents.write(1).await);
+            let held = hold(&world, &children.owner, |request| request.writes(Object::Slot));
+            let ids = children.number(1);
+            let batch = tree.model.lock().batch(ids);
+            let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+            let (appended, ()) = tokio::join!(biased; cluster.call(&children.owner, append), async {
+                held.sprung().await;
+                wait(0.1).await;
+                copy.restore_unwitnessed(&tree);
+                held.release();
+            });
+            appended.expect("its checks came before the failover");
+            cluster.resume("compact-0");
+            wait(3.0).await;
+
+            assert!(recover(&tree).await);
+            assert_eq!(persist(|| tree.describe("query-0")).await.unwrap().nodes, nodes as u64);
+        });
+    }
+}
+
+/// Its own parent is there, and it comes after the nodes have been started again.
+#[test]
+fn no_descendant_of_an_orphan_is_merged_in_another_partition() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [3, 1, 0]).await;
+        tree.grow_to(3).await;
+        wait(2.0).await;
+        let [mut parents, mut children, mut grandchildren] =
+            [pen_in(&tree, 0).await, pen_in(&tree, 1).await, pen_in(&tree, 2).await];
+        parents.write(2).await;
+        let kept = tree.model.lock().now();
+        children.tip = Some(parents.write(1).await);
+        grandchildren.tip = Some(children.write(1).await);
+        cluster.kill_all();
+        world.lose(&slot_of(&world, 0));
+        world.stored(Object::Witness).iter().for_each(|witness| world.lose(witness));
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart_all().await;
+        cluster.add(Role::Compact).await;
+        let ids = grandchildren.number(1);
+        let _perhaps_before_the_search = persist(|| tree.append("query-0", ids.clone())).await;
+        wait(30.0).await;
+        let _the_same_for_a_new_owner = tree.append("query-0", ids.clone()).await;
+        wait(1.0).await;
+        let refusal = grandchildren.attempt("query-0", 1).await.unwrap().unwrap_err();
+        assert_eq!(refusal.code, Code::Corrupt, "it takes appends that it will give up");
+
+        assert!(recover(&tree).await);
+        tree.model.lock().go_back_to(kept);
+        assert_intact(&tree).await;
+    });
 }

@@ -31,16 +31,25 @@ impl Backup {
         *tree.model.lock() = self.1.clone();
     }
 
-    /// Leaves the witnesses and the roster as they are, as a copy of one tree's objects would, or a copy made a moment ago.
+    /// Leaves the witnesses' counts and the roster as they are, as a copy of one tree's objects would, or a copy made a moment ago.
     pub fn restore_unwitnessed(&self, tree: &Tree) {
         let (world, now) = (tree.world(), Backup::of(tree).0);
         let witnesses = [Object::Witness, Object::Roster].map(|object| world.stored(object)).concat();
         self.restore(tree);
         for key in witnesses {
-            let bytes = now.get(&key).unwrap().1;
+            let mut bytes = now.get(&key).unwrap().1;
+            if Object::at(&key) == Some(Object::Witness) {
+                bytes = with_its_count_only(&bytes).into();
+            }
             world.store.bucket.lock().put(&key.into(), bytes, &Default::default(), world.unix_ms()).unwrap();
         }
     }
+}
+
+/// A witness that vouches for no slot: its header, its version and its count.
+fn with_its_count_only(witness: &[u8]) -> Vec<u8> {
+    let last = (6..witness.len()).filter(|&at| witness[at] < 0x80).nth(1).unwrap();
+    [&witness[..=last], &crc32c::crc32c(&witness[..=last]).to_le_bytes()].concat()
 }
 
 /// What an operator does after a failover: ends every node, and gives up what a slot or a receipt in the copy shows to be lost.
@@ -102,6 +111,7 @@ fn an_owner_merges_nothing_from_memory_that_a_restore_has_lost() {
         claim.release();
         wait(3.0).await;
         assert_eq!(world.stored(Object::Data), [""; 0]);
+        assert!(recover(&tree).await, "the owner reports what it has acknowledged");
         cluster.add(Role::Compact).await;
         assert_intact(&tree).await;
     });
@@ -311,6 +321,20 @@ fn a_new_reader_takes_no_lost_slot_from_an_owner_that_has_not_noticed_the_restor
             |node: rootline_engine::Node| async move { node.common_ancestor("main", &[lost, lost]).await };
         let refusal = cluster.call("query-0", ask).await.expect_err("a lost node");
         assert_eq!(refusal.code, rootline_protocol::Code::UnknownNode);
+    });
+}
+
+#[test]
+fn a_running_reader_takes_no_lost_piece_of_an_open_epoch_from_its_owner() {
+    story(|world| async move {
+        let (tree, mut pen) = unmerged(&world).await;
+        tree.describe("query-1").await.unwrap();
+        wait(1.5).await;
+        let (backup, lost) = (Backup::of(&tree), pen.write(5).await);
+        backup.restore_unwitnessed(&tree);
+        *tree.cluster.excuses_corrupt.lock() = true;
+        let refusal = path_unchecked(&tree, "query-1", lost).await.expect_err("a lost node");
+        assert!(matches!(refusal.code, Code::UnknownNode | Code::Corrupt), "{refusal}");
     });
 }
 

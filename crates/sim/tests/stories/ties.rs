@@ -29,7 +29,7 @@ fn is_of_the_parents(key: &str) -> bool {
     partition_at(key) == Some(1)
 }
 
-/// Gives the parents' partition and its owners' logs the objects that they have in the `copy`, while no node runs. The children's
+/// Gives the parents' partition and its owners' logs and witnesses the objects that they have in the `copy`, while no node runs. The children's
 /// logs stay.
 async fn put_in_place(tree: &Tree, copy: &Bucket) {
     let (cluster, world) = (&tree.cluster, tree.world());
@@ -40,8 +40,12 @@ async fn put_in_place(tree: &Tree, copy: &Bucket) {
     let children = Vec::from_iter(
         world.commits().iter().filter(has_children).filter_map(|slot| Some(SlotKey::parse(slot)?.log)),
     );
-    let goes_back =
-        |key: &str| SlotKey::parse(key).map_or(is_of_the_parents(key), |slot| !children.contains(&slot.log));
+    let goes_back = |key: &str| {
+        SlotKey::parse(key)
+            .map_or(is_of_the_parents(key) || Object::at(key) == Some(Object::Witness), |slot| {
+                !children.contains(&slot.log)
+            })
+    };
     for key in copy_of(world).keys().filter(|key| goes_back(key)) {
         world.store.bucket.lock().delete(key);
     }
@@ -210,9 +214,10 @@ fn takeovers_add_no_ties_for_good_and_a_warm_question_reads_nothing_for_them() {
 }
 
 #[test]
-fn a_merge_goes_on_while_the_parents_of_its_nodes_cannot_be_read() {
+fn a_merge_waits_for_parents_that_cannot_be_read_only_until_appends_would_wait_too() {
     story(|world| async move {
-        let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 0], Settings::tiny()).await;
+        let settings = Settings { backlog_slots: 200, ..Settings::tiny() };
+        let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 0], settings).await;
         for _ in 0..2 {
             fork(&mut children, parents.write(1).await).await;
             tree.cluster.restart("ingest-0").await;
@@ -223,7 +228,12 @@ fn a_merge_goes_on_while_the_parents_of_its_nodes_cannot_be_read() {
         children.tip = None;
         children.write_slowly(2).await;
         wait(20.0).await;
-        assert!(world.commits().iter().all(|slot| !world.partitions_in(slot).contains(&0)));
+        assert_eq!(ties_of_the_children(&world), 0);
+        for _ in 0..250 {
+            let ids = children.number(1);
+            tree.append("ingest-0", ids).await.unwrap();
+            wait(0.2).await;
+        }
         assert_eq!(ties_of_the_children(&world), 2);
         outage.release();
         assert_intact(&tree).await;

@@ -221,10 +221,10 @@ impl Partition {
             return self.loss_in_old_log(&view, trace).await;
         }
         let hole = async {
-            let (Stop::LogEnds(end), Home::Log(logged), true) = (why, home, lists) else { return Ok(None) };
+            let (Stop::LogEnds(end), Home::Log(logged)) = (why, home) else { return Ok(None) };
             let missing = || self.lost(Fault::Missing(logged.log.at(end.slot).path(0).into()));
             // guard listing-for-holes: `.then(missing)` -> `$.filter(|_| false)`
-            Ok(end.is_hole(&trace.fork()).await?.then(missing))
+            Ok(((lists || end.is_fenced) && end.is_passed(&trace.fork()).await?).then(missing))
         };
         let receipt = async {
             let found = self.read_slot(*end, &trace.fork()).await?;

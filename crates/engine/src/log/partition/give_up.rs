@@ -73,7 +73,7 @@ impl Partition {
         let listed =
             try_join_all((0..KEYS).map(|copy| logs.keys.list(log, copy, 0, usize::MAX, trace))).await?;
         let Some(last) = listed.iter().flatten().map(|listed| (!listed.is_fence, listed.slot)).max() else {
-            return logs.reader(log).fence().await.map(drop);
+            return logs.reader(log).fence().await;
         };
         let reader = logs.reader(log);
         reader.note_counted(match last {
@@ -84,7 +84,7 @@ impl Partition {
                 Err(_) => slot + 1,
             },
         });
-        reader.fence().await.map(drop)
+        reader.fence().await
     }
 
     /// Sets aside what the folder has of pieces that were given up, since their numbers are used again. A late delete

@@ -341,7 +341,8 @@ impl Writer {
         state: &mut State,
         start: impl Fn(BoxFuture<'static, Result<()>>),
     ) -> Option<Instant> {
-        while state.commits.next_acknowledgement().is_some() {
+        while let Some(slot) = state.commits.next_acknowledgement() {
+            self.keys.witness.vouch_for(self.id.at(slot));
             let mut sent = state.sent.pop_front().expect("it was sent");
             let took = sent.stage_began - sent.cut;
             self.end_stage(&mut sent, "look");

@@ -1,0 +1,91 @@
+//! Both copies of a log's last slots are lost, and no fence or manifest vouches for them. The writer's witness does.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use rootline_protocol::{Code, Role};
+use rootline_sim::persist;
+
+use crate::kit::*;
+use crate::restores::recover;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Writer {
+    IsKilledWhenIdle,
+    Leaves,
+    NoticesAndExits,
+}
+
+fn lose_the_last_slots(writer: Writer) {
+    for (slots, are_put_back) in [(1, false), (1, true), (3, false), (3, true)] {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let kept = tree.model.lock().now();
+            for _ in 0..slots {
+                pen.write(2).await;
+            }
+            match writer {
+                Writer::IsKilledWhenIdle => wait(4.5).await,
+                Writer::Leaves => cluster.drain("ingest-0").await,
+                Writer::NoticesAndExits => cluster.excuses_stops.store(true, Relaxed),
+            }
+            *cluster.excuses_corrupt.lock() = true;
+            let (lost, sound) = (
+                Vec::from_iter(world.commits().into_iter().rev().take(slots)),
+                world.store.bucket.lock().clone(),
+            );
+            let keys = Vec::from_iter(lost.iter().flat_map(|slot| world.copies_of(slot)));
+            lost.iter().for_each(|slot| world.lose(slot));
+            if writer == Writer::NoticesAndExits {
+                wait(1.0).await;
+                tree.describe("ingest-0").await.unwrap_err();
+                cluster.call("ingest-0", |node| async move { Ok(node.stopped().await) }).await.unwrap();
+            }
+            cluster.restart_all().await;
+
+            let described = persist(|| tree.describe("query-0")).await.map(drop);
+            for refusal in
+                [described, persist(|| tree.open_stream("query-0")).await.map(drop)].map(Result::unwrap_err)
+            {
+                assert!(
+                    refusal.code == Code::Corrupt && refusal.message.contains(&lost[slots - 1]),
+                    "{refusal}"
+                );
+            }
+            assert!(cluster.repair("main").await.unwrap().problems[0].contains(&lost[slots - 1]));
+            if are_put_back {
+                for key in keys {
+                    let (_, bytes) = sound.get(&key).unwrap();
+                    world
+                        .store
+                        .bucket
+                        .lock()
+                        .put(&key.into(), bytes, &Default::default(), world.unix_ms())
+                        .unwrap();
+                }
+            } else {
+                assert!(recover(&tree).await);
+                tree.model.lock().go_back_to(kept);
+            }
+            *cluster.excuses_corrupt.lock() = false;
+            cluster.add(Role::Compact).await;
+            Pen::start(&tree, 3).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn the_loss_shows_if_the_writer_has_been_idle_for_seconds() {
+    lose_the_last_slots(Writer::IsKilledWhenIdle);
+}
+
+#[test]
+fn the_loss_shows_if_the_writer_was_shut_down() {
+    lose_the_last_slots(Writer::Leaves);
+}
+
+#[test]
+fn the_loss_shows_if_the_writer_has_noticed_it_and_exited() {
+    lose_the_last_slots(Writer::NoticesAndExits);
+}
