@@ -51,16 +51,22 @@ def call(url, method, path, body=None, headers=None, timeout=60, keep=True):
         return 0, repr(error).encode(), {}
 
 
-def must(url, method, path, body=None, headers=None, patience=90):
-    """Retries retryable errors for a bounded time, and returns the JSON reply."""
+def final(url, method, path, body=None, headers=None, patience=90):
+    """A call that retries retryable errors for a bounded time."""
     end = time.time() + patience
     while True:
-        status, data, _ = call(url, method, path, body, headers)
-        if status == 200:
-            return json.loads(data)
-        if time.time() > end or (status and not json.loads(data)["error"]["retryable"]):
-            raise RuntimeError(f"{method} {path}: {status} {data[:300]}")
+        status, data, _ = reply = call(url, method, path, body, headers)
+        if status == 200 or time.time() > end or (status and not json.loads(data)["error"]["retryable"]):
+            return reply
         time.sleep(0.1)
+
+
+def must(url, method, path, body=None, headers=None, patience=90):
+    """The same, and returns the JSON reply."""
+    status, data, _ = final(url, method, path, body, headers, patience)
+    if status != 200:
+        raise RuntimeError(f"{method} {path}: {status} {data[:300]}")
+    return json.loads(data)
 
 
 def is_stopped(pid):

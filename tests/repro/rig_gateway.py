@@ -52,13 +52,17 @@ class Gateway:
         for name in self.nodes:
             self.c.start(name)
 
-    def recover(self, events):
-        """Afterwards the tree `t` must be sound, and have so many events."""
-        code, said = recover(self.store)
-        assert code == 0, said
+    def restart_and_recover(self):
+        """What an operator does after a failover. Says whether the tree `t` was corrupt in between, and how many events it has kept."""
         self.restart_nodes()
-        assert must(self.c.url("query0"), "GET", "/v1/trees/t/counts")["total"] == events, said
+        was_corrupt = is_corrupt(final(self.c.url("query0"), "GET", "/v1/trees/t/counts"))
+        # The replica may have been made between the two copies of a slot.
+        code, said = run("verify", "t", "--repair", "--store", "s3://rootline", "--endpoint", self.store)
+        assert code == int(was_corrupt), said
+        events = recover_and_append(self.c, self.store, was_corrupt, self.restart_nodes)
         assert self.c.verify("t", self.store)[0] == 0
+        print(f"corrupt until the recovery: {was_corrupt}; it has kept {events} events")
+        return was_corrupt, events
 
     def replicate(self):
         """Starts a second store on a copy of this moment."""

@@ -136,3 +136,24 @@ def collect_logs(c):
 def recover(endpoint):
     """Returns the exit code of `rootline recover`, and all that it said."""
     return run("recover", "--store", "s3://rootline", "--endpoint", endpoint)
+
+
+def is_corrupt(reply):
+    """False for a success. No other failure is allowed."""
+    status, body, _ = reply
+    assert status == 200 or status and json.loads(body)["error"]["code"] == "corrupt", (status, body)
+    return status != 200
+
+
+def recover_and_append(c, store, was_corrupt, restart):
+    """Runs `rootline recover`, which must give something up if and only if the tree `t` was corrupt, and `restart`s the nodes.
+    The tree must then take appends. Returns how many events it has kept."""
+    code, said = recover(store)
+    assert code == 0 and ("gave up" in said) == was_corrupt, said
+    restart()
+    ingest, query = c.url("ingest0"), c.url("query0")
+    assert bool(must(query, "GET", "/v1/trees/t/status")["recoveries"]) == was_corrupt
+    events, first = must(query, "GET", "/v1/trees/t/counts")["total"], stream(ingest, "t")
+    append(ingest, "t", [node(first, None, ("log", "later"))])
+    assert must(query, "GET", "/v1/trees/t/counts")["total"] == events + 1
+    return events

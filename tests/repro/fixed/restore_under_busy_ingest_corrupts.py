@@ -1,14 +1,14 @@
 """The store goes back to an older copy, as after a failover to a lagging replica, while 16 writers append to a default tree.
 
 Expected: the nodes acknowledge nothing more and exit. Once a supervisor has started them again, the tree is what the copy held:
-it verifies, answers and takes appends. If a write under way has reached the copy, `rootline recover` must mend the tree.
+it verifies, answers and takes appends. If a write under way has reached the copy, calls get `corrupt` and no other error, until
+`rootline recover` has mended the tree.
 """
-
-# Open: After some failovers under a busy ingest node, the tree is corrupt until `rootline recover` has run.
 
 from rig_store import *
 
 TRIALS = int(os.environ.get("TRIALS", 4))
+NODES = ["ingest0", "compact0", "query0"]
 
 
 def trial():
@@ -59,26 +59,32 @@ def trial():
         time.sleep(0.1)
     done.set()
     [w.join() for w in writers]
-    for name in ["ingest0", "compact0", "query0"]:
-        c.stop(name)
-        c.start(name)
+    assert not [began for began in acks if began > restored], "an append was acknowledged after the restore"
+
+    def restart():
+        for name in NODES:
+            c.stop(name)
+            c.start(name)
+
+    restart()
     code, said = c.verify("t")
-    paths = [call(query, "GET", f"/v1/trees/t/nodes/{first}/path")[0] for first in firsts]
-    counts = call(query, "GET", "/v1/trees/t/counts")[0]
-    opens = [call(ingest, "POST", "/v1/trees/t/streams")[0] for _ in range(16)]
-    late = sum(began > restored for began in acks)
-    print(
-        f"verify exits {code}, counts {counts}, {paths.count(200)}/16 paths, {opens.count(200)}/16 new streams, {late} late acks; {said.strip()[-170:]!r}",
-        flush=True,
-    )
-    assert not late, "an append was acknowledged after the restore"
-    if is_corrupt := bool(code or counts != 200):
-        print(recover(c.url("store0")))
-        assert c.verify("t")[0] == 0
-        assert wait_for(lambda: call(query, "GET", "/v1/trees/t/counts")[0] == 200, 10)
-        assert all(call(query, "GET", f"/v1/trees/t/nodes/{first}/path")[0] == 200 for first in firsts)
+    was_corrupt = is_corrupt(final(query, "GET", "/v1/trees/t/counts"))
+    paths = [is_corrupt(final(query, "GET", f"/v1/trees/t/nodes/{first}/path")) for first in firsts]
+    opens = [is_corrupt(final(ingest, "POST", "/v1/trees/t/streams", patience=20)) for _ in range(16)]
+    print(f"corrupt: {was_corrupt}, also for {sum(paths)} paths and {sum(opens)} new streams", flush=True)
+    assert code == int(was_corrupt), said
+    assert was_corrupt or not any(paths + opens), "a sound tree has refused a call"
+    assert all(map(c.alive, NODES)), "a restarted node has exited"
+    events = recover_and_append(c, c.url("store0"), was_corrupt, restart)
+    for first in firsts:
+        child = stream(ingest, "t")
+        append(ingest, "t", [node(child, first)])
+        assert final(query, "GET", f"/v1/trees/t/nodes/{child}/path")[0] == 200
+    code, said = c.verify("t")
+    assert code == 0, said
     c.close()
-    return is_corrupt
+    return events
 
 
-verdict(any(trial() for _ in range(TRIALS)), "a restore under a busy ingest node left the tree corrupt")
+kept = [trial() for _ in range(TRIALS)]
+verdict(kept != [16] * TRIALS, f"the copy had 16 nodes, and the trials have kept {kept}")

@@ -2,12 +2,12 @@
 
 Promise: a loss gives `corrupt`, never a shorter log. 0.7.0 gave that unless the record of the log's end was lost too.
 
-Cause: until an epoch has ended, only its slots say how far it has come.
+Cause: the writer's witness vouches for a slot only up to 4 s later. A record before the acknowledgement would take a second round trip.
 
 Expected: all six nodes, or an error.
 --control deletes nothing."""
 
-# Open: The loss of both copies of a log's last slots shows nowhere, if their writer has ended too.
+# Open: The loss of both copies of a log's last slots shows nowhere, if their writer is killed within 4 s of them.
 
 import runpy
 import sys

@@ -3,12 +3,10 @@
 Promise B1 and R13: acknowledged nodes survive, and a hole gives `corrupt`, never a shorter log. docs/operating.md#alerts: "Run
 `rootline verify --repair`, and restore the objects that it still calls damaged."
 
-Cause: only the next slot would vouch for the lost one, and the owner may exit before that has landed.
+Cause: only the next slot vouched for the lost one, and the owner could exit before that had landed.
 
 Expected: the repair names the slot as damaged and exits with 1, as in 0.5.0.
 --control lets the owner raise its witness before the slot is deleted."""
-
-# Open: A writer that misses both copies of its last slot can exit without leaving any record of that in the store.
 
 from rig_store import *
 
