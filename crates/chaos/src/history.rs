@@ -230,6 +230,8 @@ impl Call {
 pub struct Filter {
     pub kinds: Option<Vec<String>>,
     pub contains: Option<Vec<u8>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub not_contains: Option<Vec<u8>>,
     /// The body starts with one of these. It is sent as a regular expression.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub starts: Option<Vec<String>>,

@@ -53,6 +53,10 @@ pub enum Question {
     Export {
         under: Option<Id>,
     },
+    /// An export of just these.
+    Nodes {
+        ids: Vec<Id>,
+    },
     Plan {
         under: Option<Id>,
     },
@@ -73,7 +77,7 @@ impl Question {
             Self::Causes { .. } => "causes",
             Self::Outcomes { .. } => "outcomes",
             Self::Paths { .. } => "paths",
-            Self::Export { .. } => "export",
+            Self::Export { .. } | Self::Nodes { .. } => "export",
             Self::Plan { .. } => "plan",
             Self::Part { .. } => "part",
         }
@@ -88,7 +92,7 @@ impl Question {
             }
             Self::Outcomes { leaf, selection, .. } => selection.under.into_iter().chain([*leaf]).collect(),
             Self::Bugs { .. } | Self::Signatures | Self::Causes { .. } => Vec::new(),
-            Self::Paths { leaves, .. } => leaves.clone(),
+            Self::Paths { leaves: ids, .. } | Self::Nodes { ids } => ids.clone(),
             Self::Export { under } | Self::Plan { under } | Self::Part { under, .. } => {
                 Vec::from_iter(*under)
             }
@@ -107,7 +111,7 @@ impl Question {
 
     /// Whether the reply is a stream of nodes, in the format that was asked for.
     pub fn is_streamed(&self) -> bool {
-        matches!(self, Self::Paths { .. } | Self::Export { .. } | Self::Part { .. })
+        matches!(self, Self::Paths { .. } | Self::Export { .. } | Self::Nodes { .. } | Self::Part { .. })
     }
 }
 

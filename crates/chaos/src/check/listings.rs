@@ -50,6 +50,10 @@ fn scope<'a>(forest: &Forest<'a>, question: &Question, got: &Nodes) -> (Promise,
         Question::Export { under } => {
             (Promise::Exports, with_events(&mut forest.subtree(*under), &Filter::default()))
         }
+        Question::Nodes { ids } => (
+            Promise::Exports,
+            with_events(&mut ids.iter().filter_map(|&id| forest.position(id)), &Filter::default()),
+        ),
         Question::Counts { .. }
         | Question::Bugs { .. }
         | Question::Signatures
@@ -76,6 +80,7 @@ impl Judge<'_> {
         let is_paged = matches!(question, Question::Children { .. } | Question::Search { .. });
         let fits = (!is_paged || ids.is_sorted())
             && limit.is_none_or(|limit| ids.len() <= limit)
+            && !matches!(question, Question::Nodes { ids: asked } if asked.len() != ids.len())
             && got.planned.is_none_or(|planned| planned == ids.len() as u64)
             && (!matches!(question, Question::Search { .. }) || got.cursor.is_some() != got.since.is_some());
         self.findings.require(promise, fits, line, || {

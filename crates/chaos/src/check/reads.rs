@@ -17,6 +17,7 @@ pub fn matches(filter: &Filter, event: &Event) -> bool {
         |needle: &Vec<u8>| needle.is_empty() || event.body.windows(needle.len()).any(|part| part == needle);
     filter.kinds.as_ref().is_none_or(|kinds| kinds.contains(&event.kind))
         && filter.contains.as_ref().is_none_or(holds)
+        && !filter.not_contains.as_ref().is_some_and(holds)
         && filter
             .starts
             .as_ref()

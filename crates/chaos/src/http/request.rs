@@ -101,6 +101,8 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
                         .json(&serde_json::json!({field: names}))
                 }
                 Question::Export { under } => get("/export", query.text("under", *under)),
+                Question::Nodes { ids } => at(Method::POST, "/export".into())
+                    .json(&serde_json::json!({"ids": Vec::from_iter(ids.iter().map(u64::to_string))})),
                 Question::Plan { under } => get("/export/plan", query.text("under", *under)),
                 Question::Part { part, .. } => get("/export", query.text("part", Some(part))),
             };
@@ -130,6 +132,7 @@ impl Query {
     fn filter(self, filter: &Filter) -> Self {
         let kinds = filter.kinds.as_ref().map(|kinds| kinds.join(","));
         (self.text("kinds", kinds).bytes("contains", filter.contains.as_deref()))
+            .bytes("not_contains", filter.not_contains.as_deref())
             .text("regex", filter.starts.as_ref().map(|words| format!("^({})", words.join("|"))))
             .text("from_time", filter.from_time)
             .text("to_time", filter.to_time)

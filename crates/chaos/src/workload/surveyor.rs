@@ -1,5 +1,6 @@
 //! A surveyor asks the questions across the tree.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,7 +16,7 @@ use crate::questions::{Answer, Nodes, Paging, Question, Selection};
 /// A surveyor moves on after this long, so that a frozen node does not hold it.
 const PATIENCE: Duration = Duration::from_millis(500);
 /// The sorts of question that [`Client::survey_once`] asks. Exports are the last two.
-pub const SORTS: u32 = 9;
+pub const SORTS: u32 = 10;
 pub const SEARCH: u32 = 1;
 pub const COUNTS: u32 = 2;
 /// An export of the whole tree is as heavy as the rest of the load.
@@ -73,7 +74,12 @@ impl Client {
                 return self.ask_once(self.request(Call::Path { leaf: subject, query }), is_last).await;
             }
             6 => Question::Bugs { kind: KINDS[self.rng.random_range(3..KINDS.len())].into() },
-            7 => Question::Export { under },
+            7 => Question::Nodes {
+                ids: Vec::from_iter(BTreeSet::from_iter(
+                    (0..20).map(|_| self.any_node(true)).chain([subject]),
+                )),
+            },
+            8 => Question::Export { under },
             _ => return drop(self.export_in_parts(under, None).await),
         };
         let request = self.ask(question, Paging::default());
@@ -183,6 +189,7 @@ impl Client {
         Filter {
             kinds: names(&KINDS[..2]).filter(|_| rng.random_ratio(1, 4)),
             contains: rng.random_ratio(1, 8).then(|| b"\xfe raw".into()),
+            not_contains: rng.random_ratio(1, 6).then(|| b"retry".into()),
             starts: names(&["boot", "disk full", "żółw"]).filter(|_| rng.random_ratio(1, 4)),
             from_time,
             to_time,

@@ -6,10 +6,10 @@ use crate::check::Promise::{self, *};
 use crate::check::check;
 use crate::content::UNUSED_KIND;
 use crate::faults::Loss;
-use crate::history::Setting;
 use crate::history::{
-    Call, Entry, Filter, Harm, Keys, Outcome, PathQuery, Problem, Refusal, Reply, SECOND, Totals,
+    Call, Entry, Filter, Harm, Keys, Outcome, PathQuery, Problem, Refusal, Reply, SECOND, Setting, Totals,
 };
+use crate::questions::Question;
 use crate::rows::Row;
 use crate::tokens::Right;
 
@@ -244,6 +244,9 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Causes, "one fault of two", |s| triage::causes(s, |all| all.causes[0].events.truncate(1))),
     (Causes, "a fault off the path", |s| triage::causes(s, |all| all.causes[0].example_events[0].1 += 16)),
     (Exports, "half a batch", |s| across::export_in_doubt(s, 110..112)),
+    (Exports, "a named node is left out", |s| {
+        s.call(across::ask(Question::Nodes { ids: vec![105] }), no_nodes())
+    }),
     (Counts, "half a batch", across::counts_in_doubt::<120>),
     (Follows, "from now, and an old node", |s| across::follow_from_now(s, 100..120)),
     (Fresh, "from now, and not a new node", |s| across::follow_from_now(s, 110..110)),
