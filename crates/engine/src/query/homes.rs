@@ -18,10 +18,10 @@ use tokio::time::Instant;
 use super::Queries;
 use super::allowance::Allowance;
 use super::path::Question;
-use super::piece::id_at;
+use super::piece::Nodes;
 use super::resolve::{Found, Path, find_for};
 use super::select::Selector;
-use super::step::Step;
+use super::step::{Source, Step};
 use crate::base::Trace;
 use crate::base::id::mix;
 use crate::catalog::Tree;
@@ -114,21 +114,29 @@ pub async fn home(
     let Some(depth) = naming_depth(tree, leaf) else { return Ok(None) };
     let path = Path { queries, tree, leaf, allowance, recall: None, selector: None, prefetch: None };
     let pieces = Box::pin(path.resolve(depth..depth + 1, trace)).await?;
-    let visit = id_at(&pieces, depth).map(|ancestor| Visit::new(tree, ancestor, &selector, format));
+    let name =
+        if let Nodes::Span(span) = &pieces[0].nodes { Some(span.name.id) } else { pieces[0].id_at(depth) };
+    let visit = name.map(|name| Visit::new(tree, name, &selector, format));
     let passed_on = visit.filter(|&visit| !queries.homes.keeps(visit, roster.count(Role::Query)));
     Ok(passed_on.and_then(|visit| Some(roster.member_for(Role::Query, visit.trunk, 0, 1)?.url.clone())))
 }
 
 impl Visit {
-    fn new(tree: &Tree, ancestor: NodeId, selector: &Selector, format: Format) -> Self {
+    fn new(tree: &Tree, name: NodeId, selector: &Selector, format: Format) -> Self {
         let shape = (format, selector.fingerprint(), selector.matching_only, selector.keys);
-        Visit { trunk: mix(tree.id ^ ancestor), shape: 1 << (mix(FxBuildHasher.hash_one(shape)) % 64) }
+        Visit { trunk: mix(tree.id ^ name), shape: 1 << (mix(FxBuildHasher.hash_one(shape)) % 64) }
     }
 
     pub fn of(question: &Question, query: &PathQuery, steps: &[Step]) -> Option<Self> {
         let depth = naming_depth(&question.tree, &question.leaf).filter(|_| is_whole(query))?;
-        let ancestor = steps.iter().find(|step| step.depths.contains(&depth))?.id_at(depth)?;
-        Some(Visit::new(&question.tree, ancestor, &question.selector, question.format))
+        let name = match &steps.iter().find(|step| step.depths.contains(&depth))?.source {
+            Source::Span(span) => span.name.id,
+            Source::Stays { stays, .. } => {
+                stays.iter().find_map(|stay| stay.ids.nth(depth.checked_sub(stay.depth)?))?
+            }
+            Source::Segment(_) | Source::Forgotten { .. } => return None,
+        };
+        Some(Visit::new(&question.tree, name, &question.selector, question.format))
     }
 
     /// To be called once its reply needs no more reads.
@@ -142,8 +150,8 @@ fn is_whole(query: &PathQuery) -> bool {
     query.from_depth.unwrap_or(0) == 0 && query.to_depth.is_none() && query.last.is_none()
 }
 
-/// A trunk is named by its node at a power of two, so its paths share about half of their nodes or more. A path that is
-/// shorter than a span of the highest level has none.
+/// A trunk is named by its span at a power of two, or else by its node there, so its paths share about half of their
+/// nodes or more. A path that is shorter than a span of the highest level has none.
 fn naming_depth(tree: &Tree, leaf: &Found) -> Option<u32> {
     let power = (leaf.link.depth / 8 * 7).checked_ilog2()?;
     (power >= tree.stored_levels().numbers[STORED_LEVELS - 1]).then(|| 1 << power)

@@ -125,17 +125,6 @@ impl Step {
         steps
     }
 
-    /// At one of its depths, if it still knows that.
-    pub fn id_at(&self, depth: u32) -> Option<NodeId> {
-        match &self.source {
-            Source::Span(span) => span.head.id_at(depth),
-            Source::Stays { stays, .. } => {
-                stays.iter().find_map(|stay| stay.ids.nth(depth.checked_sub(stay.depth)?))
-            }
-            Source::Segment(_) | Source::Forgotten { .. } => None,
-        }
-    }
-
     /// About the most that its rows take.
     pub fn decoded_bytes(&self) -> usize {
         let rows = Rows::ROW_BYTES * self.depths.len();
