@@ -140,8 +140,7 @@ impl Server {
 
         let health = Health::new(process::role_label(role), &mut registry);
         let (node, registry, prover) = (OnceLock::new(), registry.into(), routes::Prover::new(peers.clone()));
-        // With only one for each thread, threads idle while a turn is passed on.
-        let downloads = Queue::of_turns(2 * tokio::runtime::Handle::current().metrics().num_workers());
+        let downloads = Queue::of_turns(tokio::runtime::Handle::current().metrics().num_workers());
         let app = Arc::new(App {
             role,
             url,

@@ -3,15 +3,21 @@
 //! What has been handed over cannot be taken back, so it is small copies, or whole parts only while there
 //! is spare memory. Everything else can be made again. A client that falls behind therefore gives it all up
 //! as soon as memory is short, and holds nothing that another query needs.
+//!
+//! Whoever polls the body also runs the [`Sender`], so parts that are at hand cost no change of task.
 
+use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use rootline_protocol::{Error, Format, Result, json, reply};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -40,9 +46,9 @@ pub(super) fn body(
     visit: Option<Visit>,
     is_queued: Arc<AtomicBool>,
 ) -> BoxStream<'static, Result<Bytes>> {
-    let (format, (client, messages)) = (question.format, mpsc::channel::<Message>(1));
-    // A task of its own, because the body is not polled while its client does not read.
-    question.queries.runtime.clone().spawn(contained(async move {
+    let (format, (client, mut messages)) = (question.format, mpsc::channel::<Message>(1));
+    let runtime = question.queries.runtime.clone();
+    let send = contained(async move {
         let mut sender = Sender {
             question,
             pipeline,
@@ -61,12 +67,53 @@ pub(super) fn body(
         visit.inspect(|visit| visit.end(&sender.question));
         drop(sender);
         let _gone = client.send(outcome.map(|()| None)).await;
+    });
+    let task = Arc::new(Mutex::new(SharedTask { future: Some(send.boxed()), waker: Waker::noop().clone() }));
+    let (helped, mut has_ended) = (Arc::downgrade(&task), false);
+    // A task of its own too, because the body is not polled while its client does not read.
+    runtime.spawn(poll_fn(move |context| {
+        let mut task = task.lock();
+        task.waker.clone_from(context.waker());
+        task.poll()
     }));
-    let next = async |mut messages: mpsc::Receiver<Message>| {
-        let chunks = messages.recv().await.ok_or_else(|| Error::unavailable("the reply was abandoned"))??;
-        Result::<_>::Ok(chunks.map(|chunks| (stream::iter(chunks).map(Ok), messages)))
+    let next = move |context: &mut Context| {
+        if has_ended {
+            return Poll::Ready(None);
+        } else if let Some(task) = helped.upgrade().filter(|_| messages.is_empty()) {
+            task.lock().help();
+        }
+        let message = ready!(messages.poll_recv(context));
+        let message = message.unwrap_or_else(|| Err(Error::unavailable("the reply was abandoned")));
+        has_ended = !matches!(message, Ok(Some(_)));
+        Poll::Ready(message.transpose())
     };
-    unpacked(stream::try_unfold(messages, next).try_flatten().boxed(), format)
+    unpacked(
+        stream::poll_fn(next).map_ok(|chunks| stream::iter(chunks).map(Ok)).try_flatten().boxed(),
+        format,
+    )
+}
+
+/// A task's future, which another task may poll in its place.
+struct SharedTask {
+    future: Option<BoxFuture<'static, ()>>,
+    /// Of the task whose future it is.
+    waker: Waker,
+}
+
+impl SharedTask {
+    fn poll(&mut self) -> Poll<()> {
+        // Taken out, so that a panic ends it.
+        let Some(mut future) = self.future.take() else { return Poll::Ready(()) };
+        let polled = future.poll_unpin(&mut Context::from_waker(&self.waker));
+        self.future = polled.is_pending().then_some(future);
+        polled
+    }
+
+    fn help(&mut self) {
+        if self.poll().is_ready() {
+            self.waker.wake_by_ref();
+        }
+    }
 }
 
 /// For the chunks of parts that may be packed.
@@ -196,19 +243,17 @@ impl Sender {
         let (client, earned) = (self.client.clone(), Duration::from_secs_f64(bytes as f64 / PACE));
         loop {
             let began = Instant::now();
-            let turn = timeout(self.slack, client.reserve()).await;
+            // It needs no waking, since the body polls this when it wants more.
+            let taken = poll_fn(|_| if client.capacity() > 0 { Poll::Ready(()) } else { Poll::Pending });
+            let taken = timeout(self.slack, taken).await;
             self.slack = self.slack.saturating_sub(began.elapsed());
-            match turn {
-                Ok(turn) => {
-                    break turn
-                        .into_iter()
-                        .zip([chunks])
-                        .for_each(|(turn, chunks)| turn.send(Ok(Some(chunks))));
-                }
+            match taken {
+                Ok(()) => break,
                 Err(_) if self.is_queued.load(Relaxed) => self.slack = SLACK,
                 Err(_) => self.give_way().await,
             }
         }
+        let _gone = client.try_send(Ok(Some(chunks)));
         self.slack = SLACK.min(self.slack + earned);
         if self.slack == SLACK {
             self.pipeline.read_ahead.set_paused(false);

@@ -6,7 +6,7 @@
 //! Paths also wait in a [`Queue`], which gives each turn to the oldest request that can use it. If all took turns
 //! alike, each would be as slow as the last, and the largest several times slower.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -19,14 +19,14 @@ use rootline_protocol::Result;
 use tokio::task::yield_now;
 use tokio::time::Instant;
 
-/// About a tenth of a millisecond of copying to a socket.
-const TURN_BYTES: usize = 256 << 10;
+/// About a third of a millisecond of copying to a socket.
+const TURN_BYTES: usize = 1 << 20;
 /// A reply that has had so many turns goes to the back of the queue. Any usual path needs fewer.
-const TURNS_IN_A_ROW: usize = 128;
+const TURNS_IN_A_ROW: usize = 32;
 
 thread_local! {
     /// Of the connection that is being polled.
-    static HELD: Cell<Option<Permit>> = const { Cell::new(None) };
+    static HELD: RefCell<Option<Permit>> = const { RefCell::new(None) };
 }
 
 /// A reply's place in the queue.
@@ -53,10 +53,12 @@ pub fn in_turns(
             let Some(next) = chunks.try_next().await? else { return Ok(None) };
             chunk = next;
         }
-        if sent > 0 && sent % TURN_BYTES == 0 && !chunk.is_empty() {
+        if sent >= TURN_BYTES && !chunk.is_empty() {
+            let is_used_up = sent % TURN_BYTES == 0;
             match &mut ticket {
-                Some(ticket) => ticket.wait(sent / TURN_BYTES).await,
-                None => yield_now().await,
+                Some(ticket) if is_used_up || HELD.with_borrow(Option::is_none) => ticket.wait(sent).await,
+                None if is_used_up => yield_now().await,
+                _ => {}
             }
         }
         let piece = chunk.split_to(chunk.len().min(TURN_BYTES - sent % TURN_BYTES));
@@ -66,8 +68,8 @@ pub fn in_turns(
 }
 
 impl Ticket {
-    async fn wait(&mut self, turns_had: usize) {
-        if turns_had.is_multiple_of(TURNS_IN_A_ROW) {
+    async fn wait(&mut self, sent: usize) {
+        if sent.is_multiple_of(TURNS_IN_A_ROW * TURN_BYTES) {
             self.since = Instant::now();
         }
         self.is_queued.store(true, Relaxed);
@@ -137,8 +139,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_oldest_reply_goes_first_unless_it_is_huge_or_its_client_stalls() {
-        assert_eq!(order_of_ends(&[80, 40, 20, 1], None).await, [3, 0, 1, 2]);
-        assert_eq!(order_of_ends(&[2 * TURNS_IN_A_ROW, 40, 20], None).await, [1, 2, 0]);
-        assert_eq!(order_of_ends(&[80, 40, 20], Some(0)).await, [0, 1, 2]);
+        assert_eq!(order_of_ends(&[20, 10, 5, 1], None).await, [3, 0, 1, 2]);
+        assert_eq!(order_of_ends(&[2 * TURNS_IN_A_ROW, 10, 5], None).await, [1, 2, 0]);
+        assert_eq!(order_of_ends(&[20, 10, 5], Some(0)).await, [0, 1, 2]);
     }
 }
