@@ -41,10 +41,11 @@ pub fn encode<'a>(keys: impl Iterator<Item = Option<&'a [u8]>>) -> Vec<u8> {
     frame(encoded)
 }
 
-/// With their depths and ids, as an Arrow reply has them.
-pub fn encode_arrow(rows: &Rows) -> Vec<u8> {
+/// With their depths and ids and these `events`, as an Arrow reply has them.
+pub fn encode_arrow(rows: &Rows, events: Payloads) -> Vec<u8> {
     let [ids, keys] = [Group::Ids, Group::Keys].map(|group| Columns::encode(Format::Arrow, group, rows));
-    frame(Columns::join(&[&ids, &keys]).concat())
+    let events = Columns::encode(Format::Arrow, Group::Events, &Rows { payloads: events, ..Rows::default() });
+    frame(Columns::join(&[&ids, &keys, &events]).concat())
 }
 
 /// A frame's keys, by position.
@@ -134,7 +135,7 @@ mod tests {
             list.iter().for_each(|&key| payloads.push(key, []));
             let (depths, ids) = (vec![0; list.len()], vec![0; list.len()]);
             let rows = Rows { depths, ids, payloads: payloads.clone(), ..Rows::default() };
-            let arrow = (!list.is_empty()).then(|| encode_arrow(&rows));
+            let arrow = (!list.is_empty()).then(|| encode_arrow(&rows, payloads.clone()));
             for frame in arrow.into_iter().chain([encode(payloads.iter().map(Payload::raw_key))]) {
                 let keys = KeyList::decode(&frame, list.len()).unwrap();
                 assert_eq!((0..list.len()).map(|node| keys.get(node)).collect_vec(), list);

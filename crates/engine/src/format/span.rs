@@ -3,8 +3,8 @@
 //! Keys that lie apart have two: one with them all, and one with those of the nodes that have an event in the
 //! digest. So a query for rare kinds reads about as many keys as it finds events.
 //!
-//! A long copy is stored as the columns of an Arrow reply, which is then sent without decoding it. Its ids lie with
-//! its keys, and its body has all the events, and then each common kind once more by itself.
+//! A long copy is stored as the columns of an Arrow reply, which is then sent without decoding it. Its ids and the digest's
+//! events lie with its keys. Its body has all the events, and then each common kind once more by itself.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -37,6 +37,8 @@ enum Layout {
     /// Each as a whole part of an Arrow reply. Formats 3 to 7 wrote it.
     Parts,
     Columns,
+    /// The same, with the digest's events beside the keys.
+    ColumnsWithDigest,
 }
 
 /// A span's frames, or their places. Those of keys are empty where there is no such frame.
@@ -91,11 +93,15 @@ pub fn encode(parent: Option<NodeId>, rows: Rows, is_arrow: bool) -> Frames<Vec<
     }
     let events = rows.payloads.iter().flat_map(Payload::raw_events);
     let times = events.filter_map(|event| event.time).minmax().into_option();
-    let layout = if is_arrow { Layout::Columns } else { Layout::Rows };
+    let (contents, mut keys) = (Contents::of(&rows.payloads, 0..rows.len()), KeyFrames::default());
+    let layout = match (is_arrow, contents.has_keys_apart()) {
+        (false, _) => Layout::Rows,
+        (true, false) => Layout::Columns,
+        (true, true) => Layout::ColumnsWithDigest,
+    };
     let fields = (rows.depths[0], parent, rows.len() as u32, rows.ids[rows.len() - 1], layout, times);
     let mut head = postcard::to_stdvec(&fields).expect("numbers are plain data");
     head.field(&compress(&ids));
-    let (contents, mut keys) = (Contents::of(&rows.payloads, 0..rows.len()), KeyFrames::default());
     contents.encode(&mut head);
     if contents.has_keys_apart() {
         keys = encode_keys(&rows, &contents, is_arrow);
@@ -147,11 +153,25 @@ fn encode_keys(rows: &Rows, contents: &Contents, is_arrow: bool) -> KeyFrames<Ve
     KeyFrames {
         of_digest: if are_few { keys::encode(of_digest()) } else { Vec::new() },
         all: if is_arrow {
-            keys::encode_arrow(rows)
+            keys::encode_arrow(rows, digest)
         } else {
             keys::encode(payloads.iter().map(Payload::raw_key))
         },
     }
+}
+
+fn keeps_whole_kinds(filter: &EventFilter) -> bool {
+    matches!(
+        filter,
+        EventFilter {
+            kinds: _,
+            contains: None,
+            not_contains: None,
+            regex: None,
+            from_time: None,
+            to_time: None
+        }
+    )
 }
 
 impl SpanHead {
@@ -185,28 +205,26 @@ impl SpanHead {
         self.may_match(filter) && !self.contents.digest_has(filter.kinds.as_ref())
     }
 
+    /// Whether the events that the filter keeps can be cut out of the frame of all keys.
+    pub fn stores_with_keys(&self, filter: &EventFilter) -> bool {
+        let is_kept = |name| filter.kinds.as_ref().is_none_or(|kinds| kinds.contains(name));
+        self.layout == Layout::ColumnsWithDigest
+            && keeps_whole_kinds(filter)
+            // guard digest-as-stored: `== is_kept(kind.name)` -> `>= is_kept(kind.name)`
+            && self.contents.kinds().all(|kind| kind.in_digest == is_kept(kind.name))
+    }
+
     /// Whether that group of a reply can be cut out of a frame: ids and keys out of that of all keys, and events out
     /// of [`Self::events_in`].
     pub fn stores(&self, group: Group, filter: &EventFilter) -> bool {
-        let keeps_whole_kinds = matches!(
-            filter,
-            EventFilter {
-                kinds: _,
-                contains: None,
-                not_contains: None,
-                regex: None,
-                from_time: None,
-                to_time: None
-            }
-        );
         let keeps_all =
             || self.contents.kinds_among(filter.kinds.as_ref()).count() == self.contents.kinds().count();
         match group {
             _ if self.layout == Layout::Rows => false,
-            Group::Ids => self.layout == Layout::Columns && self.contents.has_keys_apart(),
+            Group::Ids => self.layout != Layout::Parts && self.contents.has_keys_apart(),
             Group::Keys => self.contents.has_keys_apart(),
             Group::Events => {
-                keeps_whole_kinds
+                keeps_whole_kinds(filter)
                     && self.may_match(filter)
                     && (self.kind_frame(filter).is_some() || keeps_all())
             }
@@ -216,9 +234,9 @@ impl SpanHead {
     /// The least frame with all the events that the filter keeps, in a body that lies here.
     pub fn events_in(&self, body: Extent, filter: &EventFilter) -> Extent {
         let all = || match (self.layout, self.kind_frames.first()) {
-            (Layout::Columns, Some((_, first))) => Extent::first(first.start),
-            (Layout::Columns, None) => Extent::first(body.len.saturating_sub(CHECKSUM_BYTES)),
-            _ => Extent::first(body.len),
+            (Layout::Rows | Layout::Parts, _) => Extent::first(body.len),
+            (_, Some((_, first))) => Extent::first(first.start),
+            (_, None) => Extent::first(body.len.saturating_sub(CHECKSUM_BYTES)),
         };
         let Extent { start, len } = self.kind_frame(filter).unwrap_or_else(all);
         Extent { start: body.start.saturating_add(start), len }
@@ -319,7 +337,7 @@ impl SpanHead {
         Columns::of(message, group).filter(|columns| columns.rows() == self.nodes as usize)
     }
 
-    /// Whether what it stores twice agrees with [`Self::all_rows`]: its ids, and the kinds that have a frame.
+    /// Whether what it stores twice agrees with [`Self::all_rows`]: its ids, its digest, and the kinds that have a frame.
     pub fn repeats(&self, all: &Rows, body: &Bytes, keys: Option<&Bytes>) -> bool {
         let repeats_kind = |(kind, extent): &(String, Extent)| {
             let mut own = Payloads::default();
@@ -331,7 +349,9 @@ impl SpanHead {
         };
         let ids = || self.columns(keys?, Group::Ids)?.ids();
         let repeats_ids = || ids().is_some_and(|(depths, ids)| depths == all.depths && ids == all.ids);
+        let digest = || self.columns(keys?, Group::Events)?.events(|_| true);
         self.kind_frames.iter().all(repeats_kind)
+            && (self.layout != Layout::ColumnsWithDigest || digest() == self.contents.digest(all.len()))
             && (!self.stores(Group::Ids, &EventFilter::default()) || repeats_ids())
     }
 

@@ -65,12 +65,15 @@ impl Recipe {
             // Its runs pay only where most nodes have neither a key nor an event.
             Format::Compact => stored.iter().any(Option::is_some) || recipe.has_keys_of_a_span(),
         };
+        // The groups mostly share a frame.
+        let mut last = None::<(Place, Option<Arc<Frame>>)>;
         let find = |group: Group| {
             let stored = stored[group as usize];
             let columns = match stored.zip(recipe.span()) {
                 Some((place, span)) => {
-                    let frame = cache.get::<Frame>(&FrameName(question.tree.id, place).into());
-                    frame.and_then(|frame| frame.columns(&span.head, group))
+                    last.take_if(|last| last.0 != place);
+                    let get = || (place, cache.get(&FrameName(question.tree.id, place).into()));
+                    last.get_or_insert_with(get).1.as_ref().and_then(|frame| frame.columns(&span.head, group))
                 }
                 None => cache.get(&recipe.key_of(group)).as_deref().cloned(),
             };
@@ -211,10 +214,12 @@ impl Recipe {
     fn stored(&self, group: Group) -> Option<Place> {
         let Question { selector, format, .. } = &*self.question;
         let span = self.span().filter(|span| span.head.depths() == self.step.depths)?;
+        let all_keys = span.keys(Keys::All).filter(|_| selector.keys == Keys::All);
         match group {
+            Group::Events if all_keys.is_some() && span.head.stores_with_keys(&selector.filter) => all_keys,
             _ if !span.head.stores(group, &selector.filter) => None,
             Group::Ids if *format != Format::Arrow => None,
-            Group::Ids | Group::Keys => span.keys(Keys::All).filter(|_| selector.keys == Keys::All),
+            Group::Ids | Group::Keys => all_keys,
             Group::Events => Some(span.events(&selector.filter)),
         }
     }

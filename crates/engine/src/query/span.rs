@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join;
+use itertools::Itertools;
 use rootline_protocol::{EventFilter, Rows};
 
 use super::Queries;
@@ -35,7 +36,7 @@ impl<'a> SpanNeeds<'a> {
     }
 
     pub fn stored_bytes(&self) -> usize {
-        self.keys.iter().chain(&self.events).map(|place| place.extent.len as usize).sum()
+        self.keys.iter().chain(&self.events).dedup().map(|place| place.extent.len as usize).sum()
     }
 
     pub async fn read(self, queries: &Queries, tree: &Tree, trace: &Trace) -> Outcome<SpanFrames> {
