@@ -100,6 +100,11 @@ fn bind(address: SocketAddr) -> std::io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.set_nodelay(true)?;
+    // BBR would pace each packet with a timer, though loopback has no link to spare. Connections inherit this.
+    #[cfg(target_os = "linux")]
+    if address.ip().is_loopback() {
+        let _only_faster = rustix::net::sockopt::set_tcp_congestion(&socket, "reno");
+    }
     socket.bind(address)?;
     socket.listen(BACKLOG)
 }

@@ -92,6 +92,11 @@ impl Place {
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
     socket.set_reuseaddr(true)?;
+    // BBR would pace each packet with a timer, though loopback has no link to spare. Connections inherit this.
+    #[cfg(target_os = "linux")]
+    if address.ip().is_loopback() {
+        let _only_faster = rustix::net::sockopt::set_tcp_congestion(&socket, "reno");
+    }
     // A node that was just killed looks gone a moment before its last thread lets go of the address.
     for _ in 0..BIND_RETRIES {
         match socket.bind(address) {
