@@ -12,7 +12,8 @@ use crate::base::limits::{PROMPT, STORE_DEADLINE, percent};
 
 /// Keeps a fast store from being asked twice for every hiccup, and a slow one from never being.
 pub const DELAYS: std::ops::Range<Duration> = Duration::from_millis(20)..percent(PROMPT, 200);
-/// For the slowest tenth, until the store has been timed. It is half of this for larger shares.
+/// For the slowest tenth, until the store has been timed. Larger shares start at the least delay, since a new
+/// query node's first reads hold up all its paths.
 const FIRST_DELAY: Duration = Duration::from_millis(80);
 /// However slow its link is, an attempt may be lost.
 const LONGEST_INTERVAL: Duration = percent(STORE_DEADLINE, 600);
@@ -46,7 +47,7 @@ pub struct Schedule {
 
 impl Hedging {
     pub fn new(share: f64, least_delay: Duration) -> Self {
-        let delay = least_delay.max(FIRST_DELAY.mul_f64(0.1 / share.clamp(0.1, 0.2)));
+        let delay = if share > 0.1 { least_delay } else { least_delay.max(FIRST_DELAY) };
         Hedging { share, least_delay, delay, credit: MOST_CREDIT, credited: Instant::now() }
     }
 
