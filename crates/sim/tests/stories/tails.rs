@@ -46,6 +46,28 @@ fn a_fresh_leaf_takes_one_read_of_the_log_or_all_of_them_if_its_owner_is_frozen(
 }
 
 #[test]
+fn a_slow_owner_is_waited_for_and_its_log_is_not_read() {
+    story(|world| async move {
+        let (tree, mut pen) = long_tail(&world, 1).await;
+        pen.via.clone_from(&pen.owner);
+        world.network.delays.lock().insert("query-0".into(), Duration::from_millis(75));
+        let mut reads = Vec::new();
+        for _ in 0..4 {
+            for _ in 0..10 {
+                pen.write(5).await;
+            }
+            let ask = async { tree.common_ancestor("query-0", &[pen.leaf(), pen.leaf() - 1]).await.unwrap() };
+            let mut requests = world.store.requests_during(ask).await;
+            requests.retain(|request| request.is_from("query-0"));
+            reads.push(reads_of(&requests, Object::Slot));
+            wait(0.3).await;
+        }
+        // At first it cannot be told from a frozen one.
+        assert!(reads[0] >= 50 && reads[1..].iter().all(|&reads| reads < 10), "{reads:?}");
+    });
+}
+
+#[test]
 fn a_replaced_owners_tail_hides_nothing_that_its_successor_saved() {
     story(|world| async move {
         let (tree, mut pen) = long_tail(&world, 2).await;

@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result};
@@ -21,13 +21,14 @@ use tokio::time::{Instant, timeout};
 use super::continuity::TRUSTED_FOR;
 use super::{OwnEpoch, Partition, Slot, Storage};
 use crate::base::fault::Outcome;
+use crate::base::limits::PROMPT;
 use crate::base::{Flights, Refresher, Trace};
 use crate::cluster::{RecentHead, Reply, Request, SlotStart, Tail, WantedHead};
 use crate::format::block::Head;
 use crate::format::epoch::{Home, LoggedEpoch};
 use crate::format::names::{LogId, Place};
 
-/// About what the store would take.
+/// About what the store would take for a head.
 const OWNER_PATIENCE: Duration = Duration::from_millis(80);
 /// An owner that is later than that is left alone until it answers, or for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(3);
@@ -55,6 +56,8 @@ pub(super) struct Follower {
 #[derive(Default)]
 pub struct Owners {
     late_since: Mutex<FxHashMap<LogId, Instant>>,
+    /// When a late answer last came. Such an owner is overloaded, and to read its whole log instead would add to the load.
+    slow: Mutex<FxHashMap<LogId, Instant>>,
     /// When the store last turned out to have the newest slot that its writer had saved.
     checked: Mutex<FxHashMap<LogId, Instant>>,
     checks: Flights<LogId, bool>,
@@ -163,13 +166,13 @@ impl Partition {
             return Some(
                 own.filter(|own| own.tenure.key.id == epoch && own.tenure.is_held())?.tail(from, &heads),
             );
-        } else if storage
-            .owners
-            .late_since
-            .lock()
-            .get(&log)
-            .is_some_and(|since| since.elapsed() < SHUNNED_FOR)
-        {
+        }
+        let is_recent = |times: &Mutex<FxHashMap<LogId, Instant>>| {
+            times.lock().get(&log).is_some_and(|time| time.elapsed() < SHUNNED_FOR)
+        };
+        // guard slow-owners-are-awaited: `heads.is_empty()` -> `$ && false`
+        let is_awaited = heads.is_empty() && is_recent(&storage.owners.slow);
+        if !is_awaited && is_recent(&storage.owners.late_since) {
             return None;
         }
         let membership = storage.membership.get()?.upgrade()?;
@@ -177,14 +180,23 @@ impl Partition {
         let (request, (sender, reply)) =
             (Request::Tail { partition: self.key, epoch, from, heads }, oneshot::channel());
         self.storage.runtime.spawn(async move {
-            let mut call = pin!(membership.messenger.ask(&owner, request, SHUNNED_FOR));
-            match timeout(OWNER_PATIENCE, &mut call).await {
+            let (Owners { late_since, slow, .. }, began) = (&storage.owners, Instant::now());
+            let mut call = pin!(membership.messenger.ask(&owner, request, SHUNNED_FOR).inspect_ok(|_| {
+                late_since.lock().remove(&log);
+                if began.elapsed() > OWNER_PATIENCE {
+                    note_time(slow, log, Instant::now());
+                }
+            }));
+            match timeout(if is_awaited { PROMPT } else { OWNER_PATIENCE }, &mut call).await {
                 Ok(Ok(reply)) => drop(sender.send(reply)),
                 failed_or_late => {
-                    note_time(&storage.owners.late_since, log, Instant::now());
+                    note_time(late_since, log, Instant::now());
+                    if is_awaited {
+                        slow.lock().remove(&log);
+                    }
                     drop(sender);
-                    if failed_or_late.is_err() && call.await.is_ok() {
-                        storage.owners.late_since.lock().remove(&log);
+                    if failed_or_late.is_err() {
+                        let _noted = call.await;
                     }
                 }
             }
