@@ -1,9 +1,7 @@
 //! Queries.
 //!
-//! A path query has two halves. First `resolve` finds the path's `piece`s through the skiptree, and `plan`
-//! proves them whole and cuts them into `step`s. Then the `pipeline` has each step `load`ed and made into a
-//! `part` by its `recipe`, while `reply` sends the earlier ones. No size of path is too large for either half. What
-//! `segments` has cached of earlier replies skips both.
+//! A `path` is sent whole. It and most other questions first `resolve` paths into `piece`s through the skiptree, and
+//! then `select` from each `block` or `span`.
 //!
 //! The questions `across` a tree scan a snapshot of it.
 //!
@@ -14,25 +12,15 @@ mod allowance;
 pub mod ancestor;
 mod block;
 pub mod describe;
-pub mod homes;
 pub mod keys;
 pub mod kinds;
-mod load;
 mod matcher;
-mod part;
 pub mod path;
 mod piece;
-mod pipeline;
-mod plan;
-mod prefetch;
 mod recall;
-mod recipe;
-mod reply;
 mod resolve;
-mod segments;
 mod select;
 mod span;
-mod step;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,7 +30,8 @@ pub use path::{Fold, PathReply};
 use rootline_protocol::{Code, Error, EventFilter, Result};
 pub use select::Selector;
 
-use self::part::{Encoded, PartKey};
+use self::path::homes;
+use self::path::part::{Encoded, PartKey};
 use crate::admission::{Admission, Class, Limits, in_time};
 use crate::base::{Flights, Overdue, Runtime, Shares};
 use crate::lsm::Storage;

@@ -15,8 +15,8 @@ use rootline_protocol::{Code, Error, Keys, NodeId, Result};
 
 use super::Queries;
 use super::allowance::Allowance;
+use super::path::prefetch::Prefetch;
 use super::piece::{Nodes, Piece, check_gap_free};
-use super::prefetch::Prefetch;
 use super::recall::Recall;
 use super::select::Selector;
 use crate::base::Trace;

@@ -10,7 +10,7 @@ use rootline_protocol::{Format, Result, Rows, reply};
 
 use super::large::{LargePart, OWN_BYTES};
 use super::survey::Survey;
-use crate::query::reply::unpacked;
+use crate::query::path::reply::unpacked;
 
 /// A reply's bytes. Nothing follows an error, so a reply that fails never looks whole.
 pub type Chunks = BoxStream<'static, Result<Bytes>>;

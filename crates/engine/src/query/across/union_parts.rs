@@ -14,12 +14,12 @@ use super::kept_parents::KeptParents;
 use super::survey::Survey;
 use crate::base::Trace;
 use crate::levels::Span;
-use crate::query::load::{self, Loaded};
 use crate::query::path::Question;
+use crate::query::path::load::{self, Loaded};
+use crate::query::path::step::{Source, Step};
 use crate::query::piece::{Nodes, Piece};
 use crate::query::resolve::Found;
 use crate::query::select::Selector;
-use crate::query::step::{Source, Step};
 
 pub struct Encoder {
     survey: Arc<Survey>,

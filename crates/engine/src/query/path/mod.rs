@@ -1,4 +1,19 @@
 //! The root-to-leaf query and its narrowings.
+//!
+//! It has two halves. First `plan` proves the path whole and cuts it into `step`s. Then the `pipeline` has each step
+//! `load`ed and made into a `part` by its `recipe`, while `reply` sends the earlier ones. No size of path is too large
+//! for either half. What `segments` has cached of earlier replies skips both.
+
+pub mod homes;
+pub(super) mod load;
+pub(super) mod part;
+mod pipeline;
+mod plan;
+pub(super) mod prefetch;
+mod recipe;
+pub(super) mod reply;
+mod segments;
+pub(super) mod step;
 
 use std::any::Any;
 use std::sync::Arc;
@@ -12,15 +27,15 @@ use futures::stream::BoxStream;
 use rootline_protocol::reply::decode_arrow_part;
 use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result, Rows, StoreCost};
 
+use self::homes::Visit;
+use self::part::Shape;
+use self::pipeline::Pipeline;
+use self::plan::{Plan, plan};
+use self::step::Step;
+use super::Queries;
 use super::allowance::Allowance;
-use super::homes::Visit;
-use super::part::Shape;
-use super::pipeline::Pipeline;
-use super::plan::{Plan, plan};
 use super::resolve::{Found, Path, find_for};
 use super::select::Selector;
-use super::step::Step;
-use super::{Queries, reply, segments};
 use crate::admission::{Admission, Class};
 use crate::base::Trace;
 use crate::catalog::Tree;

@@ -10,16 +10,16 @@ use std::sync::Arc;
 use rootline_protocol::reply::{self, Columns, Group};
 use rootline_protocol::{Format, Keys, Result, Rows};
 
-use super::block::{StoredBlock, Wants};
+use super::Question;
 use super::part::{Encoded, PartKey, PathRange, Shape};
-use super::path::Question;
-use super::span::{SpanFrames, SpanNeeds};
 use super::step::{Source, Stay, Step};
 use crate::admission::Permit;
 use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
 use crate::format::span_row::Place;
 use crate::levels::{Frame, FrameName, Span};
+use crate::query::block::{StoredBlock, Wants};
+use crate::query::span::{SpanFrames, SpanNeeds};
 
 /// Events exist this many times while they are encoded: decoded, selected, and as they are sent.
 const COPIES: usize = 4;

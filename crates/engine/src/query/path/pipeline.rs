@@ -12,12 +12,12 @@ use rootline_macros::boxed;
 use rootline_protocol::Result;
 use tokio::time::{Instant, sleep_until};
 
-use super::allowance::Allowance;
+use super::Question;
 use super::load::{self, Loaded};
 use super::part::Part;
-use super::path::Question;
 use super::step::{Source, Step};
 use crate::admission::{Need, ReadAhead};
+use crate::query::allowance::Allowance;
 
 /// Memory is the real bound on loads.
 const LOADS_AHEAD: usize = 512;

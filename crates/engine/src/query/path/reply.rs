@@ -23,14 +23,14 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::Xxh3Default;
 
-use super::across::Chunks;
+use super::Question;
 use super::homes::Visit;
 use super::part::{Encoded, Part};
-use super::path::Question;
 use super::pipeline::Pipeline;
 use super::segments::Recorder;
 use crate::admission::{Need, Permit};
 use crate::base::contained;
+use crate::query::across::Chunks;
 
 const CHUNK_BYTES: usize = 64 << 10;
 /// A client has fallen behind once it is this much later than one that reads at `PACE` bytes a second.
@@ -117,7 +117,7 @@ impl SharedTask {
 }
 
 /// For the chunks of parts that may be packed.
-pub(super) fn unpacked(chunks: Chunks, format: Format) -> Chunks {
+pub fn unpacked(chunks: Chunks, format: Format) -> Chunks {
     match format {
         Format::Json => {
             chunks.map_ok(|chunk| stream::iter(json::unpack(chunk).map(Ok))).try_flatten().boxed()

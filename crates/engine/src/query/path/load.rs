@@ -6,9 +6,8 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use rootline_protocol::{Format, Result};
 
-use super::block::{StoredBlock, Wants};
+use super::Question;
 use super::part::{Encoded, Part};
-use super::path::Question;
 use super::recipe::{Read, Recipe};
 use super::step::{Source, Stay, Step};
 use crate::admission::{Need, Permit, ReadAhead, Room};
@@ -16,6 +15,7 @@ use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::levels;
 use crate::lsm::WithHead;
+use crate::query::block::{StoredBlock, Wants};
 use crate::store::Cached;
 
 pub enum Loaded {

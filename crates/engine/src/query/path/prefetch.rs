@@ -11,7 +11,7 @@ use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use rootline_protocol::NodeId;
 
-use super::path::Question;
+use super::Question;
 use super::recipe::Recipe;
 use super::step::{Source, Step};
 use crate::admission::{Need, Permit};

@@ -6,9 +6,9 @@ use bytes::Bytes;
 use rootline_protocol::reply::{Columns, Group};
 use rootline_protocol::{Format, Keys, NodeId};
 
-use super::select::Fingerprint;
 use crate::admission::{Permit, Room};
 use crate::levels::FrameName;
+use crate::query::select::Fingerprint;
 use crate::store::Cached;
 
 /// The nodes at some depths on the path to a node. They never change, however they are stored.

@@ -8,15 +8,15 @@ use std::sync::Arc;
 
 use rootline_protocol::{Code, NodeId, Result};
 
-use super::allowance::Allowance;
-use super::path::Question;
-use super::piece::{Piece, id_at};
+use super::Question;
 use super::pipeline::Pipeline;
 use super::prefetch::Prefetch;
-use super::resolve::Path;
 use super::segments;
 use super::step::Step;
 use crate::base::fault::broken_links;
+use crate::query::allowance::Allowance;
+use crate::query::piece::{Piece, id_at};
+use crate::query::resolve::Path;
 use crate::skiptree::Link;
 
 /// Bounds the heads of spans that are held at once.

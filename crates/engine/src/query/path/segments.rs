@@ -8,15 +8,15 @@
 use bytes::Bytes;
 use rootline_protocol::{Format, Result};
 
+use super::Question;
 use super::part::{Encoded, PartKey};
-use super::path::Question;
-use super::resolve::Found;
-use super::select::Selector;
 use super::step::{Source, Step, lowest_cut};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Head;
+use crate::query::resolve::Found;
+use crate::query::select::Selector;
 use crate::skiptree::Link;
 
 /// The last node of each segment. There are none where a reply is too large to be worth a second copy.

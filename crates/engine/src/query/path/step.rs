@@ -7,12 +7,12 @@ use std::sync::Arc;
 use rootline_protocol::{NodeId, Rows};
 use smallvec::SmallVec;
 
-use super::block::StoredBlock;
+use super::Question;
 use super::part::Encoded;
-use super::path::Question;
-use super::piece::{Nodes, Piece};
 use crate::catalog::Tree;
 use crate::levels::Span;
+use crate::query::block::StoredBlock;
+use crate::query::piece::{Nodes, Piece};
 use crate::skiptree::IdRuns;
 
 /// A step's blocks decode to about this many times the usual block...

@@ -15,17 +15,17 @@ use rootline_protocol::{Format, NodeId, PathQuery, Result, Role};
 use rustc_hash::FxBuildHasher;
 use tokio::time::Instant;
 
-use super::Queries;
-use super::allowance::Allowance;
-use super::path::Question;
-use super::piece::Nodes;
-use super::resolve::{Found, Path, find_for};
-use super::select::Selector;
+use super::Question;
 use super::step::{Source, Step};
 use crate::base::Trace;
 use crate::base::id::mix;
 use crate::catalog::Tree;
 use crate::cluster::Roster;
+use crate::query::Queries;
+use crate::query::allowance::Allowance;
+use crate::query::piece::Nodes;
+use crate::query::resolve::{Found, Path, find_for};
+use crate::query::select::Selector;
 use crate::skiptree::STORED_LEVELS;
 
 /// After so long without reading a trunk again, a node tries to answer everything itself.
