@@ -21,7 +21,7 @@ use super::used_names::load_descriptor;
 use crate::base::fault::broken_links;
 use crate::base::metrics::tree_label;
 use crate::base::{Trace, id};
-use crate::cluster::Roster;
+use crate::cluster::{Roster, WantedHead};
 use crate::format::block::Head;
 use crate::format::descriptor::{Banks, Descriptor, Incarnation, State};
 use crate::format::levels::LevelsManifest;
@@ -309,7 +309,11 @@ impl Tree {
     /// The head of the block that holds `id`, if this node or the partition's owner has it in memory.
     pub async fn recent_head(&self, id: NodeId, with_keys: bool, trace: &Trace) -> Result<Option<Arc<Head>>> {
         match (self.storage.cached_head(self.id, id), self.known_partition_of(id)) {
-            (None, Some(number)) => self.partition(number).head_from_owner(id, with_keys, trace).await,
+            (None, Some(number)) => {
+                self.partition(number)
+                    .head_from_owner(WantedHead { id, with_keys, with_events: false }, trace)
+                    .await
+            }
             (head, _) => Ok(head),
         }
     }

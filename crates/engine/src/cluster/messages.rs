@@ -123,6 +123,7 @@ pub struct SlotStart {
 pub struct WantedHead {
     pub id: NodeId,
     pub with_keys: bool,
+    pub with_events: bool,
 }
 
 /// A block's frames as they are stored, and the number of its piece.
@@ -131,6 +132,7 @@ pub struct RecentHead {
     pub piece: u64,
     pub head: Bytes,
     pub keys: Option<Bytes>,
+    pub events: Option<Bytes>,
 }
 
 /// A change to one partition's log.

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::{Body, BodyPart, Partition, Source, Storage, View};
 use crate::base::fault::{Outcome, broken_links};
 use crate::base::{Trace, id};
+use crate::cluster::WantedHead;
 use crate::format::block::Head;
 use crate::format::file::{BlockEntry, Extent, Index};
 use crate::format::names::FileKey;
@@ -77,10 +78,11 @@ impl Partition {
             }
             let Some(at) = self.locate(id, trace).await? else { return Ok(None) };
             let keys = at.entry.keys().filter(|_| (with.keys)(&at.entry));
+            let wanted = WantedHead { id, with_keys: keys.is_some(), with_events: false };
             match cached() {
                 Some(head) => Ok(Some(head)),
                 None if at.file.name.place().is_some()
-                    && let Some(head) = self.head_from_owner(id, keys.is_some(), trace).await? =>
+                    && let Some(head) = self.head_from_owner(wanted, trace).await? =>
                 {
                     Ok(Some(head))
                 }
@@ -99,7 +101,7 @@ impl Partition {
             let payloads = head.contents.digest(head.topology.len()).ok_or_else(|| broken_links(id))?;
             return Ok(BlockPayloads { ids: head.ids(), payloads });
         }
-        let body = self.body(id, BodyPart::Whole, trace).await?;
+        let body = self.stored_body(id, BodyPart::Whole, trace).await?;
         let decode = |body: Body| Ok(BlockPayloads { payloads: body.decode()?, ids: body.ids });
         self.storage.runtime.compute(body.byte_len(), move || decode(body)).await
     }
@@ -239,7 +241,7 @@ impl Partition {
     }
 }
 
-fn in_tail(view: &View, id: NodeId) -> Option<Location> {
+pub(super) fn in_tail(view: &View, id: NodeId) -> Option<Location> {
     let (slot, &entry) = last_entry_up_to(&view.tail, |slot| &slot.index, id)?;
     Some(Location { file: view.file_of(slot), entry })
 }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rootline_protocol::{NodeId, Payloads, Result};
 
-use super::blocks::Location;
+use super::blocks::{Location, in_tail};
 use super::{Partition, Storage};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome, broken_links};
 use crate::base::wire::unframe;
+use crate::cluster::WantedHead;
 use crate::format::block::Head;
 use crate::format::contents::decode_body;
 use crate::format::file::{BlockEntry, Extent};
@@ -67,6 +68,24 @@ impl Body {
 impl Partition {
     /// Of the block that holds `id`, which must exist. Keys that are read alone join their head, if that is cached.
     pub async fn body(self: &Arc<Self>, id: NodeId, part: BodyPart, trace: &Trace) -> Result<Body> {
+        // All trees' newest blocks lie in a few slots, whose reads the store would throttle.
+        if let Some(Location { file, entry }) = in_tail(&self.known(), id).filter(|_| part != BodyPart::Keys)
+            && entry.body.len as usize <= self.storage.settings.block_bytes
+            && self.storage.bodies.get::<Bytes>(&Stored(file, entry.events().start)).is_none()
+        {
+            let wanted = WantedHead { id, with_keys: part == BodyPart::Whole, with_events: true };
+            self.head_from_owner(wanted, trace).await?;
+        }
+        self.stored_body(id, part, trace).await
+    }
+
+    /// The same without asking the owner.
+    pub(super) async fn stored_body(
+        self: &Arc<Self>,
+        id: NodeId,
+        part: BodyPart,
+        trace: &Trace,
+    ) -> Result<Body> {
         let read = || async {
             let at = self.locate(id, trace).await?.ok_or_else(|| broken_links(id))?;
             self.storage.body(at, part, trace).await
@@ -84,6 +103,18 @@ impl Partition {
 }
 
 impl Storage {
+    /// Takes a block's keys and events, unless they are damaged.
+    pub fn cache_body(&self, file: FileKey, block: &BlockEntry, frames: [Option<Bytes>; 2]) {
+        let frames =
+            BodyPart::Whole.frames(block).into_iter().zip(frames).filter_map(|(at, frame)| at.zip(frame));
+        for (at, frame) in
+            frames.filter(|(at, frame)| frame.len() == at.len as usize && unframe(frame).is_some())
+        {
+            // Copied, so that whatever it was cut from is freed.
+            self.bodies.insert(Stored(file, at.start), Bytes::copy_from_slice(&frame));
+        }
+    }
+
     async fn body(self: &Arc<Self>, at: Location, part: BodyPart, trace: &Trace) -> Outcome<Body> {
         let Location { file, entry } = at;
         let frame = async |extent: Option<Extent>| match extent {

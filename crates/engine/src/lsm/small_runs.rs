@@ -7,14 +7,14 @@ use bytes::Bytes;
 use futures::future::join_all;
 use rootline_macros::boxed;
 
-use super::{Partition, Storage};
+use super::{BodyPart, Partition, Storage};
 use crate::base::Trace;
 use crate::base::wire::unframe;
 use crate::format::block::Head;
 use crate::format::file::{Extent, Index};
 use crate::format::manifest::RunFile;
 use crate::format::names::FileKey;
-use crate::store::{Fetched, Stored};
+use crate::store::Fetched;
 
 impl Partition {
     /// Caches the blocks of its runs, if those have at most so many bytes and their indexes are not cached yet.
@@ -49,11 +49,7 @@ impl Storage {
                 let keys = block.keys().and_then(frame);
                 self.heads.insert(file.folder.tree(), Arc::new(head.with_keys(keys.as_ref())));
             }
-            for extent in block.keys().into_iter().chain([block.events()]) {
-                // Copied, so that the rest of the file is freed.
-                let copy = frame(extent).map(|frame| Bytes::copy_from_slice(&frame));
-                copy.map(|copy| self.bodies.insert(Stored(file, extent.start), copy));
-            }
+            self.cache_body(file, block, BodyPart::Whole.frames(block).map(|at| at?.within(whole, 0)));
         }
         Some(index)
     }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{EventFilter, Format, NodeId, PathQuery, PathSummary, SearchQuery};
 use rootline_sim::layout::Object;
@@ -56,6 +57,29 @@ fn an_owner_sends_a_fresh_paths_own_heads_and_keys_and_no_others() {
         }
         let own_keys = 5 * 200 * 16;
         assert!((own_keys..2 * own_keys).contains(&bytes), "{bytes} bytes");
+    });
+}
+
+#[test]
+fn an_owner_that_holds_its_log_sends_a_fresh_paths_events_too() {
+    story(|world| async move {
+        let settings = Settings { memory_bytes: 3 << 30, ..settings() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::open(&tree, "ingest-0").await;
+        for is_frozen in [false, true] {
+            for _ in 0..7 {
+                write_keyed(&mut pen, 100).await;
+            }
+            faults_to(&tree, pen.leaf()).await;
+            if is_frozen {
+                cluster.pause("ingest-0");
+            }
+            let reads = reads_of(
+                &requests_for(&world, tree.path("query-0", pen.leaf()).map(Result::unwrap)).await,
+                Object::Slot,
+            );
+            assert!(if is_frozen { reads >= 7 } else { reads <= 2 }, "{reads} reads");
+        }
     });
 }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{NodeId, Result};
+use rootline_protocol::Result;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -71,18 +71,17 @@ impl Partition {
         self.follower.calls.fresh(&self.storage.runtime, trace, call).await
     }
 
-    /// The head of the block that holds `id`, if the owner has it at hand. Lookups that come together share a call.
+    /// If the owner has it at hand. What comes with it is cached. Lookups that come together share a call.
     #[boxed]
     pub async fn head_from_owner(
         self: &Arc<Self>,
-        id: NodeId,
-        with_keys: bool,
+        wanted: WantedHead,
         trace: &Trace,
     ) -> Result<Option<Arc<Head>>> {
         if self.view(trace).await?.manifest.log.open().is_none() {
             return Ok(None);
         }
-        self.follower.wanted.lock().push(WantedHead { id, with_keys });
+        self.follower.wanted.lock().push(wanted);
         let partition = self.clone();
         let call = |trace| async move {
             let wanted = std::mem::take(&mut *partition.follower.wanted.lock());
@@ -94,7 +93,7 @@ impl Partition {
             Ok(())
         };
         self.follower.head_calls.fresh(&self.storage.runtime, trace, call).await?;
-        Ok(self.storage.cached_head(self.key.tree, id))
+        Ok(self.storage.cached_head(self.key.tree, wanted.id))
     }
 
     /// Also says whether it has cached all the heads that came.
@@ -128,8 +127,14 @@ impl Partition {
         let is_in_view = |head: &RecentHead| {
             head.piece < from || view.slot(head.piece).is_some_and(|piece| piece.header.epoch == open.epoch)
         };
-        for RecentHead { piece, head, keys } in heads.iter().filter(|head| is_in_view(head)) {
+        for RecentHead { piece, head, keys, events } in heads.iter().filter(|head| is_in_view(head)) {
             if let Some(head) = Head::decode(head) {
+                if let Some(piece) = view.slot(*piece).filter(|_| events.is_some())
+                    && let Some(block) = piece.index.around(head.ids().start).0
+                    && (piece.header.epoch, block.ids()) == (open.epoch, head.ids())
+                {
+                    self.storage.cache_body(view.file_of(piece), block, [keys.clone(), events.clone()]);
+                }
                 self.storage.cache_head(
                     self.key.tree,
                     Arc::new(Head { slot: *piece, ..head }.with_keys(keys.as_ref())),

@@ -1,11 +1,12 @@
 //! What an owner keeps of its newest pieces, for other nodes to ask for: their indexes, and their blocks' heads and keys.
 //!
 //! It keeps them until about when the levels have them. So the end of a fresh path needs no index of a run that was just merged.
+//! It has the blocks' events too, for as long as it holds whole pieces for their merge.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -55,6 +56,7 @@ struct Kept {
     heads: Bytes,
     /// For each block, if any has its keys apart.
     keys: Vec<Option<Bytes>>,
+    until_merged: Weak<Slot>,
 }
 
 impl OwnEpoch {
@@ -82,10 +84,9 @@ impl OwnEpoch {
         let name = FileName::Piece(number, self.tenure.logged.log.at(slot));
         let memory = storage.whole_slots.as_ref().and_then(|budget| budget.try_reserve(extent.len.into()));
         let piece = Slot::new(file.index, &file.bytes, name, extent).expect("it was just made");
+        let piece = Arc::new(Slot { whole: memory.map(|memory| (file.bytes.clone(), memory)), ..piece });
         let kept = Arc::new(Kept::of(&piece, slot, &file.bytes, heads_end));
-        if !partition
-            .install_slot(&Arc::new(Slot { whole: memory.map(|memory| (file.bytes, memory)), ..piece }))
-        {
+        if !partition.install_slot(&piece) {
             return false;
         }
         let mut state = self.state.lock();
@@ -136,15 +137,16 @@ impl OwnEpoch {
         let pieces = of_use.cloned().collect_vec();
         drop(state);
 
-        let find = |&WantedHead { id, with_keys }| {
-            let (piece, block) = last_entry_up_to(&pieces, |piece| &piece.index, id)?;
-            block.ids().contains(&id).then_some((piece, block, with_keys))
-        };
-        let found = wanted.iter().take(MOST_HEADS).filter_map(find);
-        let found = found.unique_by(|(_, block, with_keys)| (block.first_id, *with_keys));
-        let heads = found.filter_map(|(piece, block, with_keys)| piece.head(block, with_keys));
-        let heads =
-            up_to_reply_bytes(heads, |head| head.head.len() + head.keys.as_ref().map_or(0, Bytes::len));
+        let found = wanted.iter().take(MOST_HEADS).filter_map(|wanted| {
+            let (piece, block) = last_entry_up_to(&pieces, |piece| &piece.index, wanted.id)?;
+            block.ids().contains(&wanted.id).then_some((piece, block, wanted))
+        });
+        let found =
+            found.unique_by(|(_, block, wanted)| (block.first_id, wanted.with_keys, wanted.with_events));
+        let heads = found.filter_map(|(piece, block, wanted)| piece.head(block, wanted));
+        let heads = up_to_reply_bytes(heads, |RecentHead { head, keys, events, .. }| {
+            head.len() + keys.iter().chain(events).map(Bytes::len).sum::<usize>()
+        });
 
         let are_needed = wanted.is_empty() || heads.iter().any(|head| head.piece >= from);
         let starts = pieces.iter().skip_while(|piece| piece.number != from || !are_needed);
@@ -164,7 +166,7 @@ fn up_to_reply_bytes<T>(all: impl Iterator<Item = T>, size: impl Fn(&T) -> usize
 
 impl Kept {
     /// Copies what it keeps, so that the rest of the piece's `bytes` is freed.
-    fn of(piece: &Slot, slot: u64, bytes: &Bytes, heads_end: usize) -> Kept {
+    fn of(piece: &Arc<Slot>, slot: u64, bytes: &Bytes, heads_end: usize) -> Kept {
         let heads = Bytes::copy_from_slice(&bytes[..heads_end]);
         let index_end = Prelude::decode(&heads).expect("it was just made").index_end as usize;
         let keys =
@@ -176,6 +178,7 @@ impl Kept {
             index: piece.index.clone(),
             heads,
             keys: piece.index.blocks.iter().filter(|_| has_keys).map(keys).collect(),
+            until_merged: Arc::downgrade(piece),
         }
     }
 
@@ -184,12 +187,15 @@ impl Kept {
         size_of::<Kept>() + self.heads.len() + self.index.memory_bytes() + keys
     }
 
-    fn head(&self, block: &BlockEntry, with_keys: bool) -> Option<RecentHead> {
+    fn head(&self, block: &BlockEntry, wanted: &WantedHead) -> Option<RecentHead> {
+        let whole = self.until_merged.upgrade().filter(|_| wanted.with_events);
+        let events = |piece: Arc<Slot>| block.events().within(&piece.whole.as_ref()?.0, piece.offset);
         let position = self.index.blocks.partition_point(|other| other.first_id < block.first_id);
         Some(RecentHead {
             piece: self.number,
             head: block.head.within(&self.heads, self.start.extent.start)?,
-            keys: self.keys.get(position).filter(|_| with_keys).cloned().flatten(),
+            keys: self.keys.get(position).filter(|_| wanted.with_keys).cloned().flatten(),
+            events: whole.and_then(events),
         })
     }
 }
