@@ -47,6 +47,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What a rare-kind query costs its node](rare-kind-queries.md)
 - [Replies from shared columns, sent oldest first](shared-columns.md)
 - [The read path: fewer bytes, fewer rounds, and heads on demand](read-path.md)
+- [The main job: where 32 cores go, and sending in order](sending-in-order.md)
 - [Performance up to 0.7.0](performance-0.7.0.md)
 - [Streaming paths, and admitting queries by cost](streaming-and-admission.md)
 - [One pool and one fair queue for all queries](fair-queue.md)
