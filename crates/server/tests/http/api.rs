@@ -14,7 +14,10 @@ async fn a_path_larger_than_the_node_comes_whole_and_ends_with_its_cost() {
     let (store, batch_nodes) = (store(), 6);
     let ingest = Rig::start(config(Role::Ingest), &store).await;
     json(ingest.request(Method::PUT, "/v1/trees/t")).await;
-    let batch = chain(ingest.open_stream().await, batch_nodes, &vec![b'x'; 4 * MIB]);
+    // Too large for their owner to send, even when they are compressed.
+    let mut body = vec![b'x'; 4 * MIB];
+    body[..MIB / 2].fill_with(|| rand::random_range(b'a'..=b'z'));
+    let batch = chain(ingest.open_stream().await, batch_nodes, &body);
     json(ingest.append(Format::Arrow, &batch)).await;
     let small = Rig::listen(config(Role::Query));
     small.server.start(vec![store], rootline_engine::Settings::for_memory(16 * MIB as u64)).await.unwrap();
