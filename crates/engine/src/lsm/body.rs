@@ -73,6 +73,7 @@ impl Partition {
             && entry.body.len as usize <= self.storage.settings.block_bytes
             && self.storage.bodies.get::<Bytes>(&Stored(file, entry.events().start)).is_none()
         {
+            // guard events-from-owners: `with_events: true` -> `with_events: false`
             let wanted = WantedHead { id, with_keys: part == BodyPart::Whole, with_events: true };
             self.head_from_owner(wanted, trace).await?;
         }
