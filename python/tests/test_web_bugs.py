@@ -94,3 +94,25 @@ def test_an_empty_list_of_bugs_shows_what_comes(visit: Visit, tree: rootline.Tre
             w.append(None, [("panic", f"bad index {index}")])
         expect(page.locator(".amount")).to_have_text([amount])
     expect(page.locator(".bug-text")).to_have_text("bad index N")
+
+
+@pytest.mark.parametrize("kept", ["crash", "milestone"])
+def test_a_pruned_tree_shows_its_bugs_and_causes_and_what_was_removed(
+    visit: Visit, client: rootline.Client, tree: rootline.Tree, kept: str
+) -> None:
+    fuzz(tree)
+    with tree.writer() as w:
+        removed = w.append(None, [("log", "dead end")])
+        leaf = w.append(w.append(None, [("pass", "")]), [("crash", "late"), ("milestone", "")])
+    bugs = tree.bugs()
+    client.close_tree(tree.name)
+    client.prune_tree(tree.name, keep=kept)
+
+    page = visit(f"{tree.name}/bugs")
+    expect(page.locator(".view-head .facts")).to_contain_text("pruned")
+    expect(page.locator(".amount")).to_have_text([str(bug.count) for bug in bugs.bugs])
+    page.get_by_text(LOST).click()
+    expect(page.locator(".cause-card")).to_have_count(2)
+    expect(visit(f"{tree.name}/path/{removed}").get_by_role("alert").first).to_contain_text("Removed by pruning")
+    expect(row(visit(f"{tree.name}/path/{leaf}"), 1)).to_contain_text("late")
+    expect(page.locator(".outcome-lane")).to_have_count(1 if kept == "crash" else 0)

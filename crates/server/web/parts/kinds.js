@@ -39,9 +39,13 @@ export const soundsLikeCrash = (kind) =>
   (!soundsLikePass(kind) && [CRASH, ASSERTION].some((word) => lastPlaceOf(word, kind) >= 0)) ||
   CRASH_NAME.test(kind.replace(/[^a-z]/gi, ""));
 
-/** The kinds that end a run badly and well: those that the address names, or else those that sound so. */
-export function outcomeKinds({ events_by_kind }, params = new URLSearchParams()) {
-  const known = byInterest(Object.entries(events_by_kind)).map(([kind]) => kind);
+/**
+ * The kinds that end a run badly and well: those that the address names, or else those that sound so.
+ * A pruned tree can count only the kinds that it has kept whole, and the bugs of the kind `crash`.
+ */
+export function outcomeKinds({ events_by_kind, pruned }, params = new URLSearchParams()) {
+  const known = pruned ? [...pruned.keep.kinds] : byInterest(Object.entries(events_by_kind)).map(([kind]) => kind);
+  if (pruned && !known.some(soundsLikeCrash)) known.push("crash");
   const chosen = (name, sounds) => (params.has(name) ? splitKinds(params.get(name)) : known.filter(sounds));
   const crash = chosen("crash", soundsLikeCrash);
   const pass = chosen("pass", soundsLikePass).filter((kind) => !crash.includes(kind));
@@ -49,9 +53,11 @@ export function outcomeKinds({ events_by_kind }, params = new URLSearchParams())
 }
 
 /** The kinds that may cause a crash: those that the address names, or else those that sound so. */
-export function faultKinds({ events_by_kind }, params) {
+export function faultKinds({ events_by_kind, pruned }, params) {
+  if (params.has("of")) return splitKinds(params.get("of"));
   const sounds = (kind) => /fault|inject|nemesis|chaos/i.test(kind) && !soundsLikeCrash(kind);
-  return params.has("of") ? splitKinds(params.get("of")) : Object.keys(events_by_kind).filter(sounds);
+  // A pruned tree has stored the causes of only this kind.
+  return pruned ? ["fault"] : Object.keys(events_by_kind).filter(sounds);
 }
 
 /** Common names get the colour of their meaning, and others one that the name picks. */

@@ -13,6 +13,7 @@ const TITLES = {
   forbidden: "This token may not read",
   unknown_tree: "No such tree",
   unknown_node: "No such node",
+  removed: "Removed by pruning",
   too_large: "Too much to show at once",
   corrupt: "Stored data is damaged",
   overloaded: "The cluster is busy",
@@ -21,7 +22,7 @@ const TITLES = {
 
 /** What an outage caused is tried again by itself, for as long as the notice is shown. */
 export function errorNotice(error, retry) {
-  const isFinal = ["bad_request", "unknown_tree", "unknown_node", "too_large"].includes(error.code);
+  const isFinal = ["bad_request", "unknown_tree", "unknown_node", "removed", "too_large"].includes(error.code);
   const notice = h(
     "div",
     { class: "notice error", role: "alert" },
