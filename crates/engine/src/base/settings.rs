@@ -132,6 +132,8 @@ pub struct Settings {
     pub subtree_rounds: usize,
     /// A tree's table of bugs takes in new nodes once they are this many: about 20 files, or 5 s at full rate.
     pub bug_table_nodes: u64,
+    /// A pruning that needs more parents from older runs moves their ids to the store. They take a 25th of the memory.
+    pub unspilled_parents: usize,
 }
 
 /// The sizes of a table of rows.
@@ -257,6 +259,7 @@ impl Settings {
             subtree_scan_events: 1_000_000,
             subtree_rounds: 32,
             bug_table_nodes: 8_000_000,
+            unspilled_parents: (bytes / 512) as usize,
         }
     }
 
@@ -307,6 +310,7 @@ impl Settings {
             largest_span_bytes: 16 << 10,
             small_tree_bytes: 0,
             heads_with_leaf: 4,
+            unspilled_parents: 2,
             ..Settings::for_memory(256 * MIB)
         }
     }

@@ -101,7 +101,7 @@ impl Block {
         nodes: Range<usize>,
     ) -> Block {
         let sum = sum_nodes(topology.ids(), parents, payloads, nodes.start);
-        let contents = Contents::of(payloads, nodes.clone());
+        let contents = Contents::with_gaps(payloads, nodes.clone(), topology.len() - topology.nodes());
         let body = encode_block_body(&contents, payloads, nodes, packed);
         Block::of(topology, contents, sum, body)
     }

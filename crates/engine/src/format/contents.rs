@@ -59,9 +59,14 @@ impl Kind<'_> {
 
 impl Contents {
     pub fn of(payloads: &Payloads, nodes: Range<usize>) -> Self {
+        Contents::with_gaps(payloads, nodes, 0)
+    }
+
+    /// So many of the `nodes` are `removed`.
+    pub fn with_gaps(payloads: &Payloads, nodes: Range<usize>, removed: usize) -> Self {
         let keys = nodes.clone().filter_map(|node| payloads.get(node).raw_key());
         let key_bytes: usize = keys.map(<[u8]>::len).sum();
-        if key_bytes > DIGEST_BYTES.start.max(nodes.len()) {
+        if key_bytes > DIGEST_BYTES.start.max(nodes.len() - removed) {
             Contents { key_bytes, ..Contents::digesting(payloads, nodes, Keys::None) }
         } else {
             Contents::digesting(payloads, nodes, Keys::All)

@@ -1,15 +1,18 @@
-//! The bugs of a tree whose pruning has removed crashes. Unlike a table of bugs, they cannot be counted again.
+//! What triage said of a tree before it was pruned. Unlike a table of bugs, it cannot be found again.
 
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::record::Record;
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct StoredFindings {
     /// The fingerprint of the rules that have made the texts.
     pub rules: u64,
+    /// Only if crashes were removed.
     pub bugs: Vec<StoredBug>,
+    /// The API's replies for the largest bugs, in JSON, to which later versions only add.
+    pub causes: Vec<String>,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -34,7 +37,11 @@ fn the_bytes_of_format_8_stay_as_they_are() {
         commits: [[3, 4, 5, 6], [7, 8, 9, 10]],
         shallowest: (11, 12),
     };
-    let stored =
-        crate::base::wire::frame([&b"RLFI\x08\0\x01\x01\x01x"[..], &Vec::from_iter(2..=12)].concat());
-    assert_eq!(StoredFindings::decode(&stored), Some(StoredFindings { rules: 1, bugs: vec![bug] }));
+    let stored = crate::base::wire::frame(
+        [&b"RLFI\x08\0\x01\x01\x01x"[..], &Vec::from_iter(2..=12), b"\x01\x02{}"].concat(),
+    );
+    assert_eq!(
+        StoredFindings::decode(&stored),
+        Some(StoredFindings { rules: 1, bugs: vec![bug], causes: vec!["{}".into()] })
+    );
 }

@@ -110,11 +110,13 @@ fn describe_block(file: &Bytes, entry: &BlockEntry) -> Option<String> {
     let kinds = head.contents.kinds().map(|kind| format!("{:?} x{}", kind.name, kind.events)).join(", ");
     let (contents, body) = (head.contents.byte_len(), entry.body.len);
     let keys = entry.keys().map_or(String::new(), |keys| format!(" ({} of keys)", keys.len));
+    let nodes = head.topology.nodes();
+    let kept = if nodes < head.topology.len() { format!(", {nodes} nodes kept") } else { String::new() };
     let entries: Vec<_> =
         head.topology.entry_ids().map(|id| head.topology.climb(id)).collect::<Option<_>>()?;
     let (thin, entries) = (entries.iter().filter(|(entry, _)| entry.is_thin).count(), entries.len());
     Some(format!(
-        "head {} bytes ({contents} of kinds and digest), body {body} bytes{keys}, {entries} entries ({thin} thin), events: {kinds}",
+        "head {} bytes ({contents} of kinds and digest), body {body} bytes{keys}, {entries} entries ({thin} thin){kept}, events: {kinds}",
         entry.head.len
     ))
 }

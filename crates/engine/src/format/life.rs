@@ -106,6 +106,10 @@ impl Life {
         self.pruning.as_ref()?.step.staged()
     }
 
+    pub fn is_copying_to(&self, staged: u64) -> bool {
+        self.staged() == Some(staged) && self.copied().is_none()
+    }
+
     /// The staged incarnation, once it is complete. Before that no job may visit it, since its files are still orphans.
     pub fn copied(&self) -> Option<u64> {
         if let Step::Copied { staged, .. } = self.pruning.as_ref()?.step { Some(staged) } else { None }

@@ -136,6 +136,15 @@ pub fn findings(tree: u64) -> Path {
     tree_folder(tree).join("findings")
 }
 
+/// What a pruning of this incarnation keeps while it runs.
+pub fn scratch(tree: u64) -> Path {
+    tree_folder(tree).join("pruning")
+}
+
+pub fn scratch_file(tree: u64, name: u128) -> Path {
+    scratch(tree).join(format!("{name:032x}"))
+}
+
 /// It shows that the name has a descriptor.
 pub fn used_name(tree: &str) -> Path {
     Path::from_iter([USED_NAMES, tree])

@@ -55,7 +55,9 @@ async fn compare_with_block(
     for (id, position) in (first..).zip(saved.positions(first..ids.end.min(head.ids().end))) {
         let sent = (id - batch.first_id) as usize;
         let same_parent = parents[(id - head.ids().start) as usize] == batch.parents[sent];
-        if !same_parent || saved.payloads.get(position) != batch.payloads.get(sent) {
+        if !head.topology.holds(id) {
+            return Ok(None);
+        } else if !same_parent || saved.payloads.get(position) != batch.payloads.get(sent) {
             return Err(Code::Conflict.error(format!("node {id} is already saved with other content")));
         }
     }

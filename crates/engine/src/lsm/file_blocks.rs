@@ -200,8 +200,12 @@ impl FileBlocks {
             let stamps = head.stamps.iter(head.topology.len(), self.stamp);
             // guard stamps: `self.slots.contains(&stamp.slot)` -> `stamp.slot < u64::MAX`
             let stamps = stamps.filter(|(_, stamp)| self.slots.contains(&stamp.slot));
-            let nodes =
-                stamps.filter_map(|(nodes, stamp)| Some((overlap(&nodes, &positions)?, stamp))).collect_vec();
+            // guard gaps-in-scans: `head.topology.held()` -> `$.take(1).map(|_| 0..usize::MAX)`
+            let held = head.topology.held().filter_map(|held| overlap(&held, &positions)).collect_vec();
+            let nodes = stamps.cartesian_product(&held);
+            let nodes = nodes
+                .filter_map(|((nodes, stamp), held)| Some((overlap(&nodes, held)?, stamp)))
+                .collect_vec();
             heads.extend((!nodes.is_empty()).then_some(StampedHead {
                 head,
                 file: self.file,

@@ -9,7 +9,7 @@ use rootline_protocol::{
 use tokio::time::sleep;
 
 use super::Node;
-use crate::base::Trace;
+use crate::base::{Settings, Trace};
 use crate::catalog::{Freshness, Tree, unknown_tree};
 use crate::format::descriptor::Descriptor;
 use crate::format::life::{Idle, KeptKinds, Policy, Pruning, Step};
@@ -65,8 +65,11 @@ impl Node {
             }
             (Some(Pruning { keep, is_dry_run, .. }), _) => Ok(Some(prune_status(keep, *is_dry_run, None))),
             (None, Some(pruned)) => {
-                // Until then another node may answer from the replaced incarnation.
-                sleep(self.0.storage.settings.descriptor_lifetime).await;
+                // For so long after the switch, another node may answer from the replaced incarnation.
+                let Settings { descriptor_lifetime, query_deadline, .. } = self.0.storage.settings;
+                if self.0.storage.runtime.age(pruned.unix_ms) < query_deadline {
+                    sleep(descriptor_lifetime).await;
+                }
                 Ok(Some(prune_status(&pruned.keep, false, Some(pruned.sizes))))
             }
             (None, None) => Ok(None),

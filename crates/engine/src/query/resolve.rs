@@ -49,6 +49,7 @@ pub async fn find_for(tree: &Tree, id: NodeId, selector: Option<&Selector>, trac
         None => tree.head_with(id, with, trace).await?,
         head => head,
     };
+    let head = head.filter(|head| head.topology.holds(id));
     if head.is_none() {
         tree.refuse_if_removed(id, trace).await?;
     }
@@ -198,7 +199,7 @@ impl<'a> Resolver<'a> {
         let (entry, ids) = head.topology.follow(*link).ok_or_else(|| broken_links(link.id))?;
         let depths = entry.depth..link.depth + 1;
         if self.descent.cover(depths.clone()) {
-            let node_bytes = (head.contents.bytes / head.topology.len()) as u32;
+            let node_bytes = (head.contents.bytes / head.topology.nodes()) as u32;
             let nodes = Nodes::Stay { depth: entry.depth, parent: entry.parent(), ids, node_bytes };
             self.stays.push(Piece { depths, nodes });
             self.read_keys(link.id, head, rounds);

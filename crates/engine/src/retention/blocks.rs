@@ -6,11 +6,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::Error;
+use rootline_protocol::{Error, NodeId};
 
-use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::base::wire::unframe;
+use crate::base::{Trace, id};
 use crate::format::block::Head;
 use crate::format::manifest::Run;
 use crate::format::rows::Row;
@@ -72,4 +72,10 @@ pub async fn read(
         (block, body)
     };
     Ok(heads.into_iter().map(with_body).collect())
+}
+
+/// The ids that the file has of each stream.
+pub fn streams(file: &FileBlocks) -> impl Iterator<Item = Range<NodeId>> {
+    let streams = file.wanted.chunk_by(|a, b| id::same_stream(a.1.start, b.1.start));
+    streams.map(|blocks| blocks[0].1.start..blocks[blocks.len() - 1].1.end)
 }

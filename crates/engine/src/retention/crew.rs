@@ -1,7 +1,7 @@
 //! Hands a pruning's tasks to the compact nodes, each to the one that has the fewest. So a slow node only does less.
 //!
-//! A task keeps nothing, and one that fails is given to another node. Each try at a rewrite has a job number of its
-//! own, so the files of a failed one are orphans.
+//! A task that fails is given to another node. Each try at a rewrite has a job number of its own, so the files of a
+//! failed one are orphans.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::future::RemoteHandle;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Error, Result, Role};
+use rootline_protocol::{Code, Error, Result, Role};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -50,15 +50,17 @@ pub enum Work {
 
 pub struct Crew {
     retention: Arc<Retention>,
+    /// The incarnation that is being pruned, which has the scratch files.
+    pub scratch: u64,
     /// Each task that a member has holds a clone.
     tasks: Mutex<BTreeMap<MemberId, Arc<()>>>,
     next_job: AtomicU64,
 }
 
 impl Crew {
-    pub fn new(retention: &Arc<Retention>) -> Arc<Crew> {
+    pub fn new(retention: &Arc<Retention>, scratch: u64) -> Arc<Crew> {
         let next_job = retention.storage.runtime.unix_ms().into();
-        Arc::new(Crew { retention: retention.clone(), tasks: Mutex::default(), next_job })
+        Arc::new(Crew { retention: retention.clone(), scratch, tasks: Mutex::default(), next_job })
     }
 
     /// How many tasks of one sort to have in flight.
@@ -95,7 +97,8 @@ impl Crew {
             let chosen = self.least_busy();
             if let Some((member, _)) = &chosen {
                 match self.ask(member, encode(&task)).await {
-                    Err(error) if error.is_retryable() => {
+                    // Two leaders may have given out the same job number.
+                    Err(error) if error.is_retryable() || error.code == Code::Conflict => {
                         tracing::info!(%error, "a task of a pruning is tried again")
                     }
                     outcome => return outcome,
@@ -171,9 +174,9 @@ impl Retention {
                     .await)
             }
             Work::Rewrite(task) => {
-                let rewritten = partition.despite_compaction(trace, || task.run(&tree, partition)).await;
-                if tree.is_still_live().await != Ok(true) || tree.life().staged() != Some(task.staged) {
-                    // That incarnation may have been collected already.
+                let rewritten = task.run_once(&tree, partition).await;
+                if tree.is_still_live().await != Ok(true) || !tree.life().is_copying_to(task.staged) {
+                    // That incarnation may have been collected, or searched for orphans, already.
                     self.outbox.nudge(&tree.with_id(task.staged), Some(key.number));
                 }
                 Ok(encode(&rewritten?))

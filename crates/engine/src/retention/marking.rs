@@ -7,15 +7,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use itertools::Itertools;
-use rootline_protocol::NodeId;
+use rootline_protocol::{Code, Error, NodeId, Result};
+use serde::{Deserialize, Serialize};
 
 use super::outline::{Chain, Outline};
 use crate::base::id;
 use crate::format::descriptor::Banks;
 use crate::skiptree::Link;
-
-/// About what an id takes in a B-tree.
-const ID_BYTES: usize = 24;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct RunFacts {
@@ -38,88 +36,120 @@ pub struct MarkedRun {
 pub struct Marking {
     banks: Banks,
     /// Of each partition, newest first.
-    runs: Vec<VecDeque<(RunFacts, Vec<Chain>)>>,
-    /// Those that were needed from the start. Their runs may have left before their children come.
-    missed: BTreeSet<NodeId>,
-    /// Kept nodes whose runs have not come.
-    pub needed: BTreeSet<NodeId>,
-    /// The depths of the anchors whose runs have not left.
+    runs: Vec<VecDeque<(RunFacts, Outline)>>,
+    pub pending: Pending,
+}
+
+/// What is known of nodes whose runs are still to come.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pending {
+    kept: BTreeSet<NodeId>,
+    /// With their depths.
     anchors: BTreeMap<NodeId, u32>,
 }
 
+impl Pending {
+    pub fn len(&self) -> usize {
+        self.kept.len() + self.anchors.len()
+    }
+
+    pub fn any_id(&self) -> Option<NodeId> {
+        self.kept.iter().chain(self.anchors.keys()).next().copied()
+    }
+
+    pub fn add(&mut self, other: Pending) {
+        self.kept.extend(other.kept);
+        self.anchors.extend(other.anchors);
+    }
+
+    pub fn move_to(&mut self, other: &mut Pending, ids: Range<NodeId>) {
+        other.kept.extend(self.kept.extract_if(ids.clone(), |_| true));
+        other.anchors.extend(self.anchors.extract_if(ids, |_, _| true));
+    }
+}
+
 impl MarkedRun {
+    fn new(facts: RunFacts, Outline { chains, mut anchors }: Outline) -> Self {
+        let is_kept = |id| position(&chains, id).is_some_and(|at| chains[at].kept_ids().contains(&id));
+        anchors.sort_unstable();
+        anchors.dedup();
+        anchors.retain(|anchor| is_kept(anchor.id));
+        let join = |a: Range<_>, b: Range<_>| if a.end == b.start { Ok(a.start..b.end) } else { Err((a, b)) };
+        let kept = chains.iter().filter(|chain| chain.kept > 0).map(Chain::kept_ids).coalesce(join).collect();
+        MarkedRun { facts, nodes: chains.iter().map(|chain| u64::from(chain.nodes)).sum(), kept, anchors }
+    }
+
     pub fn kept_nodes(&self) -> u64 {
         self.kept.iter().map(|ids| ids.end - ids.start).sum()
     }
 }
 
 impl Marking {
-    pub fn new(banks: Banks, partitions: u16, missed: BTreeSet<NodeId>) -> Self {
-        Marking {
-            banks,
-            runs: vec![VecDeque::new(); partitions.into()],
-            needed: missed.clone(),
-            missed,
-            anchors: BTreeMap::new(),
-        }
+    pub fn new(banks: Banks, partitions: u16) -> Self {
+        let runs = (0..partitions).map(|_| VecDeque::new()).collect();
+        Marking { banks, runs, pending: Pending::default() }
     }
 
-    pub fn add(&mut self, facts: RunFacts, Outline { chains, anchors }: Outline) {
-        self.anchors.extend(anchors.into_iter().map(|anchor| (anchor.id, anchor.depth)));
-        let mut due = chains.iter().filter(|chain| chain.kept > 0).map(|chain| chain.parent).collect_vec();
-        streams(&chains).for_each(|ids| due.extend(self.needed.extract_if(ids, |_| true)));
-        self.runs[usize::from(facts.partition)].push_back((facts, chains));
+    pub fn add(
+        &mut self,
+        facts: RunFacts,
+        Outline { chains, anchors }: Outline,
+        mut spilled: Pending,
+    ) -> Result<()> {
+        streams(&chains).for_each(|ids| self.pending.move_to(&mut spilled, ids));
+        // guard parents-in-gaps (units): `position(&chains, id).is_none()` -> `$ && false`
+        if let Some(&lost) = spilled.kept.iter().find(|&&id| position(&chains, id).is_none()) {
+            return Err(lost_parent(lost));
+        }
+        let seeds = chains.iter().filter(|chain| chain.kept > 0);
+        let mut due = seeds.map(|chain| chain.parent).chain(spilled.kept).collect_vec();
+        let own = spilled.anchors.into_iter().map(|(id, depth)| Link { depth, id }).collect();
+        self.runs[usize::from(facts.partition)].push_back((facts, Outline { chains, anchors: own }));
+        // A mark moves to its anchor's run, which alone can tell whether that is kept.
+        for anchor in anchors {
+            match self.find(anchor.id) {
+                Some((outline, _)) => outline.anchors.push(anchor),
+                None => _ = self.pending.anchors.insert(anchor.id, anchor.depth),
+            }
+        }
         while let Some(id) = due.pop() {
-            match self.chain_of(id) {
+            match self.find(id).map(|(outline, at)| &mut outline.chains[at]) {
                 Some(chain) => {
                     // guard ancestors-are-kept: `chain.kept == 0` -> `false`
                     due.extend((chain.kept == 0).then_some(chain.parent));
                     chain.kept = chain.kept.max((id - chain.first) as u32 + 1);
                 }
-                None => self.needed.extend((!self.missed.contains(&id)).then_some(id)),
+                None => _ = self.pending.kept.insert(id),
             }
         }
+        Ok(())
     }
 
     /// Takes out the runs that began at this time or later, each partition's newest first.
     pub fn take_from(&mut self, unix_ms: u64) -> Vec<MarkedRun> {
         let mut taken = Vec::new();
         for runs in &mut self.runs {
-            while let Some((facts, chains)) = runs.pop_front_if(|(facts, _)| facts.first_ms >= unix_ms) {
-                let mut anchors = Vec::new();
-                for ids in streams(&chains) {
-                    anchors.extend(
-                        self.anchors.extract_if(ids, |_, _| true).map(|(id, depth)| Link { depth, id }),
-                    );
-                }
-                anchors.retain(|anchor| {
-                    position(&chains, anchor.id).is_some_and(|at| chains[at].kept_ids().contains(&anchor.id))
-                });
-                let join = |a: Range<_>, b: Range<_>| {
-                    if a.end == b.start { Ok(a.start..b.end) } else { Err((a, b)) }
-                };
-                let kept = chains
-                    .iter()
-                    .filter(|chain| chain.kept > 0)
-                    .map(Chain::kept_ids)
-                    .coalesce(join)
-                    .collect();
-                let nodes = chains.iter().map(|chain| u64::from(chain.nodes)).sum();
-                taken.push(MarkedRun { facts, nodes, kept, anchors });
+            while let Some((facts, outline)) = runs.pop_front_if(|(facts, _)| facts.first_ms >= unix_ms) {
+                taken.push(MarkedRun::new(facts, outline));
             }
         }
         taken
     }
 
+    /// Without what is pending, since that can be spilled.
     pub fn memory_bytes(&self) -> usize {
-        let chains: usize = self.runs.iter().flatten().map(|(_, chains)| size_of_val(&chains[..])).sum();
-        chains + ID_BYTES * (self.missed.len() + self.needed.len() + self.anchors.len())
+        self.runs.iter().flatten().map(|(_, outline)| size_of_val(&outline.chains[..])).sum()
     }
 
-    fn chain_of(&mut self, id: NodeId) -> Option<&mut Chain> {
+    /// The run that has the node, and the position of its chain.
+    fn find(&mut self, id: NodeId) -> Option<(&mut Outline, usize)> {
         let runs = &mut self.runs[usize::from(self.banks.partition_of(id)?)];
-        runs.iter_mut().find_map(|(_, chains)| position(chains, id).map(|at| &mut chains[at]))
+        runs.iter_mut().find_map(|(_, outline)| position(&outline.chains, id).map(|at| (outline, at)))
     }
+}
+
+pub fn lost_parent(id: NodeId) -> Error {
+    Code::Corrupt.error(format!("node {id} is lost, and its child is saved"))
 }
 
 fn position(chains: &[Chain], id: NodeId) -> Option<usize> {
@@ -139,8 +169,8 @@ fn streams(chains: &[Chain]) -> impl Iterator<Item = Range<NodeId>> {
 fn a_path_that_changes_partition_at_every_step_is_marked_in_one_pass_and_constant_memory() {
     const STEPS: u64 = 50;
     let node = |depth: u64| id::new((depth % 2) as u16, 1, depth as u32 / 2 * 3);
-    let mut marking =
-        Marking::new(Banks { first: 0, partitions: vec![0, 1] }, 2, [node(1000 * STEPS - 1)].into());
+    let mut marking = Marking::new(Banks { first: 0, partitions: vec![0, 1] }, 2);
+    marking.pending.kept.insert(node(1000 * STEPS - 1));
     let mut kept = 0;
     for (run, partition) in (0..1000).rev().cartesian_product([0, 1]) {
         // Two dead ends follow each node of the path.
@@ -158,9 +188,21 @@ fn a_path_that_changes_partition_at_every_step_is_marked_in_one_pass_and_constan
             last_ms: run,
             bytes: 0,
         };
-        marking.add(facts, Outline { chains, anchors: Vec::new() });
+        marking.add(facts, Outline { chains, anchors: Vec::new() }, Pending::default()).unwrap();
         kept += marking.take_from(run + 1 - partition as u64).iter().map(MarkedRun::kept_nodes).sum::<u64>();
         assert!(marking.memory_bytes() < 1000);
     }
-    assert_eq!((kept, marking.needed.len()), (1000 * STEPS, 0));
+    assert_eq!((kept, marking.pending.len()), (1000 * STEPS, 0));
+}
+
+#[test]
+fn a_parent_in_a_gap_is_lost() {
+    let mut marking = Marking::new(Banks { first: 0, partitions: vec![0] }, 1);
+    let mut add = |chains: &[(NodeId, NodeId)]| {
+        let chains =
+            chains.iter().map(|&(first, parent)| Chain { first, parent, nodes: 1, kept: 1 }).collect();
+        let facts = RunFacts { partition: 0, slots: 0..1, first_ms: 0, last_ms: 0, bytes: 0 };
+        marking.add(facts, Outline { chains, anchors: Vec::new() }, Pending::default())
+    };
+    assert_eq!([add(&[(9, 2)]), add(&[(1, 1), (3, 1)])], [Ok(()), Err(lost_parent(2))]);
 }

@@ -18,8 +18,10 @@ mod outline;
 mod policy;
 mod pruning;
 mod rewrite;
+mod spill;
 mod staging;
 mod sweep;
+mod thinning;
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! Leads a pruning through its [`Step`]s. Each is one swap of the descriptor, which must find the step before.
 //!
-//! A leader that dies while it copies is replaced by one that begins afresh. Later on, its successor goes on with its copy.
+//! The tree's keeper leads, and a new keeper goes on with the same copy. It marks again, and finds the finished rewrites stored.
 //!
 //! The switch may reach a store that has gone back, and lacks some of the copy. So the descriptor is first **sealed**, then
 //! the copy is read back, and the switch needs that seal. A store with the seal is younger than the copy, or was the one
@@ -10,6 +10,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::FutureExt;
+use futures::future::try_join;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
@@ -20,6 +21,7 @@ use super::Retention;
 use super::crew::Crew;
 use super::staging::stage;
 use super::sweep::{Counts, Sweep};
+use crate::admission::in_time;
 use crate::base::Trace;
 use crate::catalog::{Tree, note_name};
 use crate::compact::has_no_jobs;
@@ -75,6 +77,7 @@ fn is_taken_over() -> Error {
 struct Leader<'a> {
     retention: &'a Arc<Retention>,
     tree: &'a Arc<Tree>,
+    crew: Arc<Crew>,
     /// As this node has last read or written it.
     pruning: Pruning,
 }
@@ -82,13 +85,13 @@ struct Leader<'a> {
 impl Retention {
     #[boxed]
     pub(super) async fn lead(self: &Arc<Self>, tree: &Arc<Tree>, pruning: Pruning) -> Result<()> {
-        let mut leader = Leader { retention: self, tree, pruning };
+        let mut leader = Leader { retention: self, tree, crew: Crew::new(self, tree.id), pruning };
         let outcome = match leader.take_steps().await {
             Err(error) if !error.is_retryable() && error.code != Code::UnknownTree => {
                 self.storage.runtime.unless_stopped()?;
                 tracing::info!(target: "audit", action = "prune", tree = tree.name, error = error.message, "failed");
                 let failed = Step::Failed { is_damage: error.code == Code::Corrupt, message: error.message };
-                leader.step_to(failed).await
+                leader.end_with(failed).await
             }
             outcome => outcome,
         };
@@ -113,15 +116,11 @@ impl Leader<'_> {
             match self.pruning.step {
                 Step::Requested if self.pruning.is_dry_run => {
                     let sizes = self.while_leading(self.sweep(None)).await?;
-                    self.step_to(Step::Counted(sizes)).await?;
-                }
-                Step::Copying { leader, .. }
-                    if leader != membership.me.id && membership.roster().serves(leader) =>
-                {
-                    return Ok(());
+                    self.end_with(Step::Counted(sizes)).await?;
                 }
                 Step::Requested | Step::Copying { .. } => {
-                    let staged = runtime.random();
+                    // guard resumed-copies: `self.pruning.step.staged()` -> `$.filter(|_| false)`
+                    let staged = self.pruning.step.staged().unwrap_or_else(|| runtime.random());
                     self.step_to(Step::Copying { leader: membership.me.id, staged }).await?;
                     let sizes = self.while_leading(self.sweep(Some(&self.tree.with_id(staged)))).await?;
                     self.step_to(Step::Copied { staged, sizes, seal: 0 }).await?;
@@ -129,10 +128,7 @@ impl Leader<'_> {
                 Step::Copied { staged, sizes, .. } => {
                     self.seal(staged, sizes).await?;
                     let staged = self.tree.incarnation(staged).ok_or_else(is_taken_over)?;
-                    let ready = futures::future::try_join(
-                        self.check(&staged, sizes),
-                        self.until_settled(&staged, true),
-                    );
+                    let ready = try_join(self.check(&staged, sizes), self.until_settled(&staged, true));
                     let ((), bytes_kept) = self.while_leading(ready).await?;
                     return self.switch(staged.id, Sizes { bytes_kept, ..sizes }).await;
                 }
@@ -144,18 +140,18 @@ impl Leader<'_> {
     /// Counts the nodes to keep, and copies them into `staged` if that is given.
     #[boxed]
     async fn sweep(&self, staged: Option<&Tree>) -> Result<Sizes> {
-        let Leader { retention, tree, pruning: Pruning { keep, .. } } = self;
-        refuse_unknown_kinds(&retention.triage.queries, tree, keep).await?;
+        let Leader { retention, tree, crew, pruning: Pruning { keep, .. } } = self;
+        in_time(|| refuse_unknown_kinds(&retention.triage.queries, tree, keep)).await?;
         // The last step of the close may have reached a store that had gone back.
         tree.end_epochs().await?;
         let bytes_before = self.until_settled(tree, false).await?;
-        let (crew, _turn) = (Crew::new(retention), retention.sweeps.acquire().await);
+        let _turn = retention.sweeps.acquire().await;
         let Counts { nodes, kept } = match staged {
             Some(staged) => {
-                retention.triage.keep_findings(tree, staged, keep).await?;
-                stage(&crew, tree, staged, keep).boxed().await?
+                let findings = retention.triage.keep_findings(tree, staged, keep);
+                try_join(stage(crew, tree, staged, keep).boxed(), findings).await?.0
             }
-            None => Sweep::new(&crew, tree, keep, false).await?.count().await?,
+            None => Sweep::new(crew, tree, keep, false).await?.count().await?,
         };
         tracing::info!(tree = tree.name, nodes, kept, "swept a tree for its pruning");
         let bytes_kept = (bytes_before as f64 * kept as f64 / nodes.max(1) as f64) as u64;
@@ -175,11 +171,8 @@ impl Leader<'_> {
                 .extend((view.end() != old.end()).then(|| format!("{} lacks slots", view.key.manifest())));
             problems.first().map_or(Ok(()), |problem| Err(Code::Corrupt.error(problem)))?;
         }
-        if triage::needs_findings(keep) {
-            triage::stored_findings(staged).await?;
-        }
-        let Counts { nodes, kept } =
-            Sweep::new(&Crew::new(self.retention), staged, keep, true).await?.count().await?;
+        triage::stored_findings(staged).await?;
+        let Counts { nodes, kept } = Sweep::new(&self.crew, staged, keep, true).await?.count().await?;
         if ![nodes, kept, sizes.nodes_kept].iter().all_equal() {
             let message = format!(
                 "the pruned copy has {nodes} nodes, {kept} of them on kept paths, and should have {}",
@@ -228,6 +221,14 @@ impl Leader<'_> {
             }
         };
         tokio::select! { biased; outcome = work => outcome, lost = watch => lost }
+    }
+
+    /// For an end that leaves the incarnation in place. Otherwise its scratch files are collected with it.
+    async fn end_with(&mut self, step: Step) -> Result<()> {
+        let store = &self.tree.storage.store;
+        let scratch = store.list(&names::scratch(self.tree.id)).await?;
+        store.delete(&scratch.into_iter().map(|file| file.location).collect_vec()).await?;
+        self.step_to(step).await
     }
 
     async fn step_to(&mut self, step: Step) -> Result<()> {

@@ -15,6 +15,7 @@ use crate::backup::copy_fences;
 use crate::catalog::Tree;
 use crate::format::life::KeptKinds;
 use crate::format::manifest::Manifest;
+use crate::format::names::job_of;
 use crate::format::tally::{KindCount, are_few};
 use crate::jobs::note_manifest;
 use crate::lsm::table::Writer;
@@ -96,6 +97,8 @@ impl Staging<'_> {
             && let Some((number, Rewritten { run, tally, kinds })) = self.running.try_next().await?
         {
             let manifest = &mut self.manifests[usize::from(number)];
+            // An earlier leader may have numbered it.
+            run.files.iter().for_each(|file| manifest.jobs.catch_up(job_of(file.name) + 1));
             manifest.replace_runs(run);
             manifest.tally.add_nodes(&tally);
             kinds
@@ -136,7 +139,8 @@ async fn write_manifest(
     }
     copy_fences(storage, &view, staged.id).await?;
     let mut manifest = Manifest { floor, streams, epoch, ..runs };
-    (manifest.jobs.next, manifest.log.folder_end) = (next_job, Some(floor));
+    manifest.jobs.catch_up(next_job);
+    manifest.log.folder_end = Some(floor);
     let create = |stored: &mut Manifest| {
         if stored.closed {
             return Err(Error::unavailable("another node has taken the pruning over"));

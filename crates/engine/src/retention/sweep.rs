@@ -1,19 +1,22 @@
 //! Takes a tree's runs through the `marking`, newest first, while the crew outlines the next ones.
 //!
 //! Clocks only choose the order. Where they were wrong, a run leaves before a child of its nodes has come. That parent
-//! is still needed at the end, and the sweep begins again with it.
+//! goes to the `spill`, and the sweep begins again until a pass finds nothing new.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::future::{BoxFuture, try_join};
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, TryStreamExt};
 use itertools::Itertools;
-use rootline_protocol::{Code, NodeId, Result};
+use parking_lot::Mutex;
+use rootline_protocol::{Code, Result};
 
 use super::crew::{Crew, Work};
-use super::marking::{MarkedRun, Marking, RunFacts};
+use super::marking::{MarkedRun, Marking, Pending, RunFacts};
 use super::outline::{Outline, OutlineTask};
+use super::spill::Spill;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::life::KeptKinds;
@@ -23,9 +26,11 @@ use crate::format::manifest::Run;
 const FIRST_SKEW_MS: u64 = 100;
 const SKEW_GROWTH: u64 = 16;
 const RUNS_AT_ONCE: usize = 256;
-/// The marking may take one part in so many of the node's memory, and at least enough for a few runs.
-const MEMORY_SHARE: u64 = 4;
-const LEAST_MEMORY_BYTES: u64 = 64 << 20;
+/// The outlines in the marking may take one part in so many of the node's memory, and at least enough for a few runs.
+const MARKING_SHARE: u64 = 4;
+const LEAST_MARKING_BYTES: u64 = 64 << 20;
+/// The same for those that wait for it.
+const READ_AHEAD_SHARE: u64 = 16;
 
 pub struct Sweep {
     crew: Arc<Crew>,
@@ -33,17 +38,24 @@ pub struct Sweep {
     task: OutlineTask,
     /// Newest first.
     runs: Arc<[RunFacts]>,
-    /// The parents that earlier passes have missed.
-    missed: BTreeSet<NodeId>,
+    spill: Spill,
+    /// Of the outlines so far.
+    largest_bytes: Option<u64>,
     skew_ms: u64,
-    pass: Option<Pass>,
+    kept_by_last_pass: Option<u64>,
+    pass: Pass,
 }
 
 struct Pass {
-    outlines: BoxStream<'static, Result<(usize, Outline)>>,
-    marking: Arc<parking_lot::Mutex<Marking>>,
+    /// The position of the next run to be marked.
+    next: usize,
+    /// From that run on, each with its spilled ids.
+    outlines: FuturesOrdered<BoxFuture<'static, Result<(Outline, Pending)>>>,
+    marking: Arc<Mutex<Marking>>,
     marked: VecDeque<MarkedRun>,
     counts: Counts,
+    /// A parent was needed after its run had left.
+    has_missed: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -69,14 +81,17 @@ impl Sweep {
         let list = |number| runs_of(tree, number);
         let runs = futures::future::try_join_all((0..tree.partition_count()).map(list).collect_vec()).await?;
         let newest_first = runs.into_iter().map(|runs| runs.into_iter().rev());
+        let runs: Arc<[_]> = newest_first.kmerge_by(|a, b| a.last_ms > b.last_ms).collect();
         Ok(Sweep {
             crew: crew.clone(),
             tree: tree.clone(),
             task: OutlineTask { slots: 0..0, keep: keep.clone(), checks_files },
-            runs: newest_first.kmerge_by(|a, b| a.last_ms > b.last_ms).collect(),
-            missed: BTreeSet::new(),
+            spill: Spill::new(tree.clone(), crew.scratch, runs.clone()),
+            runs,
+            largest_bytes: None,
             skew_ms: FIRST_SKEW_MS,
-            pass: None,
+            kept_by_last_pass: None,
+            pass: Pass::new(tree),
         })
     }
 
@@ -89,71 +104,98 @@ impl Sweep {
     }
 
     pub async fn next(&mut self) -> Result<Swept> {
-        let mut pass = self.pass.take().unwrap_or_else(|| self.begin_pass());
         loop {
-            if let Some(run) = pass.marked.pop_front() {
-                pass.counts = Counts {
-                    nodes: pass.counts.nodes + run.nodes,
-                    kept: pass.counts.kept + run.kept_nodes(),
-                };
-                self.pass = Some(pass);
+            if let Some(run) = self.pass.marked.pop_front() {
+                self.pass.counts.nodes += run.nodes;
+                self.pass.counts.kept += run.kept_nodes();
                 return Ok(Swept::Run(run));
             }
-            let Some((at, outline)) = pass.outlines.try_next().await? else { return self.end_pass(pass) };
-            let (storage, marking, facts) = (&self.tree.storage, pass.marking.clone(), self.runs[at].clone());
-            let complete_from =
-                self.runs.get(at + 1).map_or(0, |next| next.last_ms.saturating_add(self.skew_ms));
-            let mark = move || {
-                let mut marking = marking.lock();
-                marking.add(facts, outline);
-                (marking.take_from(complete_from), marking.memory_bytes() as u64)
-            };
-            let (marked, bytes) = storage.runtime.compute(usize::MAX, mark).await;
-            if bytes > LEAST_MEMORY_BYTES.max(storage.settings.memory_bytes / MEMORY_SHARE) {
-                return Err(Code::TooLarge.error(
-                    "too many kept paths run side by side; give the compact nodes more memory, or keep less",
-                ));
+            // A run that has been asked for would miss a spill, so that waits until none is.
+            let pending = self.pass.marking.lock().pending.len();
+            if pending <= self.tree.storage.settings.unspilled_parents {
+                self.read_ahead();
             }
-            pass.marked = marked.into();
+            match self.pass.outlines.try_next().await? {
+                Some((outline, spilled)) => self.mark(outline, spilled).await?,
+                None if pending == 0 => return self.end_pass(),
+                None => {
+                    let pending = std::mem::take(&mut self.pass.marking.lock().pending);
+                    tracing::info!(tree = self.tree.name, nodes = pending.len(), "a pruning spills");
+                    let first = self.spill.write(pending).await?;
+                    self.pass.has_missed |= first.is_some_and(|first| first < self.pass.next);
+                }
+            }
         }
     }
 
-    fn begin_pass(&self) -> Pass {
-        let (crew, tree, runs, task) =
-            (self.crew.clone(), self.tree.clone(), self.runs.clone(), self.task.clone());
-        let outline = move |at: usize| {
-            let RunFacts { partition, slots, .. } = runs[at].clone();
-            let outline = crew.start(&tree, partition, Work::Outline(OutlineTask { slots, ..task.clone() }));
-            async move { Ok((at, outline.await?)) }
+    fn read_ahead(&mut self) {
+        let (pass, room) = (&mut self.pass, self.tree.storage.settings.memory_bytes / READ_AHEAD_SHARE);
+        for (at, run) in self.runs.iter().enumerate().skip(pass.next + pass.outlines.len()) {
+            let fitting = room / self.largest_bytes.unwrap_or(run.bytes).max(1);
+            if pass.outlines.len() >= self.crew.width().min(fitting.max(1) as usize) {
+                return;
+            }
+            let work = Work::Outline(OutlineTask { slots: run.slots.clone(), ..self.task.clone() });
+            let outline = self.crew.start(&self.tree, run.partition, work);
+            pass.outlines.push_back(try_join(outline, self.spill.read(at)).boxed());
+        }
+    }
+
+    async fn mark(&mut self, outline: Outline, spilled: Pending) -> Result<()> {
+        let (storage, pass, skew_ms) = (&self.tree.storage, &mut self.pass, self.skew_ms);
+        let (marking, facts) = (pass.marking.clone(), self.runs[pass.next].clone());
+        pass.next += 1;
+        self.largest_bytes = self.largest_bytes.max(Some(size_of_val(&outline.chains[..]) as u64));
+        let next_ms = self.runs.get(pass.next).map(|next| next.last_ms);
+        let room = LEAST_MARKING_BYTES.max(storage.settings.memory_bytes / MARKING_SHARE) as usize;
+        let mark = move || {
+            let mut marking = marking.lock();
+            marking.add(facts, outline, spilled)?;
+            let mut marked = marking.take_from(next_ms.map_or(0, |ms| ms.saturating_add(skew_ms)));
+            if marking.memory_bytes() > room {
+                marked.extend(marking.take_from(next_ms.unwrap_or(0)));
+            }
+            let too_large = || {
+                Code::TooLarge
+                    .error("too many of the tree's runs overlap; give the compact nodes more memory")
+            };
+            (marking.memory_bytes() <= room).then_some(marked).ok_or_else(too_large)
         };
-        let marking =
-            Marking::new(self.tree.descriptor().banks, self.tree.partition_count(), self.missed.clone());
-        Pass {
-            outlines: stream::iter(0..self.runs.len()).map(outline).buffered(self.crew.width()).boxed(),
-            marking: Arc::new(marking.into()),
-            marked: VecDeque::new(),
-            counts: Counts::default(),
-        }
+        pass.marked = storage.runtime.compute(usize::MAX, mark).await?.into();
+        Ok(())
     }
 
-    fn end_pass(&mut self, Pass { marking, counts, .. }: Pass) -> Result<Swept> {
-        let (tree, needed) = (&self.tree, std::mem::take(&mut marking.lock().needed));
+    fn end_pass(&mut self) -> Result<Swept> {
+        let tree = &self.tree;
+        let Pass { counts, has_missed, .. } = std::mem::replace(&mut self.pass, Pass::new(tree));
         let recorded: u64 = (0..tree.partition_count())
             .map(|number| tree.partition(number).known().manifest.tally.nodes())
             .sum();
         if counts.nodes != recorded {
             return Err(Code::Corrupt
                 .error(format!("the runs hold {} nodes, and the manifests count {recorded}", counts.nodes)));
-        } else if let Some(lost) = needed.intersection(&self.missed).next() {
-            return Err(Code::Corrupt.error(format!("node {lost} is lost, and its child is saved")));
         }
+        // This pass began with all that the last one missed. If it has kept no more, those were kept already.
         // guard marking-under-wrong-clocks: if true || $
-        if needed.is_empty() {
+        if !has_missed || self.kept_by_last_pass == Some(counts.kept) {
             return Ok(Swept::End(counts));
         }
-        self.missed.extend(needed);
+        self.kept_by_last_pass = Some(counts.kept);
         self.skew_ms = self.skew_ms.saturating_mul(SKEW_GROWTH);
         Ok(Swept::Again)
+    }
+}
+
+impl Pass {
+    fn new(tree: &Tree) -> Pass {
+        Pass {
+            next: 0,
+            outlines: FuturesOrdered::new(),
+            marking: Arc::new(Marking::new(tree.descriptor().banks, tree.partition_count()).into()),
+            marked: VecDeque::new(),
+            counts: Counts::default(),
+            has_missed: false,
+        }
     }
 }
 

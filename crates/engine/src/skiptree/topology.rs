@@ -3,9 +3,12 @@
 //! A block is a list of **chains**, in each of which every node's parent is the id before it. A chain
 //! forks from a node of the same block, or is an **entry** and stores its first node's ancestry.
 //! Siblings that enter one after another share it.
+//!
+//! In a pruned tree a block may have **gaps**, whose nodes were removed. Lists of all its ids show those as roots.
 
 use std::ops::Range;
 
+use itertools::Itertools;
 use rootline_protocol::NodeId;
 use smallvec::SmallVec;
 
@@ -15,6 +18,8 @@ use crate::base::wire::{Reader, Writer, compress, decompress};
 /// Ancestries are compressed if they take more than this for each node, and enough in all to be worth a call.
 const COMPRESS_OVER_BYTES: usize = 8;
 const LEAST_COMPRESSED_BYTES: usize = 2048;
+/// The encoded origin of a gap: a fork from further back than any block reaches.
+const GAP: u32 = 1 << 20;
 
 #[derive(Clone, Debug)]
 pub struct Topology {
@@ -24,6 +29,8 @@ pub struct Topology {
     entries: Vec<u8>,
     /// Where the last of them starts.
     last_entry: u32,
+    /// The ids in its gaps.
+    removed: u32,
 }
 
 #[derive(Clone, Debug)]
@@ -36,6 +43,7 @@ struct Chain {
 enum Origin {
     Fork { parent: u32 },
     Entry(Range<u32>),
+    Gap,
 }
 
 /// A piece of a path, from the root's side down, as runs of consecutive ids.
@@ -79,7 +87,7 @@ impl Topology {
     /// With room for so many chains, and bytes of their ancestries.
     pub fn with_capacity(first_id: NodeId, chains: usize, bytes: usize) -> Self {
         let (chains, entries) = (Vec::with_capacity(chains), Vec::with_capacity(bytes));
-        Topology { ids: first_id..first_id, chains, entries, last_entry: 0 }
+        Topology { ids: first_id..first_id, chains, entries, last_entry: 0, removed: 0 }
     }
 
     pub fn ids(&self) -> Range<NodeId> {
@@ -88,6 +96,11 @@ impl Topology {
 
     pub fn len(&self) -> usize {
         (self.ids.end - self.ids.start) as usize
+    }
+
+    /// Without its gaps.
+    pub fn nodes(&self) -> usize {
+        self.len() - self.removed as usize
     }
 
     /// About its encoded size.
@@ -128,12 +141,32 @@ impl Topology {
         self.ids.end += 1;
     }
 
+    pub fn push_gap(&mut self, ids: usize) {
+        self.chains.extend((ids > 0).then_some(Chain { start: self.len() as u32, origin: Origin::Gap }));
+        self.ids.end += ids as u64;
+        self.removed += ids as u32;
+    }
+
+    pub fn holds(&self, id: NodeId) -> bool {
+        let chain = || &self.chains[self.chains.partition_point(|chain| self.first_of(chain) <= id) - 1];
+        self.ids.contains(&id) && (self.removed == 0 || !matches!(chain().origin, Origin::Gap))
+    }
+
+    /// The positions between its gaps.
+    pub fn held(&self) -> impl Iterator<Item = Range<usize>> {
+        let gaps = self.chains.iter().enumerate().filter(|(_, chain)| matches!(chain.origin, Origin::Gap));
+        let bounds =
+            gaps.flat_map(|(at, gap)| [gap.start as usize, (self.chain_end(at) - self.ids.start) as usize]);
+        itertools::chain!([0], bounds, [self.len()]).tuples().map(|(start, end)| start..end)
+    }
+
     /// Adds the block that follows this one. Entries whose parent is now inside become forks.
     pub fn extend(&mut self, next: &Topology) -> Option<()> {
         let mut entry = Ancestry::default();
         for (index, chain) in next.chains.iter().enumerate() {
             match chain.origin {
                 Origin::Fork { parent } => self.push_child(next.ids.start + u64::from(parent)),
+                Origin::Gap => self.push_gap((next.chain_end(index) - self.ids.end) as usize),
                 Origin::Entry(ref bytes) => {
                     entry.decode_over(next.ids.start, next.entry(bytes))?;
                     match entry.parent().filter(|parent| self.ids.contains(parent)) {
@@ -150,7 +183,7 @@ impl Topology {
         Some(())
     }
 
-    /// Where each chain starts and, unless it is an entry, where its parent is.
+    /// Where each chain starts and, unless it is an entry, where its parent is. Only for trees that are open.
     pub(super) fn chains(&self) -> impl ExactSizeIterator<Item = (u32, Option<u32>)> {
         let parent =
             |chain: &Chain| if let Origin::Fork { parent } = chain.origin { Some(parent) } else { None };
@@ -179,7 +212,7 @@ impl Topology {
         for chain in &self.chains {
             steps[chain.start as usize] = match chain.origin {
                 Origin::Fork { parent } => u16::try_from(chain.start - parent).unwrap_or(0),
-                Origin::Entry(_) => 0,
+                Origin::Entry(_) | Origin::Gap => 0,
             };
         }
         steps
@@ -189,7 +222,7 @@ impl Topology {
     pub fn entry_parents(&self) -> impl Iterator<Item = Option<(NodeId, Option<NodeId>)>> {
         let entries = self.chains.iter().filter_map(|chain| match &chain.origin {
             Origin::Entry(bytes) => Some((self.first_of(chain), self.entry(bytes))),
-            Origin::Fork { .. } => None,
+            Origin::Fork { .. } | Origin::Gap => None,
         });
         entries.map(|(id, entry)| Some((id, Ancestry::decode_place(self.ids.start, entry)?.1)))
     }
@@ -213,6 +246,10 @@ impl Topology {
                     (places[*parent as usize].0 + 1, Some(self.ids.start + u64::from(*parent)))
                 }
                 Origin::Entry(bytes) => Ancestry::decode_place(self.ids.start, self.entry(bytes))?,
+                Origin::Gap => {
+                    places.resize((self.chain_end(index) - self.ids.start) as usize, (0, None));
+                    continue;
+                }
             };
             places.push((depth, parent));
             places.extend((depth + 1..).zip((self.first_of(chain)..self.chain_end(index) - 1).map(Some)));
@@ -273,6 +310,7 @@ impl Topology {
             runs.0.push(self.first_of(chain)..self.ids.start + u64::from(offset) + 1);
             match &chain.origin {
                 Origin::Fork { parent } => offset = *parent,
+                Origin::Gap => return None,
                 Origin::Entry(bytes) => {
                     runs.0.reverse();
                     return Some((self.entry(bytes), runs));
@@ -289,6 +327,7 @@ impl Topology {
             out.number(match &chain.origin {
                 Origin::Fork { parent } => (chain.start - parent - 1) << 1,
                 Origin::Entry(bytes) => (bytes.end - std::mem::replace(&mut written, bytes.end)) << 1 | 1,
+                Origin::Gap => GAP,
             });
         }
         out.extend_from_slice(&self.entries);
@@ -297,9 +336,13 @@ impl Topology {
     fn decode_chains(first_id: NodeId, reader: &mut Reader) -> Option<Self> {
         let count = reader.count().filter(|&count| count > 0)?;
         let (mut chains, mut nodes, mut entry) = (Vec::with_capacity(count), 0u32, 0..0u32);
+        let mut removed = 0u32;
         for _ in 0..count {
             let (more_nodes, tagged): (u16, u32) = (reader.number()?, reader.number()?);
-            let origin = if tagged & 1 == 0 {
+            let origin = if tagged == GAP {
+                removed = removed.checked_add(u32::from(more_nodes) + 1)?;
+                Origin::Gap
+            } else if tagged & 1 == 0 {
                 Origin::Fork { parent: nodes.checked_sub((tagged >> 1) + 1)? }
             } else {
                 if tagged > 1 {
@@ -316,6 +359,7 @@ impl Topology {
             chains,
             entries,
             last_entry: entry.start,
+            removed,
         })
     }
 

@@ -1,11 +1,18 @@
-//! Lets a tree's bugs outlive a pruning that removes crashes.
+//! Lets a tree's bugs and their causes outlive a pruning.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
+use std::time::Duration;
 
+use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{BugsQuery, Result, Signature};
+use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Result, Signature};
+use tokio::time::sleep;
 
 use super::{Findings, Grouping, Triage};
+use crate::admission::in_time;
+use crate::base::Backoff;
+use crate::base::fault::Fault;
 use crate::catalog::Tree;
 use crate::format::bug_table::{Commit, Group, Sample, Summary};
 use crate::format::findings::{StoredBug, StoredFindings};
@@ -14,18 +21,39 @@ use crate::format::names;
 use crate::format::record::Record;
 use crate::project;
 
-pub fn needs_findings(keep: &KeptKinds) -> bool {
+/// Causes are stored for so many of the largest bugs. Each takes about a second to find.
+const BUGS_WITH_CAUSES: usize = 32;
+/// Fewer crashes never show a cause.
+const LEAST_CRASHES: u64 = 3;
+const RETRIES: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(1));
+
+fn removes_crashes(keep: &KeptKinds) -> bool {
     !BugsQuery::default().kinds.iter().all(|kind| keep.has_all(kind))
 }
 
 pub fn has_findings(tree: &Tree) -> bool {
-    tree.life().pruned.last().is_some_and(|pruned| needs_findings(&pruned.keep))
+    !tree.life().pruned.is_empty()
 }
 
 pub async fn stored_findings(tree: &Tree) -> Result<StoredFindings> {
     let found =
         tree.storage.store.examine(&names::findings(tree.id), |bytes| StoredFindings::decode(&bytes)).await?;
     Ok(found.content?)
+}
+
+/// Asks as a client would. Failing the whole pruning instead would repeat its marking.
+async fn persist<T, F: Future<Output = Result<T>>>(tree: &Tree, query: impl Fn() -> F) -> Result<T> {
+    let (runtime, mut retries) = (&tree.storage.runtime, RETRIES);
+    loop {
+        match in_time(&query).await {
+            Err(error) if error.is_retryable() => {
+                tracing::info!(%error, "a pruning asks for its findings again")
+            }
+            outcome => return outcome,
+        }
+        runtime.unless_stopped()?;
+        sleep(retries.pause(runtime)).await;
+    }
 }
 
 impl Triage {
@@ -36,17 +64,75 @@ impl Triage {
         staged: &Tree,
         keep: &KeptKinds,
     ) -> Result<()> {
-        if !needs_findings(keep) {
+        let (store, path) = (&tree.storage.store, &names::findings(staged.id));
+        let found = store.examine(path, |bytes| StoredFindings::decode(&bytes)).await?;
+        if found.content.is_ok() {
             return Ok(());
         }
+        let findings = match self.findings_to_keep(tree, keep).await {
+            // The crashes stay, so too many signatures need not stop the pruning.
+            Err(error) if error.code == Code::TooLarge && !removes_crashes(keep) => {
+                tracing::warn!(tree = tree.name, %error, "a pruning keeps no causes");
+                StoredFindings::default()
+            }
+            findings => findings?,
+        };
+        let _or_an_earlier_leaders = store.replace(path, found, findings.encode()).await?;
+        Ok(())
+    }
+
+    async fn findings_to_keep(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        keep: &KeptKinds,
+    ) -> Result<StoredFindings> {
         let grouping = Grouping { kinds: BugsQuery::default().kinds, rules: project::rules(tree).await? };
+        let (groups, mut causes) =
+            (persist(tree, || self.findings(tree, &grouping)).await?.summary.groups, Vec::new());
+        if has_findings(tree) {
+            causes = stored_findings(tree).await?.causes;
+        } else {
+            let large = groups.iter().filter(|(_, group)| group.count >= LEAST_CRASHES);
+            let large = large.map(|(&signature, group)| (Reverse(group.count), signature));
+            for (_, signature) in large.k_smallest(BUGS_WITH_CAUSES) {
+                let query = CausesQuery::default();
+                let reply = persist(tree, || self.causes(tree.clone(), None, signature, &query)).await?;
+                causes.push(serde_json::to_string(&reply).expect("a reply is plain data"));
+            }
+        }
         let store = |Group { text, count, first, newest, shallowest, .. }| {
             let commits = [first, newest].map(|Commit { era, ms, slot, id }| [era as u64, ms, slot, id]);
             StoredBug { text, count, commits, shallowest }
         };
-        let bugs = self.findings(tree, &grouping).await?.summary.groups.into_values().map(store).collect();
-        let findings = StoredFindings { rules: grouping.rules.fingerprint(), bugs };
-        tree.storage.store.upload(&names::findings(staged.id), findings.encode()).await
+        let bugs = groups.into_values().filter(|_| removes_crashes(keep)).map(store).collect();
+        Ok(StoredFindings { rules: grouping.rules.fingerprint(), bugs, causes })
+    }
+
+    /// A pruned tree lacks the runs that went well, so it only has the answers from before.
+    #[boxed]
+    pub(super) async fn stored_causes(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        signature: Signature,
+        query: &CausesQuery,
+    ) -> Result<Causes> {
+        let refuse = |reason: &str| Code::Removed.error(format!("{} was pruned, and {reason}", tree.name));
+        if *query != CausesQuery::default() {
+            return Err(refuse("has its causes only for the default kinds, and not against another tree"));
+        }
+        let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(tree).await? };
+        let Some(bug) = self.findings(tree, &grouping).await?.summary.groups.remove(&signature) else {
+            return Ok(Causes::default());
+        };
+        for reply in stored_findings(tree).await?.causes {
+            let damaged = |_| Fault::Damaged(names::findings(tree.id).into());
+            let reply: Causes = serde_json::from_str(&reply).map_err(damaged)?;
+            // A later rule may have joined other crashes to the bug.
+            if reply.text.as_ref() == Some(&bug.text) && reply.total == bug.count {
+                return Ok(reply);
+            }
+        }
+        Err(refuse("has the causes only of its largest bugs, as they were grouped then"))
     }
 
     /// They cover every append that was acknowledged before the call, also if it has been removed since.
@@ -55,11 +141,12 @@ impl Triage {
         let Some(nodes) = tree.life().pruned.first().map(|first| first.sizes.nodes_before) else {
             return self.count(tree, grouping).await;
         };
-        if !has_findings(tree) || grouping.kinds != BugsQuery::default().kinds {
+        let has_all_crashes = !tree.life().pruned.iter().any(|pruned| removes_crashes(&pruned.keep));
+        if has_all_crashes || grouping.kinds != BugsQuery::default().kinds {
             tree.refuse_if_thinned(Some(&grouping.kinds))?;
             return Ok(Findings { nodes, ..self.count(tree, grouping).await? });
         }
-        let (StoredFindings { rules, bugs }, mut summary) =
+        let (StoredFindings { rules, bugs, .. }, mut summary) =
             (stored_findings(tree).await?, Summary::default());
         let has_other_rules = rules != grouping.rules.fingerprint();
         for StoredBug { text, count, commits, shallowest } in bugs {

@@ -19,7 +19,7 @@ mod table;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub use kept::{has_findings, needs_findings, stored_findings};
+pub use kept::{has_findings, stored_findings};
 use rootline_macros::boxed;
 use rootline_protocol::{EventFilter, Result, Rules, Selection};
 use xxhash_rust::xxh3::xxh3_64_with_seed;

@@ -281,7 +281,7 @@ async fn verify_file(tree: &Tree, source: Source) -> Outcome<(u64, Sum)> {
     while let Some(window) = items.try_next().await? {
         sum += window.iter().map(Item::sum).sum();
         let blocks: Vec<_> = window.into_iter().filter_map(Item::into_block).collect();
-        nodes += blocks.iter().map(|block| block.head.topology.len() as u64).sum::<u64>();
+        nodes += blocks.iter().map(|block| block.head.topology.nodes() as u64).sum::<u64>();
         excerpts.expect(&blocks);
         let check = |block: Block| async move {
             if is_sound(tree, &block).await? {

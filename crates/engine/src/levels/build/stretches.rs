@@ -210,7 +210,7 @@ impl Above {
             trail: [&ancestry.starts[..], &ancestry.trail].concat(),
             trail_start: ancestry.trail.first().copied(),
             // A chunk keeps where each payload ends.
-            node_bytes: head.contents.bytes.div_ceil(head.topology.len()) as u32 + 4,
+            node_bytes: head.contents.bytes.div_ceil(head.topology.nodes()) as u32 + 4,
             is_old: visit.age_ms > OLD_MS,
         }
     }

@@ -21,7 +21,7 @@ use rootline_protocol::{Cause, CauseEvent, Causes, CausesQuery, NodeId, Result, 
 use self::histories::Histories;
 pub use self::histories::HistoryCache;
 use self::statistics::{Association, Evidence, rank};
-use super::{Findings, Grouping, Triage};
+use super::{Findings, Grouping, Triage, has_findings};
 use crate::catalog::Tree;
 use crate::project;
 
@@ -40,8 +40,10 @@ impl Triage {
         signature: Signature,
         query: &CausesQuery,
     ) -> Result<Causes> {
-        // A pruned tree lacks the runs that went well. Of the other tree only crashes are read.
-        tree.refuse_if_thinned(None)?;
+        if has_findings(&tree) {
+            return self.stored_causes(&tree, signature, query).await;
+        }
+        // Of the other tree only crashes are read.
         against.iter().try_for_each(|against| against.refuse_if_thinned(Some(&query.kinds)))?;
         let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(&tree).await? };
         let earlier = OptionFuture::from(against.as_ref().map(|against| self.findings(against, &grouping)));

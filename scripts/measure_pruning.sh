@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Loads a benchmark tree, and prunes it on freshly started nodes with S3's latencies. Prints sizes, times and the compact
+# nodes' peak memory, and fails unless the paths to some crashes are the same afterwards. Needs jq.
+# Usage: [COMPACT=2] [MEMORY=2GiB] measure_pruning.sh PROGRAM DIR 'OPTIONS OF BENCH' 'OPTIONS OF PRUNE'...
+# Each pruning starts from the whole tree, which stays in DIR for later calls.
+set -euo pipefail
+program=$1 base=$2 up=
+of_role() { jq -r ".processes[] | select(.role == \"$1\") | .$2" "$dir/cluster.json"; }
+start() {
+    rm -f "$dir/cluster.json"
+    "$program" up --dir "$dir" --port 0 --query 1 --compact "${COMPACT:-2}" "$@" >"$dir/up.log" 2>&1 &
+    up=$!
+    until [ -s "$dir/cluster.json" ]; do kill -0 $up; sleep 0.2; done
+    ROOTLINE_URL=$(of_role query url)
+    export ROOTLINE_URL
+}
+stop() { kill $up; wait $up; up=; }
+report() {
+    for pid in $(of_role compact pid); do
+        echo -n " $(awk '{print int(($14 + $15) / 100)}' "/proc/$pid/stat") s, $(awk '/VmHWM/ {print int($2 / 1024)}' "/proc/$pid/status") MiB;"
+    done
+    echo " each compact node's CPU and peak"
+}
+hash_paths() { for id in $(<"$dir/crashes"); do "$program" path t "$id" --format jsonl; done | sha256sum; }
+
+trap '[ -z "$up" ] || stop' EXIT
+dir=$base/loaded
+if [ ! -s "$dir/paths" ]; then
+    mkdir -p "$dir"
+    start --store-profile instant
+    TIMEFORMAT='load: %1R s'
+    time "$program" bench --url "$(of_role query url),$(of_role ingest url | paste -sd,)" \
+        --tree t --partitions 8 --phases load $3 >"$dir/bench.log" 2>&1
+    "$program" close t >/dev/null
+    "$program" bugs t --format json | jq -er '.bugs[:2][] | .first, .newest' >"$dir/crashes"
+    hash=$(hash_paths)
+    echo "$hash" >"$dir/paths"
+    stop
+fi
+dir=$base/pruned
+for options in "${@:4}"; do
+    rm -rf "$dir"
+    cp -al "$base/loaded" "$dir"
+    rm -r "$dir/logs"
+    start --store-profile s3 --ingest 1 --memory "${MEMORY:-2GiB}"
+    TIMEFORMAT="$options: %1R s"
+    time "$program" prune t $options --yes --format json |
+        jq -c '.ratio = (100 * .bytes_kept / .bytes_before / (.nodes_kept / .nodes_before) | round) / 100'
+    report
+    hash_paths | cmp - "$dir/paths"
+    stop
+done
