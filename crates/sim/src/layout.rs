@@ -34,6 +34,8 @@ pub enum Object {
     LevelsManifest,
     BugTable,
     Findings,
+    /// What a pruning keeps while it runs.
+    Scratch,
     Project,
 }
 
@@ -49,6 +51,7 @@ impl Object {
             ["used-names", _] => Some(Object::UsedName),
             ["trees", _, "names", _] => Some(Object::StreamNameCopy),
             ["trees", _, "findings"] => Some(Object::Findings),
+            ["trees", _, "pruning", _] => Some(Object::Scratch),
             ["projects", _] => Some(Object::Project),
             ["trees", _, "bugs", _] => Some(Object::BugTable),
             ["trees", _, "ends", _] => Some(Object::LogEnd),

@@ -83,6 +83,12 @@ fn seeds_that_prune_a_tree_keep_exactly_its_kept_paths() {
 }
 
 #[test]
+fn seeds_that_prune_a_tree_while_the_store_loses_objects_or_goes_back_keep_its_kept_paths() {
+    let firsts = [FIRST_SEED_WITH_LOSSES, FIRST_SEED_THAT_GOES_BACK];
+    run(firsts.into_iter().flat_map(|first| (first + SEEDS_WITH_PRUNING..).take(21)));
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     let total = run(lines.flat_map(str::split_whitespace).map(|seed| seed.parse().expect("a seed")));

@@ -2,7 +2,7 @@
 
 use futures::TryStreamExt;
 use rootline_engine::{Chunks, Node};
-use rootline_protocol::{ChildrenQuery, CountsQuery, ExportQuery, OutcomesQuery, Selection};
+use rootline_protocol::{ChildrenQuery, Code, CountsQuery, ExportQuery, OutcomesQuery, Selection};
 use rootline_protocol::{EventFilter, Format, NodeId, PathQuery, Rows, SearchQuery, reply};
 
 use crate::model::{self, Model, TREE};
@@ -56,7 +56,8 @@ async fn check_questions_across(node: &Node, model: &Model) {
     let query = CountsQuery { filter: EventFilter::of_kinds(["log"]), selection, ..CountsQuery::default() };
     let follows_fault = |id: &&NodeId| model.path(**id).iter().rev().take(4).any(|id| faults.contains(id));
     let expected = model.with_events(Some("log")).iter().filter(follows_fault).count();
-    assert_eq!(node.counts(TREE, query).await.unwrap().total, expected as u64);
+    let found = node.counts(TREE, query).await.map(|counts| counts.total).map_err(|error| error.code);
+    assert_eq!(found, if model.is_pruned { Err(Code::Removed) } else { Ok(expected as u64) });
 
     let query = OutcomesQuery { filter: EventFilter::of_kinds(["fault"]), ..OutcomesQuery::default() };
     let below = |top| faults.iter().filter(|&&id| model.path(id).contains(&top)).count() as u64;

@@ -40,6 +40,7 @@ impl Cluster {
             "v5" => 11000,
             "v6" => 15000,
             "v7" | "v7-accidents" => 30000,
+            "v8-pruned" => 60000,
             _ => 50000,
         });
         copy(&LocalFileSystem::new_with_prefix(format!("{BUCKETS}/{bucket}")).unwrap(), &cluster.store).await;

@@ -4,6 +4,7 @@
 mod answers;
 mod cluster;
 mod model;
+mod pruned;
 mod since_v4;
 mod ties;
 mod v1;

@@ -6,6 +6,7 @@ use std::iter::successors;
 use rootline_protocol::{Batch, Event, NodeId, Payloads, Rows};
 
 pub const TREE: &str = "kept";
+pub const CRASH: &[u8] = b"lost write 7";
 pub const KEYS: [&str; 3] = ["boot", "", "étape"];
 
 /// The first ids of the streams, two in each partition.
@@ -17,6 +18,7 @@ pub const SEALED_IN_THE_LOG: NodeId = 1 << 54 | 1 << 32;
 pub struct Model {
     pub nodes: BTreeMap<NodeId, Appended>,
     pub batches: Vec<Batch>,
+    pub is_pruned: bool,
 }
 
 #[derive(Clone)]
@@ -65,6 +67,10 @@ impl Model {
         })
     }
 
+    pub fn add_crashes(&mut self, stream: NodeId, parents: &[Option<NodeId>]) -> Batch {
+        self.add_with(stream, parents, |_, node| node.events = vec![("crash", None, CRASH.into())])
+    }
+
     fn add_with(
         &mut self,
         stream: NodeId,
@@ -90,7 +96,16 @@ impl Model {
     pub fn up_to(&self, batches: usize) -> Model {
         let batches = self.batches[..batches].to_vec();
         let ids = batches.iter().flat_map(|batch| (batch.first_id..).take(batch.parents.len()));
-        Model { nodes: ids.map(|id| (id, self.nodes[&id].clone())).collect(), batches }
+        Model { nodes: ids.map(|id| (id, self.nodes[&id].clone())).collect(), batches, is_pruned: false }
+    }
+
+    pub fn pruned_to(&self, kinds: &[&str]) -> Model {
+        let ids = kinds.iter().flat_map(|kind| self.with_events(Some(kind))).flat_map(|id| self.path(id));
+        Model {
+            nodes: ids.map(|id| (id, self.nodes[&id].clone())).collect(),
+            batches: Vec::new(),
+            is_pruned: true,
+        }
     }
 
     pub fn next_id(&self, stream: NodeId) -> NodeId {

@@ -13,17 +13,17 @@ use crate::answers::{check_answers, decode};
 use crate::cluster::Cluster;
 use crate::model::{Model, TREE};
 
-struct Fixture {
+pub struct Fixture {
     bucket: &'static str,
     /// Later than the seeds of the nodes that wrote it.
     copys_seed: u64,
     /// The first ids of the streams that have names.
-    streams: [NodeId; 3],
+    pub streams: [NodeId; 3],
     /// Each was taken after so many batches.
     tokens: &'static [(usize, &'static str)],
 }
 
-const V4: Fixture = Fixture {
+pub const V4: Fixture = Fixture {
     bucket: "v4",
     copys_seed: 7000,
     streams: [5962765876675017680, 5944751478165535696, 5962765880969984976],
@@ -31,7 +31,7 @@ const V4: Fixture = Fixture {
 };
 
 /// It adds the second records that show a loss.
-const V5: Fixture = Fixture {
+pub const V5: Fixture = Fixture {
     bucket: "v5",
     copys_seed: 12300,
     streams: [8052436082333778272, 8034421683824296288, 8052436086628745568],
@@ -39,7 +39,7 @@ const V5: Fixture = Fixture {
 };
 
 /// It adds the ties between partitions.
-const V6: Fixture = Fixture {
+pub const V6: Fixture = Fixture {
     bucket: "v6",
     copys_seed: 16020,
     streams: [3350678071422874143, 3332663672913392159, 3350678075717841439],
@@ -47,7 +47,7 @@ const V6: Fixture = Fixture {
 };
 
 /// It was restored once, and has had six owners.
-const V7: Fixture = Fixture {
+pub const V7: Fixture = Fixture {
     bucket: "v7",
     copys_seed: 32000,
     streams: [1116892681969196806, 1062849486440750854, 1080863884950232838],
@@ -63,7 +63,7 @@ const V7: Fixture = Fixture {
 };
 
 /// The same history, which [`crate::write`] tells, in the nodes' logs.
-const V8: Fixture = Fixture {
+pub const V8: Fixture = Fixture {
     bucket: "v8",
     copys_seed: 52000,
     streams: [7638104959544704797, 7656119358054186781, 7602076162525740829],

@@ -27,7 +27,7 @@ fn settings() -> Settings {
 }
 
 /// Two lineages that change stream at every step, and halfway a batch of leaves under all their nodes so far.
-fn model() -> Model {
+pub fn model() -> Model {
     let (mut model, mut tips) = (Model::default(), [None; 2]);
     for step in 0..STEPS {
         let first = model.add(TRUNK[step % 2], &tips).first_id;

@@ -21,7 +21,7 @@ fn settings() -> Settings {
 }
 
 /// Format 1's tree with a longer trunk.
-fn model() -> Model {
+pub fn model() -> Model {
     let mut model = Model::new();
     let mut tip = model.leaves()[0];
     for turn in 0..60 {

@@ -354,7 +354,7 @@ pub(super) fn bounds(model: &Model, began: Began) -> [Vec<NodeId>; 2] {
     ]
 }
 
-async fn read(mut chunks: Chunks, format: Format, dawdle: Duration) -> Result<Rows> {
+pub(super) async fn read(mut chunks: Chunks, format: Format, dawdle: Duration) -> Result<Rows> {
     let mut body = Vec::new();
     while let Some(chunk) = chunks.try_next().await? {
         body.push(chunk);

@@ -7,6 +7,7 @@ mod across;
 mod bugs;
 mod reads;
 mod retention;
+mod switch;
 mod writes;
 
 use std::fmt::Debug;
@@ -103,9 +104,14 @@ impl Tree {
             .expect("creating a tree");
     }
 
+    /// From now on the tree may be gone.
+    pub fn expect_drop(&self) {
+        *self.life.lock() = Life::Dropping;
+    }
+
     /// Persists until the tree is dropped.
     pub async fn drop_tree(&self) {
-        *self.life.lock() = Life::Dropping;
+        self.expect_drop();
         let name = self.name;
         if let Err(error) =
             self.administer("drop", |node| async move { node.drop_tree(name, None).await }).await

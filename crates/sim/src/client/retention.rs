@@ -1,8 +1,11 @@
 //! The checked calls that end a campaign. Each persists.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use rootline_protocol::{Code, Keep, Policy, PruneRequest, PruneResult, Result, TreeState};
+use futures::FutureExt;
+use rootline_protocol::{Code, ExportQuery, Keep, Policy, PruneRequest, PruneResult, Result, TreeState};
 use tokio::time::{Instant, sleep};
 
 use super::{Tree, persist};
@@ -12,18 +15,12 @@ impl Tree {
     /// Afterwards no node is in doubt, and the model fails any later acknowledgement of a new one.
     pub async fn close(&self) {
         self.model.lock().close_requested = true;
-        let (name, cluster) = (self.name, &self.cluster);
+        let name = self.name;
         self.administer("close", |node| async move { node.close_tree(name, None).await })
             .await
             .expect("closing");
         let found = self.administer("describe", |node| async move { node.describe_tree(name).await }).await;
-        let streams = self.model.lock().streams();
-        for ids in streams {
-            let seal = || async {
-                self.seal(&cluster.any(), ids.start).await.map_err(|error| self.until_put_back(error))
-            };
-            persist(seal).await.expect("a seal");
-        }
+        self.seal_all().await;
         let (found, saved) = (found.expect("a description"), self.model.lock().saved().len() as u64);
         assert_eq!(
             (found.state, found.nodes),
@@ -32,13 +29,26 @@ impl Tree {
         );
     }
 
+    pub async fn seal_all(&self) {
+        let streams = self.model.lock().streams();
+        for ids in streams {
+            let seal = || async {
+                self.seal(&self.cluster.any(), ids.start).await.map_err(|error| self.until_put_back(error))
+            };
+            persist(seal).await.expect("a seal");
+        }
+    }
+
     pub async fn set_policy(&self, policy: Option<Policy>) {
         let name = self.name;
         let set = |node: rootline_engine::Node| {
             let policy = policy.clone();
             async move { node.set_policy(name, None, policy.as_ref()).await }
         };
-        self.administer("retain", set).await.expect("setting a policy");
+        if let Err(error) = self.administer("retain", set).await {
+            // An attempt whose reply was lost may have had the tree dropped.
+            assert!(error.code == Code::UnknownTree && !self.is_live(), "setting a policy: {error}");
+        }
     }
 
     /// Begins a pruning and waits for it, as clients do. It leaves the model as it is.
@@ -49,8 +59,17 @@ impl Tree {
             async move { node.begin_pruning(name, None, &request).await }
         };
         loop {
-            self.administer("prune", begin).await?;
-            let status = || self.administer("pruning", |node| async move { node.pruning(name).await });
+            let keep = &self.administer("prune", begin).await?.keep;
+            let loses_objects = self.cluster.loses_objects.load(Relaxed);
+            let ask = |node: rootline_engine::Node| async move {
+                match node.pruning(name).await {
+                    // A pruning that has met the loss has to be asked for again.
+                    Err(error) if error.code == Code::Corrupt && loses_objects => Ok(None),
+                    status => status,
+                }
+            };
+            let status = || self.administer("pruning", ask);
+            assert!(began.elapsed() < 3 * PATIENCE, "the pruning of {name} keeps failing");
             while let Some(status) =
                 status().await?.filter(|status| (&status.keep, status.dry_run) == (keep, dry_run))
             {
@@ -63,21 +82,22 @@ impl Tree {
         }
     }
 
-    /// Prunes a closed tree to the paths to one kind, and reads kept paths all the while.
+    /// Prunes a closed tree to the paths to one kind, and reads it in every way all the while.
     pub async fn prune(&self, kind: &str) -> PruneResult {
         let keep = Keep { kinds: [kind.to_owned()].into(), ..Keep::default() };
         let (kept, before) = {
             let model = self.model.lock();
             (model.paths_to(&keep.kinds), model.saved().len())
         };
-        let leaves = Vec::from_iter(kept.iter().copied());
+        let is_done = AtomicBool::new(false);
         let read = async {
-            loop {
-                let _right_or_retryable = self.path(&self.cluster.any(), self.dice().pick(&leaves)).await;
-                sleep(self.dice().delay(1000)).await;
+            while !is_done.load(Relaxed) {
+                let _right_or_excused = self.read_across_the_switch(&keep, &kept).await;
+                sleep(self.dice().delay(500)).await;
             }
         };
-        let result = tokio::select! { biased; result = self.run_pruning(&keep, false) => result.expect("pruning"), never = read => never };
+        let prune = self.run_pruning(&keep, false).inspect(|_| is_done.store(true, Relaxed));
+        let result = tokio::join!(biased; prune, read).0.expect("pruning");
         assert_eq!((result.nodes_before, result.nodes_kept), (before as u64, kept.len() as u64));
         self.model.lock().prune_to(&kept, keep.kinds);
         self.assert_removed().await;
@@ -103,6 +123,16 @@ impl Tree {
                 self.administer("find", ask).await.map_err(|error| error.code),
                 Err(code),
                 "node {id}"
+            );
+        }
+        let all = self.model.lock().saved().to_vec();
+        let removed = self.model.lock().removed.first().copied();
+        if let Some(removed) = removed {
+            let export = self.export_part(ExportQuery::Nodes([all, vec![removed]].concat())).await;
+            assert_eq!(
+                export.map(drop).map_err(|error| error.code),
+                Err(Code::Removed),
+                "an export of {removed}"
             );
         }
     }

@@ -30,6 +30,7 @@ pub use writer::bare_batch;
 use crate::layout::Object;
 use crate::world::{Ending, Failure, World, simulate};
 use crate::{Cluster, Tree, persist};
+use ending::Campaign;
 use faults::Incident;
 use plan::Plan;
 
@@ -57,7 +58,7 @@ pub const FIRST_SEED_WITH_LOSSES: u64 = 2_000_000_000_000;
 pub const FIRST_SEED_THAT_GOES_BACK: u64 = 3_000_000_000_000;
 /// So far past 0 or any of the last three, bugs are asked for too, and a few crashes make a table of them due.
 pub const SEEDS_WITH_BUGS: u64 = 500_000_000_000;
-/// So far past 0 or the first with large events, a second tree is closed and pruned while the faults strike.
+/// So far past 0 or any of the last four, a second tree is pruned or expires while the faults strike.
 pub const SEEDS_WITH_PRUNING: u64 = 250_000_000_000;
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
@@ -132,7 +133,8 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
         plan.loses_only_copies = seed % 4 == 3;
     }
     plan.has_operator &= !goes_back;
-    plan.has_ending = seed < FIRST_SEED_WITH_LOSSES && seed % SEEDS_WITH_BUGS >= SEEDS_WITH_PRUNING;
+    let has_pruning = seed % SEEDS_WITH_BUGS >= SEEDS_WITH_PRUNING;
+    plan.has_ending = has_pruning && !goes_back;
     let settings = random_settings(&world.dice);
     let settings = if has_large_events { Settings { excerpt_bytes: 8 << 10, ..settings } } else { settings };
     plan.has_triager = seed % FIRST_SEED_WITH_LARGE_EVENTS >= SEEDS_WITH_BUGS;
@@ -142,10 +144,17 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
     };
     world.note(format_args!("{plan:?} {settings:?}"));
     let cluster = Cluster::start(&world, settings, plan.node_counts).await;
+    let closed =
+        OptionFuture::from((has_pruning && goes_back).then(|| Campaign::closed(&cluster, &plan))).await;
     let stage_for = |tree| Stage::new(&cluster, plan.clone(), vec![tree], Instant::now() + plan.length);
     let mut stage = stage_for(Tree::create(&cluster, "main", plan.partitions).await);
     if goes_back {
-        let Some(tree) = going_back::play_and_go_back(&stage).await else { return Tally::default() };
+        let prune = OptionFuture::from(closed.as_ref().map(|closed| closed.prune_before_going_back(&stage)));
+        let (deleted, tree) = tokio::join!(biased; prune, going_back::play_and_go_back(&stage));
+        let Some(tree) = tree else { return Tally::default() };
+        if let Some((closed, deleted)) = closed.zip(deleted) {
+            closed.prune_after_going_back(&deleted).await;
+        }
         stage = stage_for(tree);
         // A builder may have published files that the copy lacks.
         *stage.has_damaged_levels.lock() = true;

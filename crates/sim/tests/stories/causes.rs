@@ -1,7 +1,7 @@
 //! A bug's causes depend only on the tree's nodes: not on its files, the node that is asked, or the store's faults.
 
 use rootline_engine::{Node, Settings};
-use rootline_protocol::{Causes, CausesQuery, Event, Payloads, Rules};
+use rootline_protocol::{Causes, CausesQuery, Code, Event, Keep, Payloads, Rules};
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::Mishap;
 use rootline_sim::{Tree, persist};
@@ -83,5 +83,26 @@ fn causes_hold_while_the_tree_grows_and_count_what_was_acknowledged() {
             }
         };
         tokio::join!(biased; fuzz(&mut pen, 100), ask);
+    });
+}
+
+#[test]
+fn causes_outlive_a_pruning_and_one_that_removes_the_crashes() {
+    stories(0..1, |world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+        fuzz(&mut Pen::open(&tree, "ingest-0").await, 300).await;
+        tree.close().await;
+        let before = causes(&tree, "query-0").await;
+        assert_planted(&before);
+        for share in [1.0, 0.5] {
+            let keep = Keep { sample: [("crash".to_owned(), share)].into(), ..Keep::default() };
+            tree.run_pruning(&keep, false).await.unwrap();
+            assert_eq!(causes(&tree, "query-0").await, before);
+        }
+        let query = CausesQuery { of: ["log".to_owned()].into(), ..CausesQuery::default() };
+        let signature = Rules::default().signature(b"lost write 1");
+        let biased =
+            cluster.call("query-0", |node| async move { node.causes("main", signature, query).await });
+        assert_eq!(biased.await.unwrap_err().code, Code::Removed);
     });
 }

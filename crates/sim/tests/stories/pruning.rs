@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use rootline_engine::Settings;
 use rootline_protocol::{
-    BugsQuery, Code, CountsQuery, ExportQuery, Format, Keep, Policy, Result, TreeState, Trees,
+    BugsQuery, Code, CountsQuery, Event, ExportQuery, Format, Keep, Payloads, Policy, Result, Role,
+    TreeState, Trees,
 };
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent, read_back};
@@ -48,6 +49,14 @@ fn trap_step(world: &World, mishap: Mishap, step: usize) -> Trap {
         request.caller.starts_with("compact")
             && request.writes(Object::Descriptor)
             && writes.fetch_add(1, Relaxed) >= step
+    })
+}
+
+/// Those are written once all rewrites have ended.
+fn fail_staged_manifests(world: &World) -> Trap {
+    let old = world.stored(Object::Manifest);
+    world.store.trap_all(Mishap::Error, move |request| {
+        request.writes(Object::Manifest) && !old.contains(&request.key.to_string())
     })
 }
 
@@ -362,5 +371,85 @@ fn damaged_levels_in_the_copy_do_not_hold_the_switch_up() {
         };
         tokio::join!(biased; tree.prune("crash"), damage);
         read_back(&tree).await;
+    });
+}
+
+#[test]
+fn a_new_leader_repeats_no_rewrite_that_was_finished() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = campaign(&world, Settings::tiny()).await;
+        fall_silent(&cluster).await;
+        let staged = fail_staged_manifests(&world);
+        let crash = async {
+            staged.sprung().await;
+            ["compact-0", "compact-1"].iter().for_each(|node| cluster.kill(node));
+            staged.release();
+            let copied = trap_step(&world, Mishap::SlowRequest, 1);
+            let take_over = async {
+                cluster.restart("compact-0").await;
+                copied.sprung().await;
+            };
+            assert!(
+                !world
+                    .store
+                    .requests_during(take_over)
+                    .await
+                    .iter()
+                    .any(|request| request.writes(Object::Data))
+            );
+            copied.release();
+            cluster.restart("compact-1").await;
+        };
+        tokio::join!(biased; tree.prune("crash"), crash);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn parents_in_much_older_runs_wait_in_the_store_and_are_all_kept() {
+    stories(0..2, |world| async move {
+        let (_, tree) =
+            scene_with(&world, [1, 1, 1], Settings { full_run_files: 1, ..Settings::tiny() }).await;
+        let (mut pen, mut roots) = (Pen::open(&tree, "query-0").await, Vec::new());
+        for _ in 0..80 {
+            pen.tip = None;
+            roots.push(pen.write_alike(1, None, b"").await);
+        }
+        for &root in roots.iter().step_by(2) {
+            let mut crash = Payloads::default();
+            crash.push(None, [Event { kind: "crash", time: None, body: b"" }]);
+            let id = tree.model.lock().add(pen.stream, Some(root), crash);
+            pen.send(id..id + 1).await;
+            wait(1.0).await;
+        }
+        tree.close().await;
+        let dry_run =
+            async { assert_eq!(tree.run_pruning(&keep("crash"), true).await.unwrap().nodes_kept, 80) };
+        let requests = world.store.requests_during(dry_run).await;
+        assert!(requests.iter().filter(|request| request.writes(Object::Scratch)).count() > 1);
+        assert_intact(&tree).await;
+        tree.prune("crash").await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_new_keeper_takes_over_from_a_leader_that_has_failed_and_still_serves() {
+    stories(0..3, |world| async move {
+        let (cluster, tree) = campaign(&world, Settings::tiny()).await;
+        fall_silent(&cluster).await;
+        let staged = fail_staged_manifests(&world);
+        let replace_keeper = async {
+            staged.sprung().await;
+            for _ in 0..6 {
+                cluster.add(Role::Compact).await;
+            }
+            wait(150.0).await;
+            staged.release();
+        };
+        let crashes = keep("crash");
+        tokio::join!(biased; tree.run_pruning(&crashes, false), replace_keeper).0.unwrap();
+        tree.prune("crash").await;
+        assert_intact(&tree).await;
     });
 }
