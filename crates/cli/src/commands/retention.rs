@@ -1,5 +1,6 @@
 //! `rootline close`, `rootline prune` and `rootline retain`
 
+use std::collections::BTreeMap;
 use std::io::{self, IsTerminal};
 use std::time::Duration;
 
@@ -31,9 +32,16 @@ struct KeepArgs {
     sample: Vec<(String, f64)>,
 }
 
-impl From<KeepArgs> for Keep {
-    fn from(KeepArgs { keep, sample }: KeepArgs) -> Keep {
-        Keep { kinds: keep.into_iter().collect(), sample: sample.into_iter().collect() }
+impl TryFrom<KeepArgs> for Keep {
+    type Error = anyhow::Error;
+
+    fn try_from(KeepArgs { keep, sample }: KeepArgs) -> Result<Keep> {
+        let mut shares = BTreeMap::new();
+        for (kind, share) in sample {
+            ensure!(!shares.contains_key(&kind), "--sample names the kind {kind:?} twice");
+            shares.insert(kind, share);
+        }
+        Ok(Keep { kinds: keep.into_iter().collect(), sample: shares })
     }
 }
 
@@ -62,7 +70,7 @@ pub struct PruneArgs {
 }
 
 pub async fn prune(client: Client, PruneArgs { tree, kinds, dry_run, yes, format }: PruneArgs) -> Result<()> {
-    let (incarnation, keep) = (client.incarnation(&tree).await?, Keep::from(kinds));
+    let (incarnation, keep) = (client.incarnation(&tree).await?, Keep::try_from(kinds)?);
     let run = async |dry_run| {
         client.prune_incarnation(&tree, incarnation, &PruneRequest { keep: keep.clone(), dry_run }).await
     };
@@ -117,8 +125,8 @@ pub async fn retain(
     RetainArgs { tree, after, drop, kinds, yes, .. }: RetainArgs,
 ) -> Result<()> {
     let incarnation = client.incarnation(&tree).await?;
-    let policy =
-        after.map(|after| Policy { after_s: after.as_secs(), drop, keep: (!drop).then(|| kinds.into()) });
+    let keep = (!drop).then(|| kinds.try_into()).transpose()?;
+    let policy = after.map(|after| Policy { after_s: after.as_secs_f64().ceil() as u64, drop, keep });
     let plan = describe_policy(policy.as_ref());
     if let Some(policy) = &policy {
         policy.validate()?;

@@ -45,6 +45,7 @@ async fn pruning_asks_first_and_keeps_each_kept_path_byte_for_byte() {
     program.ok(&["close", "t"]).await;
     program.fails(&["prune", "t", "--keep", "crsh", "--yes"], 1, &["did you mean \"crash\""]).await;
     program.fails(&["prune", "t", "--sample", "pass=1"], 2, &["pass=1%"]).await;
+    program.fails(&["prune", "t", "--sample", "pass=50%,pass=1%", "--yes"], 1, &["twice"]).await;
     program.fails(&prune[..4], 1, &["would keep 3 of 4 nodes", "not pruned"]).await;
     http.path("t", passed, "").await.assert_ok();
 

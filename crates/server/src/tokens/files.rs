@@ -19,7 +19,7 @@ pub struct TokenArgs {
     /// Tokens that may also create trees and append [or ROOTLINE_APPEND_TOKEN]
     #[arg(long, value_name = "FILE")]
     append_token_file: Option<PathBuf>,
-    /// Tokens that may also drop trees and set their partitions [or ROOTLINE_ADMIN_TOKEN]
+    /// Tokens that may also drop, close and prune trees, and set their policies and partitions [or ROOTLINE_ADMIN_TOKEN]
     #[arg(long, value_name = "FILE")]
     admin_token_file: Option<PathBuf>,
     /// Secrets by which nodes know each other; calls use the first [or ROOTLINE_CLUSTER_TOKEN; default: the admin tokens]
