@@ -583,8 +583,8 @@ impl Node {
                 let number = if let Folder::Partition(key) = folder { key.number } else { 0 };
                 catalog.opened(folder.tree()).inspect(|tree| outbox.nudge(tree, Some(number)));
             }
+            self.0.retention.keep_up();
             if self.0.role == Role::Compact {
-                self.0.retention.keep_up();
                 self.0.triage.keep_up(catalog.all_opened(), membership);
             }
             catalog.forget_idle();

@@ -96,6 +96,11 @@ pub struct Pruned {
 }
 
 impl Life {
+    /// For the tree's keeper.
+    pub fn has_work(&self) -> bool {
+        self.appends == Appends::Closing || self.running().is_some() || self.policy.is_some()
+    }
+
     pub fn running(&self) -> Option<&Pruning> {
         self.pruning
             .as_ref()

@@ -23,8 +23,10 @@ mod staging;
 mod sweep;
 mod thinning;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 pub use pruning::{refuse_unknown_kinds, request_pruning};
 use rootline_protocol::Result;
 use tokio::sync::Semaphore;
@@ -33,6 +35,7 @@ use crate::base::{Budget, Stage, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::cluster::Membership;
 use crate::format::life::Appends;
+use crate::format::roster::MemberId;
 use crate::jobs::{Chores, Outbox};
 use crate::lsm::Storage;
 use crate::triage::Triage;
@@ -51,6 +54,8 @@ pub struct Retention {
     sweeps: Semaphore,
     /// By the tree's name and id.
     chores: Chores<(String, u64)>,
+    /// Each tree with work, and the keeper that this node has told of it.
+    told: Mutex<BTreeSet<(u64, MemberId)>>,
 }
 
 impl Retention {
@@ -63,24 +68,40 @@ impl Retention {
         memory: Arc<Budget>,
     ) -> Arc<Self> {
         let (chores, sweeps) = (Chores::new(storage.store.clone()), Semaphore::new(SWEEPS));
-        Arc::new(Retention { storage, catalog, membership, outbox, triage, memory, sweeps, chores })
+        Arc::new(Retention {
+            storage,
+            catalog,
+            membership,
+            outbox,
+            triage,
+            memory,
+            sweeps,
+            chores,
+            told: Mutex::default(),
+        })
     }
 
-    /// On a compact node, takes up the trees that have work. It goes by the descriptors that nudges and sweeps have read.
+    /// Takes up the work of the trees that this node has open, or tells their keepers. A new keeper would otherwise
+    /// learn of it only from its slow sweep of all trees.
     pub fn keep_up(self: &Arc<Self>) {
-        for tree in self.catalog.all_opened().iter().filter(|tree| self.has_work_in(tree)) {
-            let retention = self.clone();
-            self.chores.request((tree.name.clone(), tree.id), move |(name, id), _| {
-                let (retention, runtime) = (retention.clone(), &retention.storage.runtime);
-                runtime.in_stage(Stage::Pruning, async move { retention.take_step(&name, id).await })
-            });
+        let (roster, mut told) = (self.membership.roster(), self.told.lock());
+        let told_before = std::mem::take(&mut *told);
+        for tree in self.catalog.all_opened().iter().filter(|tree| tree.life().has_work()) {
+            let keeper = roster.tree_keeper(&tree.name);
+            if self.membership.is_me(keeper) {
+                let retention = self.clone();
+                self.chores.request((tree.name.clone(), tree.id), move |(name, id), _| {
+                    let (retention, runtime) = (retention.clone(), &retention.storage.runtime);
+                    runtime.in_stage(Stage::Pruning, async move { retention.take_step(&name, id).await })
+                });
+            } else if let Some(keeper) = keeper {
+                told.insert((tree.id, keeper.id));
+                // guard new-keepers-are-told: if $ && false
+                if !told_before.contains(&(tree.id, keeper.id)) {
+                    self.outbox.nudge(tree, None);
+                }
+            }
         }
-    }
-
-    fn has_work_in(&self, tree: &Tree) -> bool {
-        let life = tree.life();
-        (life.appends == Appends::Closing || life.running().is_some() || life.policy.is_some())
-            && self.keeps(tree)
     }
 
     fn keeps(&self, tree: &Tree) -> bool {
