@@ -9,10 +9,9 @@
 //! ```
 //!
 //! The kept nodes are copied into a new incarnation, so the old one stays whole until one swap replaces it. It is then
-//! collected like a dropped tree. The `crew` hands the tasks to all compact nodes.
+//! collected like a dropped tree. All compact nodes share the `tasks`.
 
 mod blocks;
-mod crew;
 mod marking;
 mod outline;
 mod policy;
@@ -21,6 +20,7 @@ mod rewrite;
 mod spill;
 mod staging;
 mod sweep;
+mod tasks;
 mod thinning;
 
 use std::collections::BTreeSet;

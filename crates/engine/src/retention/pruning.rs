@@ -18,9 +18,9 @@ use rootline_protocol::{Code, Error, Result};
 use tokio::time::sleep;
 
 use super::Retention;
-use super::crew::Crew;
 use super::staging::stage;
 use super::sweep::{Counts, Sweep};
+use super::tasks::Tasks;
 use crate::admission::in_time;
 use crate::base::Trace;
 use crate::catalog::{Tree, note_name};
@@ -77,7 +77,7 @@ fn is_taken_over() -> Error {
 struct Leader<'a> {
     retention: &'a Arc<Retention>,
     tree: &'a Arc<Tree>,
-    crew: Arc<Crew>,
+    tasks: Arc<Tasks>,
     /// As this node has last read or written it.
     pruning: Pruning,
 }
@@ -85,7 +85,7 @@ struct Leader<'a> {
 impl Retention {
     #[boxed]
     pub(super) async fn lead(self: &Arc<Self>, tree: &Arc<Tree>, pruning: Pruning) -> Result<()> {
-        let mut leader = Leader { retention: self, tree, crew: Crew::new(self, tree.id), pruning };
+        let mut leader = Leader { retention: self, tree, tasks: Tasks::new(self, tree.id), pruning };
         let outcome = match leader.take_steps().await {
             Err(error) if !error.is_retryable() && error.code != Code::UnknownTree => {
                 self.storage.runtime.unless_stopped()?;
@@ -140,7 +140,7 @@ impl Leader<'_> {
     /// Counts the nodes to keep, and copies them into `staged` if that is given.
     #[boxed]
     async fn sweep(&self, staged: Option<&Tree>) -> Result<Sizes> {
-        let Leader { retention, tree, crew, pruning: Pruning { keep, .. } } = self;
+        let Leader { retention, tree, tasks, pruning: Pruning { keep, .. } } = self;
         in_time(|| refuse_unknown_kinds(&retention.triage.queries, tree, keep)).await?;
         // The last step of the close may have reached a store that had gone back.
         tree.end_epochs().await?;
@@ -149,9 +149,9 @@ impl Leader<'_> {
         let Counts { nodes, kept } = match staged {
             Some(staged) => {
                 let findings = retention.triage.keep_findings(tree, staged, keep);
-                try_join(stage(crew, tree, staged, keep).boxed(), findings).await?.0
+                try_join(stage(tasks, tree, staged, keep).boxed(), findings).await?.0
             }
-            None => Sweep::new(crew, tree, keep, false).await?.count().await?,
+            None => Sweep::new(tasks, tree, keep, false).await?.count().await?,
         };
         tracing::info!(tree = tree.name, nodes, kept, "swept a tree for its pruning");
         let bytes_kept = (bytes_before as f64 * kept as f64 / nodes.max(1) as f64) as u64;
@@ -172,7 +172,7 @@ impl Leader<'_> {
             problems.first().map_or(Ok(()), |problem| Err(Code::Corrupt.error(problem)))?;
         }
         triage::stored_findings(staged).await?;
-        let Counts { nodes, kept } = Sweep::new(&self.crew, staged, keep, true).await?.count().await?;
+        let Counts { nodes, kept } = Sweep::new(&self.tasks, staged, keep, true).await?.count().await?;
         if ![nodes, kept, sizes.nodes_kept].iter().all_equal() {
             let message = format!(
                 "the pruned copy has {nodes} nodes, {kept} of them on kept paths, and should have {}",

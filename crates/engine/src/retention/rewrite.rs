@@ -29,7 +29,6 @@ use crate::skiptree::{Levels, Link};
 #[derive(Default, Serialize, Deserialize)]
 pub struct RewriteTask {
     pub staged: u64,
-    pub job: u64,
     /// The tree's first pruning makes the rows of saved ids, and later ones copy them.
     pub is_first: bool,
     pub slots: Range<u64>,
@@ -72,7 +71,7 @@ impl RewriteTask {
     }
 
     /// Its result is stored, so a leader that takes over gets it for one read.
-    pub async fn run_once(&self, tree: &Tree, partition: &Arc<Partition>) -> Result<Rewritten> {
+    pub async fn run_once(&self, tree: &Tree, partition: &Arc<Partition>, job: u64) -> Result<Rewritten> {
         let identity = (self.staged, partition.key, &self.slots, &self.kept, &self.anchors);
         let name = xxh3_128(&postcard::to_stdvec(&identity).expect("a task is plain data"));
         let (store, path) = (&tree.storage.store, &names::scratch_file(tree.id, name));
@@ -80,12 +79,13 @@ impl RewriteTask {
         if let Ok(rewritten) = found.content {
             return Ok(rewritten);
         }
-        let rewritten = partition.despite_compaction(&Trace::default(), || self.run(tree, partition)).await?;
+        let rewritten =
+            partition.despite_compaction(&Trace::default(), || self.run(tree, partition, job)).await?;
         let _or_another_attempts = store.replace(path, found, rewritten.encode()).await?;
         Ok(rewritten)
     }
 
-    async fn run(&self, tree: &Tree, partition: &Arc<Partition>) -> Outcome<Rewritten> {
+    async fn run(&self, tree: &Tree, partition: &Arc<Partition>, job: u64) -> Outcome<Rewritten> {
         let (storage, levels) = (&tree.storage, tree.levels());
         let runs = blocks::runs(partition, &self.slots).await?;
         let files = blocks::files(partition, &self.slots).map_ok(|file| self.read(tree, file));
@@ -120,7 +120,7 @@ impl RewriteTask {
 
         let staged = PartitionKey { tree: self.staged, ..partition.key };
         let mut writer =
-            RunWriter::new(storage.clone(), staged, levels, self.job, storage.settings.rare_kinds_share);
+            RunWriter::new(storage.clone(), staged, levels, job, storage.settings.rare_kinds_share);
         for block in blocks {
             writer.push_item(Item::Block(block)).await?;
         }

@@ -7,10 +7,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use rootline_protocol::{Error, Result};
 
-use super::crew::{Crew, Work};
 use super::marking::MarkedRun;
 use super::rewrite::{RewriteTask, Rewritten};
 use super::sweep::{Counts, Sweep, Swept};
+use super::tasks::{Tasks, Work};
 use crate::backup::copy_fences;
 use crate::catalog::Tree;
 use crate::format::life::KeptKinds;
@@ -27,7 +27,7 @@ const FULL_TASK: u64 = 3;
 const PARTITIONS_IN_FLIGHT: usize = 16;
 
 struct Staging<'a> {
-    crew: &'a Arc<Crew>,
+    tasks: &'a Arc<Tasks>,
     tree: &'a Tree,
     staged: &'a Tree,
     /// For each partition, the next rewrite and how many runs it has so far.
@@ -37,16 +37,16 @@ struct Staging<'a> {
 }
 
 /// Afterwards `staged` has the kept nodes of `tree`, and no levels.
-pub async fn stage(crew: &Arc<Crew>, tree: &Arc<Tree>, staged: &Tree, keep: &KeptKinds) -> Result<Counts> {
+pub async fn stage(tasks: &Arc<Tasks>, tree: &Arc<Tree>, staged: &Tree, keep: &KeptKinds) -> Result<Counts> {
     let begin = || Staging {
-        crew,
+        tasks,
         tree,
         staged,
         gathered: (0..tree.partition_count()).map(|_| None).collect(),
         running: FuturesUnordered::new(),
         manifests: vec![Manifest::default(); tree.partition_count().into()],
     };
-    let (mut sweep, mut staging) = (Sweep::new(crew, tree, keep, false).await?, begin());
+    let (mut sweep, mut staging) = (Sweep::new(tasks, tree, keep, false).await?, begin());
     loop {
         match sweep.next().await? {
             Swept::Run(run) => staging.add(run).await?,
@@ -86,14 +86,14 @@ impl Staging<'_> {
         };
         if let Some((mut task, _)) = gathered.take_if(is_due) {
             Arc::make_mut(&mut task.kept).sort_by_key(|ids| ids.start);
-            let rewritten = self.crew.start(self.tree, partition, Work::Rewrite(task));
+            let rewritten = self.tasks.start(self.tree, partition, Work::Rewrite(task));
             self.running.push(rewritten.map_ok(move |rewritten| (partition, rewritten)).boxed());
         }
-        self.wait_for_all_but(self.crew.width()).await
+        self.wait_for_all_but(self.tasks.width()).await
     }
 
-    async fn wait_for_all_but(&mut self, tasks: usize) -> Result<()> {
-        while self.running.len() > tasks
+    async fn wait_for_all_but(&mut self, count: usize) -> Result<()> {
+        while self.running.len() > count
             && let Some((number, Rewritten { run, tally, kinds })) = self.running.try_next().await?
         {
             let manifest = &mut self.manifests[usize::from(number)];
@@ -107,7 +107,7 @@ impl Staging<'_> {
             if !are_few(&manifest.tally.kinds) {
                 let kinds = std::mem::take(&mut manifest.tally.kinds).into_iter();
                 let rows = kinds.map(|(kind, events)| KindCount { kind: kind.into(), events }).collect();
-                let writer = Writer::new(self.staged.partition(number).files(), self.crew.next_job());
+                let writer = Writer::new(self.staged.partition(number).files(), self.tasks.next_job());
                 manifest.kinds.add_run(writer.run::<KindCount>(rows).await?);
             }
         }
@@ -116,9 +116,9 @@ impl Staging<'_> {
 
     async fn finish(mut self) -> Result<()> {
         self.wait_for_all_but(0).await?;
-        let Staging { crew, tree, staged, manifests, .. } = self;
+        let Staging { tasks, tree, staged, manifests, .. } = self;
         let write =
-            |(number, manifest)| write_manifest(tree, staged, number, manifest, crew.next_job()).boxed();
+            |(number, manifest)| write_manifest(tree, staged, number, manifest, tasks.next_job()).boxed();
         let writes = Vec::from_iter((0..).zip(manifests).map(write));
         stream::iter(writes).buffer_unordered(PARTITIONS_IN_FLIGHT).try_collect().await
     }

@@ -13,10 +13,10 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Code, Result};
 
-use super::crew::{Crew, Work};
 use super::marking::{MarkedRun, Marking, Pending, RunFacts};
 use super::outline::{Outline, OutlineTask};
 use super::spill::Spill;
+use super::tasks::{Tasks, Work};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::life::KeptKinds;
@@ -33,7 +33,7 @@ const LEAST_MARKING_BYTES: u64 = 64 << 20;
 const READ_AHEAD_SHARE: u64 = 16;
 
 pub struct Sweep {
-    crew: Arc<Crew>,
+    tasks: Arc<Tasks>,
     tree: Arc<Tree>,
     task: OutlineTask,
     /// Newest first.
@@ -73,7 +73,7 @@ pub enum Swept {
 
 impl Sweep {
     pub async fn new(
-        crew: &Arc<Crew>,
+        tasks: &Arc<Tasks>,
         tree: &Arc<Tree>,
         keep: &KeptKinds,
         checks_files: bool,
@@ -83,10 +83,10 @@ impl Sweep {
         let newest_first = runs.into_iter().map(|runs| runs.into_iter().rev());
         let runs: Arc<[_]> = newest_first.kmerge_by(|a, b| a.last_ms > b.last_ms).collect();
         Ok(Sweep {
-            crew: crew.clone(),
+            tasks: tasks.clone(),
             tree: tree.clone(),
             task: OutlineTask { slots: 0..0, keep: keep.clone(), checks_files },
-            spill: Spill::new(tree.clone(), crew.scratch, runs.clone()),
+            spill: Spill::new(tree.clone(), tasks.scratch, runs.clone()),
             runs,
             largest_bytes: None,
             skew_ms: FIRST_SKEW_MS,
@@ -132,11 +132,11 @@ impl Sweep {
         let (pass, room) = (&mut self.pass, self.tree.storage.settings.memory_bytes / READ_AHEAD_SHARE);
         for (at, run) in self.runs.iter().enumerate().skip(pass.next + pass.outlines.len()) {
             let fitting = room / self.largest_bytes.unwrap_or(run.bytes).max(1);
-            if pass.outlines.len() >= self.crew.width().min(fitting.max(1) as usize) {
+            if pass.outlines.len() >= self.tasks.width().min(fitting.max(1) as usize) {
                 return;
             }
             let work = Work::Outline(OutlineTask { slots: run.slots.clone(), ..self.task.clone() });
-            let outline = self.crew.start(&self.tree, run.partition, work);
+            let outline = self.tasks.start(&self.tree, run.partition, work);
             pass.outlines.push_back(try_join(outline, self.spill.read(at)).boxed());
         }
     }

@@ -1,9 +1,7 @@
-//! Hands a pruning's tasks to the compact nodes, each to the one that has the fewest. So a slow node only does less.
+//! Runs a pruning's tasks on a [`Crew`] of all compact nodes.
 //!
-//! A task that fails is given to another node. Each try at a rewrite has a job number of its own, so the files of a
-//! failed one are orphans.
+//! Each attempt at a rewrite has a job number of its own, so the files of one that fails or loses are orphans.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -11,9 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::RemoteHandle;
-use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, Result, Role};
+use rootline_protocol::{Code, Error, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -26,7 +23,8 @@ use crate::base::{Backoff, Stage, Trace};
 use crate::catalog::{Tree, unknown_tree};
 use crate::cluster::{Reply, Request};
 use crate::format::names::PartitionKey;
-use crate::format::roster::{Member, MemberId};
+use crate::format::roster::Member;
+use crate::jobs::{Crew, Round};
 
 const TASKS_FOR_EACH_NODE: usize = 8;
 /// Their results wait in the leader's memory.
@@ -48,24 +46,27 @@ pub enum Work {
     Rewrite(RewriteTask),
 }
 
-pub struct Crew {
+pub struct Tasks {
     retention: Arc<Retention>,
     /// The incarnation that is being pruned, which has the scratch files.
     pub scratch: u64,
-    /// Each task that a member has holds a clone.
-    tasks: Mutex<BTreeMap<MemberId, Arc<()>>>,
+    crew: Crew,
+    outlines: Round,
+    rewrites: Round,
     next_job: AtomicU64,
 }
 
-impl Crew {
-    pub fn new(retention: &Arc<Retention>, scratch: u64) -> Arc<Crew> {
+impl Tasks {
+    pub fn new(retention: &Arc<Retention>, scratch: u64) -> Arc<Tasks> {
         let next_job = retention.storage.runtime.unix_ms().into();
-        Arc::new(Crew { retention: retention.clone(), scratch, tasks: Mutex::default(), next_job })
+        let crew = Crew::new(retention.storage.clone(), retention.membership.clone(), TASKS_FOR_EACH_NODE);
+        let (outlines, rewrites) = Default::default();
+        Arc::new(Tasks { retention: retention.clone(), scratch, crew, outlines, rewrites, next_job })
     }
 
     /// How many tasks of one sort to have in flight.
     pub fn width(&self) -> usize {
-        (TASKS_FOR_EACH_NODE * self.retention.membership.roster().count(Role::Compact)).clamp(1, MOST_TASKS)
+        self.crew.seats().min(MOST_TASKS)
     }
 
     pub fn next_job(&self) -> u64 {
@@ -77,57 +78,37 @@ impl Crew {
     where
         T: DeserializeOwned + Send + 'static,
     {
-        let (crew, version) = (self.clone(), tree.partition(partition).known().manifest.version);
+        let (tasks, version) = (self.clone(), tree.partition(partition).known().manifest.version);
         let task = Task { tree: tree.name.clone(), partition: tree.key(partition), version, work };
         tree.storage.runtime.spawn_child(async move {
-            let output = crew.persist(task).await?;
-            crew.retention.storage.runtime.compute(output.len(), move || decode(&output)).await
+            let output = tasks.persist(task).await?;
+            tasks.retention.storage.runtime.compute(output.len(), move || decode(&output)).await
         })
     }
 
     #[boxed]
-    async fn persist(&self, mut task: Task) -> Result<Bytes> {
+    async fn persist(&self, task: Task) -> Result<Bytes> {
         let (runtime, mut retries) = (&self.retention.storage.runtime, RETRIES);
+        let round = if let Work::Outline(_) = task.work { &self.outlines } else { &self.rewrites };
         loop {
             runtime.unless_stopped()?;
-            if let Work::Rewrite(rewrite) = &mut task.work {
-                rewrite.job = self.next_job();
-            }
-            // A member that has failed counts as busy during the pause.
-            let chosen = self.least_busy();
-            if let Some((member, _)) = &chosen {
-                match self.ask(member, encode(&task)).await {
-                    // Two leaders may have given out the same job number.
-                    Err(error) if error.is_retryable() || error.code == Code::Conflict => {
-                        tracing::info!(%error, "a task of a pruning is tried again")
-                    }
-                    outcome => return outcome,
+            match self.crew.run(round, |member| self.attempt(member, &task)).await {
+                // Two leaders may have given out the same job number.
+                Err(error) if error.is_retryable() || error.code == Code::Conflict => {
+                    tracing::info!(%error, "a task of a pruning is tried again")
                 }
+                outcome => return outcome,
             }
             sleep(retries.pause(runtime)).await;
         }
     }
 
-    fn least_busy(&self) -> Option<(Member, Arc<()>)> {
-        let (roster, mut tasks) = (self.retention.membership.roster(), self.tasks.lock());
-        let load = |member: &&Member| {
-            (tasks.get(&member.id).map_or(1, Arc::strong_count), self.retention.storage.runtime.random())
-        };
-        let member =
-            roster.serving().iter().filter(|member| member.role == Role::Compact).min_by_key(load)?;
-        Some((member.clone(), tasks.entry(member.id).or_default().clone()))
-    }
-
-    async fn ask(&self, member: &Member, task: Bytes) -> Result<Bytes> {
-        let Retention { membership, storage, .. } = &*self.retention;
-        if membership.is_me(Some(member)) {
-            return self.retention.run_task(task).await;
+    async fn attempt(&self, member: Member, task: &Task) -> Result<Bytes> {
+        let attempt = encode(&(self.next_job(), task));
+        if self.crew.is_me(&member) {
+            return self.retention.run_task(attempt).await;
         }
-        match membership
-            .messenger
-            .ask(member, Request::PruningTask(task), storage.settings.query_deadline)
-            .await?
-        {
+        match self.crew.ask(&member, Request::PruningTask(attempt)).await? {
             Reply::PruningTask(output) => Ok(output),
             _ => Err(Error::unavailable(format!("{} sent an unexpected reply", member.url))),
         }
@@ -144,7 +125,10 @@ impl Retention {
     }
 
     #[boxed]
-    async fn run(&self, Task { tree: name, partition: key, version, work }: Task) -> Result<Bytes> {
+    async fn run(
+        &self,
+        (job, Task { tree: name, partition: key, version, work }): (u64, Task),
+    ) -> Result<Bytes> {
         let output_bytes = if let Work::Rewrite(task) = &work { task.memory_bytes() } else { 0 };
         let _memory = self
             .memory
@@ -174,7 +158,7 @@ impl Retention {
                     .await)
             }
             Work::Rewrite(task) => {
-                let rewritten = task.run_once(&tree, partition).await;
+                let rewritten = task.run_once(&tree, partition, job).await;
                 if tree.is_still_live().await != Ok(true) || !tree.life().is_copying_to(task.staged) {
                     // That incarnation may have been collected, or searched for orphans, already.
                     self.outbox.nudge(&tree.with_id(task.staged), Some(key.number));
