@@ -24,13 +24,14 @@ and `closed` always means that the batch is not saved. There is no reopening, si
 | decision | chosen | not chosen, and why |
 |---|---|---|
 | Where the kept nodes go | A new incarnation. Caches, tokens, the retry of a query and the collection of a dropped tree all go by that id already | A generation inside the tree's folder, which every key and cache would have had to learn |
-| Gaps | A block is cut at its gaps, so no reader changes | Blocks that list their gaps. They would be smaller for interleaved writers (see below), but every reader assumes consecutive ids |
+| Gaps | Blocks list their gaps, and small neighbours are joined across them. A gap's ids read as empty roots, so only the few readers that list a block's nodes had to change | Cutting a block at its gaps, which was built first. See below |
 | Marking | Tasks reduce each run to chains of 24 bytes. One leader follows those from the newest run to the oldest | Rounds of jobs that exchange bitmaps through the store. A path that changes partition at every step needs a round for each few steps. A path query for each crash holds all their union in one node |
-| Sharing the work | Stateless calls from the leader to the least busy compact node | Claims in a manifest. They would let a new leader go on with a half-made copy, where now it starts again |
+| Sharing the work | Tasks on the crew that also builds the levels. Each rewrite stores its result under a hash of its input, so a new leader marks again and finds them done | Claims in a manifest, or a checkpoint of the marking. Either needs a stored format, and marking is the cheap part |
+| Parents in much older runs | Their ids are sorted by run, through the files' indexes, and spilled to the store | A compressed bitmap would take a tenth of the memory, but still grow with the tree. Pages in the order of ids would be read again for each of thousands of streams |
 | `removed` | An index row for each stream in each file says which ids were saved | A seal at each stream's end, which a task cannot know without a lookup for each stream |
 | Archive and levels | The usual jobs build them in the staged incarnation before the switch | After the switch, deep paths would be slow for minutes |
 | Bugs | Counted again if all crashes are kept, and otherwise stored first | |
-| Causes | Refused | Keeping the 1,500 controls and their runs, as first designed. In a small tree that keeps nearly everything, and users could not predict what stays |
+| Causes | The replies for the 32 largest bugs are stored first, as JSON | Keeping the 1,500 controls and their runs, as first designed. In a small tree that keeps nearly everything, and users could not predict what stays |
 
 Pruning a tree that is still written was never an option: an append may name a parent that is being removed, from any owner's cache. Deleting whole files frees nothing,
 since kept nodes lie in nearly all of them.
@@ -38,10 +39,9 @@ since kept nodes lie in nearly all of them.
 Three checks stand between a bug and a loss. A rewrite compares each old block with its sum, and decodes each new block to compare payloads, parents and depths.
 A sweep must meet as many nodes as the manifests count. And the finished copy is read back and swept again, which must find every parent and keep every node.
 
-Clocks only order the runs. If they were wrong, a parent is still needed when the sweep ends, and it starts again with that parent and a wider margin.
+Clocks only order the runs. If they were wrong, a parent is needed after its run has left. It is spilled like any other, and the sweep starts again with a wider margin, until a pass keeps nothing new.
 
-The leader holds about two runs' outlines for each partition, 48 bytes for each run of the tree, and the ids of kept parents that lie further back. The last two do grow with the tree,
-the ids most where rollouts fork from old nodes. Past a quarter of the node's memory the pruning fails, and removes nothing. Spilling those ids is the next step.
+The leader holds about two runs' outlines for each partition, and about 100 bytes for each run of the tree, which is 8 MB at 30 billion nodes. If the outlines of one moment pass a quarter of its memory, the pruning fails and removes nothing.
 
 ## Retain
 
@@ -49,9 +49,9 @@ The cluster's time never steps back, but it can step ahead for good, and so can 
 The keeper counts the tree's nodes, waits on its monotonic clock, counts again, and adds the wait to the descriptor. That costs 64 swaps in a policy's time, or one an hour.
 It closes the tree first, and counts once more. If an append got in, the tree stays closed and the time starts again.
 
-## Measurements
+## The first design, which cut blocks at their gaps
 
-`retention/measure.sh`, with `--depth 50k --writer-changes 100 --writers 400`, a key on every node, two compact nodes of 2 GiB, and S3's latencies. These are **single runs** on a 32-core machine
+An earlier form of `scripts/measure_pruning.sh`, with `--depth 50k --writer-changes 100 --writers 400`, a key on every node, two compact nodes of 2 GiB, and S3's latencies. These are **single runs** on a 32-core machine
 whose load average from other work was about 150, so CPU times say more than wall times. Each time includes a final wait of 6 s for other nodes' caches. The levels were still built without the exchange.
 
 | shape, nodes | kept kinds | nodes kept | bytes kept | ratio | dry run | prune | CPU | peak of each node |
@@ -78,6 +78,11 @@ Against the targets:
 | The switch can always wait for the levels | A seed damaged their manifest in the copy, and the pruning never ended |
 | Stored bytes fall in step with the nodes | A kept node takes 1.3 to 2.4 times the average |
 | A parent that is needed at the end of two passes is lost | In the second pass it had been kept, and its child then asked for it again. A story with a clock set back by a day got `corrupt` for a sound tree |
+| A leader that still serves is still at work | It had failed once, and by its retry another node was the keeper. That one waited for it for ever. A random seed found this |
+| A new keeper learns of a pruning from its sweep | With 194 trees that took over two minutes. Now every node that has the tree open tells it |
+| The leader can ask for a tree's bugs like any function | Outside the admission's loop, a large answer was refused on every try |
+| Only listings assume that a stream has no gaps | An export by ids checked only the first and the last of each stream |
+| Blocks with gaps need only a new kind of chain | Thresholds went by a block's ids and not its nodes. Keys then stayed among the events, and the runs were a fifth larger |
 
 ## Accounting
 
