@@ -147,6 +147,8 @@ async fn write_manifest(
         } else if stored.version == 0 {
             stored.clone_from(&manifest);
         }
+        // Under an earlier leader's manifest, this one's files are orphans.
+        stored.jobs.catch_up(manifest.jobs.next);
         Ok(())
     };
     storage.store.swap(&key.manifest(), create).await?;

@@ -4,11 +4,13 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Result, Signature};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
+use super::causes::Controls;
 use super::{Findings, Grouping, Triage};
 use crate::admission::in_time;
 use crate::base::Backoff;
@@ -65,20 +67,14 @@ impl Triage {
         keep: &KeptKinds,
     ) -> Result<()> {
         let (store, path) = (&tree.storage.store, &names::findings(staged.id));
-        let found = store.examine(path, |bytes| StoredFindings::decode(&bytes)).await?;
-        if found.content.is_ok() {
-            return Ok(());
-        }
-        let findings = match self.findings_to_keep(tree, keep).await {
-            // The crashes stay, so too many signatures need not stop the pruning.
-            Err(error) if error.code == Code::TooLarge && !removes_crashes(keep) => {
-                tracing::warn!(tree = tree.name, %error, "a pruning keeps no causes");
-                StoredFindings::default()
+        loop {
+            // An earlier leader may have stored them.
+            let found = store.examine(path, |bytes| StoredFindings::decode(&bytes)).await?;
+            if found.content.is_ok() {
+                return Ok(());
             }
-            findings => findings?,
-        };
-        let _or_an_earlier_leaders = store.replace(path, found, findings.encode()).await?;
-        Ok(())
+            store.replace(path, found, self.findings_to_keep(tree, keep).await?.encode()).await?;
+        }
     }
 
     async fn findings_to_keep(
@@ -87,25 +83,48 @@ impl Triage {
         keep: &KeptKinds,
     ) -> Result<StoredFindings> {
         let grouping = Grouping { kinds: BugsQuery::default().kinds, rules: project::rules(tree).await? };
-        let (groups, mut causes) =
-            (persist(tree, || self.findings(tree, &grouping)).await?.summary.groups, Vec::new());
-        if has_findings(tree) {
-            causes = stored_findings(tree).await?.causes;
-        } else {
-            let large = groups.iter().filter(|(_, group)| group.count >= LEAST_CRASHES);
-            let large = large.map(|(&signature, group)| (Reverse(group.count), signature));
-            for (_, signature) in large.k_smallest(BUGS_WITH_CAUSES) {
-                let query = CausesQuery::default();
-                let reply = persist(tree, || self.causes(tree.clone(), None, signature, &query)).await?;
-                causes.push(serde_json::to_string(&reply).expect("a reply is plain data"));
+        let groups = match persist(tree, || self.findings(tree, &grouping)).await {
+            // The crashes stay, so too many signatures need not stop the pruning.
+            Err(error) if error.code == Code::TooLarge && !removes_crashes(keep) => {
+                tracing::warn!(tree = tree.name, %error, "a pruning keeps no causes");
+                Default::default()
             }
-        }
+            found => found?.summary.groups,
+        };
+        let large = groups.iter().filter(|(_, group)| group.count >= LEAST_CRASHES);
+        let large = large.map(|(&signature, group)| (Reverse(group.count), signature));
+        let largest = large.k_smallest(BUGS_WITH_CAUSES).map(|(_, signature)| signature).collect();
+        let causes = match has_findings(tree) {
+            true => stored_findings(tree).await?.causes,
+            false => self.causes_to_keep(tree, largest).await?,
+        };
         let store = |Group { text, count, first, newest, shallowest, .. }| {
             let commits = [first, newest].map(|Commit { era, ms, slot, id }| [era as u64, ms, slot, id]);
             StoredBug { text, count, commits, shallowest }
         };
         let bugs = groups.into_values().filter(|_| removes_crashes(keep)).map(store).collect();
         Ok(StoredFindings { rules: grouping.rules.fingerprint(), bugs, causes })
+    }
+
+    /// It ends at an answer that is past a query's limits.
+    async fn causes_to_keep(self: &Arc<Self>, tree: &Arc<Tree>, bugs: Vec<Signature>) -> Result<Vec<String>> {
+        let (query, controls, mut replies) = (&CausesQuery::default(), &Controls::default(), Vec::new());
+        for signature in bugs {
+            let ask = || {
+                let causes = self.find_causes(tree.clone(), None, signature, query, controls);
+                let too_slow = |_| Err(Code::TooLarge.error("finding them takes too long"));
+                timeout(tree.storage.settings.query_deadline, causes)
+                    .map(move |found| found.unwrap_or_else(too_slow))
+            };
+            match persist(tree, ask).await {
+                Err(error) if error.code == Code::TooLarge => {
+                    tracing::warn!(tree = tree.name, %error, "a pruning keeps no further causes");
+                    break;
+                }
+                reply => replies.push(serde_json::to_string(&reply?).expect("a reply is plain data")),
+            }
+        }
+        Ok(replies)
     }
 
     /// A pruned tree lacks the runs that went well, so it only has the answers from before.

@@ -17,10 +17,11 @@ use futures::future::{OptionFuture, try_join, try_join_all};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Cause, CauseEvent, Causes, CausesQuery, NodeId, Result, Signature, Trend};
+use tokio::sync::OnceCell;
 
 use self::histories::Histories;
 pub use self::histories::HistoryCache;
-use self::statistics::{Association, Evidence, rank};
+use self::statistics::{Association, Evidence, History, rank};
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::catalog::Tree;
 use crate::project;
@@ -29,6 +30,10 @@ use crate::project;
 const RUNS: usize = 400;
 /// The statistics take about as long for one fault as decoding so many bytes does.
 const FAULT_WORK_BYTES: usize = 1024;
+
+/// The histories of a tree's controls and of their runs' ends. Questions for several bugs can share them.
+#[derive(Default)]
+pub struct Controls(OnceCell<(Vec<History>, Vec<History>)>);
 
 impl Triage {
     /// The other tree is read by this one's rules.
@@ -43,6 +48,18 @@ impl Triage {
         if has_findings(&tree) {
             return self.stored_causes(&tree, signature, query).await;
         }
+        self.find_causes(tree, against, signature, query, &Controls::default()).await
+    }
+
+    #[boxed]
+    pub(super) async fn find_causes(
+        self: &Arc<Self>,
+        tree: Arc<Tree>,
+        against: Option<Arc<Tree>>,
+        signature: Signature,
+        query: &CausesQuery,
+        shared: &Controls,
+    ) -> Result<Causes> {
         // Of the other tree only crashes are read.
         against.iter().try_for_each(|against| against.refuse_if_thinned(Some(&query.kinds)))?;
         let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(&tree).await? };
@@ -76,8 +93,9 @@ impl Triage {
 
         let controls = found.summary.controls.ids();
         let ends = histories.of_ends(&controls[..controls.len().min(RUNS)], &query.kinds);
-        let (of_crashes, nodes, ends) =
-            tokio::try_join!(biased; histories.of(&crashes), histories.of(controls), ends)?;
+        let of_controls = shared.0.get_or_try_init(|| try_join(histories.of(controls), ends));
+        let (of_crashes, of_controls) = try_join(histories.of(&crashes), of_controls).await?;
+        let (nodes, ends) = of_controls.clone();
         let evidence = Evidence { crashes: of_crashes, nodes, ends, earlier_crashes };
         let faults: usize = evidence.nodes.iter().map(|history| history.faults.len()).sum();
         let ranked = tree.storage.runtime.compute(faults * FAULT_WORK_BYTES, move || rank(&evidence)).await;
