@@ -71,6 +71,48 @@ Against the targets:
 - **Memory that does not grow:** not shown. The peak rose from 359 to 498 MiB with four times the nodes, and trees this small do not fill the tasks' budgets. A unit test shows constant memory for the marking alone.
 - **A billion nodes** were not tried.
 
+## The second design: blocks with gaps
+
+Bytes for each node, in trees of 10M keyed nodes that were pruned to their crashes. `rootline inspect` gave the parts.
+
+| | topology | digest | events | keys | index and rows | levels | all, over the whole tree's |
+|---|---|---|---|---|---|---|---|
+| `shuffle`, whole | 10 | 0.4 | 26 | 16 | 18 | 111 | |
+| cut at gaps | 63 | 106 | 112 | among the events | 37 | 90 | 2.25 |
+| with gaps | 13 | 1 | 28 | 17 | 18 | 86 | **0.91** |
+| `search`, whole | 2 | 0.5 | 26 | 16 | 18 | 8 | |
+| cut at gaps | 7 | 8 | 43 | 16 | 20 | 73 | 2.37 |
+| with gaps | 1 | 1 | 28 | 17 | 18 | 111 | 2.50 |
+
+Cutting left 1.4 nodes in a block of `shuffle`, and so small a block repeats all its nodes in its digest. With gaps, a kept node takes 4 to 11% more in the runs than it did before.
+The compact nodes' CPU time for `shuffle` fell from 65 s to 40 s in a debug build, although the second figure includes finding the causes.
+
+The levels of the pruned `search` tree grew from 73 to 111 bytes a node. That was not traced. The trees had different salts, and 14 spans of the top level make a third of those bytes, so chance may be the cause. But a second run also had over 110.
+
+### At scale
+
+Single runs of `COMPACT=4 scripts/measure_pruning.sh` on an otherwise idle 32-core machine, with S3's latencies and 2 GiB for each compact node. The last three trees ran side by side.
+The load had a store with no latency, so it was faster than the brief's 1.5M nodes/s. Each pruning includes a final wait of 6 s.
+
+| tree | written in | kept kinds | nodes kept | bytes kept | ratio | pruned in | CPU of each node, s | highest peak |
+|---|---|---|---|---|---|---|---|---|
+| `search`, 1,033M, few keys | 216 s | crash | 1.32% | 3.88% | **2.95** | 42 s | 66, 55, 64, 89 | 1,328 MiB |
+| the same | | crash, fault | 37.2% | 51.9% | 1.40 | 105 s | 275, 278, 297, 274 | 1,767 MiB |
+| `search`, 206M, few keys | 60 s | crash | 1.58% | 5.22% | **3.30** | 26 s | 27, 20, 27, 44 | 1,068 MiB |
+| `search`, 106M, keyed | 38 s | crash | 1.47% | 3.17% | **2.16** | 23 s | 10, 11, 10, 21 | 898 MiB |
+| the same | | crash, fault | 37.2% | 44.3% | 1.19 | 32 s | 50, 39, 38, 38 | 1,209 MiB |
+| `shuffle`, 40M, keyed | 52 s | crash | 21.4% | 17.2% | 0.81 | 40 s | 21, 22, 24, 79 | 1,581 MiB |
+
+The script's time ran out before the second pruning of the tree of 206M nodes had reported. A tree of 62M nodes, pruned to crashes and faults on a busy machine, peaked at 1,346 MiB.
+
+- **Faster than it was written, by all nodes together:** met. The leader does more, since it also finds the causes.
+- **Bounded memory:** the peak rose by a third for 17 times the nodes, and stayed within `--memory`. No run had enough far parents to spill, so the spill has run only in the simulation.
+- **Bytes within twice the share:** met where a fifth or more is kept, and **missed where only the crashes of a search are**. Those paths are all trunks, which the levels store two or three times. They cost as much before the pruning, but then most nodes were dead ends.
+
+One option would meet that target: no levels for the last few thousand nodes above each kept leaf. It was not built. By estimate it frees another 2% of the original bytes, and adds about ten rounds to every cold path, which is the main job.
+
+The shape `old-forks`, pruned to crashes and faults, should spill at about a billion nodes. That is the next run to make.
+
 ## Wrong guesses
 
 | guess | what happened |
@@ -81,6 +123,8 @@ Against the targets:
 | A leader that still serves is still at work | It had failed once, and by its retry another node was the keeper. That one waited for it for ever. A random seed found this |
 | A new keeper learns of a pruning from its sweep | With 194 trees that took over two minutes. Now every node that has the tree open tells it |
 | The leader can ask for a tree's bugs like any function | Outside the admission's loop, a large answer was refused on every try |
+| The usual search finds the files of attempts that lost | Only the partitions with jobs were visited, and a later leader's files had numbers that the manifest had not reached |
+| A refused create means that the object is there | It may have clashed, and then the check of the copy found no findings |
 | Only listings assume that a stream has no gaps | An export by ids checked only the first and the last of each stream |
 | Blocks with gaps need only a new kind of chain | Thresholds went by a block's ids and not its nodes. Keys then stayed among the events, and the runs were a fifth larger |
 
