@@ -4,11 +4,10 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Result, Signature};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::causes::Controls;
 use super::{Findings, Grouping, Triage};
@@ -106,23 +105,26 @@ impl Triage {
         Ok(StoredFindings { rules: grouping.rules.fingerprint(), bugs, causes })
     }
 
-    /// It ends at an answer that is past a query's limits.
+    /// Together they get the time of one query. Failed attempts do not count, so an outage costs none of them.
     async fn causes_to_keep(self: &Arc<Self>, tree: &Arc<Tree>, bugs: Vec<Signature>) -> Result<Vec<String>> {
         let (query, controls, mut replies) = (&CausesQuery::default(), &Controls::default(), Vec::new());
+        let mut time_left = tree.storage.settings.query_deadline;
         for signature in bugs {
-            let ask = || {
-                let causes = self.find_causes(tree.clone(), None, signature, query, controls);
-                let too_slow = |_| Err(Code::TooLarge.error("finding them takes too long"));
-                timeout(tree.storage.settings.query_deadline, causes)
-                    .map(move |found| found.unwrap_or_else(too_slow))
+            let ask = || async move {
+                let (began, causes) =
+                    (Instant::now(), self.find_causes(tree.clone(), None, signature, query, controls));
+                let too_slow = |_| Code::TooLarge.error("finding them takes too long");
+                Ok((timeout(time_left, causes).await.map_err(too_slow)??, began.elapsed()))
             };
-            match persist(tree, ask).await {
+            let (reply, took) = match persist(tree, ask).await {
                 Err(error) if error.code == Code::TooLarge => {
                     tracing::warn!(tree = tree.name, %error, "a pruning keeps no further causes");
                     break;
                 }
-                reply => replies.push(serde_json::to_string(&reply?).expect("a reply is plain data")),
-            }
+                found => found?,
+            };
+            replies.push(serde_json::to_string(&reply).expect("a reply is plain data"));
+            time_left = time_left.saturating_sub(took);
         }
         Ok(replies)
     }
