@@ -24,7 +24,7 @@ fn layers_only_look_down() {
         let text = fs::read_to_string(file).unwrap();
         let code = text.lines().filter(|line| !line.trim_start().starts_with("//"));
         for used in code.flat_map(|line| line.split("crate::").skip(1)) {
-            let used = used.split(|letter: char| !letter.is_alphanumeric()).next().unwrap();
+            let used = used.split(|letter: char| !letter.is_alphanumeric() && letter != '_').next().unwrap();
             assert!(layers[..=own].contains(&used), "{} uses crate::{used}", file.display());
             imports += 1;
         }
