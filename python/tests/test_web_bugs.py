@@ -113,6 +113,8 @@ def test_a_pruned_tree_shows_its_bugs_and_causes_and_what_was_removed(
     expect(page.locator(".amount")).to_have_text([str(bug.count) for bug in bugs.bugs])
     page.get_by_text(LOST).click()
     expect(page.locator(".cause-card")).to_have_count(2)
-    expect(visit(f"{tree.name}/path/{removed}").get_by_role("alert").first).to_contain_text("Removed by pruning")
+    expect(visit(f"{tree.name}/path/{removed}").get_by_role("alert").first).to_contain_text(
+        "Removed by pruning"
+    )
     expect(row(visit(f"{tree.name}/path/{leaf}"), 1)).to_contain_text("late")
     expect(page.locator(".outcome-lane")).to_have_count(1 if kept == "crash" else 0)
