@@ -65,6 +65,6 @@ pub use ingest::Routed;
 pub use node::Node;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
-pub use recover::{GivenUp, Recovered, live_trees, recover};
+pub use recover::{GivenUp, Recovered, recover};
 pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

@@ -114,13 +114,6 @@ pub async fn keep_recovering(storage: Arc<Storage>, environment: Environment) {
     }
 }
 
-#[boxed]
-pub async fn live_trees(environment: Environment) -> Result<Vec<String>> {
-    Catalog::new(Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest))
-        .live_names()
-        .await
-}
-
 /// The greatest cut in which no piece is lost, and no unmerged node lacks its parent.
 async fn plan(tree: &Tree) -> Result<Vec<Ending>> {
     let read = async |number| {

@@ -28,7 +28,7 @@ pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs)
     trees.iter().try_for_each(|tree| validate_tree_name(tree))?;
     let environment = store.environment().await?;
     if trees.is_empty() {
-        trees = rootline_engine::live_trees(environment.clone()).await?;
+        trees = rootline_engine::list_trees(environment.clone()).await?;
     }
     let mut damaged = Vec::new();
     for tree in trees {

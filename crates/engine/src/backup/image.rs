@@ -14,7 +14,7 @@ use crate::catalog::{History, Snapshot, Tree, unknown_tree};
 use crate::format::backup::BackupRecord;
 use crate::format::descriptor::Descriptor;
 use crate::format::epoch::{Epoch, Epochs};
-use crate::format::file::{Extent, SlotKind};
+use crate::format::file::Extent;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, PartitionKey, Place};
 use crate::format::record::Record;
@@ -92,19 +92,15 @@ impl PartitionImage {
     }
 
     /// The `earlier` view's manifest, and the slots from its floor to `end`.
-    async fn up_to(tree: &Tree, earlier: &View, later: &View, end: u64) -> Outcome<PartitionImage> {
-        let nonce = async |number: u64| {
-            if let Some(slot) = earlier.slot(number).or(later.slot(number)) {
-                return Ok(slot.nonce);
-            }
-            // It was merged between the two views. A fence may have refilled it since, but no commit can.
-            let read = tree.partition(earlier.key.number).read_slot(number, &Trace::default()).await?;
-            let commit = read.filter(|read| read.slot.header.kind == SlotKind::Commit);
-            commit
-                .map(|read| read.slot.nonce)
+    fn up_to(earlier: &View, later: &View, end: u64) -> Outcome<PartitionImage> {
+        // One that neither has was merged between the two.
+        let nonce = |number| {
+            let piece = earlier.slot(number).or(later.slot(number));
+            piece
+                .map(|piece| piece.nonce)
                 .ok_or_else(|| Fault::Missing(earlier.key.slot(number).path().into()))
         };
-        let nonces = try_join_all((earlier.manifest.floor..end).map(nonce).collect_vec()).await?;
+        let nonces = (earlier.manifest.floor..end).map(nonce).try_collect()?;
         let mut manifest = Manifest::clone(&earlier.manifest);
         manifest.jobs.forget_garbage_before(u64::MAX);
         manifest.log = Epochs::default();
@@ -144,8 +140,8 @@ impl Image {
         let Some(history) = history.filter(|_| tree.bank_count() == banks) else { return Ok(None) };
         let partitions = izip!(&earlier, &views)
             // guard closed-snapshots: `cut.end(earlier.key.number)` -> `later.end()`
-            .map(|(earlier, later)| PartitionImage::up_to(tree, earlier, later, cut.end(earlier.key.number)));
-        let partitions = try_join_all(partitions.collect_vec()).await?;
+            .map(|(earlier, later)| PartitionImage::up_to(earlier, later, cut.end(earlier.key.number)));
+        let partitions = partitions.try_collect()?;
         let (lists_fences, displaced) = (true, BTreeMap::new());
         Ok(Some(Image {
             unix_ms,

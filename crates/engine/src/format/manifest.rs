@@ -190,23 +190,12 @@ impl Record for Manifest {
 
     fn decode(bytes: &[u8]) -> Option<Self> {
         let record = unframe(bytes)?;
-        let (mut manifest, mut rest): (Manifest, &[u8]) =
-            match [2, 3, Self::VERSION].map(|latest| after_header(record, Self::MAGIC, latest)) {
-                [Some(fields), ..] => (old::manifest(fields)?, &[]),
-                [_, Some(fields), _] => (old::extended(fields, Epoch::default())?, &[]),
-                [.., fields] => postcard::take_from_bytes(fields?).ok()?,
-            };
-        if !rest.is_empty() {
-            (manifest.ties, rest) = postcard::take_from_bytes(rest).ok()?;
+        if after_header(record, Self::MAGIC, Self::VERSION - 1).is_some() {
+            return old::manifest::decode(record);
         }
-        manifest.untied = 0..manifest.floor;
-        if !rest.is_empty() {
-            (manifest.untied, rest) = postcard::take_from_bytes(rest).ok()?;
-        }
-        if after_header(record, Self::MAGIC, Self::VERSION - 1).is_none() {
-            manifest.log = postcard::from_bytes(rest).ok()?;
-        }
-        Some(manifest)
+        let (manifest, ties, untied, log) =
+            postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok()?;
+        Some(Manifest { ties, untied, log, ..manifest })
     }
 }
 

@@ -16,7 +16,6 @@ pub mod jobs;
 pub mod keys;
 pub mod levels;
 pub mod life;
-pub mod log_end;
 pub mod manifest;
 pub mod names;
 pub mod old;

@@ -13,7 +13,7 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::{Tree, note_name};
 use crate::format::backup::RestoreClaim;
-use crate::format::log_end::LogEnd;
+use crate::format::old::log_end::LogEnd;
 use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::format::record::{Count, Record};

@@ -17,7 +17,7 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::epoch::Epoch;
 use crate::format::file::{File, Index, SlotHeader, SlotKind};
-use crate::format::log_end::LogEnd;
+use crate::format::old::log_end::LogEnd;
 
 /// How many slots one listing names.
 const LISTED_SLOTS: usize = 16;

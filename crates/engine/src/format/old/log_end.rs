@@ -1,10 +1,10 @@
-//! A second record of how long a log is. It covers every commit that was acknowledged.
+//! Where the slots in a partition's folder end. Formats 5 to 7 wrote it for each commit, and a restore still writes it once.
 
 use serde::{Deserialize, Serialize};
 
-use super::epoch::Epoch;
-use super::file::Voucher;
-use super::record::{Record, Versioned};
+use crate::format::epoch::Epoch;
+use crate::format::file::Voucher;
+use crate::format::record::{Record, Versioned};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LogEnd {
