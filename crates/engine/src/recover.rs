@@ -19,6 +19,7 @@ use crate::format::names;
 use crate::format::ties::Tie;
 use crate::jobs::nudge_from_outside;
 use crate::lsm::{Storage, View};
+use crate::verify::fences;
 
 const MEMORY_BYTES: u64 = 1 << 30;
 /// Writers may add children of what was given up, until their nodes notice.
@@ -29,6 +30,8 @@ pub struct Recovered {
     pub given_up: Vec<GivenUp>,
     /// Objects that were moved out of a partition's folder, and where to.
     pub set_aside: Vec<String>,
+    /// Fences that stand in for lost ones.
+    pub replaced: Vec<String>,
     /// Damage that giving up appends does not mend.
     pub problems: Vec<String>,
 }
@@ -190,6 +193,8 @@ async fn finish(
     {
         tracing::info!(%error, "no compact node could be told; they go on at the next append");
     }
+    let replace = async |number| fences::replace_lost(&tree.partition(number)).await;
+    done.replaced.extend(try_join_all((0..tree.partition_count()).map(replace)).await?.into_iter().flatten());
     let views = endings.iter().map(|ending| ending.view.clone()).collect_vec();
     match tree.check_ties(&views, &Cut::of(&views), &Trace::default()).await {
         Err(error) if error.code == Code::Corrupt => done.problems.push(error.message),

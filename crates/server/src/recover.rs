@@ -50,7 +50,11 @@ pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs)
     Ok(())
 }
 
-fn report(tree: &str, Recovered { given_up, set_aside, problems }: &Recovered, dry_run: bool) -> String {
+fn report(
+    tree: &str,
+    Recovered { given_up, set_aside, replaced, problems }: &Recovered,
+    dry_run: bool,
+) -> String {
     let (verb, mut report) = (if dry_run { "would give up" } else { "gave up" }, String::new());
     for GivenUp { partition, after_ms, readable_nodes, cause } in given_up {
         let age = |ms| (UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs_f64();
@@ -60,7 +64,7 @@ fn report(tree: &str, Recovered { given_up, set_aside, problems }: &Recovered, d
             "{tree}: {verb} {appends} in partition {partition}, of which {readable_nodes} nodes were readable\n  cause: {cause}\n"
         );
     }
-    report.extend(set_aside.iter().map(|moved| format!("{tree}: {moved}\n")));
+    report.extend(set_aside.iter().chain(replaced).map(|done| format!("{tree}: {done}\n")));
     report.extend(problems.iter().map(|problem| format!("{tree}: damaged: {problem}\n")));
     if given_up.is_empty() && problems.is_empty() {
         report += &format!("{tree}: its logs have lost nothing\n");

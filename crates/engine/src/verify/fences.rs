@@ -1,5 +1,6 @@
 //! Checks that a log has the fence of each of its epochs. Tokens, backups and old views find their history by them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -20,43 +21,78 @@ const READS_IN_FLIGHT: usize = 64;
 
 /// Those that are damaged, or else the newest that is lost.
 pub async fn problems(partition: &Arc<Partition>) -> Result<Vec<String>> {
-    let (storage, key, last) = (&partition.storage, partition.key, partition.known().manifest.epoch);
+    let (last, (stored, damaged)) = (partition.known().manifest.epoch, read_all(partition).await?);
+    Ok(if damaged.is_empty() {
+        Vec::from_iter(newest_lost(partition.key, last, stored.into_values().collect()))
+    } else {
+        damaged
+    })
+}
+
+/// The epoch of each sound fence by its number, and the damage of the others.
+async fn read_all(partition: &Partition) -> Result<(BTreeMap<u64, Epoch>, Vec<String>)> {
+    let (storage, key) = (&partition.storage, partition.key);
     let read = async |ObjectMeta { location, size, .. }| match key.folder().file_at(&location) {
         Some(file) if is_fence(storage, file, size).await? => {
-            Ok(Some(storage.store.read_whole(file, epoch_of).await))
+            Ok(file.name.piece().zip(Some(storage.store.read_whole(file, epoch_of).await)))
         }
-        _ => Result::<Option<Outcome<Epoch>>>::Ok(None),
+        _ => Result::<Option<(u64, Outcome<Epoch>)>>::Ok(None),
     };
     let mut fences = stream::iter(storage.store.list(&key.log()).await?).map(read).buffered(READS_IN_FLIGHT);
-    let (mut stored, mut damaged) = (Vec::new(), Vec::new());
+    let (mut stored, mut damaged) = (BTreeMap::new(), Vec::new());
     while let Some(fence) = fences.try_next().await? {
         match fence {
-            Some(Ok(epoch)) => stored.push(epoch),
-            Some(Err(damage @ Fault::Damaged(_))) => damaged.push(damage.to_string()),
-            Some(Err(Fault::Other(error))) => return Err(error),
-            Some(Err(Fault::Missing(_))) | None => {}
+            Some((number, Ok(epoch))) => _ = stored.insert(number, epoch),
+            Some((_, Err(damage @ Fault::Damaged(_)))) => damaged.push(damage.to_string()),
+            Some((_, Err(Fault::Other(error)))) => return Err(error),
+            Some((_, Err(Fault::Missing(_)))) | None => {}
         }
     }
-    Ok(if damaged.is_empty() { Vec::from_iter(newest_lost(key, last, stored)) } else { damaged })
+    Ok((stored, damaged))
 }
 
 /// Names the newest epoch before the `last`, or that itself, whose fence is not among the `stored` ones.
 pub fn newest_lost(key: PartitionKey, last: Epoch, stored: Vec<Epoch>) -> Option<String> {
-    let mut stored: FxHashMap<_, _> = stored.into_iter().map(|epoch| (epoch.id, epoch)).collect();
-    if last != Epoch::default() && stored.remove(&last.id).is_none() {
+    if last != Epoch::default() && stored.iter().all(|epoch| epoch.id != last.id) {
         return Some(Fault::Missing(key.slot(last.start).path().into()).to_string());
     }
-    let mut epoch = last;
+    let next = key.slot(successor_of_lost(last, &stored)?.start).path();
+    Some(format!("the fence before {next} is missing; put it back, or run `rootline recover`"))
+}
+
+/// The newest of this epoch and its predecessors that follows one which is not `stored`.
+fn successor_of_lost<'a>(mut epoch: Epoch, stored: impl IntoIterator<Item = &'a Epoch>) -> Option<Epoch> {
+    let mut stored: FxHashMap<_, _> = stored.into_iter().map(|&epoch| (epoch.id, epoch)).collect();
     while epoch.follows != Epoch::default().id {
-        let Some(earlier) = stored.remove(&epoch.follows) else {
-            return Some(format!(
-                "the fence before {} is missing; put it back",
-                key.slot(epoch.start).path()
-            ));
-        };
+        let Some(earlier) = stored.remove(&epoch.follows) else { return Some(epoch) };
         epoch = earlier;
     }
     None
+}
+
+/// Writes a fence for the newest earlier epoch that has lost its own. Only its id is known, so it begins as early as it can.
+/// Tokens of the epoch before are then refused, and none of another history is accepted.
+pub async fn replace_lost(partition: &Partition) -> Result<Option<String>> {
+    let (last, (stored, damaged)) = (partition.known().manifest.epoch, read_all(partition).await?);
+    let Some(next) = successor_of_lost(last, stored.values()).filter(|_| damaged.is_empty()) else {
+        return Ok(None);
+    };
+    let mut earlier = stored.range(..next.start).rev().map(|(_, &epoch)| epoch);
+    let before =
+        earlier.find(|&epoch| successor_of_lost(epoch, stored.values()).is_none()).unwrap_or_default();
+    let Some(start) = (before.start..next.start).find(|number| !stored.contains_key(number)) else {
+        return Ok(None);
+    };
+    let (store, path) = (&partition.storage.store, partition.key.slot(start).path());
+    let fence = File::fence(
+        Epoch { id: next.follows, start, follows: before.id },
+        SlotKind::Fence,
+        store.runtime().unix_ms(),
+    );
+    let done = format!(
+        "{path} stands in for a lost fence. Tokens and backups from just before that one are refused"
+    );
+    Ok(store.create(&path, fence.bytes).await?.then_some(done))
 }
 
 pub fn epoch_of(slot: Bytes) -> Option<Epoch> {

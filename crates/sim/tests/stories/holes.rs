@@ -110,6 +110,11 @@ fn no_repair_gives_up_the_slots_after_a_gap_and_a_recovery_gives_up_no_others() 
 
             let done = cluster.recover("main").await.unwrap();
             assert!(done.given_up.len() == 1 && done.given_up[0].cause.contains(&hole[0]), "{done:?}");
+            let set_aside = world.stored(Object::SetAside);
+            assert!(
+                set_aside.len() == later_slots
+                    && set_aside.iter().all(|key| world.inspect(key).contains("kind: Commit"))
+            );
             let commit = |node: Node| async move { node.open_stream("main").await.map(drop) };
             cluster.call("ingest-0", commit).await.expect_err("the owner goes on from what was given up");
             assert!(cluster.recover("main").await.unwrap().given_up.is_empty());

@@ -275,7 +275,7 @@ fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
                 } else {
                     // Its epoch was idle and has ended. The manifest has only the newest.
                     assert!(problem.starts_with("the fence before"), "{problem}");
-                    lost.put_back(&world);
+                    assert_eq!(cluster.recover("main").await.unwrap().replaced.len(), 1);
                 }
             }
             assert_intact(&tree).await;

@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use rootline_engine::Node;
-use rootline_protocol::{Code, Role};
+use rootline_engine::{Node, Settings};
+use rootline_protocol::{Code, Role, SearchQuery};
 use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
 use rootline_sim::world::World;
 use rootline_sim::{Tree, persist};
 
+use crate::backups::back_up;
 use crate::kit::*;
 use crate::restores::{Backup, recover};
 
@@ -149,4 +152,37 @@ fn no_descendant_of_an_orphan_is_merged_in_another_partition() {
         tree.model.lock().go_back_to(kept);
         assert_intact(&tree).await;
     });
+}
+
+#[test]
+fn a_recovery_replaces_a_lost_receipt_and_voids_only_the_tokens_of_the_epoch_before() {
+    for lost in 0..3 {
+        stories(0..2, |world| async move {
+            let settings = Settings { idle_after: Duration::from_secs(600), ..Settings::tiny() };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+            let search = |since| {
+                cluster.call("query-0", |node| async move {
+                    node.search("main", SearchQuery { since, ..SearchQuery::default() }).await
+                })
+            };
+            let mut tokens = Vec::new();
+            for _ in 0..4 {
+                cluster.restart("ingest-0").await;
+                Pen::start(&tree, 5).await;
+                tokens.push(search(None).await.unwrap().since);
+            }
+            fall_silent(&cluster).await;
+            world.lose(&world.stored(Object::FolderSlot)[lost]);
+            assert_eq!(back_up(&tree).await.unwrap_err().code, Code::Corrupt);
+
+            let done = cluster.recover("main").await.unwrap();
+            assert!(done.replaced.len() == 1 && done.given_up.is_empty(), "{done:?}");
+            for (epoch, token) in tokens.into_iter().enumerate() {
+                let refusal = search(token).await.err().map(|error| error.code);
+                assert_eq!(refusal, (epoch + 1 == lost).then_some(Code::BadRequest));
+            }
+            assert_intact(&tree).await;
+            back_up(&tree).await.unwrap();
+        });
+    }
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use rootline_protocol::{Error, RecoveryStatus, Result};
 
@@ -16,8 +17,12 @@ use crate::format::epoch::{Epoch, Recovery};
 use crate::format::file::{File, Index, SlotKind};
 use crate::format::manifest::{Manifest, Work};
 use crate::format::names::LogId;
+use crate::format::slot::{Directory, Entry};
+use crate::format::soundness::if_sound;
 use crate::log::KEYS;
 use crate::store::Examined;
+
+const COPIES_IN_FLIGHT: usize = 16;
 
 impl View {
     /// The record of giving up the pieces from this one on.
@@ -45,7 +50,9 @@ impl Partition {
             let found = self.storage.store.examine(&path, |bytes| Index::decode(&bytes)?.slot).await?;
             logs.extend(found.content.ok().and_then(|header| header.log_of_receipt()));
         }
-        try_join_all(logs.into_iter().map(|log| self.fence_past_the_last_slot(log))).await?;
+        try_join_all(logs.iter().map(|&log| self.fence_past_the_last_slot(log))).await?;
+        logs.extend(view.manifest.log.unmerged.iter().map(|logged| logged.log));
+        try_join_all(logs.into_iter().map(|log| self.set_pieces_aside(view, log, end))).await?;
 
         let runtime = &self.storage.runtime;
         let (seal, last) = (runtime.random(), end.checked_sub(1).and_then(|last| view.slot(last)));
@@ -64,6 +71,34 @@ impl Partition {
             Ok(())
         };
         self.storage.store.swap(&self.key.manifest(), cut).await.map(drop)
+    }
+
+    /// Copies what the log still has of the pieces from `end` on, since its slots will be collected.
+    async fn set_pieces_aside(&self, view: &View, log: LogId, end: u64) -> Result<()> {
+        let logs = &self.storage.logs;
+        let first = view
+            .manifest
+            .log
+            .unmerged
+            .iter()
+            .find(|logged| logged.log == log)
+            .map_or(0, |logged| logged.anchor);
+        let slots = logs.keys.slots_of(log).await?.range(first..).copied().collect();
+        let copy = async |directory: Arc<Directory>| {
+            for &Entry { epoch, number, extent, .. } in &directory.entries {
+                if epoch.partition == self.key && number >= end && extent.len > 0 {
+                    match logs.read_in_slot(&directory, extent, &Trace::default(), if_sound).await {
+                        Ok(piece) => {
+                            self.storage.store.upload(&self.key.set_aside(epoch.id ^ number), piece).await?
+                        }
+                        Err(Fault::Other(error)) => return Err(error),
+                        Err(Fault::Missing(_) | Fault::Damaged(_)) => {}
+                    }
+                }
+            }
+            Ok(())
+        };
+        logs.reader(log).directories(slots).try_for_each_concurrent(COPIES_IN_FLIGHT, copy).await
     }
 
     /// A fence in a gap would not stop a writer that has gone past it, and would take the place of a slot that other
