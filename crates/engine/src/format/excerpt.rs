@@ -5,6 +5,12 @@
 //!
 //! An excerpt is decoded in one piece, so a file's excerpts are bounded by their decoded bytes. Earlier versions
 //! wrote them of any size, and readers pass over those that are too large.
+//!
+//! ```text
+//! excerpt = frame(field(compressed((id, stamp, start of its ancestry)*)), field(compressed(ancestry*)), payloads)
+//! ```
+//!
+//! Each number is stored less the one before. A node has its key, its events of all the rare kinds, and an ancestry relative to its id.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -5,6 +5,25 @@
 //!
 //! A long copy is stored as the columns of an Arrow reply, which is then sent without decoding it. Its ids and the digest's
 //! events lie with its keys. Its body has all the events, and then each common kind once more by itself.
+//!
+//! ```text
+//! head  = frame(postcard(first depth, parent, nodes, last id, layout, least and greatest time), field(ids), contents, kinds)
+//! kinds = (field(name), start of its frame in the body, length)*
+//! ids   = compressed((signed distance from the end of the run before, length) for each run of consecutive ids)
+//! ```
+//!
+//! A copy has one of four layouts. Each message is an Arrow IPC record batch with ZSTD buffers, and with some of the columns of a path's reply.
+//!
+//! | layout | used for | body | keys that lie apart |
+//! |---|---|---|---|
+//! | 0 | short copies | a block's `events` | a block's `keys` |
+//! | 1 | long copies of formats 3 to 7 | frame(message with all columns) | frame(message whose other columns are blank) |
+//! | 2 | level 14, and copies with 5,462 nodes or 100 times as many bytes | frame(frame(message with `events`), kind*) | frame(message with `depth`, `id` and `key`) |
+//! | 3 | the same, if their keys lie apart | as in 2 | frame(message with all columns, whose `events` are the digest's) |
+//!
+//! A **kind** is a frame around a message with the events of one kind only. Up to eight of the largest kinds that the digest leaves out have one, unless the
+//! copy has no other kind or their events average over 4 KiB. Keys that do not lie apart are in the digest. The **digest's keys** repeat
+//! those of the nodes with an event in the digest, if that is at most a quarter of their bytes. A row has the extents of both frames of keys, in the head's file.
 
 use std::ops::{Range, RangeInclusive};
 

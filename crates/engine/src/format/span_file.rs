@@ -6,6 +6,11 @@
 //!
 //! The spans that one path is likely to need form a **shelf**. One request reads their heads, and goes on into
 //! their keys or not. A file that only brings heads and keys together has empty bodies.
+//!
+//! ```text
+//! file  = frame("RLSP", version: u16 LE, postcard(level, for each shelf the four lengths of each span)), shelf*, body*
+//! shelf = head*, digest's keys*, keys*
+//! ```
 
 use bytes::Bytes;
 use itertools::Itertools;

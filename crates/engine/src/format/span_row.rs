@@ -5,6 +5,8 @@
 //! copies    [.................................]      a long stay: many rows use parts of one copy
 //!           [...][...][..][.....][.....][.....]      short stays: one row lists several
 //! ```
+//!
+//! Pages are postcard, and the table's filter holds each row's node id. Of two rows with one key, the later job's counts, unless it is a hole.
 
 use std::ops::Range;
 
