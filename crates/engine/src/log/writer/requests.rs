@@ -21,7 +21,8 @@ use crate::log::commits::Read;
 
 /// After this long without a slot, the store may have lost much else and no slot, so the witness is read too.
 const SILENCE: Duration = Duration::from_millis(400);
-/// The third key is offered the slot if the second copy takes this much longer than the first, and twice as long. On S3 one in six does.
+/// The third key is offered the slot if the second copy takes this much longer than the first, and three times as long. Until
+/// then a hedge for the same key gains more for its bytes.
 const SECOND_COPY_PATIENCE: Duration = Duration::from_millis(60);
 /// A write that the third key has overtaken goes on for this long, since readers try its key first.
 const OVERTAKEN_PATIENCE: Duration = Duration::from_millis(250);
@@ -60,7 +61,7 @@ impl Writer {
         self.woken.notify_one();
         // A slot in the third key counts by itself, so that must not be its only copy.
         let (third, due) =
-            (offer(KEYS as u8 - 1), Instant::now() + began.elapsed().max(SECOND_COPY_PATIENCE));
+            (offer(KEYS as u8 - 1), Instant::now() + (2 * began.elapsed()).max(SECOND_COPY_PATIENCE));
         offers.push(sleep_until(due).then(|()| third).boxed());
         let second = offers.select_next_some().await?;
         if usize::from(second.key) == KEYS - 1 {
