@@ -20,7 +20,7 @@ use rootline_protocol::{
 };
 use tokio::time::sleep;
 
-use crate::base::{Budget, Trace};
+use crate::base::Trace;
 use crate::base::{Environment, Settings};
 use crate::catalog::{Catalog, Freshness, Tree, incarnation_if_damaged, lifecycle};
 use crate::cluster::{Address, Call, Command, Membership, Reply, Request};
@@ -101,7 +101,7 @@ impl Node {
                 catalog.clone(),
                 membership.clone(),
                 outbox.clone(),
-                Budget::new(shares.appends),
+                shares.appends,
             ),
             retention: Retention::new(
                 storage.clone(),

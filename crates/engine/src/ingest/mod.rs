@@ -39,7 +39,7 @@ use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use slow::SlowOpenings;
 use tokio::time::timeout;
 
-use crate::base::{Budget, Flights, Trace};
+use crate::base::{Flights, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::cluster::{Command, Membership, Tail, WantedHead};
 use crate::format::names::PartitionKey;
@@ -81,11 +81,11 @@ impl Ingest {
         catalog: Arc<Catalog>,
         membership: Arc<Membership>,
         outbox: Arc<Outbox>,
-        budget: Budget,
+        memory_bytes: u64,
     ) -> Arc<Self> {
         let bundles = Bundles::new(membership.clone(), storage.runtime.clone());
         Arc::new(Ingest {
-            room: Arc::new(Room::new(budget)),
+            room: Arc::new(Room::new(memory_bytes)),
             parents: Parents::new(membership.clone(), bundles.clone(), storage.settings.memory_bytes),
             bundles,
             owners: Mutex::default(),

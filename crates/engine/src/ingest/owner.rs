@@ -242,12 +242,12 @@ impl Owner {
     /// What few batches need is boxed, since every batch in flight would otherwise hold room for it.
     async fn try_append(&self, batch: &Arc<Received>, parents: &Arc<Parents>, room: &Room) -> Result<()> {
         let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
-        let (_, since) = Caller::asking();
+        let asking @ (caller, since) = Caller::asking();
         self.check_stream_limit(batch).await?;
         self.tree.refuse_if_orphaned().await?;
         // guard backpressure: drop
         self.check_backlog().await?;
-        let memory = room.reserve(batch, since).await?;
+        let memory = room.reserve(batch, asking).await?;
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (mut own, mut committed) = outside_parents(batch, stream.committed());
@@ -270,11 +270,11 @@ impl Owner {
                 room.place_to_wait(waited, since)
             };
             let turn = self.wait_for_turn(&stream, batch.first_id, while_early).await?;
-            if let Some(memory) = memory.take().or_else(|| room.try_reserve(batch)) {
+            if let Some(memory) = memory.take().or_else(|| room.try_reserve(batch, caller)) {
                 break (turn, memory);
             }
             drop(turn);
-            memory = Some(room.reserve(batch, since).await?);
+            memory = Some(room.reserve(batch, asking).await?);
         };
         let saved = batch.first_id..turn.next_id.clamp(batch.first_id, batch.end_id());
         if turn.sealed && saved.end < batch.end_id() {

@@ -22,9 +22,10 @@ use tokio::time::{Instant, sleep_until};
 use super::bundles::Bundles;
 use super::parent_logs;
 use super::parents::Sources;
+use crate::admission::Permit;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
-use crate::base::{Reservation, Runtime, Trace};
+use crate::base::{Runtime, Trace};
 use crate::format::epoch::Home;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
@@ -54,7 +55,7 @@ pub struct Entry {
     pub ties: Ties,
     /// Both are kept until the commit, for the stream's next batches and against the budget.
     pub blocks: Arc<[PackedBlock]>,
-    pub memory: Option<Reservation>,
+    pub memory: Option<Permit>,
 }
 
 /// The outcome of one piece. Success also proves that this node was the owner when its entries were queued.
@@ -117,7 +118,7 @@ struct Made {
     file: File,
     /// It is acknowledged no sooner.
     earliest: Instant,
-    held: Vec<(Arc<[PackedBlock]>, Option<Reservation>)>,
+    held: Vec<(Arc<[PackedBlock]>, Option<Permit>)>,
 }
 
 impl Pieces {

@@ -8,7 +8,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use super::build::memory_bytes;
-use crate::base::{Budget, Reservation, may_be_refused};
+use crate::admission::{Permit, Queue};
+use crate::base::{Caller, may_be_refused};
 
 /// One early batch may wait for each of these bytes of the budget past its first 24 MiB, and one stream's
 /// always may. So at the default `--memory` each of 4,000 writers can have one.
@@ -25,12 +26,13 @@ const BUDGET_PER_LATE: u64 = 8;
 const WAITING_REQUEST_BYTES: u64 = 16 << 10;
 
 pub struct Room {
-    budget: Budget,
+    bytes: u64,
+    usual: Queue,
     /// What an owner's batches wait for once it is too late to refuse them. Forwarded ones never hold it, or two
     /// nodes could wait for each other.
-    late: Budget,
+    late: Queue,
     /// For batches that wait for their parents, which they must not keep out.
-    hand_overs: Budget,
+    hand_overs: Queue,
     /// A refused batch strands those sent behind it. Were all to wait, they would fill the node, and keep out
     /// the retries that they wait for.
     early: Semaphore,
@@ -38,46 +40,48 @@ pub struct Room {
 }
 
 impl Room {
-    pub fn new(budget: Budget) -> Self {
-        let early = (budget.bytes().saturating_sub(24 << 20) / BYTES_PER_EARLY_BATCH) as usize;
+    pub fn new(bytes: u64) -> Self {
+        let early = (bytes.saturating_sub(24 << 20) / BYTES_PER_EARLY_BATCH) as usize;
         Room {
-            late: Budget::new(budget.bytes() / BUDGET_PER_LATE),
-            hand_overs: Budget::new(budget.bytes() / BUDGET_PER_LATE),
-            budget,
+            bytes,
+            usual: Queue::of_bytes(bytes),
+            late: Queue::of_bytes(bytes / BUDGET_PER_LATE),
+            hand_overs: Queue::of_bytes(bytes / BUDGET_PER_LATE),
             early: Semaphore::new(early.max(rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT)),
             last_refusal: Mutex::default(),
         }
     }
 
     /// For the batch, and for what is made of it: its blocks, or the message that forwards it.
-    pub fn try_reserve(&self, batch: &Batch) -> Option<Reservation> {
-        self.budget.try_reserve(2 * memory_bytes(batch))
+    pub fn try_reserve(&self, batch: &Batch, caller: Caller) -> Option<Permit> {
+        self.usual.try_take(caller, self.bytes.min(2 * memory_bytes(batch)))
     }
 
-    /// For the owner of a batch whose client has waited `since` then. It must not hold the stream's turn.
-    pub async fn reserve(&self, batch: &Batch, since: Instant) -> Result<Reservation> {
-        self.reserve_or_wait_for(&self.late, batch, since).await
+    /// For the owner of a batch. It must not hold the stream's turn.
+    pub async fn reserve(&self, batch: &Batch, asking: (Caller, Instant)) -> Result<Permit> {
+        self.reserve_or_wait_in(&self.late, batch, asking).await
     }
 
-    pub async fn reserve_to_forward(&self, batch: &Batch, since: Instant) -> Result<Reservation> {
-        self.reserve_or_wait_for(&self.budget, batch, since).await
+    pub async fn reserve_to_forward(&self, batch: &Batch, asking: (Caller, Instant)) -> Result<Permit> {
+        self.reserve_or_wait_in(&self.usual, batch, asking).await
     }
 
-    async fn reserve_or_wait_for(
+    async fn reserve_or_wait_in(
         &self,
-        budget: &Budget,
+        queue: &Queue,
         batch: &Batch,
-        since: Instant,
-    ) -> Result<Reservation> {
-        match self.try_reserve(batch) {
+        (caller, since): (Caller, Instant),
+    ) -> Result<Permit> {
+        match self.try_reserve(batch, caller) {
             Some(memory) => Ok(memory),
             None if may_be_refused(since) => Err(too_many_appends()),
-            None => Ok(budget.reserve(2 * memory_bytes(batch)).await),
+            None => Ok(queue.take_since(since, caller, 2 * memory_bytes(batch)).await),
         }
     }
 
-    pub fn try_reserve_for_hand_over(&self, batch: &Batch) -> Option<Reservation> {
-        self.hand_overs.try_reserve(memory_bytes(batch) + WAITING_REQUEST_BYTES)
+    pub fn try_reserve_for_hand_over(&self, batch: &Batch) -> Option<Permit> {
+        let bytes = (memory_bytes(batch) + WAITING_REQUEST_BYTES).min(self.bytes / BUDGET_PER_LATE);
+        self.hand_overs.try_take(Caller::asking().0, bytes)
     }
 
     pub fn note_refusal(&self) {
@@ -106,17 +110,18 @@ async fn a_batch_that_finds_no_room_is_refused_in_time_or_waits_and_no_forwarded
     use futures::FutureExt;
     let mut batch = Batch { first_id: 1, parents: vec![None], payloads: Default::default() };
     batch.payloads.push(Some("key"), []);
-    let (room, since) = (Room::new(Budget::new(1)), Instant::now());
-    let forwarded = room.reserve_to_forward(&batch, since).await.unwrap();
+    let (room, since) = (Room::new(1), Instant::now());
+    let asking = (Caller::default(), since);
+    let forwarded = room.reserve_to_forward(&batch, asking).await.unwrap();
     room.note_refusal();
-    assert!(room.reserve(&batch, since).await.is_err() && room.place_to_wait(REORDERING, since).is_err());
+    assert!(room.reserve(&batch, asking).await.is_err() && room.place_to_wait(REORDERING, since).is_err());
 
     tokio::time::sleep(Duration::from_secs(2)).await;
     room.note_refusal();
     assert!(room.place_to_wait(REORDERING, since).is_ok());
-    let first = room.reserve(&batch, since).await.unwrap();
+    let first = room.reserve(&batch, asking).await.unwrap();
     let (mut second, mut next) =
-        (room.reserve(&batch, since).boxed(), room.reserve_to_forward(&batch, since).boxed());
+        (room.reserve(&batch, asking).boxed(), room.reserve_to_forward(&batch, asking).boxed());
     assert!((&mut second).now_or_never().is_none() && (&mut next).now_or_never().is_none());
     drop((first, forwarded));
     assert!(second.await.is_ok() && next.await.is_ok());

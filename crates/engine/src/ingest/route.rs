@@ -82,7 +82,7 @@ impl Ingest {
     async fn forward(&self, tree: &Tree, owner: &Member, command: &Command) -> Result<(NodeId, u64)> {
         let _copy = match command {
             Command::Append(batch) => {
-                let copy = self.room.reserve_to_forward(batch, Caller::asking().1).await?;
+                let copy = self.room.reserve_to_forward(batch, Caller::asking()).await?;
                 self.refuse_if_early(tree, owner, batch).await?;
                 Some(copy)
             }
