@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::{join_all, try_join_all};
@@ -18,6 +18,8 @@ use crate::board::Board;
 
 /// A request that has no answer after this long, retries included, fails the run.
 const DEADLINE: Duration = Duration::from_secs(300);
+/// Long enough for a cluster to drop its dead members.
+const SETTLING: Duration = Duration::from_secs(10);
 
 pub struct Target {
     pub tree: String,
@@ -188,7 +190,24 @@ impl Local {
 async fn discover(urls: &[String], options: &Options) -> Result<[Vec<String>; 2]> {
     use rootline_protocol::Role::{Ingest, Query};
     let impatient = Options { deadline: Duration::from_secs(15), ..options.clone() };
-    let status = Client::with_options(&urls.join(","), impatient)?.cluster_status().await?;
+    let client = Client::with_options(&urls.join(","), impatient)?;
+    let once = Options { deadline: Duration::ZERO, ..options.clone() };
+    let is_up = async |url: &str| Client::with_options(url, once.clone())?.healthy().await;
+    // Just after a restart, the roster still names the nodes from before.
+    let began = Instant::now();
+    let status = loop {
+        let mut status = client.cluster_status().await?;
+        status.members.retain(|member| [Ingest, Query].contains(&member.role));
+        let are_up = join_all(Vec::from_iter(status.members.iter().map(|member| is_up(&member.url)))).await;
+        match are_up.into_iter().find_map(Result::err) {
+            None => break status,
+            Some(error) if began.elapsed() > SETTLING => {
+                eprintln!("a node that the cluster lists does not answer: {error}");
+                break status;
+            }
+            Some(_) => tokio::time::sleep(SETTLING / 20).await,
+        }
+    };
     let found = [Ingest, Query].map(|role| {
         let members = status.members.iter().filter(|member| member.role == role);
         members.map(|member| member.url.clone()).collect::<Vec<_>>()
