@@ -6,7 +6,8 @@ A worker that passes a state on had to wait for its acknowledgement first, so 10
 |---|---|
 | Try the append, and wait only after `unknown_parent` | Not built. Each refusal costs a proof of the parent's log and a commit, which is the delay that was to be saved |
 | Wait at the receiving node, asking the parents' owners, and then append as usual | Chosen. It changes nothing in the commit path, so it cannot break a promise. A hand-over costs one commit |
-| Queue the child behind its parent in the same log | Not built. It would save a chain within one log in a single commit, but needs parents that are only queued in another stream |
+| Queue the child behind its parent in the same partition | Added later. The owner takes the parent from its stream's uncommitted blocks. In the simulation, 100 hand-overs between two streams take under 2 s, where one commit each takes over 10 |
+| The same across the partitions of one log | Not built. Snapshots assume that a parent's piece is committed before its child's, and two pieces of one slot could each hold the other's parent. With the child in the next slot, a hop would still cost a commit interval |
 
 **What the design had missed.** A batch is saved whole. If two writers pass a state back and forth within one batch's linger, each batch holds a parent of the
 other, and both wait for ever. Splitting a batch after `parent_pending` would cost a whole wait for each hop. So a client that waits for parents begins a
@@ -16,4 +17,4 @@ it is an option of the writer and not the default.
 Waiting batches have an eighth of the memory for appends. Past that they are answered at once, or they could keep out the parents that they wait for.
 
 A stream counts what its log has queued. So an owner whose log has failed must not say that a parent is saved: the child would get a final `unknown_parent`
-for a parent that its writer is about to send again.
+for a parent that its writer is about to send again. For the same reason, a child that relied on a queued parent and then gets `unknown_parent` waits once more, now for the parent to be saved.

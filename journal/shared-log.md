@@ -33,7 +33,7 @@ A log's id is its writer's member id and a serial number.
 vouches for the slots that were saved when it was cut. Two keys are written with `If-None-Match`, and each request has its own nonce. If the second takes 60 ms longer than the first, the third
 key is offered the slot, and any two save it. Beside the write, the writer looks for one copy of each of the last few slots. That set of places and nonces is a **mark**. An owner that gives out
 parents gives its mark with them, and the child's commit looks for that too, or asks that owner to. Until a slot that is younger than its epoch and its
-tree's banks has been saved, a piece also reads its manifest and its descriptor. So does one that follows 2 s of silence or was slow,
+tree's banks has been saved, a piece also reads its manifest and its descriptor. One that follows 2 s of silence or a slow write reads its manifest,
 since its log may have been fenced and the fences lost.
 
 Takeover, collection and recovery have changed since this was written: see [their own page](log-recovery.md).
@@ -129,7 +129,8 @@ Those slots' writes alone cost $1,400 a month, and with their reads and compacti
 
 `shared-log/compare.py` on 32 cores: two ingest nodes, 1.5M nodes/s offered for 18 s, 8M nodes of history and a depth of 400,000. The releases took turns, three times each.
 **This measurement is poor.** My script hung in over half of the runs, because it started the load while the roster still named the nodes that had loaded the history. That is mended,
-but there was no time to run it again. It also ran two clusters at once, on 16 cores each. Every run that ended is here.
+but there was no time to run it again. It was later reproduced: for 3 s after a restart `/v1/status` lists the dead nodes, and the benchmark then
+retried those addresses for 5 minutes while the cluster served. It now waits until all that are listed answer. It also ran two clusters at once, on 16 cores each. Every run that ended is here.
 
 | workload | 0.7.0: million nodes/s, p50 / p99, dollars an hour | shared log |
 |---|---|---|
@@ -190,6 +191,9 @@ A trickle of 400 batches a second cost $1,105 a month with a slot every 70 ms. W
 
 If every request takes a second longer, a log that fills 15 slots a second keeps its rate, and acknowledges after 3.6 s. I had expected 2.3 s, for a write and then a read. A look may also wait
 for an earlier read of the same slot. Before reads were limited to one for each slot, and before the writer looked for those who ask, reads queued and it took 12 s.
+That guess about the look was wrong. A piece read its manifest again after any commit of over 2 s, which added a third request in a row. Only a slow write can hide a takeover, so now
+only that counts, and the p90 is under 2.5 s.
+
 ## Large clusters
 
 Each owner called every other for each tree. Worse, each of its slots read about six slots of every other log. At 32 owners that is some 3,000 reads a second for each, by calculation.
@@ -205,6 +209,40 @@ In the simulation, with 800 batches a second at each owner, all of which fork fr
 | 32 | 582 | 173 | 217 / 319 |
 
 The price is about 80 ms at the median from 16 owners on, for second hops and for the writers' looks. The old way was not run at those sizes, and the new one not on real processes.
+
+Each of these steps then shortened it. There are 16 simulated owners with 2,000 batches a second each, and two owners take 100 / 180 ms.
+
+| each with those above | p50 / p99 | reads of slots a second for each |
+|---|---|---|
+| the ring, with a call every 22 ms on each line | 209 / 276 | 163 |
+| no ring up to 20 owners, and a call every 30 ms | 175 / 245 | 161 |
+| every 24 ms | 164 / 229 | 163 |
+| all of a node's lines call at the same moments | 160 / 218 | 166 |
+| **a look for another node waits 15 to 25 ms for the one before, and not 250** | **143 to 146** / 206 to 218 | 197 to 217 |
+| a call every 12 ms, which was not kept for its CPU | 135 / 201 | 234 |
+
+So an owner makes at most about 1,200 calls a second, at 20 owners. With 32 the ring remains, and they take 194 / 251 ms.
+
+## Hedges against the third key
+
+Both race a slow write. This draws the stand-in's delays for slots of 2.5 MB, every 47 ms:
+
+| writes that are hedged | the third key waits, after the first copy | copies sent | p50 / p99 |
+|---|---|---|---|
+| 10% | as long as that took | 2.37 | 119 / 227 |
+| 2% | the same | 2.21 | 120 / 249 |
+| 2% | half as long | 2.40 | 118 / 236 |
+| **10%** | **twice as long** | **2.25** | 119 / 234 |
+| 10% | for ever | 2.20 | 119 / 237 |
+
+I had guessed that the third key made the hedges needless. For the same bytes it is the hedge that gains more. Neither matters to the bill: on real processes, hedging 2% and not 10% took keyed `search`
+from $3.68 to 3.78 an hour to $3.51 to 3.68. By calculation, slots every 47 ms on two owners cost $1.70 an hour to write and $0.45 to read, which leaves $0.63 of the target's $2.78 for all compaction.
+
+## Slow keys
+
+With one key in 50 taking 2 s, one slot in 800 has two slow keys, and its log waits. All slots that are cut meanwhile stay within the reach of the looks, so the wait can recur. In 20 simulated runs of 20 s the p99 was
+under 0.32 s in nine, 1.4 to 1.8 s in five, and 3.7 to 6.5 s in six. Those runs had [a third copy for the looks](rivals/third-copy-for-looks.patch) where both first keys were slow. It gained nothing that showed, and was not kept.
+Only a fourth key would make such stalls much rarer.
 
 ## Few heavy writers
 
@@ -228,7 +266,7 @@ Each attempt went through another node, and after 10 to 20 s was refused for mem
 
 [The table of accidents](log-accidents.md) has each case, and [the verdicts on changed tests](changed-tests.md#the-shared-log) the tests that were loosened.
 Commits upload twice the bytes. The upgrade stops all nodes, and under load the longest append then took 9.4 s.
-Property 5 holds for writes, but after 2 s of silence each piece also reads its manifest and descriptor.
+Property 5 holds for writes, but after 2 s of silence each piece also reads its manifest.
 
 ## Wrong guesses
 

@@ -10,7 +10,6 @@ Expected: at least four fifths of the older program's rate.
 --control has no slow keys."""
 
 # By hand: it measures a rate.
-# Open: With slow keys, appends run at about a quarter of 0.3.0's rate.
 # Needs: OLD_ROOTLINE
 
 import rig
