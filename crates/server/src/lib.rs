@@ -20,6 +20,7 @@ mod telemetry;
 mod tokens;
 mod transport;
 mod verify;
+mod wake_ups;
 
 pub use admission::Limits;
 pub use backup::{BackupArgs, run_backup, run_restore};

@@ -141,6 +141,9 @@ impl Args {
             let _ = rustix::process::nice(8);
         }
         host::fit_into(self.memory(), self.role);
+        if self.role == Role::Ingest {
+            runtime.on_thread_park(crate::wake_ups::nap_before_parking);
+        }
         let wanted = std::env::var("TOKIO_WORKER_THREADS").ok().and_then(|threads| threads.parse().ok());
         runtime.worker_threads(
             wanted.map_or(host::cores(), |threads: NonZero<usize>| threads.get().min(host::most_cores())),
