@@ -124,3 +124,52 @@ I guessed that waking a thread for each append was the cost, since the model own
 | 2 | 1.59 | 1.57 |
 
 The p99 was worse in each pair, so it was not kept. Blocks and merges alone take 1.3 µs. So 2 µs needs clients that send finished blocks over one stream, which was not built.
+
+## Compact batches and fewer wake-ups: 2 µs is still missed
+
+`shared-log/compare.py --cores 4 --perf` pins two owners to four cores each, on a quiet 32-core virtual machine. They take keyed `search` at 1.5M nodes/s, in batches of 94. Each figure is µs a node from **one run** of 14 s.
+There were two machines, of which the second was about 15% slower. A busy owner leaves the log's merge to a compact node, so that is given apart.
+
+| part | before, second machine | Arrow, first machine | compact, first machine | compact with naps of 1 ms, second machine |
+|---|---|---|---|---|
+| HTTP | 0.82 | 0.44 | 0.39 | 0.40 |
+| the clients' sockets | 0.19 | 0.17 | 0.15 | 0.17 |
+| decoding | 0.18 | 0.18 | 0.30 | 0.32 |
+| routing, turns and timers | 0.30 | 0.22 | 0.20 | 0.24 |
+| parents, with their calls | 0.28 | 0.24 | 0.21 | 0.24 |
+| linking | 0.11 | 0.09 | 0.09 | 0.09 |
+| compressing events | 0.56 | 0.48 | 0 | 0 |
+| keys, digests and sums | 0.35 | 0.30 | 0.25 | 0.30 |
+| rows and pieces | 0.16 | 0.12 | 0.11 | 0.12 |
+| the store's client: uploads and looks | 0.21 | 0.18 | 0.16 | 0.18 |
+| waking threads, and what fits nowhere else | 0.50 | 0.55 | 0.61 | 0.36 |
+| **all, without the merge** | **3.65** | **3.06** | **2.45** | **2.41** |
+| the log's merge, wherever it ran | 1.03 | 0.95 | 0.63 | 0.72 |
+
+No queries ran, so the tails that owners send to query nodes are not in it.
+
+| change | by itself |
+|---|---|
+| An append skips axum's router and four layers, each of which cloned the boxed services inside it | HTTP takes 0.40 for 0.82. The smaller body is about 0.05 of that |
+| It has two timers in the engine, and not four. Hashes and short inputs get no Huffman table | about 0.06 and 0.09, from the profiles |
+| A **compact batch** carries its events as a block stores them. The owner expands them, checks them like any others, and keeps the frame | 3.06 to 2.45. By calculation it has 45 bytes a node, against 160 in Arrow |
+| All I/O threads together park at most once in 0.6 ms, and nap until their turn | 2.81 to 2.42 with 0.3 ms, and to 2.41 with 1 ms. The median acknowledgement took 3 and 10 ms longer |
+
+With Arrow and 32 threads, as in `rootline bench`, all this took an owner from 3.80 to 2.65 µs on the second machine, or from 4.66 to 3.37 with its merges.
+Before the naps, compact batches of 937 took 1.54 µs, and those of `shuffle` 4.12, of which parents and linking had 1.5. That filled the four cores, and acknowledgements took 0.6 s.
+
+A sender's frame is stored only if its events have the very bytes that our encoder gives them. Otherwise a padded number could make a resend conflict, or a merge fail to balance.
+
+| tried, and not kept | result |
+|---|---|
+| Two I/O threads on four cores | 2.45 to 1.95, the best figure of all. But nearly all of a compact batch's work is on those threads, so it could halve what a machine can take |
+| All threads nap until a common tick of 2 ms | 2.81 to 2.31. It delays a lightly used node too, unless appends are counted |
+| The allocator keeps freed memory for 10 s | 2.45 to 2.38, which is within the noise |
+
+**Wrong guesses.** The section above found that the tick gains nothing. That machine was busy, so its threads waited for cores and found several appends each time anyway. The same trial on a machine with
+a load of 115 again showed nothing. It follows that a full node is cheaper for each append than these half-idle ones, but that was not measured. I also expected compact batches to gain about 1 µs. Expanding
+the events takes back a quarter of what compressing them cost.
+
+**What is left.** The batch of 937 shows that a request costs about 95 µs, and a node 1.4 µs with the fixed work of slots and calls. No function has over 6%. The model owner's 0.54 µs has no HTTP, no other owners, no
+digests and no store. Several batches in one request would remove most of the 95 µs, but a worker with 375 nodes a second has only one to send.
+On separate machines with tunnelled links, 100 bytes sent cost as much as 1 µs, and an owner sends 150 bytes a node to the store. Of those, 38 are the keys' index rows in two copies.

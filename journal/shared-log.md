@@ -169,6 +169,33 @@ One run each on 32 cores, with the store in memory and no run of 0.7.0 beside it
 | `rerun` | 1.50 | 140 / 268 | 4.46 | 4.0 |
 | 16 writers in a new, shallow tree | 1.50 | 152 / 279 | 3.33 | 1.2 |
 
+## Every shape
+
+Single runs of 6 s on 32 cores, with two owners and no queries. The two runs of a shape shared the machine, and its host was busy. Each cell has million nodes/s, then p50 / p99.
+
+    rootline bench --shape SHAPE --keys=KEYS --nodes 1M --depth 50k --writer-changes 20 --settle 0 --phases ingest --warmup 3 --seconds 6
+
+| shape | with keys | without |
+|---|---|---|
+| `search` | 1.53, 153 / 323 | 1.50, 131 / 233 |
+| `comb` | 1.51, 153 / 302 | 1.52, 132 / 253 |
+| `islands` | 1.50, 146 / 284 | 1.50, 129 / 245 |
+| `scatter` | **1.48**, 200 / 814 | **1.47**, 176 / 563 |
+| `relay` | **1.48**, 155 / 312 | 1.51, 130 / 260 |
+| `old-forks` | 1.50, 152 / 279 | 1.49, 131 / 283 |
+| `backtracking` | 1.50, 138 / 246 | 1.49, 119 / 225 |
+| `wide` | 1.51, 151 / 313 | 1.51, 128 / 270 |
+| `rerun` | 1.50, 140 / 309 | 1.51, 126 / 236 |
+| `shuffle` | 1.51, 172 / 343 | 1.50, 160 / 395 |
+| `hubs` | 1.51, 149 / 412 | 1.50, 134 / 257 |
+| `sleepers` | 1.50, 165 / 316 | 1.49, 139 / 259 |
+| `chains` | 1.51, 138 / 305 | 1.49, 122 / 236 |
+| `hops` | 1.51, 153 / 298 | 1.49, 139 / 267 |
+| `trickle`, which offers 16,000 nodes/s | 108 / 225 | 112 / 211 |
+
+In so short a run, two slots more or fewer change the rate by 0.02. So the three low figures may be noise, and longer runs must tell.
+With keys no shape at the full rate meets 120 / 250 ms. The roofline above is 121 / 252 before any CPU, since the slower of two writes of 2.5 MB takes about 90 ms.
+
 ## Each change by itself, and the rivals
 
 [A patch](rivals/commit-variants.patch) switches one thing at a time. These are single runs of the simulation, which has S3's latencies and gives the CPU no time: two owners, 1,000 writers,
