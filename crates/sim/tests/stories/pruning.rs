@@ -458,19 +458,22 @@ fn a_new_keeper_takes_over_from_a_leader_that_has_failed_and_still_serves() {
 fn a_pruning_that_is_polled_does_not_wait_for_the_sweep_of_all_trees() {
     stories(0..1, |world| async move {
         let (cluster, tree) = campaign(&world, Settings::tiny()).await;
-        for number in 0..120 {
-            Tree::create(&cluster, format!("a-{number}").leak(), 1).await;
-        }
         fall_silent(&cluster).await;
-        let (write, began) = (trap_step(&world, Mishap::SlowReply, 0), world.now());
+        let write = trap_step(&world, Mishap::SlowReply, 0);
         let crash = async {
             write.sprung().await;
             ["compact-0", "compact-1"].iter().for_each(|node| cluster.kill(node));
             write.release();
+            // A sweep comes to these first.
+            wait(2.0).await;
+            for number in 0..120 {
+                Tree::create(&cluster, format!("a-{number}").leak(), 1).await;
+            }
             cluster.restart("compact-0").await;
+            world.now()
         };
         let crashes = keep("crash");
-        tokio::join!(biased; tree.run_pruning(&crashes, false), crash).0.unwrap();
-        assert!(world.now() - began < Duration::from_secs(60));
+        let (result, restarted) = tokio::join!(biased; tree.run_pruning(&crashes, false), crash);
+        assert!(result.is_ok() && world.now() - restarted < Duration::from_secs(60));
     });
 }
