@@ -106,7 +106,7 @@ The load had a store with no latency, so it was faster than the brief's 1.5M nod
 The script's time ran out before the second pruning of the tree of 206M nodes had reported. A tree of 62M nodes, pruned to crashes and faults on a busy machine, peaked at 1,346 MiB.
 
 - **Faster than it was written, by all nodes together:** met. The leader does more, since it also finds the causes.
-- **Bounded memory:** the peak rose by a third for 17 times the nodes, and stayed within `--memory`. No run had enough far parents to spill, so the spill has run only in the simulation.
+- **Bounded memory:** the peak rose by a third for 17 times the nodes, and stayed within `--memory`. None of these had enough far parents to spill. A tree of `old-forks` with 90M nodes, on two compact nodes of 128 MiB, spilled three times and kept its paths. Those nodes peaked at 197 and 164 MiB, and had no room for the causes.
 - **Bytes within twice the share:** met where a fifth or more is kept, and **missed where only the crashes of a search are**. Those paths are all trunks, which the levels store two or three times. They cost as much before the pruning, but then most nodes were dead ends.
 
 One option would meet that target: no levels for the last few thousand nodes above each kept leaf. It was not built. By estimate it frees another 2% of the original bytes, and adds about ten rounds to every cold path, which is the main job.
