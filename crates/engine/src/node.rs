@@ -537,6 +537,10 @@ impl Node {
                 Ok(Reply::Done)
             }
             Request::Task(task) => self.0.compactor.perform(task).await.map(Reply::Task),
+            Request::AtWork(trees) => {
+                self.0.compactor.note_work(address.from, trees);
+                Ok(Reply::Done)
+            }
             Request::Runs { tree, partition } => {
                 self.0.compactor.accept_runs(tree, partition);
                 Ok(Reply::Done)
@@ -585,6 +589,7 @@ impl Node {
             }
             self.0.retention.keep_up();
             if self.0.role == Role::Compact {
+                compactor.tell_of_work();
                 self.0.triage.keep_up(catalog.all_opened(), membership);
             }
             catalog.forget_idle();

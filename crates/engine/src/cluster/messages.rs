@@ -68,6 +68,8 @@ pub enum Request {
     },
     /// From a compact node to another: do this part of my job in the levels.
     Task(Bytes),
+    /// From a compact node to any member: hand these trees on when I am gone.
+    AtWork(std::collections::BTreeSet<String>),
     /// From an owner that merges its own log, to the keeper.
     Runs {
         tree: String,

@@ -39,6 +39,8 @@ const PARTS_IN_A_BLOCK: usize = 24;
 const ROWS_AT_ONCE: usize = 1024;
 /// A small run that is made from the log is soon merged again, so it gets excerpts only of kinds that are this much rarer.
 const RARER_IN_LOG: usize = 4;
+/// The least and the most to which a merge of the log is limited, in files' worth of input.
+const FILES_IN_A_LOG_MERGE: [u64; 2] = [4, 12];
 
 /// The memory for a node's merges.
 pub struct Budgets {
@@ -53,9 +55,12 @@ impl Budgets {
         Budgets { logs: Budget::new(bytes / 3 * 2), runs: Budget::new(bytes / 3) }
     }
 
-    /// How much of a log one merge has the memory for, by [`log_merge_bytes`].
-    pub fn log_input_bytes(&self) -> u64 {
-        self.logs.bytes() / 4
+    /// How much of a log one merge takes. A partition's merges run in turn, so this bounds its rate.
+    ///
+    /// By [`log_merge_bytes`], about four fit in memory at once, and on a node that `is_small` one.
+    pub fn log_input_bytes(&self, is_small: bool, settings: &Settings) -> u64 {
+        let [least, most] = FILES_IN_A_LOG_MERGE.map(|files| files * settings.file_bytes as u64);
+        if is_small { least.min(self.logs.bytes() / 4) } else { (self.logs.bytes() / 8).clamp(least, most) }
     }
 }
 

@@ -1,7 +1,7 @@
 //! Compaction: merging each partition's log and runs, and collecting what they replace.
 //!
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
-//! It hears of work from the partition's owner, and slowly sweeps all trees when members change, in case a node
+//! It hears of work from the partition's owner, and from a `sweep` in case a node
 //! died before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
 //! `merge` runs or `archive` them. `own_logs` says when an owner merges.
 //! `logs` collects the slots that all their partitions have merged.
@@ -13,6 +13,7 @@ mod merge;
 mod own_logs;
 mod policy;
 mod summary;
+mod sweep;
 mod visit;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,6 +32,7 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
+use sweep::{SWEEP_PACE, Sweeps};
 use tokio::time::{Instant, sleep};
 use visit::Visit;
 
@@ -46,8 +48,6 @@ use crate::levels::{Builder, Task};
 use crate::lsm::Storage;
 use crate::store::is_full;
 
-/// The pause between two trees of a sweep, so that its requests a second do not grow with the number of trees.
-const SWEEP_PACE: Duration = Duration::from_secs(1);
 const NUDGED_TREES_IN_FLIGHT: usize = 32;
 /// Leaves time for one more read before the sender gives a message up. It would then repeat all of it, for ever.
 const NUDGES_BEGUN_WITHIN: Duration = Duration::from_secs(2);
@@ -59,8 +59,7 @@ pub struct Compactor {
     outbox: Arc<Outbox>,
     chores: Chores<Chore>,
     budgets: Arc<Budgets>,
-    /// While a sweep is under way, the trees that it has come to.
-    swept: Mutex<Option<BTreeSet<String>>>,
+    sweeps: Mutex<Sweeps>,
     own_logs: Mutex<OwnLogs>,
     /// The partitions in work whose owners have last said that they merge the log themselves.
     left_to_owners: Mutex<BTreeSet<PartitionKey>>,
@@ -76,6 +75,10 @@ enum Chore {
     /// A write may have landed after its log was collected.
     SweepOwnLogs,
     SweepTree {
+        tree: String,
+    },
+    /// Tells the keepers of a tree that a departed node worked on.
+    HandOn {
         tree: String,
     },
     /// By the tree's id, so that a dropped tree's work takes no request that is meant for its namesake.
@@ -127,7 +130,7 @@ impl Compactor {
         Arc::new(Compactor {
             chores: Chores::new(storage.store.clone()),
             budgets: Arc::new(Budgets::new(shares.merges)),
-            swept: Mutex::default(),
+            sweeps: Mutex::default(),
             own_logs: Mutex::default(),
             left_to_owners: Mutex::default(),
             levels: Builder::new(membership.clone(), shares.levels),
@@ -140,19 +143,8 @@ impl Compactor {
         })
     }
 
-    /// For a change of members.
     pub fn memory_of_levels(&self) -> Arc<Budget> {
         self.levels.memory.held.clone()
-    }
-
-    pub fn sweep(self: &Arc<Self>) {
-        if self.membership.me.role == Role::Compact {
-            let mut swept = self.swept.lock();
-            *swept = Some(BTreeSet::new());
-            self.request(Chore::Sweep);
-        } else if self.storage.logs.has_forgotten_any() {
-            self.request(Chore::SweepOwnLogs);
-        }
     }
 
     /// Says of each nudge whether it was taken on. The sender repeats the others.
@@ -291,6 +283,7 @@ impl Compactor {
         match chore {
             Chore::Sweep => self.sweep_trees(&requests).await,
             Chore::SweepOwnLogs => self.sweep_logs(Some(self.membership.me.id)).await,
+            Chore::HandOn { tree } => self.hand_on(tree).await,
             Chore::SweepTree { tree: name } => {
                 let (descriptor, tree) = self.catalog.read(name, &Trace::default()).await?;
                 self.sweep_tree(name, &descriptor, tree.as_ref());
@@ -367,46 +360,6 @@ impl Compactor {
         Ok(newest
             .incarnation(tree.id)
             .is_some_and(|newest| self.membership.is_me(newest.keeper(&roster, Role::Compact, number))))
-    }
-
-    /// Each tree is a chore of its own, so that one failure does not start the sweep again. Another change of members does.
-    async fn sweep_trees(self: &Arc<Self>, requests: &Requests) -> Result<()> {
-        self.sweep_logs(None).await?;
-        for tree in self.catalog.names().await? {
-            if requests.are_waiting() {
-                break;
-            } else if self.comes_to(&tree) {
-                self.request(Chore::SweepTree { tree });
-                sleep(SWEEP_PACE).await;
-            }
-        }
-        self.swept.lock().take_if(|_| !requests.are_waiting());
-        Ok(())
-    }
-
-    async fn sweep_logs(self: &Arc<Self>, writer: Option<u64>) -> Result<()> {
-        let logs = self.storage.logs.keys.logs_with_slots(writer).await?.into_iter();
-        logs.filter(|&log| self.collects(log)).for_each(|log| self.request(Chore::Log(log)));
-        Ok(())
-    }
-
-    /// Whether a sweep is under way that had yet to come to this tree.
-    fn comes_to(&self, tree: &str) -> bool {
-        self.swept.lock().as_mut().is_some_and(|swept| swept.insert(tree.to_owned()))
-    }
-
-    fn sweep_tree(self: &Arc<Self>, name: &str, descriptor: &Descriptor, tree: Option<&Arc<Tree>>) {
-        let roster = self.membership.roster();
-        if self.membership.is_me(roster.tree_keeper(name))
-            && (descriptor.state == State::Dropping || !descriptor.retired.is_empty())
-        {
-            self.request(Chore::Retire { tree: name.to_owned() });
-        }
-        if let Some(tree) = tree {
-            (0..tree.partition_count())
-                .filter(|&number| self.membership.is_me(tree.keeper(&roster, Role::Compact, number)))
-                .for_each(|number| self.request(Chore::partition(tree, number)));
-        }
     }
 
     /// Records that a dropped partition needs collecting again, so that a crash of this node does not lose that.

@@ -10,8 +10,6 @@ use crate::lsm::{Slot, View};
 
 /// Bounds a merge's memory: each input has reads in flight.
 const MOST_RUNS_IN_A_MERGE: usize = 24;
-/// A merge of the log holds its input in memory, up to this many files' worth.
-const MOST_FILES_IN_A_LOG_MERGE: u64 = 4;
 
 /// Runs wait to be archived while one of the archive's tables has this many runs to merge.
 const MOST_TABLE_BACKLOG: usize = 24;
@@ -171,19 +169,18 @@ fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {
 /// The slots at the start of the log that are due to become a run.
 pub fn log_merge(view: &View, has_waited: bool, room: u64, settings: &Settings) -> Option<Range<u64>> {
     let floor = view.manifest.floor;
-    let fills_a_merge = first_slots(view, u64::MAX, settings).end < view.end();
-    let is_due = has_waited || is_full(view, settings) || fills_a_merge;
+    let is_due = has_waited || is_full(view, settings) || first_slots(view, room).end < view.end();
     if view.tail.is_empty() || !is_due || view.manifest.is_claimed(&(floor..u64::MAX)) {
         return None;
     }
-    Some(first_slots(view, room, settings))
+    Some(first_slots(view, room))
 }
 
 /// As many as one merge takes. Only the last may pass `room` bytes.
-pub fn first_slots(view: &View, room: u64, settings: &Settings) -> Range<u64> {
+pub fn first_slots(view: &View, room: u64) -> Range<u64> {
     let (floor, mut bytes) = (view.manifest.floor, 0);
     let fits = |slot: &&Arc<Slot>| {
-        let had_room = bytes < room.min(MOST_FILES_IN_A_LOG_MERGE * settings.file_bytes as u64);
+        let had_room = bytes < room;
         bytes += slot.bytes;
         had_room
     };

@@ -160,7 +160,7 @@ impl Planner<Manifest> for Visit<'_> {
         if duty == Duty::Owner && !is_small_owner && !takes_log {
             compactor.outbox.nudge(tree, Some(number));
         }
-        let room = if is_small_owner { compactor.budgets.log_input_bytes() } else { u64::MAX };
+        let room = compactor.budgets.log_input_bytes(is_small_owner, settings);
         let is_stuck = |claim: &Claim<Work>| {
             policy::is_log_merge(&view.manifest, &claim.work)
                 && self.is_awaited(duty, &view, claim)
@@ -178,7 +178,7 @@ impl Planner<Manifest> for Visit<'_> {
         let (due, taken_over_to) = (due.filter(|_| takes_log).map(Work::Merge), self.taken_over_to);
         let log_merge = |manifest: &Manifest| {
             let work = match manifest.floor < taken_over_to {
-                true => Some(Work::Merge(policy::first_slots(&view.under(manifest.clone()), room, settings))),
+                true => Some(Work::Merge(policy::first_slots(&view.under(manifest.clone()), room))),
                 false => due.clone(),
             };
             // A recovery may have given up pieces of the view.
@@ -332,6 +332,10 @@ impl<'a> Visit<'a> {
         // One that was slower than the log counts as twice as busy, whatever the cause.
         let load_percent = compactor.load.percent_with_another() << usize::from(driver.standing.is_resting());
         let is_large = |manifest: &Manifest, work: &Work| policy::is_large(manifest, view, work, settings);
+        // A helper has not seen the log wait.
+        let is_due_only_here = |manifest: &Manifest, work: &Work| {
+            *work == Work::Merge(manifest.floor..view.end()) && !policy::is_full(view, settings)
+        };
         let next = |manifest: &Manifest| {
             let does_upkeep =
                 duty != Duty::Owner || compact_nodes == 0 || policy::is_behind(manifest, settings);
@@ -348,6 +352,7 @@ impl<'a> Visit<'a> {
                     may_take
                         || compact_nodes < 2
                         || !is_large(manifest, &work)
+                        || is_due_only_here(manifest, &work)
                         || load_percent <= HAS_ROOM_PERCENT && !has_taken
                 }
             };
@@ -402,8 +407,15 @@ impl<'a> Visit<'a> {
         }
         let own = self.log_merge.filter(|&(floor, _)| floor == before).map(|(_, claimed)| claimed);
         self.has_merged = own.is_some();
+        // Whoever took over a log that is still in this node's memory would add to the load of a slow store.
+        let known = self.partition.known();
+        // guard slow-owners-keep-their-logs: `.is_none())` -> `$ || true`
+        let must_read =
+            known.tail.iter().any(|slot| slot.whole.is_none()) || self.tree.storage.whole_slots.is_none();
         match own {
-            Some(claimed) => driver.standing.note_own_job(claimed.elapsed() > policy::last_fill(manifest)),
+            Some(claimed) => {
+                driver.standing.note_own_job(must_read && claimed.elapsed() > policy::last_fill(manifest))
+            }
             None if before > 0 => self.floor.1 = Instant::now(),
             None => {}
         }

@@ -97,6 +97,10 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
         });
     }
 
+    pub fn open(&self) -> Vec<C> {
+        self.open.lock().keys().cloned().collect()
+    }
+
     async fn wait_for_turn(&self) {
         // guard chores-in-turn: `let _turn = self.turn.lock().await;`
         //   -> `if !self.turn.try_lock().is_ok_and(|_| false) { return; }`

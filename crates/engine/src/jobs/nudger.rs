@@ -186,7 +186,8 @@ impl Outbox {
         self.send_once(member, Request::Offer { nudge, load });
     }
 
-    fn send_once(&self, member: Member, request: Request) {
+    /// Nothing may depend on its arrival.
+    pub fn send_once(&self, member: Member, request: Request) {
         let membership = self.membership.clone();
         self.runtime.spawn(async move { membership.messenger.ask(&member, request, INTERVAL).await });
     }

@@ -7,10 +7,11 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rootline_engine::{Node, Settings};
+use rootline_protocol::Role;
 use rootline_sim::bill::{Bill, Load};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, fall_silent};
-use rootline_sim::world::{World, simulate};
+use rootline_sim::world::{Mishap, World, simulate};
 use rootline_sim::{Cluster, Tree, persist};
 
 use crate::kit::*;
@@ -185,5 +186,65 @@ fn streams_are_spread_evenly_and_few_share_a_partition_only_in_a_crowded_cluster
             streams.len() == 9 && streams.values().all(|count| (400..490).contains(count)),
             "{streams:?}"
         );
+    });
+}
+
+async fn beside_newer_trees(world: &Arc<World>) -> (Arc<Cluster>, Arc<Tree>) {
+    let cluster = cluster_of(world, [1, 1, 1]).await;
+    let tree = Tree::create(&cluster, "oldest", 1).await;
+    wait(2.0).await;
+    join_all((0..100).map(|number| Tree::create(&cluster, format!("idle-{number}").leak(), 1))).await;
+    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
+    Pen::start(&tree, 3).await;
+    wait(10.0).await;
+    assert!(tree.describe("query-0").await.unwrap().pack_lag_s > 0.0);
+    cluster.kill("compact-0");
+    stuck.release();
+    (cluster, tree)
+}
+
+#[test]
+fn a_dead_nodes_work_does_not_wait_for_the_sweep_of_idle_trees() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = beside_newer_trees(&world).await;
+        cluster.restart("compact-0").await;
+        wait(20.0).await;
+        assert_eq!(tree.describe("query-0").await.unwrap().pack_lag_s, 0.0);
+    });
+}
+
+#[test]
+fn a_sweep_comes_to_every_tree_although_members_keep_changing() {
+    stories(0..1, |world| async move {
+        let (cluster, tree) = beside_newer_trees(&world).await;
+        cluster.restart_all().await;
+        for _ in 0..8 {
+            wait(20.0).await;
+            cluster.add(Role::Query).await;
+        }
+        assert_eq!(tree.describe("query-0").await.unwrap().pack_lag_s, 0.0);
+    });
+}
+
+#[test]
+fn the_logs_of_many_light_trees_that_end_are_merged_from_memory() {
+    stories(0..1, |world| async move {
+        let cluster = cluster_of(&world, [1, 1, 1]).await;
+        let start = async |number| {
+            let tree = Tree::create(&cluster, format!("light-{number}").leak(), 1).await;
+            let mut pen = Pen::start(&tree, 1).await;
+            for _ in 0..if number < 10 { 50 } else { 80 } {
+                tokio::join!(biased; wait(1.0), pen.write(1));
+            }
+            tree
+        };
+        let watch = async {
+            wait(40.0).await;
+            world.store.requests_during(wait(35.0)).await
+        };
+        let (trees, requests) = tokio::join!(biased; join_all((0..100).map(start)), watch);
+        let reads =
+            requests.iter().filter(|request| request.is_from("compact-0") && request.reads(Object::Slot));
+        assert_eq!((reads.count(), merge_lag(&trees[0]).await), (0, 0.0));
     });
 }

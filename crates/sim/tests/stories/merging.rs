@@ -282,3 +282,20 @@ fn an_owner_stops_reminding_the_keeper_of_a_merge_that_has_ended() {
         assert_intact(&tree).await;
     });
 }
+
+#[test]
+fn merges_that_a_slow_store_delays_do_not_make_the_keeper_read_the_log() {
+    stories(0..2, |world| async move {
+        let (_, tree, mut pen) = busy_scene(&world, [1, 1, 1]).await;
+        let delay = async {
+            for _ in 0..16 {
+                let uploads = hold(&world, "ingest-0", |request| request.writes(Object::Data));
+                wait(2.5).await;
+                uploads.release();
+            }
+        };
+        let write = async { _ = tokio::join!(biased; delay, keep_writing(&tree, &mut pen, 40)) };
+        assert_eq!(whole_slot_readers(&world.store.requests_during(write).await), BTreeSet::new());
+        assert_intact(&tree).await;
+    });
+}

@@ -1,0 +1,135 @@
+//! Finds the work that a node has left undone, after a change of members.
+//!
+//! Each compact node keeps a few other members told of the trees that it works on. When it is gone, they nudge those
+//! trees' keepers at once. Nothing else is urgent, so the **sweep** of all trees, which finds the rest, is slow.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rootline_protocol::{Result, Role};
+use tokio::time::sleep;
+
+use super::{Chore, Compactor};
+use crate::base::Trace;
+use crate::catalog::Tree;
+use crate::cluster::Request;
+use crate::format::descriptor::{Descriptor, State};
+use crate::format::roster::MemberId;
+use crate::jobs::Requests;
+
+/// The pause between two trees of a sweep, so that its requests a second do not grow with the number of trees.
+pub const SWEEP_PACE: Duration = Duration::from_secs(1);
+/// One of so many is likely to outlive a zone.
+const MEMBERS_TOLD: usize = 3;
+
+#[derive(Default)]
+pub struct Sweeps {
+    /// While one is under way, the trees that it has come to.
+    swept: Option<BTreeSet<String>>,
+    /// Those that interrupted ones came to, in order. They go last, so that every tree has its turn.
+    swept_before: Vec<String>,
+    /// What this node last said that it works on, and in which epoch of the roster.
+    told: (u64, BTreeSet<String>),
+    of_others: BTreeMap<MemberId, BTreeSet<String>>,
+}
+
+impl Compactor {
+    /// For a change of members.
+    pub fn sweep(self: &Arc<Self>) {
+        let (roster, mut sweeps) = (self.membership.roster(), self.sweeps.lock());
+        let left = sweeps.of_others.extract_if(.., |&member, _| !roster.serves(member));
+        // guard work-of-departed-nodes: `.for_each(` -> `.take(0).for_each(`
+        left.flat_map(|(_, trees)| trees).for_each(|tree| self.request(Chore::HandOn { tree }));
+        if self.membership.me.role == Role::Compact {
+            sweeps.swept = Some(BTreeSet::new());
+            self.request(Chore::Sweep);
+        } else if self.storage.logs.has_forgotten_any() {
+            self.request(Chore::SweepOwnLogs);
+        }
+    }
+
+    /// Tells of the trees in which it has chores, and of `others` that it works on, if they have changed.
+    pub fn tell_of_work(&self, others: Vec<String>) {
+        let (roster, me) = (self.membership.roster(), self.membership.me.id);
+        let trees = self.chores.open().into_iter().filter_map(|chore| match chore {
+            Chore::Partition { tree, .. } | Chore::Levels { tree, .. } | Chore::Retire { tree } => Some(tree),
+            _ => None,
+        });
+        let (now, told) = ((roster.epoch, trees.chain(others).collect()), &mut self.sweeps.lock().told);
+        if *told != now && roster.serves(me) {
+            *told = now;
+            let members = roster.serving().iter().filter(|member| member.id != me);
+            for member in members.k_smallest_by_key(MEMBERS_TOLD, |member| member.id.wrapping_sub(me)) {
+                self.outbox.send_once(member.clone(), Request::AtWork(told.1.clone()));
+            }
+        }
+    }
+
+    pub fn note_work(&self, member: MemberId, trees: BTreeSet<String>) {
+        self.sweeps.lock().of_others.insert(member, trees);
+    }
+
+    pub(super) async fn hand_on(&self, name: &str) -> Result<()> {
+        if let (_, Some(tree)) = self.catalog.read(name, &Trace::default()).await? {
+            (0..tree.partition_count())
+                .map(Some)
+                .chain([None])
+                .for_each(|part| self.outbox.nudge(&tree, part));
+        }
+        Ok(())
+    }
+
+    /// Each tree is a chore of its own, so that one failure does not start the sweep again. Another change of members does.
+    pub(super) async fn sweep_trees(self: &Arc<Self>, requests: &Requests) -> Result<()> {
+        self.sweep_logs(None).await?;
+        let mut names = self.catalog.names().await?;
+        let turns = BTreeMap::from_iter(self.sweeps.lock().swept_before.iter().cloned().zip(0..));
+        names.sort_by_key(|name| turns.get(name));
+        for tree in names {
+            if requests.are_waiting() {
+                return Ok(());
+            } else if self.comes_to(&tree) {
+                self.sweeps.lock().swept_before.retain(|name| *name != tree);
+                self.sweeps.lock().swept_before.push(tree.clone());
+                self.request(Chore::SweepTree { tree });
+                sleep(SWEEP_PACE).await;
+            }
+        }
+        let mut sweeps = self.sweeps.lock();
+        sweeps.swept_before.clear();
+        sweeps.swept.take_if(|_| !requests.are_waiting());
+        Ok(())
+    }
+
+    pub(super) async fn sweep_logs(self: &Arc<Self>, writer: Option<u64>) -> Result<()> {
+        let logs = self.storage.logs.keys.logs_with_slots(writer).await?.into_iter();
+        logs.filter(|&log| self.collects(log)).for_each(|log| self.request(Chore::Log(log)));
+        Ok(())
+    }
+
+    /// Whether a sweep is under way that had yet to come to this tree.
+    pub(super) fn comes_to(&self, tree: &str) -> bool {
+        self.sweeps.lock().swept.as_mut().is_some_and(|swept| swept.insert(tree.to_owned()))
+    }
+
+    pub(super) fn sweep_tree(
+        self: &Arc<Self>,
+        name: &str,
+        descriptor: &Descriptor,
+        tree: Option<&Arc<Tree>>,
+    ) {
+        let roster = self.membership.roster();
+        if self.membership.is_me(roster.tree_keeper(name))
+            && (descriptor.state == State::Dropping || !descriptor.retired.is_empty())
+        {
+            self.request(Chore::Retire { tree: name.to_owned() });
+        }
+        if let Some(tree) = tree {
+            (0..tree.partition_count())
+                .filter(|&number| self.membership.is_me(tree.keeper(&roster, Role::Compact, number)))
+                .for_each(|number| self.request(Chore::partition(tree, number)));
+        }
+    }
+}
