@@ -164,8 +164,12 @@ impl Outbox {
     }
 
     /// Tells the keeper that this owner merges the log itself, and has made runs. A nudge follows when the log falls silent.
-    pub fn tell_of_runs(&self, tree: &Tree, number: u16) {
-        if let Some(keeper) = tree.keeper(&self.membership.roster(), Role::Compact, number) {
+    pub fn tell_of_runs(self: &Arc<Self>, tree: &Arc<Tree>, number: u16) {
+        // guard runs-behind-a-nudge: if $ && false
+        if self.time_until_nudge(tree.key(number)).is_none() {
+            // It has done so during the merge, and this must not take that nudge back.
+            self.nudge(tree, Some(number));
+        } else if let Some(keeper) = tree.keeper(&self.membership.roster(), Role::Compact, number) {
             self.send_once(
                 keeper.clone(),
                 Request::Runs { tree: tree.name.clone(), partition: tree.key(number) },

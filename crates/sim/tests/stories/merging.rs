@@ -299,3 +299,28 @@ fn merges_that_a_slow_store_delays_do_not_make_the_keeper_read_the_log() {
         assert_intact(&tree).await;
     });
 }
+
+#[test]
+fn a_log_that_falls_silent_during_its_owners_merge_is_merged_to_its_end() {
+    stories(0..4, |world| async move {
+        let settings = Settings {
+            longest_merge_wait: Duration::from_secs(60),
+            idle_after: Duration::from_secs(120),
+            ..busy_logs()
+        };
+        let (_, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        keep_writing(&tree, &mut pen, 10).await;
+        let upload = hold(&world, "ingest-0", |request| request.writes(Object::Data));
+        while upload.catches() == 0 {
+            pen.write_alike(1, None, &noise(&tree, 3000)).await;
+            wait(0.3).await;
+        }
+        pen.write(1).await;
+        wait(3.0).await;
+        upload.release();
+        wait(15.0).await;
+        let found = tree.describe("query-0").await.unwrap();
+        assert_eq!((found.merge_lag_s, found.pack_lag_s), (0.0, 0.0));
+    });
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -27,7 +28,7 @@ use crate::lsm::{Section, Visit, Visitor};
 use crate::skiptree::IdRuns;
 use crate::store::{self, BULK_GAP_BYTES};
 
-const READS_IN_FLIGHT: usize = 16;
+const READS_IN_FLIGHT: usize = 128;
 const BUFFER_BYTES: u64 = 256 << 20;
 
 pub struct Summary {
@@ -93,9 +94,15 @@ pub async fn read(tree: &Arc<Tree>, rows: impl Iterator<Item = &SpanRow>) -> Res
 
 /// `places` are in order. Where a read meets damage, its frames are read apart to find it.
 async fn read_frames(tree: &Tree, places: &[Place]) -> Result<FxHashMap<Place, Outcome<Bytes>>> {
-    let mut pending =
-        store::neighbours(places, BULK_GAP_BYTES, |place| (place.file, place.extent)).collect_vec();
-    let mut frames = FxHashMap::default();
+    let requests = store::neighbours(places, BULK_GAP_BYTES, |place| (place.file, place.extent));
+    Ok(try_join_all(requests.map(|places| read_together(tree, places)).collect_vec())
+        .await?
+        .into_iter()
+        .concat())
+}
+
+async fn read_together(tree: &Tree, places: &[Place]) -> Result<FxHashMap<Place, Outcome<Bytes>>> {
+    let (mut pending, mut frames) = (vec![places], FxHashMap::default());
     while let Some(places) = pending.pop() {
         let (file, extents) =
             (Folder::Levels(tree.id).data(places[0].file), places.iter().map(|place| place.extent));
