@@ -54,7 +54,9 @@ The nodes were far from full while the lag rose. A trace showed shares of 0.6 s 
 in place of two, at most as many shares, twice the memory for reads in flight, and an even part of the shares for each node, where the last to look had taken all that were left.
 **They have not been timed.** On a busy machine the levels' threads get too little CPU for a lag to mean anything.
 
-## What is left
+## What was left
+
+[One claim for a job](one-claim.md) takes these up.
 
 - Each bucket reads a parcel from each task, so the requests grow with the square of a window's size. By estimate that is 2,500 reads a second at 15M nodes/s of `islands`.
 - The lineages of `scatter` all reach their anchors at about the same moment, so minutes of work arrive at once.
@@ -63,5 +65,5 @@ in place of two, at most as many shares, twice the memory for reads in flight, a
 
 ## Wrong guesses
 
-- That the CPU was the limit at 1.5M nodes/s. It was waiting, in every run above.
+- That the CPU was the limit at 1.5M nodes/s. I then took it for waiting, in every run above. [That was wrong too](one-claim.md#wrong-guesses), for `shuffle`.
 - That the levels above took 1 µs a node in `scatter`. My script had cut the exponent off 1.06e-05.

@@ -108,3 +108,38 @@ Commits are most of one tree's bill, so a longer `--commit-interval` makes the r
 for 145 reads a second. I have not traced why.
 
 **A restart is still not free.** The sweep costs the same whatever the number of trees, but it visits them all. It is also what finds late writes and deleted levels, so a list of the trees in work cannot replace it.
+
+## Logs that end, and nodes that die
+
+**Why a keeper merged light logs piece by piece.** When a log's writers stopped, its owner nudged the keeper, which then read up to two minutes of pieces. In a fleet, trees end all the time. An owner of many logs now
+merges such a log itself when three quarters of that silence have passed, and the keeper reads no slot for it (`the_logs_of_many_light_trees_that_end_are_merged_from_memory`). I found this by reading, and have not
+run the fleet with processes again to see whether it was the only cause.
+
+**A busy log's end waited a minute.** The nudge went out during the owner's last merge. The news of that run came behind it, and told the keeper to leave the log to its owner again. It showed as 60 s
+of `settle` after a run of `relay`.
+
+**A dead compact node's work waited for the sweep,** a second for each newer tree, and the sweep began again from the first at each change of members. The fault checker saw a pruning stand for 135 s.
+
+| option | verdict |
+|---|---|
+| each node stores its trees | A new object, a write each second in a fleet, and someone to delete it |
+| **each node tells three members of any role, which nudge those trees when it is gone** | Chosen. It makes no request to the store |
+| that, and no sweep | Not built. After a restart of all nodes nobody knows anything, and to tell that case from others is a protocol of its own. A sweep costs 25 requests a second, or 4 cents for 2,000 trees |
+
+An interrupted sweep now goes on with the trees that it had not come to.
+
+**The collector still reads a run before it deletes it,** if the store has a replica. That copy is what puts the file back when the delete lands after a failover. It is one read beside a merge's four writes, or 2% of their price.
+
+`bill --nodes 3 --trees 1000 --writers 2000 --batch-nodes 25 --batch-interval 1000 --warmup 130 --seconds 240`, with the default commit interval and before these changes:
+
+| | a month |
+|---|---|
+| slots, and looks at them | $1,437 |
+| merges: their files, and three swaps each | $506 |
+| reads of descriptors | $270 |
+| reads of manifests | $176 |
+| watermarks, which a tree writes once | $155 |
+| all that compact nodes do | $17 |
+| in all | $2,594 |
+
+The run is too short for most trees' first run merge or job in the levels.
