@@ -58,7 +58,8 @@ impl Compactor {
             _ => None,
         });
         let (now, told) = ((roster.epoch, trees.chain(others).collect()), &mut self.sweeps.lock().told);
-        if *told != now && roster.serves(me) {
+        let is_news = *told != now && !(told.1.is_empty() && now.1.is_empty());
+        if is_news && roster.serves(me) {
             *told = now;
             let members = roster.serving().iter().filter(|member| member.id != me);
             for member in members.k_smallest_by_key(MEMBERS_TOLD, |member| member.id.wrapping_sub(me)) {
