@@ -50,14 +50,14 @@ impl Compactor {
         }
     }
 
-    /// Tells of the trees in which it has chores, and of `others` that it works on, if they have changed.
-    pub fn tell_of_work(&self, others: Vec<String>) {
+    /// Tells of the trees in which it has chores, if they have changed.
+    pub fn tell_of_work(&self) {
         let (roster, me) = (self.membership.roster(), self.membership.me.id);
         let trees = self.chores.open().into_iter().filter_map(|chore| match chore {
             Chore::Partition { tree, .. } | Chore::Levels { tree, .. } | Chore::Retire { tree } => Some(tree),
             _ => None,
         });
-        let (now, told) = ((roster.epoch, trees.chain(others).collect()), &mut self.sweeps.lock().told);
+        let (now, told) = ((roster.epoch, trees.collect()), &mut self.sweeps.lock().told);
         let is_news = *told != now && !(told.1.is_empty() && now.1.is_empty());
         if is_news && roster.serves(me) {
             *told = now;
