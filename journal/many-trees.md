@@ -142,4 +142,4 @@ An interrupted sweep now goes on with the trees that it had not come to.
 | all that compact nodes do | $17 |
 | in all | $2,594 |
 
-The run is too short for most trees' first run merge or job in the levels.
+One tree costs $1,758, so that is 1.48 times. But the run is too short for most trees' first run merge or job in the levels.
