@@ -47,6 +47,8 @@ so the times are from the jobs' own logs.
 
 Twelve nodes with one core do nearly what three with four do.
 
+On [separate machines](ten-times-the-rate.md), with the first six cures, 15 compact machines had a lag of 26 and then 37 s beside 15M nodes/s. That lasted 92 s, so it does not show a flat lag.
+
 **`shuffle` is short of CPU.** It takes about 7 µs a node, or ten of the twelve cores, before level 10 has begun. Its lag is about two windows and the log's 7 s, so near 40 s. In a profile, zstd is 47%: half to decompress
 each block of the reach again for each window, and half to compress copies of 64 nodes, parcels and rows. Nothing else is over 10%.
 

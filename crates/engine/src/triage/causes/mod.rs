@@ -147,7 +147,8 @@ async fn describe(
         within: found.within,
         crashes: found.crashes.len() as u64,
         unrelated: found.unrelated as u64,
-        base_rate: found.base_rate,
+        // With no more digits, it comes back unchanged from the JSON that a pruning stores.
+        base_rate: (found.base_rate * 1e15).round() / 1e15,
         example,
         example_depth,
         example_events,
