@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Shared, select, try_join, try_join_all};
+use futures::future::{BoxFuture, Either, Shared, select, try_join, try_join_all};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use itertools::Itertools;
@@ -59,7 +59,7 @@ pub struct Reader {
     read_bytes: AtomicU32,
     ends: Refresher<End>,
     fences: Refresher<End>,
-    /// Told when a listing has shown how far the log has come.
+    /// Told when a listing or a half-written slot has shown how far the log has come.
     is_at_end: Notify,
 }
 
@@ -158,6 +158,21 @@ impl Reader {
                 }
             })
             .await
+    }
+
+    /// The same. If its last slots take a while to judge, `meanwhile` is given a place before which all slots count.
+    pub async fn find_end_beside<F: Future>(
+        self: &Arc<Self>,
+        trace: &Trace,
+        meanwhile: impl FnOnce(u64) -> F,
+    ) -> Result<End> {
+        let is_at_end = self.is_at_end.notified().boxed();
+        match select(self.find_end(trace), is_at_end).await {
+            Either::Left((end, _)) => end,
+            Either::Right(((), end)) => {
+                Ok(try_join(end, meanwhile(self.counted.load(SeqCst)).map(Ok)).await?.0)
+            }
+        }
     }
 
     /// Makes sure that the log gains no more slots.
@@ -329,6 +344,7 @@ impl Reader {
             match keys[other] {
                 Key::Slot(_) => return Ok(Verdict::Counts),
                 Key::Absent if began.elapsed() < patience => {
+                    self.is_at_end.notify_waiters();
                     sleep(COPY_PAUSE.max(began.elapsed() / 4)).await;
                     keys[other] = self.read(slot, other, trace).await?;
                 }

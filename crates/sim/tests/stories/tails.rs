@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rootline_engine::Settings;
 use rootline_sim::Tree;
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, World};
 
@@ -64,6 +64,29 @@ fn a_slow_owner_is_waited_for_and_its_log_is_not_read() {
         }
         // At first it cannot be told from a frozen one.
         assert!(reads[0] >= 50 && reads[1..].iter().all(|&reads| reads < 10), "{reads:?}");
+    });
+}
+
+#[test]
+fn a_fresh_leaf_does_not_wait_for_the_half_slot_that_its_killed_owner_has_left() {
+    story(|world| async move {
+        let (tree, mut pen) = long_tail(&world, 1).await;
+        tree.path("query-0", pen.leaf()).await.unwrap();
+        let leaf = pen.write(5).await;
+        let [_, others @ ..] = SlotKey::parse(world.commits().last().unwrap()).unwrap().next().keys();
+        let _lost = world.store.trap_all(Mishap::Error, move |request| {
+            request.is_from("ingest-0")
+                && request.is_write()
+                && others.iter().any(|key| key == request.key.as_ref())
+        });
+        let (slots, _unsaved) = (world.stored(Object::Slot).len(), pen.attempt("ingest-0", 5));
+        wait(0.3).await;
+        tree.cluster.kill("ingest-0");
+        assert_eq!(world.stored(Object::Slot).len(), slots + 1);
+
+        let began = world.now();
+        tree.path("query-0", leaf).await.unwrap();
+        assert!(world.now() - began < Duration::from_millis(200), "it took {:?}", world.now() - began);
     });
 }
 

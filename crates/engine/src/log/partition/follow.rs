@@ -287,7 +287,11 @@ impl Partition {
             (Some(end), ..) => (end.slot, Stop::Fault(None, damaged)),
             (None, Some(released), _) => (released, Stop::Over),
             (None, None, Some(fence)) => (fence.slot, Stop::LogEnds(fence)),
-            (None, None, None) => reader.find_end(trace).await.map(|end| (end.slot, Stop::LogEnds(end)))?,
+            (None, None, None) => {
+                // A lookup ends as soon as its piece is there, and a killed writer often leaves half a slot behind it.
+                let read_ahead = |until| async move { self.read_pieces(logged, until, &trace.fork()).await };
+                reader.find_end_beside(trace, read_ahead).await.map(|end| (end.slot, Stop::LogEnds(end)))?
+            }
         };
         let (next, fault) = self.read_pieces(logged, until, trace).await;
         Ok((next, fault.unwrap_or(why)))
