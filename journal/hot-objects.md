@@ -52,6 +52,16 @@ With processes and the stand-in's `s3` profile, on 32 cores with a load average 
 
 Nothing was throttled in any run after the change. In the fourth row, the other tree's writers were threads of the same overloaded process.
 
+**The client was the limit there.** `start-workers` gives the other tree a process of its own, and counts both sides' CPU time. Each of 50,000 workers connects, creates the tree, opens a stream and appends, on three ingest nodes.
+
+| client processes | load average | all have appended after | the busiest client's CPU | all ingest nodes' CPU | the other tree's slowest acknowledgement |
+|---|---|---|---|---|---|
+| 1 | 80 | 46.0 s | **35.4 s** | 34.9 s | 0.25 s |
+| 6 | 80 | 16.0 s | 8.6 s | 35.0 s | 0.26 s |
+| 8 | idle | 6.3 s | 6.4 s | 38.5 s | 0.23 s |
+
+One Python process needs 35 s of its one core, while the nodes' work spreads over many. With several processes, 19,000 and 26,000 calls met a failed connection and were sent again. A node of 4 GiB keeps 16,384 connections.
+
 ## A 429
 
 One 429 used to pace all of a node's rewrites for a minute, on any store. I first made the pace per name, and required two refusals. A store that does have the limit then refused 41 of 151 writes,

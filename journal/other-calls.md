@@ -31,4 +31,27 @@ read first, and every block that cannot beat what they gave is counted unread. T
 The command line decodes, checks and formats what curl throws away. That takes 180 to 440 ms of CPU, already on eight threads, and its profile is flat: ZSTD has 12% of JSON and 26% of Parquet, and fresh pages 10 and 20%.
 Two passes over all events were on one thread, and Parquet may now use every core. The machine was too busy to show a gain from that. Passing the node's JSON through would send four times the bytes and skip the check.
 
-Paging is the slowest thing left: a page takes about five rounds, and pages cannot overlap, so a search gives about 35,000 nodes a second. An export with `kinds` is the way to get more.
+Paging was the slowest thing left: a page takes about five rounds, and pages cannot overlap, so a search gave about 35,000 nodes a second.
+
+## Unions, pages and a second import
+The machine's load average was 100 to 230, so only CPU times and large ratios mean much. The tree is `search` with 3M keyed nodes, on a new seed. `time-paths` times paths and unions through each interface.
+
+| call | build | before | after | change |
+|---|---|---|---|---|
+| union of 200 paths, all events: the node's CPU | debug | 464 ms | 198 ms | A long span is sent with the columns that paths have stored or cached, and only its parents are encoded |
+| the same for faults | debug | 202 ms | 132 ms | |
+| 300,000 logs at the command line | release | 6.5 and 6.7 s | 2.5 and 2.6 s | Pages of 100,000 nodes in place of 10,000, in Arrow. Both ran against the new node. On idle cores it takes 1.4 s, which is 210,000 nodes a second |
+| an unchanged file of 2M rows, imported again: the client's CPU; the node's | debug | 12.3 s; 6.7 s | 9.6 s; 1.5 s | A tree of about the file's size is read whole, and no key is looked up. The tables have a cheaper hash |
+
+**A union was the worst gap of all:** it had 3% more nodes than one path, and took up to ten times as long. It still resolves each path by itself. Python also spent 120 ms hashing every id to check it, and now checks runs of ids.
+
+My first version gave wrong answers, which 13 stories caught. A union trims its spans' lists of kinds to save memory, so a span seemed to have only the wanted kinds, and its events went out as stored. The trimmed list now keeps one other kind.
+
+A second import remains slower than a first, since it reads the tree's nodes and compares them. A page still waits for its rounds, and the next cannot begin meanwhile.
+
+| 1.2M logs in that tree, CPU s | the query node | DuckDB 2.0.1 on four threads, over the exported Parquet file |
+|---|---|---|
+| count them | 0.06 | 0.57, 0.65 |
+| count those with an absent text | 0.55 | 0.70, 0.67 |
+
+On idle cores and 9M nodes, those two calls took 0.2 and 0.7 s at the command line, and an export 2.3 s. DuckDB was not timed there, nor on a table of its own.

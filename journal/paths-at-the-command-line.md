@@ -48,3 +48,15 @@ A run at a worse moment gave 168, 114 and 97 for the first call. The gain costs 
 - **That decoding was the client's time.** Once it ran side by side, half of the call was one copy into fresh pages.
 - **That `keys=matching` would help.** Every format but text shows every key. Text already asks for none, or with `--ids` for the matching nodes alone. So there was nothing to change; `--with-keys matching` is the user's to give.
 - A pipe of 1 MiB took JSON into `wc` from 156 ms to 135. That was too little for a call that only Linux has.
+
+## Later: checks in bulk, and only the rest
+| change | its own gain |
+|---|---|
+| A batch of the usual types has its limits and its UTF-8 checked by the column, and its rows are written once | Not shown. As JSON, all events took 155 ms of CPU in place of 184, and faults 110 in place of 87, at a load average of 200 |
+| Plain ASCII is recognised in one pass, with no check for UTF-8 before it | In a loop, 8.1 to 3.9 ns a value for JSON, and 14.2 to 4.2 for CSV. Servers use the same code for JSON |
+| A union is decoded side by side, as a path is | Not timed by itself |
+| The Rust client holds whole paths and sends `Rootline-Held`, as [Python does](python-read-path.md#fetching-only-the-rest) | A related path moves only its rest, where the cache of batches moved and compared all of it. `path_in_parts` shares the trunk and copies at most one part. Not timed |
+
+The last replaces both that cache and `HeldPath`. A narrowed path no longer gains from any cache. Output in JSON, CSV and text stayed the same byte for byte.
+
+The command line is still not as fast as the socket. Zeroing fresh pages takes a quarter of its CPU for JSON and up to half for Parquet, which touch 210 and 410 MB. Without huge pages they touch a third less, and took longer.

@@ -107,3 +107,22 @@ A reader that changed one key in its held trunk failed the benchmark's check, as
 ## What is left
 The first call is not as fast as the socket. With cores to spare it takes 2 to 6 times as long, where 0.7.0 took 6 to 32 times in the same runs. With the machine at a load of 50, a later run gave 49 ms for faults and 83 for all events,
 the same as 0.7.0's 50 and 88, since the threads found no free core. Only a cheaper codec would change that, at the price of more bytes.
+
+## A burst from one process, again
+On twelve quiet cores one process led LMDB by only 3.9 times: 0.90 s for 200 paths. That is about 200 times what a query cost it in CPU with twelve threads, so its lock is the likely limit.
+The following ran on twelve cores at a load average of 100, where wall times said nothing. **The lead was not measured again.** Cells are the client's CPU seconds for one burst of faults.
+
+| | 12 threads | 200 threads |
+|---|---|---|
+| before | 0.8 | 1.8 |
+| **only the rest is made read-only and weighed, and a short reply is decoded whole** | 0.6 | 1.3 |
+| and threads take turns at short replies ([the patch](rivals/python-turns.patch)) | 0.5 | 0.9 |
+
+In a loop, making the whole path read-only took 273 µs against 25 for its rest, weighing it 174 µs, and cutting a short reply into parts 78 µs.
+
+Turns spare the hand-overs of Python's lock: a trial had 15 context switches a query in place of 183. They were left out because their gain in wall time is unproven, and they need a guard against a program's own busy threads.
+
+My first profile showed the server as the limit, with 11 ms a query, 60% of it in the search for the common ancestor. That was an outdated build. The search now decodes a span's ids a few times and not at each of its steps,
+which on the real code gained only a tenth: 2.9 to 2.6 ms.
+
+Without the cache, a read buffer of 64 KiB and parts of 4 MiB on one thread changed nothing that the noise would show. `import rootline` takes 0.3 s longer where pandas is installed, to keep its numbers exact.

@@ -46,6 +46,8 @@ A full cache alone is no sign, since the ends of old paths fill every cache in t
 
 A trunk is named by the path's node at the largest power of two below seven eighths of its depth. The root would be one name for all lineages that share a start. The tower's highest link is free, but changes as a lineage grows.
 
+A test now relays over TLS with tokens. `rootline chaos --tokens --trunks 24 --memory 256MiB` relayed paths under faults and kept every promise. With only three trunks it relayed two paths in 45 s, since such trunks count as hot.
+
 ## What is left
 - Both nodes look the leaf up, so a relayed query for an unseen leaf takes up to two more rounds.
 - Trunks are spread by hash alone, so a few dozen are spread unevenly.
