@@ -547,10 +547,7 @@ impl Node {
             }
             Request::PruningTask(task) => self.0.retention.run_task(task).await.map(Reply::PruningTask),
             Request::Liveness(message) => self.0.membership.answer(message),
-            Request::Trial { bytes } => self.0.membership.stand_trial(bytes).await,
-            Request::CallBack => self.0.membership.call_back(address.from).await,
             Request::Reach(member) => self.0.membership.reach(&member).await,
-            Request::ReadRoster => self.0.membership.read_roster().await.map(|()| Reply::Done),
             Request::Relay { url, call } => self.0.membership.messenger.relay(&url, call).await,
         }
     }

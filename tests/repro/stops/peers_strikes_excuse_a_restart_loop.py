@@ -8,8 +8,6 @@ Cause: cluster/coordinator.rs, `seat_newcomers`, subtracts the strikes that all 
 Expected: at most two of its five lives are given work. --control leaves the peers' restarts out.
 """
 
-# Open: a node in a restart loop is given work until it has restarted more often than its peers lately have.
-
 from rig import *
 
 c = Cluster("--ingest", "3", "--query", "1", "--compact", "1", *INSTANT, "--memory", "512MiB")

@@ -15,10 +15,11 @@ use tokio::time::{Instant, sleep_until};
 
 use super::limits::ClassLimits;
 use super::{Need, Permit};
+use crate::base::limits::{PROMPT, REFUSAL_DEADLINE};
 use crate::base::{Caller, Holdings, may_be_refused};
 
 /// With the way there and back, a refusal takes under 2 s.
-pub const PATIENCE: Duration = Duration::from_millis(1500);
+pub const PATIENCE: Duration = REFUSAL_DEADLINE.saturating_sub(PROMPT);
 /// A shorter wait is no sign of a full node.
 const LEAST_WAIT: Duration = Duration::from_millis(200);
 const LATE_PER_PLACE: u64 = 4;

@@ -16,9 +16,12 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use super::context::Context;
+use super::limits::{PROMPT, REFUSAL_DEADLINE, percent};
+
 const HELD_PER_FREE: u64 = 8;
-/// With the way there and back, a later refusal would take over 2 s.
-const LATEST_REFUSAL: Duration = Duration::from_millis(1750);
+/// With the way there and back, a later refusal would miss its deadline.
+const LATEST_REFUSAL: Duration = REFUSAL_DEADLINE.saturating_sub(percent(PROMPT, 50));
 
 /// Whether a request that came at that moment may still be refused for want of room. Otherwise it must wait.
 pub fn may_be_refused(since: Instant) -> bool {
@@ -31,10 +34,6 @@ pub struct Caller {
     pub name: u64,
 }
 
-tokio::task_local! {
-    static ASKING: (Caller, Instant);
-}
-
 impl Caller {
     /// One of the default origin.
     pub const fn named(name: u64) -> Self {
@@ -43,12 +42,12 @@ impl Caller {
 
     /// Runs a request that this caller has been waiting for `since` then.
     pub fn asks<F: Future>(self, since: Instant, query: F) -> impl Future<Output = F::Output> + use<F> {
-        ASKING.scope((self, since), query)
+        Context { request: Some((self, since)), ..Context::current() }.scope(query)
     }
 
     /// Whose request this task runs, and since when.
     pub fn asking() -> (Caller, Instant) {
-        ASKING.try_get().unwrap_or_else(|_| (Caller::default(), Instant::now()))
+        Context::current().request.unwrap_or_else(|| (Caller::default(), Instant::now()))
     }
 }
 

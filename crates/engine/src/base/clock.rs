@@ -20,7 +20,7 @@ const SLOWING: u32 = 1000;
 /// A member that is less far ahead of the coordinator has only missed some of that slowing.
 const SLOWED_AT_MOST: Duration = Duration::from_millis(50);
 /// A step reaches the coordinator with one heartbeat, and the other members with the next.
-const STEP_SPREADS_IN: Duration = Duration::from_millis(600);
+const STEP_SPREADS_IN: Duration = super::limits::HEARTBEAT.saturating_mul(3);
 
 /// Runs on the monotonic clock, from a moment whose time is known.
 pub struct Clock(Mutex<Setting>);

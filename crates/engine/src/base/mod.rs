@@ -6,6 +6,7 @@ mod callers;
 pub mod chunks;
 mod clock;
 mod containment;
+mod context;
 mod effort;
 pub mod fault;
 mod flights;

@@ -46,10 +46,6 @@ pub trait Peers: Send + Sync {
     async fn call_urgently(&self, url: &str, request: Bytes) -> Result<Bytes> {
         self.call(url, request).await
     }
-    /// Whether calls use connections again, which may go on working when no new one can be made.
-    fn keeps_connections(&self) -> bool {
-        false
-    }
     /// A call on a new connection.
     async fn call_afresh(&self, url: &str, request: Bytes) -> Result<Bytes> {
         self.call(url, request).await

@@ -1,9 +1,9 @@
 //! Which stage of the write path a task works for. That ranks it for the network and the CPU, and its
 //! costs are counted under that name. A task's children inherit it.
 
-tokio::task_local! {
-    static STAGE: Stage;
-}
+use futures::FutureExt;
+
+use super::context::Context;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
@@ -39,11 +39,11 @@ pub enum Rank {
 
 impl Stage {
     pub fn current() -> Stage {
-        STAGE.try_with(|stage| *stage).unwrap_or(Stage::Serving)
+        Context::current().stage
     }
 
     pub(super) fn scope<F: Future>(self, task: F) -> impl Future<Output = F::Output> {
-        STAGE.scope(self, task)
+        futures::future::lazy(move |_| Context { stage: self, ..Context::current() }.scope(task)).flatten()
     }
 
     pub fn rank(self) -> Rank {

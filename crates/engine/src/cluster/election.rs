@@ -1,93 +1,105 @@
-//! Decides whether a member may replace a coordinator that it does not hear well. No I/O.
+//! Decides whether a member may replace a coordinator that it has lost. No I/O.
 //!
-//! The fault may be the member's own. So it asks the others, and wins if more of them have lost the coordinator
+//! The fault may be the member's own. So it polls the others, and wins if more of them have lost the coordinator
 //! than can still be with it. If it is not answered, it cannot tell dead nodes from a cut, and only the store
 //! can: a coordinator that lives keeps rewriting the roster. Of several winners the store's swap picks one.
+//!
+//! The answers also feed the candidate's detector, so a winner already knows who has failed with the coordinator.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use itertools::Itertools;
+use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::coordinator::Coordinator;
-use super::messages::Report;
 use super::pulse::Pulse;
-use super::timing::{HEARTBEAT, STORE_CHECK};
+use super::timing::{HEARTBEAT, LATE_AFTER};
 use crate::format::roster::{Member, StoredRoster};
 
-/// Members ask in turn, so that a hundred do not each ask a hundred. All but the first few share the last turn.
-const TURNS: usize = 5;
+/// Members poll in turns, so that a hundred do not each ask a hundred. So many begin with each heartbeat, and go on for
+/// so many heartbeats.
+const NEW_IN_EACH_TURN: usize = 3;
+const TURN_BEATS: usize = 8;
 
 pub struct Candidate {
-    pub me: Member,
+    me: Member,
     /// It has never had a seat.
-    pub is_new: bool,
+    is_new: bool,
     pub has_clients: bool,
-    /// The others that have lost the coordinator.
-    pub supporters: Vec<Member>,
-    /// The addresses that did not answer, if the roster is abandoned as well. A majority there would have taken it.
-    pub gone: Vec<String>,
+    pub began: Instant,
+    /// When each of the others last said that it has lost the coordinator.
+    votes: BTreeMap<Member, Instant>,
+    pub coordinator: Coordinator,
 }
 
-/// How long `me` leaves the election to others.
-pub fn turn(roster: &StoredRoster, me: &Member) -> Duration {
+/// For a member that has `doubted` the coordinator for so long. The order is by hash, since neighbours fail together.
+pub fn is_turn_of(me: &Member, roster: &StoredRoster, doubted: Duration) -> bool {
+    let rank = |member: &Member| xxh3_64(member.url.as_bytes());
     let others = roster.serving().filter(|member| Some(member.id) != roster.coordinator);
-    HEARTBEAT * others.take_while(|member| member.url != me.url).count().min(TURNS) as u32
+    let is_suspended = roster.seat(me.id).is_some_and(|seat| !seat.is_serving);
+    let first =
+        others.filter(|other| rank(other) < rank(me)).count() / NEW_IN_EACH_TURN + usize::from(is_suspended);
+    let (beats, round) =
+        (doubted.div_duration_f64(HEARTBEAT) as usize, roster.seats.len() / NEW_IN_EACH_TURN);
+    beats.checked_sub(first).is_some_and(|beats| beats % round.max(1) < TURN_BEATS)
 }
 
 impl Candidate {
+    pub fn new(me: &Member, is_new: bool, roster: &StoredRoster) -> Self {
+        let mut coordinator = Coordinator::new();
+        for member in roster.seats.iter().map(|seat| &seat.member).filter(|&member| member != me) {
+            coordinator.detector.watch(member).pulse =
+                if member.url == me.url { Pulse::gone() } else { Pulse::due() };
+        }
+        coordinator.detector.watch(me).pulse.note_answer(Duration::ZERO);
+        let (me, votes) = (me.clone(), BTreeMap::new());
+        Candidate { me, is_new, has_clients: false, began: Instant::now(), votes, coordinator }
+    }
+
+    /// A life that answers at a seat's address has replaced it.
+    pub fn note_answer(&mut self, roster: &StoredRoster, member: Member, agrees: bool, took: Duration) {
+        let detector = &mut self.coordinator.detector;
+        for seat in roster.seats.iter().filter(|seat| seat.member.url == member.url && seat.member != member)
+        {
+            detector.watch(&seat.member).pulse = Pulse::gone();
+        }
+        detector.watch(&member).pulse.note_answer(took);
+        self.votes.remove(&member);
+        self.votes.extend(agrees.then(|| (member, Instant::now())));
+    }
+
+    /// Whether all have answered, or have had the time to.
+    pub fn has_heard_enough(&self, roster: &StoredRoster) -> bool {
+        let mut others =
+            self.coordinator.detector.all().filter(|watch| Some(watch.member.id) != roster.coordinator);
+        self.began.elapsed() > LATE_AFTER - HEARTBEAT
+            || others.all(|watch| watch.pulse.has_answered || watch.pulse.is_gone())
+    }
+
     pub fn wins(&self, roster: &StoredRoster) -> bool {
         let Some(coordinator) = roster.coordinator() else { return true };
-        let ours = self.side().unique_by(|member| member.id).count();
+        let ours = self.side().count();
         let theirs = roster.seats.iter().filter(|seat| seat.is_serving || seat.member == *coordinator);
         let theirs =
             theirs.filter(|seat| !self.side().any(|member| self.stands_for(member, &seat.member))).count();
-        // Of two equal sides, the one that clients reach is the useful one. A newcomer gets one try: a
-        // coordinator that nobody can reach would otherwise keep all newcomers apart.
-        let wins_a_tie = !roster.coordinator_has_clients
-            && (self.is_new || (self.has_clients && coordinator.url != self.me.url));
+        // Of two equal sides, the one that clients reach is the useful one. If they reach both, the first to suspend the
+        // other stays. A newcomer gets one try: a coordinator that nobody can reach would keep all newcomers apart.
+        let is_useful = self.has_clients && coordinator.url != self.me.url;
+        let wins_a_tie = match roster.coordinator_has_clients {
+            true => is_useful && roster.serving().any(|member| *member == self.me),
+            false => is_useful || self.is_new,
+        };
         // guard majority-in-elections: `ours > theirs` -> `ours > 0`
         ours > theirs || (ours == theirs && wins_a_tie)
     }
 
-    /// The winner's first roster, which already judges the last coordinator by its `pulse` and its `report`.
-    pub fn first_roster(
-        &self,
-        stored: &StoredRoster,
-        (pulse, report): (Pulse, Option<Report>),
-        is_sound: bool,
-    ) -> StoredRoster {
-        let (mut roster, mut coordinator) = (stored.clone(), Coordinator::new(stored));
-        // Its supporters have been asked to test the store, and have found it well.
-        let has_lost_store =
-            is_sound && report.as_ref().is_some_and(|report| report.store.wait > STORE_CHECK);
-        if let Some(last) = stored.coordinator() {
-            *coordinator.pulse(last) = if has_lost_store { Pulse::gone() } else { pulse };
-            report.into_iter().for_each(|report| coordinator.note_report(last, report));
-        }
-        for gone in stored.serving().filter(|member| is_sound && self.gone.contains(&member.url)) {
-            *coordinator.pulse(gone) = Pulse::gone();
-        }
-        for member in self.side() {
-            for replaced in stored.seats.iter().filter(|seat| seat.member.url == member.url) {
-                *coordinator.pulse(&replaced.member) = Pulse::gone();
-            }
-            *coordinator.pulse(member) = Pulse::new();
-            coordinator.pulse(member).note_answer(Duration::ZERO);
-        }
-        roster.coordinator = Some(self.me.id);
-        let silent = coordinator.judge(&roster);
-        StoredRoster {
-            coordinator_has_clients: self.has_clients,
-            ..coordinator.revise(&roster, &silent, is_sound)
-        }
-    }
-
     fn side(&self) -> impl Iterator<Item = &Member> {
-        self.supporters.iter().filter(|member| member.url != self.me.url).chain([&self.me])
+        let votes = self.votes.iter().filter(|(_, voted)| voted.elapsed() < LATE_AFTER);
+        votes.map(|(member, _)| member).chain([&self.me])
     }
 
-    /// A life that answers at a seat's address has replaced it. But two nodes that advertise one address
-    /// would each say so of the other for ever, so only a new one may say it of itself.
+    /// Two nodes that advertise one address would each replace the other for ever, so only a new one may say that it has.
     fn stands_for(&self, member: &Member, seated: &Member) -> bool {
         member.id == seated.id || (member.url == seated.url && (self.is_new || member.id != self.me.id))
     }

@@ -13,6 +13,7 @@ use crate::format::names::{LogId, PartitionKey};
 use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId, StoredRoster};
 use crate::format::slot::Mark;
+use crate::store::Stall;
 
 #[derive(Serialize, Deserialize)]
 pub struct Call {
@@ -75,14 +76,6 @@ pub enum Request {
         tree: String,
         partition: PartitionKey,
     },
-    /// From an owner whose commit has stalled, to a peer: how long do so many bytes take you?
-    Trial {
-        bytes: usize,
-    },
-    /// To any member: can you make a new connection to me?
-    CallBack,
-    /// From a coordinator that has failed to write the roster: can you read it?
-    ReadRoster,
     /// From the coordinator, which cannot call this node: can you?
     Reach(Member),
     /// To an ingest node: does the store have all that your newest log has acknowledged?
@@ -173,12 +166,14 @@ pub enum Liveness {
     Heartbeat { from: Member, version: u64, report: Report, time: Option<Duration> },
     /// Are you at this address?
     Probe,
+    /// Comes on a new connection.
+    Connect,
     /// Have you lost this coordinator too?
     Poll { coordinator: MemberId },
     /// These members are about to be suspended, so their work can move now. The sender knows this `version`.
-    Silent { members: Vec<MemberId>, version: u64 },
-    /// The first roster of a new coordinator, which would take for silent those that have not heard of it.
-    Elected(StoredRoster),
+    Failed { members: Vec<MemberId>, version: u64 },
+    /// One that moves work, or names a new coordinator.
+    Roster(StoredRoster),
     /// From a node that is about to lead: which time do you keep?
     Time,
     /// From this member to an owner, whose link its batch may share with others': may I go on sending?
@@ -188,7 +183,8 @@ pub enum Liveness {
 /// What a member says of itself.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Report {
-    pub store: StoreCheck,
+    /// `None` while it has no cause to probe the store.
+    pub progress: Option<Progress>,
     pub plan: Plan,
     /// The share of its cores that it has used in the last second or so.
     pub busy: f64,
@@ -204,14 +200,18 @@ pub enum Plan {
     Leave,
 }
 
-/// A member's test of its way to the store.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub struct StoreCheck {
-    /// The longer of the last test and the one that is running; zero if there has been none lately.
-    /// Or for how long the member has known in another way that its peers would do its work better.
+/// How a member gets on with its probes of the store.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Progress {
+    pub stall: Stall,
+    /// False if it probes only since the coordinator has asked.
+    pub is_own: bool,
+    /// For how long none has passed.
     pub wait: Duration,
-    /// One has just ended, and none is running.
-    pub is_final: bool,
+    /// How long ago one began that passed, and what its upload took. `None` if one has lately failed.
+    pub passed: Option<(Duration, Duration)>,
+    /// The large ones that share its link.
+    pub uploads: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -236,16 +236,20 @@ pub enum Reply {
         /// Its own, and the time since 1970, if it is the coordinator.
         report: Option<Report>,
         time: Option<Duration>,
-        wants_store_check: bool,
+        /// What the member should try, since a peer is failing at it.
+        probe: Option<Stall>,
     },
-    /// To a probe, and as "yes" to a poll.
+    /// To a probe.
     Member(Member),
+    /// To a poll.
+    Vote {
+        member: Member,
+        agrees: bool,
+    },
     Tail(Tail),
     Turn(bool),
     /// To a task.
     Task(Bytes),
-    /// To a trial.
-    Took(Duration),
     /// To a request to call a node.
     Reached(bool),
     /// Since 1970, unless it is only a guess.

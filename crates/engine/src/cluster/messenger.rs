@@ -138,13 +138,8 @@ impl Messenger {
     }
 
     /// The same on a new connection.
-    pub(super) async fn ask_afresh(
-        &self,
-        member: &Member,
-        request: Request,
-        patience: Duration,
-    ) -> Result<Reply> {
-        let (url, call) = (&member.url, self.encode(Some(member.id), request));
+    pub(super) async fn connect(&self, member: &Member, patience: Duration) -> Result<Reply> {
+        let (url, call) = (&member.url, self.encode(Some(member.id), Request::Liveness(Liveness::Connect)));
         decode(url, &self.send(&Way::Direct, url, call, Urgency::Afresh, patience).await?)
     }
 

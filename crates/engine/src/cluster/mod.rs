@@ -8,8 +8,8 @@
 //!      └────────────── reads it at the start, and while the coordinator is late ──────┘
 //! ```
 //!
-//! One member is the `coordinator`. It takes each member's `pulse`, suspends those whose `health` is worse than
-//! their peers', and moves partitions to `balance` their `load`. If it fails, the others hold an `election`.
+//! One member is the `coordinator`. It takes each member's `pulse`, suspends those that its `detector` finds
+//! worse than their peers, and moves partitions to `balance` their `load`. If it fails, the others hold an `election`.
 //! `membership` runs all this in one node, and `roster` turns the result into a node for each partition.
 //! The `messenger` carries the other `messages`, round a broken link if need be, and paces `forwards`. The `gate` keeps other
 //! clusters' nodes out.
@@ -18,10 +18,10 @@
 
 mod balance;
 mod coordinator;
+mod detector;
 mod election;
 mod forwards;
 mod gate;
-mod health;
 mod load;
 mod membership;
 mod messages;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT, SILENT_AFTER, SLOW_WINDOW, STEADY_AFTER};
+use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT, RECONNECT, SILENT_AFTER, SLOW_WINDOW, STEADY_AFTER};
 
 #[derive(Clone)]
 pub struct Pulse {
@@ -17,6 +17,9 @@ pub struct Pulse {
     was_late: Option<Instant>,
     called: Option<Instant>,
     reached: Option<Instant>,
+    /// When it last took a new connection, if any are tried, and when it did so after missing some.
+    pub connected: Option<Instant>,
+    reconnected: Option<Instant>,
 }
 
 #[derive(Clone)]
@@ -39,11 +42,37 @@ impl Pulse {
             was_late: None,
             called: None,
             reached: None,
+            connected: None,
+            reconnected: None,
         }
     }
 
     pub fn gone() -> Self {
         Pulse { heard: None, ..Pulse::new() }
+    }
+
+    /// For a node whose answer is due now.
+    pub fn due() -> Self {
+        Pulse { heard: Instant::now().checked_sub(HEARTBEAT), ..Pulse::new() }
+    }
+
+    pub fn is_gone(&self) -> bool {
+        self.heard.is_none()
+    }
+
+    pub fn expect_connections(&mut self) {
+        self.connected.get_or_insert_with(Instant::now);
+    }
+
+    pub fn note_connection(&mut self) {
+        let gap = self.connected.replace(Instant::now()).map(|connected| connected.elapsed());
+        self.reconnected = (gap > Some(5 * RECONNECT / 2)).then(Instant::now).or(self.reconnected);
+    }
+
+    /// After a fault that all have shared, the first to recover does not count.
+    pub fn takes_connections(&self) -> bool {
+        let is_steady = self.is_known() && self.reconnected.is_none_or(|at| at.elapsed() > SLOW_WINDOW);
+        is_steady && self.connected.is_some_and(|connected| connected.elapsed() < 3 * RECONNECT / 2)
     }
 
     pub fn note_answer(&mut self, took: Duration) {

@@ -26,7 +26,6 @@ mod stream;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Duration;
 
 use bundles::Bundles;
 use futures::FutureExt;
@@ -39,6 +38,7 @@ use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use slow::SlowOpenings;
 use tokio::time::timeout;
 
+use crate::base::limits::COMMAND_DEADLINE;
 use crate::base::{Flights, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::cluster::{Command, Membership, Tail, WantedHead};
@@ -46,9 +46,6 @@ use crate::format::names::PartitionKey;
 use crate::jobs::{Nudger, Outbox};
 use crate::lsm::Storage;
 pub use parents::confirmed_ancestries;
-
-/// Clients wait for 30 s.
-const COMMAND_DEADLINE: Duration = Duration::from_secs(28);
 
 /// An answer, and the node that should get the stream's next append.
 pub struct Routed<T> {

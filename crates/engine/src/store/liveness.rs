@@ -3,17 +3,19 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join_all, ready};
-use futures::stream::{FuturesUnordered, pending};
-use futures::{StreamExt, TryFutureExt};
+use futures::FutureExt;
+use futures::future::select_ok;
 use object_store::PutMode;
 use object_store::path::Path;
+use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::{Class, Request, Store};
+use super::{Attempt, Class, Request, Store};
 use crate::base::Trace;
+use crate::base::limits::{LARGE_BYTES, PROMPT, percent};
 use crate::format::names::{PROBES, ROSTER, stripe_of};
 use crate::format::record::{Beat, Record};
 use crate::format::roster::StoredRoster;
@@ -21,11 +23,21 @@ use crate::format::roster::StoredRoster;
 const LONGEST_PROBE: Duration = Duration::from_secs(10);
 /// Longer than the roster of several hundred nodes, since a link may spare short replies.
 const LONG_PROBE_BYTES: usize = 64 << 10;
-/// A trial looks at up to so many keys in a store, and tries again after so long.
-const TRIAL_KEYS: usize = 8;
-const NEXT_TRY: Duration = Duration::from_millis(150);
+/// A probe tries so many keys at once, and each request has so long.
+// guard several-keys: `4` -> `1`
+pub const PROBE_KEYS: usize = 4;
+pub const PROBE_TIME: Duration = percent(PROMPT, 150);
+const MOST_PROBE_BYTES: usize = 1 << 20;
 /// An upload that was given up has landed by then, if it ever does.
 const LANDED_AFTER: Duration = Duration::from_secs(20);
+
+/// What a probe repeats of a request that has stalled.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Stall {
+    pub bytes: usize,
+    /// Which of several.
+    pub store: usize,
+}
 
 impl Store {
     pub async fn load_roster(&self) -> Result<StoredRoster> {
@@ -74,12 +86,7 @@ impl Store {
         }
     }
 
-    /// Whether this node can write a small object and read it in `time`.
-    pub async fn works_within(&self, time: Duration) -> bool {
-        self.reads_back_within(Beat(0).encode(), time).await.is_some()
-    }
-
-    /// If it can, whether it has read what it wrote.
+    /// Whether this node reads what it has written, if it can do both in `time`.
     async fn reads_back_within(&self, probe: Bytes, time: Duration) -> Option<bool> {
         let path = self.scratch_key();
         let check = async {
@@ -96,73 +103,43 @@ impl Store {
         is_right
     }
 
-    /// Waits until a request that is no job's stalls. Returns the bytes of the largest commit that has, or 0.
-    pub async fn next_stall(&self) -> usize {
-        self.0.traffic.stalls.next().await
+    /// One since the last call.
+    pub fn take_stall(&self) -> Option<Stall> {
+        let (bytes, path) = self.0.traffic.stalled.lock().take()?;
+        Some(Stall {
+            bytes: bytes.min(MOST_PROBE_BYTES).next_power_of_two(),
+            store: stripe_of(&path, self.0.stripes),
+        })
     }
 
-    pub fn uploads_in_flight(&self) -> u32 {
-        2 * self.0.traffic.links[1].transfers() as u32
+    pub fn uploads_in_flight(&self) -> usize {
+        self.0.traffic.links[1].transfers()
     }
 
-    /// What it takes this node to upload `bytes` to each of its `stores`, if that is within the `limit`.
-    /// It waits in no queue. Each upload is sent up to so many `times`, spread over the limit, since any one may stall.
-    pub async fn time_trial(
-        self,
-        stores: usize,
-        bytes: usize,
-        limit: Duration,
-        times: u32,
-    ) -> Option<Duration> {
-        let (began, bytes) = (Instant::now(), Bytes::from(vec![0; bytes]));
-        let uploads = (0..stores).map(|stripe| self.uploads_by(began + limit, stripe, stores, &bytes, times));
-        join_all(uploads).await.into_iter().all(|is_done| is_done).then(|| began.elapsed())
-    }
-
-    async fn uploads_by(
-        &self,
-        deadline: Instant,
-        stripe: usize,
-        stores: usize,
-        bytes: &Bytes,
-        times: u32,
-    ) -> bool {
-        let Ok(path) = timeout_at(deadline, self.quick_key_in(stripe, stores)).await else { return false };
-        let (began, spacing) = (Instant::now(), deadline.duration_since(Instant::now()) / times);
-        let upload = async |turn| {
-            if turn > 0 {
-                sleep(spacing * turn).await;
-            }
-            while self.clone().put(path.clone(), bytes.clone(), PutMode::Create).await.is_err() {
-                sleep(NEXT_TRY).await;
-            }
+    /// Reads a few new keys, and uploads a part of the bytes to each, with no queue and no retry. Returns the time of
+    /// the first upload to end. Slow keys and stalls of single requests do not delay that one, but a slow link does.
+    #[boxed]
+    pub async fn probe(&self, stall: Stall) -> Option<Duration> {
+        let part = Bytes::from(vec![0; (stall.bytes / PROBE_KEYS).max(stall.bytes.min(LARGE_BYTES))]);
+        let written = Mutex::new(Vec::new());
+        let try_key = async |key: Path| {
+            timeout(PROBE_TIME, self.clone().get(key.clone(), None, Trace::default())).await??;
+            let began = Instant::now();
+            *self.0.traffic.answered.lock() = began;
+            written.lock().push(key.clone());
+            timeout(PROBE_TIME, self.clone().put(key, part.clone(), PutMode::Create)).await??;
+            Attempt::Ok(began.elapsed())
         };
-        let is_done =
-            timeout_at(deadline, FuturesUnordered::from_iter((0..times).map(upload)).next()).await.is_ok();
-        let may_land = !is_done || began.elapsed() >= spacing;
-        self.0.traffic.pacer.note_write(&path);
-        let store = self.clone();
-        self.runtime().spawn(async move {
-            sleep(LANDED_AFTER * may_land.into()).await;
-            store.delete(&[path]).await
-        });
-        is_done
-    }
-
-    /// The first that answers a read. Any one key may be on a busy part of the store.
-    async fn quick_key_in(&self, stripe: usize, stores: usize) -> Path {
         let keys = std::iter::repeat_with(|| self.scratch_key());
-        let mut keys = keys.filter(|key| stripe_of(key, stores) == stripe).take(TRIAL_KEYS);
-        let mut reads = FuturesUnordered::new();
-        loop {
-            if let Some(key) = keys.next() {
-                reads.push(self.clone().get(key.clone(), None, Trace::default()).map_ok(move |_| key));
-            }
-            let mut answered = reads.by_ref().filter_map(|read| ready(read.ok())).chain(pending());
-            if let Ok(Some(key)) = timeout(NEXT_TRY, answered.next()).await {
-                return key;
-            }
-        }
+        let keys = keys.filter(|key| stripe_of(key, self.0.stripes) == stall.store % self.0.stripes);
+        let took =
+            select_ok(keys.take(PROBE_KEYS).map(|key| try_key(key).boxed())).await.ok().map(|(took, _)| took);
+        let (store, written) = (self.clone(), written.into_inner());
+        self.runtime().spawn(async move {
+            sleep(LANDED_AFTER).await;
+            store.delete(&written).await
+        });
+        took
     }
 
     fn scratch_key(&self) -> Path {

@@ -220,10 +220,6 @@ impl Peers for HttpPeers {
         self.exchange(url, PEER_ROUTE, request, Sort::Urgent).await
     }
 
-    fn keeps_connections(&self) -> bool {
-        true
-    }
-
     async fn call_afresh(&self, url: &str, request: Bytes) -> Result<Bytes> {
         self.exchange(url, PEER_ROUTE, request, Sort::Afresh).await
     }

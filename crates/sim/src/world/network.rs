@@ -39,8 +39,6 @@ pub struct Network {
     pub unreachable: Mutex<BTreeSet<String>>,
     /// Nodes that take no new connection. Those that are open go on.
     pub shut: Mutex<BTreeSet<String>>,
-    /// Connections are simulated only if this is set.
-    pub has_connections: Mutex<bool>,
     /// The bytes a second that one call carries, however many there are.
     pub connection_rate: Mutex<Option<u64>>,
     /// As with 0.5.1 and earlier, only its reply shows that a batch has arrived.
@@ -108,10 +106,6 @@ pub(super) struct PeerClient {
 
 #[async_trait]
 impl Peers for PeerClient {
-    fn keeps_connections(&self) -> bool {
-        *self.world.network.has_connections.lock()
-    }
-
     async fn call_afresh(&self, url: &str, request: Bytes) -> Result<Bytes> {
         if self.world.network.shut.lock().contains(url) {
             return std::future::pending().await;

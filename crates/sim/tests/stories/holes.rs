@@ -264,6 +264,8 @@ fn a_replaced_owner_acknowledges_nothing_although_its_successors_fence_is_lost()
             assert!(world.is_fence(fence));
             world.store.bucket.lock().delete(fence);
             cluster.kill("ingest-1");
+            // If it were elected in time, it would take the partition back and rightly save the batch anew.
+            world.store.trap_all(Mishap::Error, |request| request.writes(Object::Roster));
             write.release();
             cluster.resume("ingest-0");
             late.await.unwrap().expect_err("no reader could find it");

@@ -727,9 +727,7 @@ async fn wait_after_killing(world: &Arc<World>, nodes: [usize; 3], victims: &[&s
     seen.wait
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "appends resume within 3 s")]
 fn the_other_of_two_nodes_takes_over_within_3_s() {
     stories(0..8, |world| async move {
         let wait = wait_after_killing(&world, [2, 0, 0], &["ingest-0"]).await;
@@ -737,9 +735,7 @@ fn the_other_of_two_nodes_takes_over_within_3_s() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "appends resume within 3 s")]
 fn half_of_the_nodes_take_over_within_3_s_from_a_coordinator_that_dies_with_an_owner() {
     stories(0..8, |world| async move {
         let wait = wait_after_killing(&world, [3, 1, 0], &["ingest-0", "ingest-1"]).await;

@@ -70,3 +70,4 @@ mod unfit_owners;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+mod zones;

@@ -146,7 +146,6 @@ fn a_busy_owner_keeps_its_partitions_beside_idle_peers_whose_links_are_as_slow()
 #[test]
 fn an_owner_that_takes_no_new_connection_loses_its_partitions() {
     for_each_victim(1, |world, mut pen, victim| async move {
-        *world.network.has_connections.lock() = true;
         world.network.shut.lock().insert(victim.into());
         wait(5.0).await;
         pen.write(1).await;
@@ -160,7 +159,6 @@ fn an_owner_that_takes_no_new_connection_loses_its_partitions() {
 fn new_connections_that_fail_everywhere_or_on_one_link_move_nothing() {
     for is_everywhere in [true, false] {
         story(|world| async move {
-            *world.network.has_connections.lock() = true;
             let mut pen = pen_at(&world, "ingest-1").await;
             if is_everywhere {
                 world.network.shut.lock().extend(pen.tree.cluster.named(|_| true));

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::Membership;
 use crate::cluster::messages::Liveness;
-use crate::cluster::timing::{LATE_AFTER, SLOW_WINDOW};
+use crate::cluster::timing::SLOW_WINDOW;
 use crate::cluster::{Reply, Request};
 use crate::format::roster::Member;
 
@@ -17,13 +17,13 @@ impl Membership {
         let mut state = self.state.lock();
         match message {
             Liveness::Heartbeat { from, version, report, time } => {
-                let (state, mut wants_store_check) = (&mut *state, false);
+                let (state, mut probe) = (&mut *state, None);
                 if let Some(coordinator) = &mut state.coordinator {
-                    coordinator.note_report(&from, report);
-                    coordinator.pulse(&from).note_call();
-                    wants_store_check = coordinator.wants_store_check(&state.stored, from.role);
-                    if coordinator.pulse(&from).is_silent()
-                        && state.stored.serving().all(|other| other.role != from.role)
+                    probe = coordinator.detector.wanted_probe(from.role);
+                    let watch = coordinator.detector.watch(&from);
+                    watch.report = Some(report);
+                    watch.pulse.note_call();
+                    if watch.pulse.is_silent() && state.stored.serving().all(|other| other.role != from.role)
                     {
                         self.runtime().spawn(self.clone().probe_by_a_third(from.clone()));
                     }
@@ -32,17 +32,17 @@ impl Membership {
                 Ok(Reply::Roster {
                     newer: (state.stored.version > version).then(|| state.stored.clone()),
                     report: state.coordinator.as_ref().map(|_| state.report.clone().unwrap_or_default()),
-                    wants_store_check,
+                    probe,
                     time: state.coordinator.as_ref().map(|_| self.runtime().clock.lead(time)),
                 })
             }
-            Liveness::Silent { members, version } => {
+            Liveness::Failed { members, version } => {
                 if state.coordinator.is_none() {
                     self.expect_suspension(&mut state, &members, version);
                 }
                 Ok(Reply::Done)
             }
-            Liveness::Elected(roster) => {
+            Liveness::Roster(roster) => {
                 self.install(&mut state, roster);
                 Ok(Reply::Done)
             }
@@ -50,15 +50,29 @@ impl Membership {
             Liveness::Turn(sender) => Ok(self.messenger.give_turn(sender)),
             Liveness::Time => Ok(Reply::Time(self.runtime().clock.kept_time())),
             Liveness::Poll { coordinator } => {
-                let agrees = state.stored.coordinator == Some(coordinator)
-                    && state.coordinator.is_none()
-                    && state.doubts_coordinator(LATE_AFTER);
-                Ok(if agrees { Reply::Member(self.me.clone()) } else { Reply::Done })
+                let agrees = state.stored.coordinator == Some(coordinator) && state.has_doubts();
+                Ok(Reply::Vote { member: self.me.clone(), agrees })
+            }
+            Liveness::Connect => {
+                if let Some(coordinator) = &mut state.coordinator {
+                    coordinator.detector.watch(&self.me).pulse.note_connection();
+                }
+                Ok(Reply::Done)
             }
         }
     }
 
-    async fn probe(self: Arc<Self>, member: Member) {
+    pub(super) async fn connect(self: Arc<Self>, member: Member) {
+        if self.messenger.connect(&member, SLOW_WINDOW / 2).await.is_ok()
+            && let Some(coordinator) = &mut self.state.lock().coordinator
+        {
+            coordinator.detector.watch(&member).pulse.note_connection();
+        }
+    }
+
+    /// A member counts as heard only when its heartbeat has arrived *and* this has reached that same life. So a cut in
+    /// either direction silences it, and so does an address that leads elsewhere.
+    pub(super) async fn probe(self: Arc<Self>, member: Member) {
         let sent = Instant::now();
         let reply = self.messenger.ask_directly(&member, Liveness::Probe, SLOW_WINDOW).await;
         // guard probe-of-the-address: `if matches!(reply, Ok(Reply::Member(found)) if found == member)`
@@ -66,7 +80,7 @@ impl Membership {
         if matches!(reply, Ok(Reply::Member(found)) if found == member)
             && let Some(coordinator) = &mut self.state.lock().coordinator
         {
-            coordinator.pulse(&member).note_answer(sent.elapsed());
+            coordinator.detector.watch(&member).pulse.note_answer(sent.elapsed());
         }
     }
 
@@ -77,7 +91,7 @@ impl Membership {
         if matches!(reply, Ok(Reply::Reached(true)))
             && let Some(coordinator) = &mut self.state.lock().coordinator
         {
-            coordinator.pulse(&member).note_reached();
+            coordinator.detector.watch(&member).pulse.note_reached();
         }
     }
 

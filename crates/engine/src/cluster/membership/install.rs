@@ -11,10 +11,11 @@ use super::{Membership, State};
 use crate::base::Trace;
 use crate::cluster::Roster;
 use crate::cluster::coordinator::Coordinator;
+use crate::cluster::detector::Health;
 use crate::cluster::messages::Liveness;
 use crate::cluster::pulse::Pulse;
 use crate::cluster::roster::last_resorts;
-use crate::cluster::timing::{HEARTBEAT, RENEWAL, SILENT_AFTER, SLOW_WINDOW};
+use crate::cluster::timing::{HEARTBEAT, RENEWAL, SLOW_WINDOW};
 use crate::format::names::ROSTER;
 use crate::format::roster::{MemberId, StoredRoster};
 
@@ -34,7 +35,7 @@ const NOTABLY_AHEAD: Duration = Duration::from_secs(60);
 pub(super) const UNWRITTEN_MS: u64 = RENEWAL.saturating_add(HEARTBEAT).as_millis() as u64;
 
 impl Membership {
-    pub async fn read_roster(&self) -> Result<()> {
+    pub(super) async fn read_roster(&self) -> Result<()> {
         let known = self.state.lock().stored.version;
         self.install_from_store(known, self.store.load_roster().await?).await
     }
@@ -55,7 +56,15 @@ impl Membership {
     /// Writes `next` unless the roster that it was made from has been replaced.
     pub(super) async fn write_roster(&self, next: StoredRoster) -> Result<()> {
         let next = StoredRoster { written_ms: Some(self.runtime().unix_ms()), ..next };
-        self.install_from_store(next.version, self.store.replace_roster(next).await?).await
+        let gist = |state: &State| (state.stored.coordinator, state.stored.epoch, state.stored.pins.clone());
+        let before = gist(&self.state.lock());
+        self.install_from_store(next.version, self.store.replace_roster(next).await?).await?;
+        // While nodes disagree on a partition's owner, its appends wait.
+        let state = self.state.lock();
+        if state.coordinator.is_some() && gist(&state) != before {
+            self.tell_all(&state, || Liveness::Roster(state.stored.clone()));
+        }
+        Ok(())
     }
 
     /// `found` was read after the store had had version `known`.
@@ -95,13 +104,9 @@ impl Membership {
         if stored.coordinator != state.stored.coordinator {
             let coordinator = stored.coordinator();
             tracing::info!(url = coordinator.map(|member| &member.url), "the coordinator changed");
-            state.coordinator = self.is_me(coordinator).then(|| Coordinator::new(&stored));
-            // One that was replaced for being slow needs longer to find its successor, which knows that it lives.
-            let living = state.stored.coordinator().filter(|_| state.pulse.silence() < SILENT_AFTER);
-            if let Some((successor, living)) = state.coordinator.as_mut().zip(living) {
-                successor.pulse(living).note_call();
-            }
-            state.report = None;
+            let prepared = state.candidate.take().map(|candidate| candidate.coordinator);
+            state.coordinator = self.is_me(coordinator).then(|| prepared.unwrap_or_else(Coordinator::new));
+            (state.report, state.doubting) = (None, None);
             let is_my_last_life =
                 !state.has_had_seat && coordinator.is_some_and(|last| last.url == self.me.url);
             state.pulse = if coordinator.is_none() || is_my_last_life { Pulse::gone() } else { Pulse::new() };
@@ -124,21 +129,29 @@ impl Membership {
         self.count_twin(state, &stored);
         self.store.share(self.witness.stores(), stored.seats.len());
         state
-            .silent
+            .failed
             .retain(|&id, due| stored.version < *due && stored.serving().any(|member| member.id == id));
-        (state.stored, state.learned, state.without_roster) = (stored, Instant::now(), None);
+        (state.stored, state.learned) = (stored, Instant::now());
         self.publish(&state.expected());
     }
 
     /// Tells the others at once. The next write of the roster may be a second away, and its key may be slow.
-    pub(super) fn announce_silent(&self, state: &mut State, mut members: Vec<MemberId>) {
-        members.retain(|id| !state.silent.contains_key(id));
+    pub(super) fn announce(&self, state: &mut State, failed: Vec<(MemberId, Health)>) {
+        let mut members = Vec::new();
+        for (id, health) in failed.into_iter().filter(|(id, _)| !state.failed.contains_key(id)) {
+            let url = state.stored.seat(id).map(|seat| &seat.member.url);
+            match health {
+                Health::Silent => tracing::warn!(url, "a node does not answer"),
+                _ => tracing::warn!(url, ?health, "a node is far slower than its peers"),
+            }
+            members.push(id);
+        }
         if members.is_empty() {
             return;
         }
         let version = state.stored.version;
         self.expect_suspension(state, &members, version);
-        self.tell_all(state, || Liveness::Silent { members: members.clone(), version });
+        self.tell_all(state, || Liveness::Failed { members: members.clone(), version });
     }
 
     /// Tells those that serve. One that misses the message learns the same from the roster, a little later.
@@ -152,7 +165,7 @@ impl Membership {
     /// The version after the sender's may be on its way already, without the suspension. The next one settles it.
     pub(super) fn expect_suspension(&self, state: &mut State, members: &[MemberId], version: u64) {
         if state.stored.version < version + 2 {
-            state.silent.extend(members.iter().map(|&id| (id, version + 2)));
+            state.failed.extend(members.iter().map(|&id| (id, version + 2)));
             self.publish(&state.expected());
         }
     }

@@ -2,13 +2,11 @@
 //! coordinator. While the coordinator is late it `campaign`s, and it `answer`s the same from the others.
 
 mod answer;
-mod call_back;
 mod campaign;
 mod install;
 mod lead;
+mod progress;
 mod state;
-mod store_check;
-mod trial;
 mod twins;
 mod waking;
 
@@ -21,12 +19,12 @@ use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result, Role};
 use state::State;
 use tokio::sync::Notify;
-use tokio::time::{Instant, MissedTickBehavior, interval, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::gate::Gate;
 use super::load::{Busy, Meter};
 use super::messages::{Liveness, Plan, Report};
-use super::timing::{HEARTBEAT, LATE_AFTER, SLOW_WINDOW, STORE_CHECK};
+use super::timing::{ABANDONED_AFTER, HEARTBEAT, RECONNECT, SLOW_WINDOW};
 use super::{Address, Messenger, Reply, Request, Roster};
 use crate::base::id::mix;
 use crate::base::{Peers, Runtime};
@@ -42,7 +40,6 @@ const LEAVING_TIME: Duration = Duration::from_secs(6);
 pub struct Membership {
     pub me: Member,
     pub messenger: Messenger,
-    peers: Arc<dyn Peers>,
     gate: Arc<Gate>,
     witness: Arc<Witness>,
     store: Store,
@@ -73,8 +70,7 @@ impl Membership {
         let (store, me) = (witness.store.clone(), Member { id: witness.id, role, url });
         let (runtime, roster) = (store.runtime().clone(), Arc::default());
         let membership = Arc::new(Membership {
-            messenger: Messenger::new(peers.clone(), runtime.clone(), me.clone(), Arc::clone(&roster)),
-            peers,
+            messenger: Messenger::new(peers, runtime.clone(), me.clone(), Arc::clone(&roster)),
             me,
             gate: Gate::new(witness.clone(), runtime.clone()),
             witness,
@@ -96,11 +92,8 @@ impl Membership {
         }
         *membership.awake.lock() = Instant::now();
         runtime.spawn(membership.clone().keep_beating());
-        runtime.spawn(membership.clone().keep_checking_store());
-        if role == Role::Ingest {
-            runtime.spawn(membership.clone().keep_holding_trials());
-            runtime.spawn(membership.clone().keep_asking_for_call_backs());
-        }
+        runtime.spawn(membership.clone().keep_probing_store());
+        runtime.spawn(membership.clone().keep_connecting());
         Ok(membership)
     }
 
@@ -210,53 +203,78 @@ impl Membership {
     }
 
     async fn keep_beating(self: Arc<Self>) {
-        let mut beats = interval(HEARTBEAT);
-        beats.set_missed_tick_behavior(MissedTickBehavior::Skip);
+        let (mut wake, mut next_beat) = (Instant::now(), Instant::now());
         // A node that has stopped must not be given work in the moment before it exits.
         while self.runtime().unless_stopped().is_ok() {
-            let stall = beats.tick().await.elapsed();
+            let (now, stall) = (Instant::now(), wake.elapsed());
             if stall > HEARTBEAT {
                 self.state.lock().note_stall(stall);
             }
-            if self.me.role == Role::Ingest {
-                self.stay_awake();
+            let is_beat = now >= next_beat;
+            if is_beat {
+                next_beat = (next_beat + HEARTBEAT).max(now + HEARTBEAT / 2);
+                self.beat();
             }
-            self.beat();
+            {
+                let state = &mut *self.state.lock();
+                self.lead(state);
+                self.campaign(state, is_beat);
+                wake = if state.is_anyone_late() { next_beat.min(now + HEARTBEAT / 8) } else { next_beat };
+            }
+            sleep_until(wake).await;
+        }
+    }
+
+    async fn keep_connecting(self: Arc<Self>) {
+        loop {
+            sleep(RECONNECT).await;
+            let State { stored, coordinator, .. } = &mut *self.state.lock();
+            // A lone owner has nobody to leave its work to.
+            if stored.seats.iter().filter(|seat| seat.member.role == Role::Ingest).count() < 2 {
+                continue;
+            }
+            for other in stored.seats.iter().map(|seat| &seat.member).filter(|other| other.url != self.me.url)
+            {
+                match coordinator {
+                    Some(coordinator) if other.role == Role::Ingest => {
+                        coordinator.detector.watch(other).pulse.expect_connections();
+                    }
+                    None if self.me.role == Role::Ingest && stored.coordinator == Some(other.id) => {}
+                    _ => continue,
+                }
+                self.runtime().spawn(self.clone().connect(other.clone()));
+            }
         }
     }
 
     fn beat(self: &Arc<Self>) {
+        if self.me.role == Role::Ingest {
+            self.stay_awake();
+        }
+        // A node that cannot read the roster learns of its successor from any member.
+        let is_stale = self.state.lock().learned.elapsed() > ABANDONED_AFTER;
+        let any_member = is_stale.then(|| self.some_others(1, |_| true).pop()).flatten();
         let busy_time = self.runtime().busy_time();
         let (load, busy) = (self.meter.lock().read(busy_time), self.busy.lock().read(busy_time));
         let mut state = self.state.lock();
         if self.client_called.swap(false, Ordering::Relaxed) {
             state.last_client = Some(Instant::now());
         }
-        let report = Report { store: state.store_report(), plan: state.plan, busy, load };
-        if state.store_checks.report().wait > STORE_CHECK {
-            state.troubled = Some(Instant::now());
-        }
-        if state.coordinator.is_some() {
-            return self.lead(&mut state, report);
+        let progress = state.probing.report(self.store.uploads_in_flight());
+        let (report, version) = (Report { progress, plan: state.plan, busy, load }, state.stored.version);
+        let coordinator = state.stored.coordinator().filter(|&coordinator| *coordinator != self.me).cloned();
+        // One stalled heartbeat must not hold up the next.
+        for to in coordinator.iter().chain(&any_member).dedup() {
+            self.runtime().spawn(self.clone().send_heartbeat(to.clone(), version, report.clone()));
         }
         self.call_twin(&state.stored);
-        if let Some(coordinator) = state.stored.coordinator() {
-            if state.pulse.is_silent() && state.stored.serving().all(|other| other.role != self.me.role) {
-                self.runtime().spawn(self.clone().claim_last_seat(
-                    coordinator.clone(),
-                    state.stored.version,
-                    report.clone(),
-                ));
+        let is_last = || state.stored.serving().all(|other| other.role != self.me.role);
+        match coordinator {
+            Some(to) if state.pulse.is_silent() && is_last() => {
+                self.runtime().spawn(self.clone().claim_last_seat(to, version, report));
             }
-            // One stalled heartbeat must not hold up the next.
-            self.runtime().spawn(self.clone().send_heartbeat(
-                coordinator.clone(),
-                state.stored.version,
-                report,
-            ));
-        }
-        if self.should_campaign(&state) && !std::mem::replace(&mut state.is_at_store, true) {
-            self.runtime().spawn(self.clone().campaign());
+            Some(_) => {}
+            None => state.report = Some(report),
         }
     }
 
@@ -265,7 +283,7 @@ impl Membership {
         let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report, time };
         let sent = Instant::now();
         let reply = self.messenger.ask_directly(&to, heartbeat, SLOW_WINDOW).await;
-        let Ok(Reply::Roster { newer, report, wants_store_check, time }) = reply else {
+        let Ok(Reply::Roster { newer, report, probe, time }) = reply else {
             self.store.metrics().failed_heartbeats.inc();
             return;
         };
@@ -275,7 +293,7 @@ impl Membership {
             // guard coordinators-clock: `self.runtime().clock.follow(time, sent)` -> `let _ = time`
             self.runtime().clock.follow(time, sent);
             state.report = report;
-            state.store_checks.is_wanted |= wants_store_check;
+            state.wanted_probe = probe;
         }
         if let Some(newer) = newer {
             self.install(&mut state, newer);
@@ -286,9 +304,5 @@ impl Membership {
     async fn claim_last_seat(self: Arc<Self>, to: Member, version: u64, report: Report) {
         let heartbeat = Liveness::Heartbeat { from: self.me.clone(), version, report, time: None };
         let _shown_by_the_roster = self.messenger.ask(&to, Request::Liveness(heartbeat), SLOW_WINDOW).await;
-    }
-
-    fn should_campaign(&self, state: &State) -> bool {
-        state.coordinator.is_none() && state.doubts_coordinator(LATE_AFTER)
     }
 }

@@ -5,20 +5,22 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::store_check::StoreChecks;
+use super::progress::Probing;
 use crate::cluster::coordinator::{Coordinator, suspend};
-use crate::cluster::health::LEAST_PROMPTNESS;
-use crate::cluster::messages::{Plan, Report, StoreCheck};
+use crate::cluster::detector::LEAST_PROMPTNESS;
+use crate::cluster::election::Candidate;
+use crate::cluster::messages::{Plan, Report};
 use crate::cluster::pulse::Pulse;
-use crate::cluster::timing::{SILENT_AFTER, SLOW_WINDOW};
+use crate::cluster::timing::{ABANDONED_AFTER, LATE_AFTER, SILENT_AFTER, SLOW_WINDOW, STALE_AFTER};
 use crate::format::roster::{MemberId, StoredRoster};
+use crate::store::Stall;
 
 pub struct State {
     pub stored: StoredRoster,
     /// When this node learned of `stored`, which is after it was written.
     pub learned: Instant,
     /// Members whose suspension is announced, each with the version that must have it.
-    pub silent: BTreeMap<MemberId, u64>,
+    pub failed: BTreeMap<MemberId, u64>,
     /// Present while `stored` names this node.
     pub coordinator: Option<Coordinator>,
     /// The coordinator's, while that is another node.
@@ -29,15 +31,16 @@ pub struct State {
     pub is_at_store: bool,
     pub has_had_seat: bool,
     pub plan: Plan,
-    pub store_checks: StoreChecks,
-    /// Since when its peers have passed the `trial`s that it fails.
-    pub outdone: Option<Instant>,
-    /// Since when others have failed to `call_back`.
-    pub shut: Option<Instant>,
-    /// Since when it has led without the roster, which others can read or write.
-    pub without_roster: Option<Instant>,
-    /// When this node last stood still, or did not reach the store.
-    pub troubled: Option<Instant>,
+    pub probing: Probing,
+    /// What the coordinator wants it to try.
+    pub wanted_probe: Option<Stall>,
+    /// Since when it has doubted the coordinator, and when it last read the roster for that.
+    pub doubting: Option<Instant>,
+    pub read: Instant,
+    /// Present while it polls the others.
+    pub candidate: Option<Candidate>,
+    /// When this node last stood still.
+    pub stalled: Option<Instant>,
     pub last_client: Option<Instant>,
     pub twin_rosters: u32,
     pub rosters_without_seat: u32,
@@ -48,18 +51,19 @@ impl State {
         State {
             stored: StoredRoster::default(),
             learned: Instant::now(),
-            silent: BTreeMap::new(),
+            failed: BTreeMap::new(),
             coordinator: None,
             pulse: Pulse::gone(),
             report: None,
             is_at_store: false,
             has_had_seat: false,
             plan: Plan::Stay,
-            store_checks: StoreChecks::default(),
-            outdone: None,
-            shut: None,
-            without_roster: None,
-            troubled: None,
+            probing: Probing::default(),
+            wanted_probe: None,
+            doubting: None,
+            read: Instant::now(),
+            candidate: None,
+            stalled: None,
             last_client: None,
             twin_rosters: 0,
             rosters_without_seat: 0,
@@ -69,26 +73,17 @@ impl State {
     /// The roster with the announced suspensions.
     pub fn expected(&self) -> StoredRoster {
         let mut roster = self.stored.clone();
-        self.silent.keys().for_each(|&id| suspend(&mut roster, id));
+        self.failed.keys().for_each(|&id| suspend(&mut roster, id, |seat| seat.strikes));
         roster
     }
 
     /// Whether this node is fit to call another slow.
     pub fn is_sound(&self) -> bool {
-        self.troubled.is_none_or(|troubled| troubled.elapsed() > SLOW_WINDOW)
+        self.stalled.is_none_or(|stalled| stalled.elapsed() > SLOW_WINDOW)
     }
 
-    /// A node that has found itself unfit for its work says that it has waited since then.
-    pub fn store_report(&self) -> StoreCheck {
-        let check = self.store_checks.report();
-        StoreCheck {
-            wait: check.wait.max(self.unfit_since().map_or(Duration::ZERO, |since| since.elapsed())),
-            ..check
-        }
-    }
-
-    fn unfit_since(&self) -> Option<Instant> {
-        [self.outdone, self.shut, self.without_roster].into_iter().flatten().min()
+    pub fn heeds_slowness(&self) -> bool {
+        self.is_sound() && self.failed.is_empty()
     }
 
     pub fn has_left(&self, me: MemberId) -> bool {
@@ -103,18 +98,41 @@ impl State {
         self.doubts_coordinator(if self.is_sound() { self.pulse.patience() } else { SLOW_WINDOW / 2 })
     }
 
-    pub fn doubts_coordinator(&self, patience: Duration) -> bool {
-        let waits_alone = self.unfit_since().is_none()
-            && self.report.as_ref().is_some_and(|report| self.store_checks.beats(report.store.wait));
-        let is_slow = waits_alone || self.pulse.promptness() < LEAST_PROMPTNESS;
-        self.pulse.silence() > patience || (self.is_sound() && is_slow)
+    pub fn has_doubts(&self) -> bool {
+        self.doubts_coordinator(LATE_AFTER)
+    }
+
+    fn doubts_coordinator(&self, patience: Duration) -> bool {
+        // One that has lost the store announces its own failure, which it cannot write.
+        let has_failed = self.stored.coordinator.is_some_and(|id| self.failed.contains_key(&id));
+        let is_slow = self.pulse.promptness() < LEAST_PROMPTNESS || self.learned.elapsed() > STALE_AFTER;
+        self.coordinator.is_none()
+            && (self.pulse.silence() > patience || has_failed || (self.is_sound() && is_slow))
+    }
+
+    /// A majority that had lost the coordinator would have taken an abandoned roster over.
+    pub fn may_stand(&self) -> bool {
+        let is_abandoned = self.learned.elapsed() > ABANDONED_AFTER;
+        let wins = |candidate: &Candidate| {
+            (candidate.wins(&self.stored) && candidate.has_heard_enough(&self.stored))
+                || (is_abandoned && candidate.began.elapsed() > LATE_AFTER)
+        };
+        let may_found = self.stored.coordinator.is_none() && self.plan == Plan::Stay;
+        may_found || (self.has_lost_coordinator() && self.candidate.as_ref().is_some_and(wins))
+    }
+
+    /// Whether a failure may be found before the next heartbeat.
+    pub fn is_anyone_late(&self) -> bool {
+        match &self.coordinator {
+            Some(coordinator) => coordinator.detector.is_anyone_late(),
+            None => (LATE_AFTER / 2..ABANDONED_AFTER).contains(&self.pulse.silence()),
+        }
     }
 
     pub fn note_stall(&mut self, stall: Duration) {
-        self.troubled = Some(Instant::now());
+        self.stalled = Some(Instant::now());
         self.pulse.excuse(stall);
-        if let Some(coordinator) = &mut self.coordinator {
-            coordinator.excuse(stall);
-        }
+        let as_candidate = self.candidate.iter_mut().map(|candidate| &mut candidate.coordinator);
+        as_candidate.chain(&mut self.coordinator).for_each(|coordinator| coordinator.detector.excuse(stall));
     }
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, timeout};
 
 use super::Membership;
-use crate::cluster::timing::{HEARTBEAT, STORE_CHECK};
+use crate::cluster::timing::HEARTBEAT;
 
 /// Acknowledgements wait this long after a step, so a node that beats more often misses none.
 const PAUSE: Duration = HEARTBEAT.saturating_mul(3);
@@ -21,7 +21,7 @@ impl Membership {
         let _alone = self.waking.lock().await;
         if self.has_slept() {
             let known = self.state.lock().stored.clone();
-            let found = timeout(STORE_CHECK, self.store.load_roster()).await.ok().and_then(Result::ok);
+            let found = timeout(2 * PAUSE, self.store.load_roster()).await.ok().and_then(Result::ok);
             let stored = found.filter(|found| found.version > known.version).unwrap_or(known);
             self.runtime().clock.catch_up(stored.written_ms.unwrap_or(0));
             self.ask_for_the_time(&stored).await;

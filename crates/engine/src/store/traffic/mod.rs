@@ -10,7 +10,6 @@ mod hedge;
 mod pace;
 mod quota;
 mod race;
-mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -32,12 +31,12 @@ use quota::{LEAST_LIMIT, Permits, Quotas};
 use race::{End, Race};
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result, Role};
-use stalls::Stalls;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::replies::{Throttling, given_up};
 use crate::base::limits::{LARGE_BYTES, PROMPT, REFUSAL_DEADLINE, percent};
 use crate::base::{Backoff, Link, Load, QUEUED, Rank, Runtime, Settings, Stage, Transfer, transfer_time};
+use crate::format::names::PROBES;
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub type Attempt<T> = Result<T, Failure>;
@@ -137,7 +136,8 @@ struct Lane {
 pub struct Traffic {
     pub runtime: Runtime,
     pub pacer: Pacer,
-    pub stalls: Stalls,
+    /// Of the requests that have stalled since this was taken, the largest commit with its bytes, or any other.
+    pub stalled: Mutex<Option<(usize, Path)>>,
     deadline: Duration,
     lookup_wait: Duration,
     /// Both of these are for reads, then for writes.
@@ -145,7 +145,7 @@ pub struct Traffic {
     pub links: [Link; 2],
     next_hedge_on_a_full_link: Mutex<Instant>,
     /// When a request last succeeded.
-    answered: Mutex<Instant>,
+    pub answered: Mutex<Instant>,
     share_of_a_slow_store: AtomicUsize,
 }
 
@@ -173,7 +173,7 @@ impl Traffic {
         Traffic {
             runtime,
             pacer: Pacer::new(settings.one_write_a_second),
-            stalls: Stalls::default(),
+            stalled: Mutex::default(),
             deadline: settings.store_deadline,
             lookup_wait: settings.lookup_wait,
             lanes,
@@ -294,7 +294,11 @@ impl Traffic {
 
     fn note_stall(&self, request: Request) {
         self.runtime.metrics.store_stalls.inc();
-        self.stalls.note(request.class, request.bytes);
+        if !request.path.as_ref().starts_with(PROBES) {
+            let (stalled, is_commit) = (&mut *self.stalled.lock(), request.class == Class::Commit);
+            *stalled =
+                stalled.take().max(Some((request.bytes * usize::from(is_commit), request.path.clone())));
+        }
     }
 
     /// Counts a failed attempt, and says whether it was throttled.

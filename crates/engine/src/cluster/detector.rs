@@ -1,0 +1,234 @@
+//! The failure detector. It judges each member by its [`Pulse`] and its own [`Report`]. No I/O.
+//!
+//! Moving work helps only if a member's **peers**, the others of its role, do better at the same thing. When they do
+//! not, the cause is shared, such as an overload or the store, and fewer nodes would make it worse. So each measure is
+//! held against theirs.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use itertools::Itertools;
+use rootline_protocol::Role;
+use tokio::time::Instant;
+
+use super::messages::{Plan, Progress, Report};
+use super::pulse::Pulse;
+use super::timing::{
+    FORGOTTEN_AFTER, HEARTBEAT, LATE_AFTER, PROMPT, RECONNECT, SILENT_AFTER, SLOW_WINDOW, STEADY_AFTER,
+};
+use crate::base::limits::percent;
+use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
+use crate::store::{PROBE_KEYS, PROBE_TIME, Stall};
+
+/// A member is slow if it is prompt less often than this percentage of how often its peers are.
+pub const LEAST_PROMPTNESS: u32 = 60;
+/// A silence must be this many times as long as its peers'.
+const WORSE: u32 = 3;
+/// A member is stuck if it has passed no probe of the store in this time, which is enough for three.
+pub const STUCK_AFTER: Duration = percent(PROBE_TIME, 270);
+/// A process that uses this share of its cores has no room: the kernel needs the rest.
+const FULL: f64 = 0.75;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Health {
+    Well,
+    /// It does badly, but its peers may do no better with its work.
+    Doubtful,
+    Slow,
+    /// It gets nothing done, so one peer that reaches the store does better.
+    WithoutStore,
+    Silent,
+}
+
+/// Watches every member with a seat, and those that ask for one.
+#[derive(Default)]
+pub struct Detector(BTreeMap<MemberId, Watch>);
+
+pub struct Watch {
+    pub member: Member,
+    pub pulse: Pulse,
+    pub report: Option<Report>,
+    /// These are as last judged.
+    pub health: Health,
+    is_serving: bool,
+    /// `None` until it has been watched for long enough.
+    well_since: Option<Instant>,
+    was_unseated: Option<Instant>,
+}
+
+pub fn peers<'a>(roster: &'a StoredRoster, member: &'a Member) -> impl Iterator<Item = &'a Seat> {
+    roster.seats.iter().filter(|seat| seat.member.role == member.role && seat.member.url != member.url)
+}
+
+impl Detector {
+    pub fn watch(&mut self, member: &Member) -> &mut Watch {
+        self.0.entry(member.id).or_insert_with(|| Watch {
+            member: member.clone(),
+            pulse: Pulse::new(),
+            report: None,
+            health: Health::Well,
+            is_serving: false,
+            well_since: None,
+            was_unseated: None,
+        })
+    }
+
+    pub fn of(&self, member: &Member) -> &Watch {
+        &self.0[&member.id]
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Watch> {
+        self.0.values()
+    }
+
+    pub fn excuse(&mut self, stall: Duration) {
+        self.0.values_mut().for_each(|watch| watch.pulse.excuse(stall));
+    }
+
+    pub fn is_anyone_late(&self) -> bool {
+        let late = LATE_AFTER..3 * SILENT_AFTER;
+        self.all().any(|watch| watch.is_serving && late.contains(&watch.pulse.silence()))
+    }
+
+    /// What the members of this role should try, since one of them is failing at it. They are seldom asked for the
+    /// sake of one that has no work.
+    pub fn wanted_probe(&self, role: Role) -> Option<Stall> {
+        let wanted = |watch: &Watch| {
+            let Progress { stall, wait, is_own, .. } = watch.progress()?;
+            let is_due = watch.is_serving || wait.as_secs() % STEADY_AFTER.as_secs() < SLOW_WINDOW.as_secs();
+            (is_own && wait > PROMPT && is_due).then_some((watch.is_serving, stall))
+        };
+        let watches = self.all().filter(|watch| watch.member.role == role && watch.answers());
+        watches.filter_map(wanted).max().map(|(_, stall)| stall)
+    }
+
+    pub fn judge(&mut self, roster: &StoredRoster) {
+        roster.seats.iter().for_each(|seat| _ = self.watch(&seat.member));
+        self.0.retain(|&id, watch| {
+            let seat = roster.seat(id);
+            watch.is_serving = seat.is_some_and(|seat| seat.is_serving);
+            watch.was_unseated = seat.is_none().then(Instant::now).or(watch.was_unseated);
+            seat.is_some() || watch.pulse.silence() < FORGOTTEN_AFTER
+        });
+        let judge_all = |ahead| {
+            self.all().map(|watch| watch.beside(&self.peers(roster, &watch.member), ahead)).collect_vec()
+        };
+        // Nodes that fail together were last heard up to a heartbeat apart. Their work should move in one step.
+        let mut healths = judge_all(Duration::ZERO);
+        if self.all().zip(&healths).any(|(watch, &health)| watch.is_serving && health == Health::Silent) {
+            healths = judge_all(HEARTBEAT);
+        }
+        for (watch, health) in self.0.values_mut().zip(healths) {
+            let is_well = health == Health::Well && watch.pulse.is_known();
+            watch.health = health;
+            watch.well_since = is_well.then(|| watch.well_since.unwrap_or_else(Instant::now));
+        }
+    }
+
+    pub fn peers(&self, roster: &StoredRoster, member: &Member) -> Vec<&Watch> {
+        peers(roster, member).map(|seat| self.of(&seat.member)).collect()
+    }
+}
+
+impl Watch {
+    pub fn plan(&self) -> Plan {
+        self.report.as_ref().map_or(Plan::Stay, |report| report.plan)
+    }
+
+    pub fn answers(&self) -> bool {
+        self.health != Health::Silent
+    }
+
+    pub fn has_been_well_for(&self, time: Duration) -> bool {
+        self.well_since.is_some_and(|since| since.elapsed() >= time)
+    }
+
+    pub fn is_down_or_new(&self) -> bool {
+        !self.pulse.is_prompt() || self.was_unseated.is_some_and(|at| at.elapsed() < SLOW_WINDOW)
+    }
+
+    fn progress(&self) -> Option<Progress> {
+        self.report.as_ref()?.progress
+    }
+
+    fn beside(&self, peers: &[&Watch], ahead: Duration) -> Health {
+        let patience = self.patience(peers);
+        if self.pulse.silence() > if patience == SILENT_AFTER { patience - ahead } else { patience } {
+            return Health::Silent;
+        }
+        let peers = &peers.iter().copied().filter(|peer| !peer.pulse.is_silent()).collect_vec();
+        self.by_answers(peers).max(self.by_connections(peers)).max(self.by_progress(peers))
+    }
+
+    fn patience(&self, peers: &[&Watch]) -> Duration {
+        let peers = &peers.iter().copied().filter(|peer| peer.is_serving).collect_vec();
+        // Here the better median, since one peer's hiccup must not keep a dead node's partitions waiting.
+        let usual_gap = median(peers, |peer| Reverse(peer.pulse.longest_gap())).map(|Reverse(gap)| gap);
+        let usual_gap = usual_gap.filter(|&gap| gap > LATE_AFTER);
+        // Peers that are late now may have died with it, so they earn it only a little.
+        let own = match most(peers, |peer| peer.pulse.is_prompt()) {
+            false => 2 * SILENT_AFTER,
+            // Its peers have found the new coordinator, so it has probably died with the last.
+            true if self.pulse.is_unheard() => SILENT_AFTER,
+            true => self.pulse.patience(),
+        };
+        // guard shared-stalls: `WORSE` -> `0`
+        own.max(WORSE * usual_gap.unwrap_or_default())
+    }
+
+    fn by_answers(&self, peers: &[&Watch]) -> Health {
+        let Reverse(usual) = median(peers, |peer| Reverse(peer.pulse.promptness())).unwrap_or_default();
+        if usual < LEAST_PROMPTNESS || 100 * self.pulse.promptness() >= LEAST_PROMPTNESS * usual {
+            return Health::Well;
+        }
+        // Its own load may be what slows it. A little does not count.
+        let reports = peers.iter().filter(|peer| peer.is_serving).filter_map(|peer| peer.report.as_ref());
+        let room: f64 = reports.map(|report| (FULL - report.busy).max(0.0)).sum();
+        // guard room-for-the-work: `.max(FULL / 2.0)` -> `+ 100.0`
+        let fits = self.report.as_ref().is_none_or(|report| report.busy < room.max(FULL / 2.0));
+        if fits && most(peers, |peer| peer.pulse.is_prompt()) { Health::Slow } else { Health::Doubtful }
+    }
+
+    fn by_connections(&self, peers: &[&Watch]) -> Health {
+        let is_shut = self.pulse.connected.is_some_and(|connected| connected.elapsed() > WORSE * RECONNECT);
+        if is_shut && most(peers, |peer| peer.pulse.takes_connections()) {
+            Health::Slow
+        } else {
+            Health::Well
+        }
+    }
+
+    fn by_progress(&self, peers: &[&Watch]) -> Health {
+        let Some(own) = self.progress().filter(|own| own.wait > STUCK_AFTER) else { return Health::Well };
+        // An idle peer has all of its link, and would be slower with this member's uploads.
+        let slowdown = 2.0 * (1.0 + own.uploads as f64 / PROBE_KEYS as f64).min(4.0);
+        let does_better = |peer: &Watch| {
+            let Some(Progress { stall, passed: Some((ago, took)), .. }) = peer.progress() else {
+                return false;
+            };
+            let is_same_task = stall.store == own.stall.store && stall.bytes >= own.stall.bytes;
+            is_same_task && ago + PROMPT < own.wait && took.mul_f64(slowdown) < PROBE_TIME
+        };
+        if own.wait > 2 * STUCK_AFTER && peers.iter().any(|peer| does_better(peer)) {
+            Health::WithoutStore
+        } else if most(peers, does_better) {
+            Health::Slow
+        } else if most(peers, |peer| peer.progress().is_some_and(|theirs| theirs.wait > PROBE_TIME)) {
+            Health::Well
+        } else {
+            Health::Doubtful
+        }
+    }
+}
+
+/// The greater one, if there are two.
+fn median<T: Ord>(peers: &[&Watch], measure: impl Fn(&Watch) -> T) -> Option<T> {
+    // guard shared-slowness: `.sorted().nth(peers.len() / 2)` -> `.min()`
+    peers.iter().map(|peer| measure(peer)).sorted().nth(peers.len() / 2)
+}
+
+pub fn most(peers: &[&Watch], holds: impl Fn(&Watch) -> bool) -> bool {
+    // guard shared-slowness: `peers.len()` -> `0`
+    2 * peers.iter().filter(|peer| holds(peer)).count() > peers.len()
+}

@@ -1,0 +1,77 @@
+//! The progress report. When one of this node's requests to the store stalls, it repeats the like as a **probe** until
+//! one passes. The coordinator has its peers try the same, and its detector compares them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Membership;
+use crate::cluster::detector::STUCK_AFTER;
+use crate::cluster::messages::Progress;
+use crate::cluster::timing::{HEARTBEAT, SLOW_WINDOW};
+use crate::store::{PROBE_TIME, Stall};
+
+#[derive(Clone, Copy, Default)]
+pub struct Probing {
+    /// What it repeats, and whether for its own sake.
+    task: Option<(Stall, bool)>,
+    waiting_since: Option<Instant>,
+    /// When the last one that passed began, and what its upload took.
+    passed: Option<(Instant, Duration)>,
+    failed: Option<Instant>,
+}
+
+impl Probing {
+    pub fn report(&self, uploads: usize) -> Option<Progress> {
+        let (stall, is_own) = self.task?;
+        // After an outage, the first to find the store back is no better than the others.
+        let is_steady = self.failed.is_none_or(|failed| failed.elapsed() > 2 * SLOW_WINDOW);
+        let passed = self.passed.filter(|_| is_steady).map(|(began, took)| (began.elapsed(), took));
+        Some(Progress { stall, is_own, wait: self.wait(), passed, uploads })
+    }
+
+    fn wait(&self) -> Duration {
+        self.waiting_since.map_or(Duration::ZERO, |since| since.elapsed())
+    }
+
+    /// A failed probe is repeated for as long as there is any cause for one, or the node is suspended.
+    fn begin(&mut self, stalled: Option<Stall>, wanted: Option<Stall>, is_serving: bool) -> Option<Stall> {
+        let failing = self.waiting_since.and(self.task).map(|(stall, _)| stall);
+        let own = stalled.or(failing.filter(|_| !is_serving));
+        let next = wanted.or(own).map(|stall| failing.unwrap_or(stall));
+        self.passed.take_if(|_| next != self.task.map(|(stall, _)| stall));
+        self.task = next.map(|stall| (stall, own.is_some()));
+        self.waiting_since = next.map(|_| self.waiting_since.unwrap_or_else(Instant::now));
+        next
+    }
+
+    /// Returns the time until the next may begin. A node that is stuck and keeps its work is no worse than its peers,
+    /// and more probes would only add load.
+    fn end(&mut self, began: Instant, took: Option<Duration>, is_serving: bool) -> Duration {
+        match took {
+            Some(took) => (self.passed, self.waiting_since) = (Some((began, took)), None),
+            None => self.failed = Some(Instant::now()),
+        }
+        if is_serving && self.wait() > STUCK_AFTER { SLOW_WINDOW + PROBE_TIME } else { PROBE_TIME }
+    }
+}
+
+impl Membership {
+    pub(super) async fn keep_probing_store(self: Arc<Self>) {
+        loop {
+            let (began, is_serving) = (Instant::now(), self.roster().serves(self.me.id));
+            let next = {
+                let state = &mut *self.state.lock();
+                state.probing.begin(self.store.take_stall(), state.wanted_probe.take(), is_serving)
+            };
+            let Some(stall) = next else {
+                sleep(HEARTBEAT / 2).await;
+                continue;
+            };
+            let took = self.store.probe(stall).await;
+            let pause = self.state.lock().probing.end(began, took, is_serving);
+            sleep_until(began + pause).await;
+        }
+    }
+}
