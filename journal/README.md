@@ -91,6 +91,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## The cluster
 
 - [Liveness between nodes](liveness.md)
+- [One failure detector](one-failure-detector.md)
 - [Who is a member](who-is-a-member.md)
 - [Spreading partitions by load, on machines that share hosts](balancing.md)
 - [Admission: what a node takes on, and from whom](admission.md)

@@ -8,7 +8,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Result, Role, SearchQuery};
 use rootline_sim::layout::{Object, SlotKey, is_log};
 use rootline_sim::workload::{fall_silent, read_back};
-use rootline_sim::world::{Bucket, Verb, World};
+use rootline_sim::world::{Bucket, Mishap, Verb, World};
 use rootline_sim::{Tree, persist};
 
 use crate::backups::{back_up, lose_the_store};
