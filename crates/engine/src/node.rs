@@ -511,7 +511,9 @@ impl Node {
         turn: BoxFuture<'_, Result<()>>,
     ) -> Result<Reply> {
         self.admit(address).await?;
+        let request = self.0.membership.messenger.receive(request);
         match request {
+            Request::Again(_) => Err(Error::unavailable("the owner no longer has the forwarded batch")),
             Request::Command { tree, command } => {
                 turn.await.inspect_err(|error| self.note_refusal(error))?;
                 let execute = |tree: Arc<Tree>| {

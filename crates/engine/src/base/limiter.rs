@@ -25,17 +25,19 @@ pub struct Load {
 
 pub struct Limiter<L: Limit>(Mutex<State<L>>);
 
+/// Priority, age and number.
+type Place = (usize, Instant, u64);
+
 struct State<L: Limit> {
     limit: L,
-    /// By priority, age and number.
-    queue: BTreeMap<(usize, Instant, u64), Waiter<L>>,
+    queue: BTreeMap<Place, (Load, oneshot::Sender<()>)>,
+    /// Room that is kept for those who have been woken, and since when. One that nobody polls loses it.
+    unclaimed: BTreeMap<Place, (Load, Instant)>,
     arrivals: u64,
 }
 
-struct Waiter<L: Limit> {
-    load: Load,
-    turn: oneshot::Sender<Permit<L>>,
-}
+/// Leaves the queue when it is dropped.
+struct Waiter<'a, L: Limit>(&'a Limiter<L>, Place);
 
 /// Its load counts until it is dropped.
 pub struct Permit<L: Limit> {
@@ -45,27 +47,36 @@ pub struct Permit<L: Limit> {
 
 impl<L: Limit> Limiter<L> {
     pub fn new(limit: L) -> Arc<Self> {
-        Arc::new(Limiter(Mutex::new(State { limit, queue: BTreeMap::new(), arrivals: 0 })))
+        Arc::new(Limiter(Mutex::new(State {
+            limit,
+            queue: BTreeMap::new(),
+            unclaimed: BTreeMap::new(),
+            arrivals: 0,
+        })))
     }
 
     /// Of one priority, whoever has wanted room `since` the earliest time is served first.
     pub async fn enter(self: &Arc<Self>, load: Load, since: Instant) -> Permit<L> {
-        let mut granted = {
-            let State { limit, queue, arrivals } = &mut *self.0.lock();
+        let place = {
+            let State { limit, queue, arrivals, .. } = &mut *self.0.lock();
             let place = (load.priority, since, *arrivals);
             if queue.first_key_value().is_none_or(|(first, _)| place < *first) && limit.has_room(load) {
                 return self.grant(limit, load);
             }
-            let (turn, granted) = oneshot::channel();
-            queue.insert(place, Waiter { load, turn });
             *arrivals += 1;
-            granted
+            place
         };
+        let _waiter = Waiter(self, place);
         loop {
+            let (turn, mut woken) = oneshot::channel();
+            self.0.lock().queue.insert(place, (load, turn));
             self.update(|_, _| ());
-            // A limit may also rise with time alone.
-            if let Ok(permit) = timeout(PROMPT, &mut granted).await {
-                return permit.expect("a waiter leaves the queue with a permit");
+            // Room may also come with time alone.
+            while timeout(PROMPT, &mut woken).await.is_err() {
+                self.update(|_, _| ());
+            }
+            if self.0.lock().unclaimed.remove(&place).is_some() {
+                return Permit { limiter: self.clone(), load };
             }
         }
     }
@@ -80,32 +91,39 @@ impl<L: Limit> Limiter<L> {
     }
 
     pub fn waiting_bytes(&self) -> usize {
-        let queue = &self.0.lock().queue;
-        queue.values().filter(|waiter| !waiter.turn.is_closed()).map(|waiter| waiter.load.bytes).sum()
+        self.0.lock().queue.values().map(|(load, _)| load.bytes).sum()
     }
 
     /// `change` is told whether anyone waits. Those that have room after it go on.
-    pub fn update<T>(self: &Arc<Self>, change: impl FnOnce(&mut L, bool) -> T) -> T {
-        let (mut state, mut granted) = (self.0.lock(), Vec::new());
-        let State { limit, queue, .. } = &mut *state;
+    pub fn update<T>(&self, change: impl FnOnce(&mut L, bool) -> T) -> T {
+        let State { limit, queue, unclaimed, .. } = &mut *self.0.lock();
         let changed = change(limit, !queue.is_empty());
-        while let Some(first) = queue.first_entry()
-            && (first.get().turn.is_closed() || limit.has_room(first.get().load))
-        {
-            let Waiter { load, turn } = first.remove();
-            if !turn.is_closed() {
-                granted.push((turn, self.grant(limit, load)));
-            }
+        for (_, (load, _)) in unclaimed.extract_if(.., |_, (_, woken)| woken.elapsed() >= PROMPT) {
+            limit.give_back(load);
         }
-        // A permit that nobody receives takes the lock.
-        drop(state);
-        granted.into_iter().for_each(|(turn, permit)| drop(turn.send(permit)));
+        while let Some(first) = queue.first_entry().filter(|first| limit.has_room(first.get().0)) {
+            let (place, (load, turn)) = first.remove_entry();
+            limit.take(load);
+            unclaimed.insert(place, (load, Instant::now()));
+            let _or_it_is_leaving = turn.send(());
+        }
         changed
     }
 
     fn grant(self: &Arc<Self>, limit: &mut L, load: Load) -> Permit<L> {
         limit.take(load);
         Permit { limiter: self.clone(), load }
+    }
+}
+
+impl<L: Limit> Drop for Waiter<'_, L> {
+    fn drop(&mut self) {
+        let mut state = self.0.0.lock();
+        let (queued, unclaimed) = (state.queue.remove(&self.1), state.unclaimed.remove(&self.1));
+        drop(state);
+        if queued.is_some() || unclaimed.is_some() {
+            self.0.update(|limit, _| unclaimed.map(|(load, _)| limit.give_back(load)));
+        }
     }
 }
 

@@ -2,9 +2,10 @@
 //! of the commit plays no part.
 //!
 //! The way to each owner has a [`Link`]. But it may be the owner's own link that is slow, and no sender knows of the
-//! others. So batches that take very long go on only while the owner gives their sender the **turn**.
+//! others. So batches that take very long go on only while the owner gives them their [`Turn`].
 
 use std::collections::BTreeMap;
+use std::future::pending;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,9 +15,9 @@ use rootline_protocol::{Error, Result};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::base::limits::{COMMAND_DEADLINE, HEARTBEAT, LARGE_BYTES, PROMPT, REFUSAL_DEADLINE, percent};
+use super::turns::Turn;
+use crate::base::limits::{COMMAND_DEADLINE, HEARTBEAT, LARGE_BYTES, REFUSAL_DEADLINE, percent};
 use crate::base::{LONG, Link, Load, Peers};
-use crate::format::roster::MemberId;
 
 static HORIZON: [Duration; 1] = [REFUSAL_DEADLINE];
 /// So many batches are sent before any has arrived, since some may be lost.
@@ -26,75 +27,65 @@ const SLOW: Duration = percent(REFUSAL_DEADLINE, 200);
 const LONGEST_WAIT: Duration = percent(COMMAND_DEADLINE, 50);
 /// After a slow one it may need nearly all, and would take the link for nothing.
 const WAIT_AFTER_SLOW: Duration = percent(LONG, 50);
-/// A younger batch may yet arrive in time for a slow commit, and dropping it would waste the link.
-const WITHOUT_TURN: Duration = COMMAND_DEADLINE.saturating_sub(LONG);
 
 #[derive(Default)]
 pub struct Forwards {
     links: Mutex<BTreeMap<String, Link>>,
     /// When each owner last refused this node its turn.
     refusals: Mutex<BTreeMap<String, Instant>>,
-    /// The sender that has this node's turn, and when it last asked.
-    turn: Mutex<Option<(MemberId, Instant)>>,
 }
 
 impl Forwards {
-    /// `has_turn` asks the owner for its turn.
-    pub async fn send<F: Future<Output = bool>>(
+    /// `ask_turn` is told whether the batch is overdue. `None` if the owner has it from an earlier attempt.
+    pub async fn send<F: Future<Output = Turn>>(
         &self,
         peers: &dyn Peers,
         url: &str,
         call: Bytes,
-        has_turn: impl Fn() -> F,
-    ) -> Result<Bytes> {
+        ask_turn: impl Fn(bool) -> F,
+    ) -> Result<Option<Bytes>> {
         let ((on_its_way, arrival), bytes) = (oneshot::channel(), call.len());
         if bytes < LARGE_BYTES {
-            return peers.forward(url, call, on_its_way).await;
+            return peers.forward(url, call, on_its_way).await.map(Some);
         }
         let too_slow =
             || Error::unavailable(format!("the link to {url} is too slow for the appends that wait for it"));
         let (link, asked) = (self.link_to(url), Instant::now());
-        let note =
-            |&has_turn: &bool| self.refusals.lock().extend((!has_turn).then(|| (url.into(), Instant::now())));
-        let has_turn = || has_turn().inspect(note);
+        let note = |&turn: &Turn| {
+            self.refusals.lock().extend((turn == Turn::Wait).then(|| (url.into(), Instant::now())))
+        };
+        let ask_while = async |expected, is_overdue| loop {
+            match ask_turn(is_overdue).inspect(note).await {
+                turn if turn == expected => sleep(HEARTBEAT).await,
+                turn => return turn,
+            }
+        };
         let patience = || if self.was_slow(url) { WAIT_AFTER_SLOW } else { LONGEST_WAIT };
         let enter = async {
             let transfer = link.enter(Load { priority: 0, bytes }, asked).await;
-            let needs_turn = self.was_refused(url);
-            while needs_turn && !has_turn().await {
-                sleep(HEARTBEAT).await;
-            }
-            (transfer.begin(), needs_turn)
+            let has_arrived = self.was_slow(url) && ask_while(Turn::Wait, false).await == Turn::Arrived;
+            (!has_arrived).then(|| transfer.begin())
         };
         let entered = timeout(patience(), enter).await.ok().filter(|_| asked.elapsed() <= patience());
-        let (transfer, needs_turn) = entered.ok_or_else(too_slow)?;
+        let Some(transfer) = entered.ok_or_else(too_slow)? else { return Ok(None) };
         let keep_turn = async {
-            sleep(WITHOUT_TURN * (!needs_turn).into()).await;
-            while has_turn().await {
-                sleep(HEARTBEAT).await;
+            let in_time =
+                async { if self.was_slow(url) { ask_while(Turn::Go, false).await } else { pending().await } };
+            match timeout(LONG, in_time).await {
+                Ok(turn) => turn,
+                Err(_) if transfer.should_yield() => ask_turn(true).await,
+                Err(_) => ask_while(Turn::Go, true).await,
             }
-        };
-        let should_yield = async {
-            sleep(LONG).await;
-            transfer.should_yield()
         };
         let mut reply = peers.forward(url, call, on_its_way);
         tokio::select! {
             biased;
-            reply = &mut reply => return reply.inspect(|_| transfer.note_end(None)),
+            reply = &mut reply => return reply.inspect(|_| transfer.note_end(None)).map(Some),
             _ = arrival => transfer.note_end(None),
-            true = should_yield => return Err(too_slow()),
-            () = keep_turn => return Err(too_slow()),
+            turn = keep_turn => return if turn == Turn::Arrived { Ok(None) } else { Err(too_slow()) },
         }
         drop(transfer);
-        reply.await
-    }
-
-    /// For an owner. The turn stays with one sender for as long as that keeps asking.
-    pub fn give_turn(&self, to: MemberId) -> bool {
-        let mut turn = self.turn.lock();
-        turn.take_if(|(holder, asked)| *holder == to || asked.elapsed() > HEARTBEAT + PROMPT);
-        turn.get_or_insert((to, Instant::now())).0 == to
+        reply.await.map(Some)
     }
 
     pub fn was_slow(&self, url: &str) -> bool {
@@ -186,7 +177,8 @@ mod tests {
         for failing in [0, 300] {
             let (forwards, link) = (Forwards::default(), Narrow::default());
             let send = |at| {
-                forwards.send(&link, "owner", vec![u8::from(at < failing); 100_000].into(), async || true)
+                forwards
+                    .send(&link, "owner", vec![u8::from(at < failing); 100_000].into(), async |_| Turn::Go)
             };
             assert!(timeout(Duration::from_secs(9), join_all((0..failing + 300).map(send))).await.is_err());
             let begun = *link.begun.lock();
@@ -199,7 +191,7 @@ mod tests {
         for (lost, bytes) in [(1, 2 << 20), (2, 100 << 10), (20, 2 << 20)] {
             let forwards = Forwards::default();
             let send =
-                |is_lost: u8| forwards.send(&Lossy, "owner", vec![is_lost; bytes].into(), async || true);
+                |is_lost: u8| forwards.send(&Lossy, "owner", vec![is_lost; bytes].into(), async |_| Turn::Go);
             tokio::select! {
                 biased;
                 _ = join_all((0..lost).map(|_| send(1))) => panic!("they are lost"),
@@ -213,7 +205,7 @@ mod tests {
         let (forwards, began) = (Forwards::default(), Instant::now());
         let send = async |(url, tenths)| {
             let is_saved =
-                forwards.send(&Owner, url, vec![tenths; 100 << 10].into(), async || true).await.is_ok();
+                forwards.send(&Owner, url, vec![tenths; 100 << 10].into(), async |_| Turn::Go).await.is_ok();
             (url == "sound" && tenths == 1).then(|| (is_saved, began.elapsed()))
         };
         let some_lost = (0..200).map(|at| ("sound", if at % 10 == 0 { 255 } else { 1 }));

@@ -8,6 +8,7 @@ use rootline_protocol::{Error, NodeId, Received};
 use serde::{Deserialize, Serialize};
 
 use super::load::Load;
+use super::turns::{Question, Turn};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::record::Record;
@@ -26,7 +27,7 @@ pub struct Call {
 pub struct Address {
     /// The id of the caller's witness.
     pub(crate) from: MemberId,
-    /// `None` if any life may answer: in a request for a turn, and in a poll, whose caller checks who did.
+    /// `None` if any life may answer: in a request that names a command by its digest, and in a poll, whose caller checks who did.
     pub(crate) to: Option<MemberId>,
 }
 
@@ -37,6 +38,8 @@ pub enum Request {
         tree: String,
         command: Command,
     },
+    /// The same, by the digest of one that has arrived before.
+    Again(u128),
     /// To an owner: the ancestries of those of these committed nodes that it has at hand.
     Ancestries {
         tree: u64,
@@ -176,8 +179,8 @@ pub enum Liveness {
     Roster(StoredRoster),
     /// From a node that is about to lead: which time do you keep?
     Time,
-    /// From this member to an owner, whose link its batch may share with others': may I go on sending?
-    Turn(MemberId),
+    /// To an owner, whose link a batch may share with others': may I go on sending?
+    Turn(Question),
 }
 
 /// What a member says of itself.
@@ -247,7 +250,7 @@ pub enum Reply {
         agrees: bool,
     },
     Tail(Tail),
-    Turn(bool),
+    Turn(Turn),
     /// To a task.
     Task(Bytes),
     /// To a request to call a node.

@@ -4,7 +4,7 @@
 //! never look cut off: any reply proves its link, and probes do not queue behind other calls.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,12 +13,15 @@ use futures::future::select_ok;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::forwards::Forwards;
 use super::messages::Liveness;
 use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT};
-use super::{Address, Call, Reply, Request, Roster};
+use super::turns::{Question, Turn, Turns};
+use super::{Address, Call, Command, Reply, Request, Roster};
 use crate::base::{Peers, Runtime};
 use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId};
@@ -39,6 +42,7 @@ pub struct Messenger(Arc<Inner>);
 struct Inner {
     peers: Arc<dyn Peers>,
     forwards: Forwards,
+    turns: Mutex<Turns<(String, Command)>>,
     runtime: Runtime,
     me: Member,
     roster: Arc<Mutex<Arc<Roster>>>,
@@ -62,7 +66,8 @@ enum Way {
 }
 
 enum Urgency {
-    Forwarded,
+    /// With the tree's name.
+    Forwarded((String, Command)),
     Usual,
     Liveness,
     Afresh,
@@ -78,6 +83,7 @@ impl Messenger {
         Messenger(Arc::new(Inner {
             peers,
             forwards: Forwards::default(),
+            turns: Mutex::default(),
             runtime,
             me,
             roster,
@@ -89,8 +95,10 @@ impl Messenger {
     /// One attempt. It ends early if it turns out to have gone the wrong way.
     #[boxed]
     pub async fn ask(&self, member: &Member, request: Request, patience: Duration) -> Result<Reply> {
-        let urgency =
-            if matches!(request, Request::Command { .. }) { Urgency::Forwarded } else { Urgency::Usual };
+        let urgency = match &request {
+            Request::Command { tree, command } => Urgency::Forwarded((tree.clone(), command.clone())),
+            _ => Urgency::Usual,
+        };
         let (url, call) = (&member.url, self.encode(Some(member.id), request));
         let way = self.way_to(url);
         if way != Way::Direct {
@@ -122,8 +130,29 @@ impl Messenger {
     }
 
     /// Answers [`Liveness::Turn`].
-    pub(super) fn give_turn(&self, to: MemberId) -> Reply {
-        Reply::Turn(self.0.forwards.give_turn(to))
+    pub(super) fn give_turn(&self, question: Question) -> Reply {
+        Reply::Turn(self.0.turns.lock().answer(question))
+    }
+
+    /// Keeps a command that was long on its way, and puts it in the place of [`Request::Again`].
+    pub fn receive(&self, request: Request) -> Request {
+        match &request {
+            Request::Command { tree, command } if !self.0.turns.lock().is_empty() => {
+                let command = (tree.clone(), command.clone());
+                let digest = digest(&command);
+                self.0.turns.lock().note_arrival(digest, command);
+                request
+            }
+            &Request::Again(digest) => {
+                let arrived = self.0.turns.lock().arrived(digest);
+                arrived.map_or(request, |(tree, command)| Request::Command { tree, command })
+            }
+            _ => request,
+        }
+    }
+
+    pub(super) fn forget_old_commands(&self) {
+        self.0.turns.lock().forget_old();
     }
 
     /// Tests the link itself, so it takes no detour.
@@ -176,13 +205,8 @@ impl Messenger {
             }
             Way::Direct | Way::None => (url, call),
         };
-        let has_turn = || async {
-            let call = self.encode(None, Request::Liveness(Liveness::Turn(self.0.me.id)));
-            let reply = self.send(&Way::Direct, first_stop, call, Urgency::Liveness, SURVEY_TIME).await;
-            !matches!(reply.and_then(|reply| decode(first_stop, &reply)), Ok(Reply::Turn(false)))
-        };
         let call = match urgency {
-            Urgency::Forwarded => self.0.forwards.send(&*self.0.peers, first_stop, call, has_turn).boxed(),
+            Urgency::Forwarded(command) => self.forward(first_stop, call, command).boxed(),
             Urgency::Usual => self.0.peers.call(first_stop, call),
             Urgency::Liveness => self.0.peers.call_urgently(first_stop, call),
             Urgency::Afresh => self.0.peers.call_afresh(first_stop, call),
@@ -191,6 +215,25 @@ impl Messenger {
         let reply = reply.map_err(|_| Error::unavailable(format!("{url} does not answer")))??;
         self.0.heard.lock().insert(first_stop.to_owned(), Instant::now());
         Ok(reply)
+    }
+
+    async fn forward(&self, url: &str, call: Bytes, command: (String, Command)) -> Result<Bytes> {
+        let (Inner { peers, forwards, me, .. }, digest) = (&*self.0, &LazyLock::new(|| digest(&command)));
+        let ask_turn = |is_overdue| async move {
+            let question = Liveness::Turn(Question { sender: me.id, digest: **digest, is_overdue });
+            let call = self.encode(None, Request::Liveness(question));
+            let reply = self.send(&Way::Direct, url, call, Urgency::Liveness, SURVEY_TIME).await;
+            match reply.and_then(|reply| decode(url, &reply)) {
+                Ok(Reply::Turn(turn)) => turn,
+                _ => Turn::Go,
+            }
+        };
+        match forwards.send(&**peers, url, call, ask_turn).await? {
+            Some(reply) => Ok(reply),
+            None => {
+                peers.forward(url, self.encode(None, Request::Again(**digest)), oneshot::channel().0).await
+            }
+        }
     }
 
     fn way_to(&self, url: &str) -> Way {
@@ -243,6 +286,10 @@ impl Messenger {
         let found = select_ok(ways.map(probe)).await.map_or(Way::None, |(way, _)| way);
         if self.0.heard.lock().get(url).is_some_and(|&heard| heard > began) { Way::Direct } else { found }
     }
+}
+
+fn digest(command: &(String, Command)) -> u128 {
+    xxh3_128(&postcard::to_stdvec(command).expect("a command is plain data"))
 }
 
 pub(super) fn decode(url: &str, reply: &[u8]) -> Result<Reply> {

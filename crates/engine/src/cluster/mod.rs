@@ -11,8 +11,8 @@
 //! One member is the `coordinator`. It takes each member's `pulse`, suspends those that its `detector` finds
 //! worse than their peers, and moves partitions to `balance` their `load`. If it fails, the others hold an `election`.
 //! `membership` runs all this in one node, and `roster` turns the result into a node for each partition.
-//! The `messenger` carries the other `messages`, round a broken link if need be, and paces `forwards`. The `gate` keeps other
-//! clusters' nodes out.
+//! The `messenger` carries the other `messages`, round a broken link if need be, and paces `forwards`, which take `turns` at a
+//! slow owner. The `gate` keeps other clusters' nodes out.
 //!
 //! A node only ever measures time on its own clock.
 
@@ -29,6 +29,7 @@ mod messenger;
 mod pulse;
 mod roster;
 mod timing;
+mod turns;
 
 pub use crate::base::limits::LARGE_BYTES as LARGE_FORWARD_BYTES;
 pub use membership::Membership;

@@ -126,9 +126,8 @@ impl Peers for PeerClient {
             .get(url)
             .map_or(url.to_owned(), |nodes| world.dice.pick(nodes));
         *world.network.calls.lock() += 1;
-        // A call that is given up on its way is reset, and takes no more of the links.
-        cross_links(&world, &from, &to, request.len()).await;
         let exchange = async move {
+            cross_links(&world, &from, &to, request.len()).await;
             let is_blocked = world.network.unreachable.lock().contains(&to);
             travel(&world, &from, &to, request.len(), is_blocked).await?;
             let _until_the_reply = world.network.tells_no_arrival.lock().then_some(on_its_way);

@@ -129,21 +129,24 @@ fn an_early_batch_is_refused_before_it_takes_a_link_that_is_known_to_be_slow() {
     });
 }
 
-/// They need the link for 50 s. Each node sends only one, but none knows of the others'.
+/// They need the link for a minute. Each node sends only one, but none knows of the others'.
 #[test]
 fn batches_of_many_nodes_that_share_their_owners_slow_link_are_saved() {
-    story(|world| async move {
-        let (_, tree) = scene(&world, [1, 6, 1]).await;
-        let mut batches = Vec::new();
-        for via in (0..6).map(|number| format!("query-{number}")) {
-            batches.push((large_root(&tree, &Pen::open(&tree, "query-0").await, 1_000_000), via));
-        }
-        // Each batch that comes in goes out twice.
-        world.network.links.limit_out_and_in("ingest-0", [Some(240_000), Some(120_000)]);
-        let send =
-            async |(ids, via): &(Range<NodeId>, String)| persist(|| tree.append(via, ids.clone())).await;
-        join_all(batches.iter().map(send)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
-    });
+    for rate in [20_000, 120_000] {
+        story(|world| async move {
+            let (_, tree) = scene(&world, [1, 6, 1]).await;
+            let mut batches = Vec::new();
+            for via in (0..6).map(|number| format!("query-{number}")) {
+                batches
+                    .push((large_root(&tree, &Pen::open(&tree, "query-0").await, 10 * rate as usize), via));
+            }
+            // Each batch that comes in goes out twice.
+            world.network.links.limit_out_and_in("ingest-0", [Some(2 * rate), Some(rate)]);
+            let send =
+                async |(ids, via): &(Range<NodeId>, String)| persist(|| tree.append(via, ids.clone())).await;
+            join_all(batches.iter().map(send)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
+        });
+    }
 }
 
 /// Each needs the link for 15 s, and together they would all outlast their clients' 30 s.

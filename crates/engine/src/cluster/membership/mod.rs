@@ -251,6 +251,7 @@ impl Membership {
         if self.me.role == Role::Ingest {
             self.stay_awake();
         }
+        self.messenger.forget_old_commands();
         // A node that cannot read the roster learns of its successor from any member.
         let is_stale = self.state.lock().learned.elapsed() > ABANDONED_AFTER;
         let any_member = is_stale.then(|| self.some_others(1, |_| true).pop()).flatten();

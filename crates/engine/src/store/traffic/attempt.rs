@@ -19,12 +19,12 @@ const FIRST_ROUND_BYTES: usize = 16 << 10;
 
 tokio::task_local! {
     static PROGRESS: Arc<Mutex<Progress>>;
-    pub static HAS_LOST: ();
 }
 
 pub struct Progress {
     pub transfer: Transfer,
     is_hedge: bool,
+    pub has_lost: bool,
     pub body: Option<Body>,
 }
 
@@ -38,7 +38,7 @@ pub struct Body {
 
 /// Whether another attempt has already answered the request that this task is making.
 pub fn has_lost_its_race() -> bool {
-    HAS_LOST.try_get().is_ok()
+    PROGRESS.try_with(|progress| progress.lock().has_lost).unwrap_or(false)
 }
 
 /// Tells a store's client that the request which it is sending need not be sent.
@@ -67,7 +67,7 @@ pub fn note_empty_reply() {
 
 impl Progress {
     pub fn new(transfer: Transfer, is_hedge: bool) -> Arc<Mutex<Self>> {
-        Arc::new(Mutex::new(Progress { transfer, is_hedge, body: None }))
+        Arc::new(Mutex::new(Progress { transfer, is_hedge, has_lost: false, body: None }))
     }
 
     pub async fn watch<T, E>(

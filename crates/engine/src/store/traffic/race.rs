@@ -9,7 +9,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::attempt::{Body, HAS_LOST, Progress};
+use super::attempt::{Body, Progress};
 use super::deadline::Deadline;
 use super::hedge::{DELAYS, Schedule};
 use super::{Answer, Attempt, Failure, Request, Sender, Traffic};
@@ -175,7 +175,11 @@ impl<'a> Race<'a> {
         let progress = Progress::new(transfer, is_hedge);
         let watched = Arc::downgrade(&progress);
         let attempt = Progress::watch(progress, (self.send)()).map(move |outcome| (outcome, is_hedge));
-        let (attempt, abort) = abortable(attempt.boxed());
+        // A caller that stops polling must not hold the link, nor make it look slow.
+        let (attempt, abort) = abortable(match self.request.load().bytes {
+            ..LARGE_BYTES => attempt.boxed(),
+            _ => self.traffic.runtime.spawn_child(attempt).boxed(),
+        });
         self.running.push(attempt);
         let upload =
             (2 * transfer_time(bytes)).max(self.traffic.link(self.request).delay(bytes)) * is_write.into();
@@ -190,8 +194,10 @@ impl<'a> Race<'a> {
             && bytes < DROPPED_BYTES
             && traffic.link(self.request).delay(bytes) < PROMPT
         {
+            let progress = self.runners.iter().filter_map(|runner| runner.progress.upgrade());
+            progress.for_each(|progress| progress.lock().has_lost = true);
             let losers = std::mem::take(&mut self.running);
-            traffic.runtime.spawn(HAS_LOST.scope((), timeout(traffic.deadline, losers.count())));
+            traffic.runtime.spawn(timeout(traffic.deadline, losers.count()));
         }
     }
 }

@@ -467,3 +467,17 @@ async fn a_read_that_nobody_polls_holds_others_back_only_briefly() {
     assert!(neglected.iter_mut().all(|read| read.now_or_never().is_none()));
     timeout(Duration::from_secs(2), read(bytes)).await.expect("it waits for an idle link").unwrap();
 }
+
+/// Some of them are on the link, and the others wait for it.
+#[tokio::test(start_paused = true)]
+async fn uploads_that_nobody_polls_hold_others_back_only_briefly() {
+    let node = traffic(false);
+    let upload = |seconds| {
+        let request = Request::write(Class::Commit, &KEY, 100 << 10);
+        node.run(request, move || sleep(Duration::from_secs(seconds)).map(Ok))
+    };
+    upload(3).await.unwrap();
+    let mut neglected = Vec::from_iter((0..4).map(|_| Box::pin(upload(1))));
+    assert!(neglected.iter_mut().all(|upload| upload.now_or_never().is_none()));
+    timeout(Duration::from_secs(3), upload(0)).await.expect("it waits for an idle link").unwrap();
+}
