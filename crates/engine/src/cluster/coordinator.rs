@@ -10,7 +10,7 @@ use super::balance::Balancer;
 use super::detector::{Detector, Health, Watch, most, peers};
 use super::messages::Plan;
 use super::roster::last_resorts;
-use super::timing::{FORGIVEN_AFTER, FORGOTTEN_AFTER, probation};
+use super::timing::{FORGIVEN_AFTER, FORGOTTEN_AFTER, RENEWAL, probation};
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 
 /// Of a role's members that answer, at most one in this many is kept from work.
@@ -62,7 +62,12 @@ impl Coordinator {
         roster.seats.retain(|seat| !self.is_leaving(stored, &seat.member));
         failed.for_each(|id| suspend(&mut roster, id, |seat| self.strikes_after_failure(stored, seat)));
         self.seat_newcomers(&mut roster);
-        self.reinstate(&mut roster);
+        let serving = roster.serving().count();
+        self.reinstate(&mut roster, Duration::ZERO);
+        // Those that were lost together come back a moment apart. Their work should move in one step.
+        if roster.serving().count() > serving {
+            self.reinstate(&mut roster, RENEWAL);
+        }
         self.forget(&mut roster);
         if roster.coordinator().is_none() {
             let successor = roster.serving().min_by_key(|member| self.of(member).pulse.silence());
@@ -147,8 +152,8 @@ impl Coordinator {
             && holder.chain(twin).all(|ousted| self.of(ousted).pulse.promise() < pulse.promise())
     }
 
-    /// Ends the suspension of those that have proven themselves, or are needed.
-    fn reinstate(&self, roster: &mut StoredRoster) {
+    /// Ends the suspension of those that have proven themselves, or are needed. Their probation is cut by `ahead`.
+    fn reinstate(&self, roster: &mut StoredRoster, ahead: Duration) {
         let promise = |seat: &Seat| (self.of(&seat.member).health, seat.strikes);
         for index in (0..roster.seats.len()).sorted_by_key(|&index| promise(&roster.seats[index])) {
             let Seat { member, strikes, .. } = &roster.seats[index];
@@ -159,7 +164,8 @@ impl Coordinator {
             let is_last = !has_better_peer && roster.serving().all(|other| other.role != member.role);
             // Slow peers excuse a silence, but do not end one.
             let is_heard = watch.pulse.has_answered && !watch.pulse.is_silent();
-            roster.seats[index].is_serving |= is_heard && (is_last || watch.has_been_well_for(probation));
+            roster.seats[index].is_serving |=
+                is_heard && (is_last || watch.has_been_well_for(probation.saturating_sub(ahead)));
         }
     }
 

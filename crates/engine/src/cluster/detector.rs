@@ -153,7 +153,7 @@ impl Watch {
     }
 
     fn beside(&self, peers: &[&Watch], ahead: Duration) -> Health {
-        let patience = self.patience(peers);
+        let patience = self.patience(peers, ahead);
         if self.pulse.silence() > if patience == SILENT_AFTER { patience - ahead } else { patience } {
             return Health::Silent;
         }
@@ -161,7 +161,7 @@ impl Watch {
         self.by_answers(peers).max(self.by_connections(peers)).max(self.by_progress(peers))
     }
 
-    fn patience(&self, peers: &[&Watch]) -> Duration {
+    fn patience(&self, peers: &[&Watch], ahead: Duration) -> Duration {
         let peers = &peers.iter().copied().filter(|peer| peer.is_serving).collect_vec();
         // Here the better median, since one peer's hiccup must not keep a dead node's partitions waiting.
         let usual_gap = median(peers, |peer| Reverse(peer.pulse.longest_gap())).map(|Reverse(gap)| gap);
@@ -171,7 +171,7 @@ impl Watch {
             false => 2 * SILENT_AFTER,
             // Its peers have found the new coordinator, so it has probably died with the last.
             true if self.pulse.is_unheard() => SILENT_AFTER,
-            true => self.pulse.patience(),
+            true => self.pulse.patience_in(ahead),
         };
         // guard shared-stalls: `WORSE` -> `0`
         own.max(WORSE * usual_gap.unwrap_or_default())
