@@ -31,10 +31,19 @@ const COPIES: [&str; 3] = ["log-a/", "log-b/", "log-c/"];
 
 /// Which of so many stores holds an object. Each copy of a log keeps to one store, and the next copy to the next.
 pub fn stripe_of(key: &Path, stripes: usize) -> usize {
+    let (hashed, copy) = log_and_copy(key).unwrap_or((key.as_ref(), 0));
+    ((xxh3_64(hashed.as_bytes()) % stripes as u64) as usize + copy) % stripes
+}
+
+/// Whether all keys in this folder lie in the store that [`stripe_of`] gives for it.
+pub fn is_in_one_stripe(folder: &Path) -> bool {
+    log_and_copy(folder).is_some()
+}
+
+fn log_and_copy(key: &Path) -> Option<(&str, usize)> {
     let in_log =
         |(copy, folder): (usize, &str)| Some((key.as_ref().strip_prefix(folder)?.split('/').next()?, copy));
-    let (hashed, copy) = COPIES.into_iter().enumerate().find_map(in_log).unwrap_or((key.as_ref(), 0));
-    ((xxh3_64(hashed.as_bytes()) % stripes as u64) as usize + copy) % stripes
+    COPIES.into_iter().enumerate().find_map(in_log)
 }
 
 /// The keys that may hold the same bytes as this one.

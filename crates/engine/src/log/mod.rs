@@ -109,7 +109,9 @@ impl Logs {
             }
             let id = LogId { writer: self.keys.witness.id, serial: own.begun };
             own.begun += 1;
-            own.writers.insert(id, Writer::start(id, self.keys.clone(), &self.settings));
+            if self.keys.store.is_in_own_stripe(&id.folder(0)) {
+                own.writers.insert(id, Writer::start(id, self.keys.clone(), &self.settings));
+            }
         }
     }
 

@@ -16,8 +16,8 @@ mod witness;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -48,7 +48,7 @@ use crate::base::metrics::{Metrics, Verb};
 use crate::base::runtime::Runtime;
 use crate::base::{Refreshers, Settings, Trace};
 use crate::format::file::Extent;
-use crate::format::names::{FileKey, Folder};
+use crate::format::names::{FileKey, Folder, stripe_of};
 use crate::format::record::Versioned;
 
 /// An object is damaged once this many reads in a row fail their checksum.
@@ -67,6 +67,8 @@ pub struct Store(Arc<Inner>);
 struct Inner {
     objects: Arc<dyn ObjectStore>,
     stripes: usize,
+    /// Where this node's next log should lie.
+    own_stripe: AtomicUsize,
     traffic: Traffic,
     /// Reads of whole records, and looks for one in a listing. All who want the same object share them.
     records: Refreshers<Path, Option<Fetched>>,
@@ -92,6 +94,7 @@ impl Store {
         Store(Arc::new(Inner {
             objects,
             stripes,
+            own_stripe: 0.into(),
             traffic: Traffic::new(runtime, settings, role),
             records: Refreshers::with_patience(SHARED_READ_PATIENCE),
             listed: Refreshers::with_patience(SHARED_READ_PATIENCE),
@@ -108,9 +111,18 @@ impl Store {
         &self.runtime().metrics
     }
 
-    /// Leaves the other `nodes` their part of what so many `stores` can take.
-    pub fn share(&self, stores: usize, nodes: usize) {
-        self.0.traffic.share(stores, nodes);
+    /// Leaves the other `nodes` their part of what the stores can take.
+    pub fn share(&self, nodes: usize) {
+        self.0.traffic.share(self.0.stripes, nodes);
+    }
+
+    /// Spreads the logs of so many `owners` evenly over the stores. By chance, some would get three and hold all up.
+    pub fn place_logs(&self, rank: usize, owners: usize) {
+        self.0.own_stripe.store(rank * self.0.stripes / owners, SeqCst);
+    }
+
+    pub fn is_in_own_stripe(&self, path: &Path) -> bool {
+        stripe_of(path, self.0.stripes) == self.0.own_stripe.load(SeqCst)
     }
 
     /// Waits until no read of a manifest or a log is queueing.

@@ -13,7 +13,7 @@ use object_store::{CopyOptions, GetOptions, GetResult, ListResult, MultipartUplo
 use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use rootline_engine::stripe_of;
+use rootline_engine::{is_in_one_stripe, stripe_of};
 
 #[derive(Clone, Debug)]
 pub struct Striped {
@@ -30,6 +30,13 @@ impl Striped {
 
     pub fn count(&self) -> usize {
         self.stores.len()
+    }
+
+    fn holders(&self, folder: Option<&Path>) -> &[Arc<dyn ObjectStore>] {
+        match folder.filter(|folder| is_in_one_stripe(folder)) {
+            Some(folder) => std::slice::from_ref(&self.stores[stripe_of(folder, self.count())]),
+            None => &self.stores,
+        }
     }
 
     fn home(&self, key: &Path) -> &dyn ObjectStore {
@@ -86,7 +93,7 @@ impl ObjectStore for Striped {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        in_key_order(self.stores.iter().map(|store| store.list(prefix)).collect())
+        in_key_order(self.holders(prefix).iter().map(|store| store.list(prefix)).collect())
     }
 
     fn list_with_offset(
@@ -99,7 +106,7 @@ impl ObjectStore for Striped {
             let (listing, offset) = (store.list_with_offset(prefix, offset), offset.clone());
             listing.try_filter(move |object| ready(object.location > offset)).boxed()
         };
-        in_key_order(self.stores.iter().map(list).collect())
+        in_key_order(self.holders(prefix).iter().map(list).collect())
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {

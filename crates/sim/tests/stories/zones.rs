@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_engine::Settings;
+use rootline_engine::{Settings, stripe_of};
 use rootline_sim::persist;
 use rootline_sim::world::{Network, World};
 use tokio::time::Instant;
@@ -112,4 +112,19 @@ fn each_node_makes_few_calls_for_an_election_however_large_the_cluster() {
             assert!(calls < 150, "{calls} calls for each node");
         });
     }
+}
+
+#[test]
+fn the_owners_logs_are_spread_evenly_over_the_stores() {
+    story(|world| async move {
+        *world.store.stripes.lock() = Some(12);
+        let (_, tree) = scene_with(&world, [6, 3, 0], Settings::for_memory(1 << 30)).await;
+        tree.grow_to(6).await;
+        tree.describe(VIA).await.unwrap();
+        for _ in 0..6 {
+            Pen::open(&tree, VIA).await.write(1).await;
+        }
+        let stores = world.commits().into_iter().map(|slot| stripe_of(&slot.into(), 12) / 2);
+        assert_eq!(stores.unique().count(), 6, "two logs share a pair of stores");
+    });
 }

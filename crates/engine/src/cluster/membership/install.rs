@@ -11,7 +11,7 @@ use super::{Membership, State};
 use crate::base::Trace;
 use crate::cluster::Roster;
 use crate::cluster::coordinator::Coordinator;
-use crate::cluster::detector::Health;
+use crate::cluster::detector::{Health, peers};
 use crate::cluster::messages::Liveness;
 use crate::cluster::pulse::Pulse;
 use crate::cluster::roster::last_resorts;
@@ -127,7 +127,9 @@ impl Membership {
             );
         }
         self.count_twin(state, &stored);
-        self.store.share(self.witness.stores(), stored.seats.len());
+        self.store.share(stored.seats.len());
+        let peers = peers(&stored, &self.me).map(|seat| &seat.member.url).collect_vec();
+        self.store.place_logs(peers.iter().filter(|&&url| *url < self.me.url).count(), peers.len() + 1);
         state
             .failed
             .retain(|&id, due| stored.version < *due && stored.serving().any(|member| member.id == id));
