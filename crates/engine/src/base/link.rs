@@ -172,14 +172,18 @@ impl Transfer {
         }
     }
 
-    /// For an upload that is overdue. The link is at most as fast as if it had just ended. If the others of its priority
-    /// fill such a link, it should be dropped so that those can finish.
+    /// For a large upload. The link is at most as fast as if it had just ended.
+    pub fn note_overdue(&self) {
+        self.measure(self.permit.load.bytes, None, true);
+    }
+
+    /// The same. If the others of its priority fill such a link, it should be dropped so that those can finish.
     pub fn should_yield(&self) -> bool {
         let Permit { limiter, load } = &self.permit;
         if load.bytes < LARGE_BYTES {
             return false;
         }
-        self.measure(load.bytes, None, true);
+        self.note_overdue();
         limiter.read(|link| link.in_flight[load.priority].saturating_sub(load.bytes) >= link.limit(*load))
     }
 
@@ -241,8 +245,12 @@ impl Capacity {
             false => self.window.min(2 * self.transfers).max(self.first_window),
         };
         let (is_lower, is_overtaken) = (rate < self.rate(), is_slow && began < self.newest);
-        if (is_lower && is_overtaken) || (!is_lower && is_bound) {
+        if is_lower && is_overtaken {
             return;
+        } else if !is_lower && is_bound {
+            // Nothing has shown yet that the link is faster again.
+            let expires = |known: Estimate| known.expires.max(Instant::now() + LONG * (!is_overtaken).into());
+            return self.estimate = known.map(|known| Estimate { expires: expires(known), ..known });
         }
         if !is_bound {
             self.newest = self.newest.max(began);

@@ -111,14 +111,13 @@ impl Detector {
             watch.was_unseated = seat.is_none().then(Instant::now).or(watch.was_unseated);
             seat.is_some() || watch.pulse.silence() < FORGOTTEN_AFTER
         });
-        let judge_all = |ahead| {
-            self.all().map(|watch| watch.beside(&self.peers(roster, &watch.member), ahead)).collect_vec()
-        };
-        // Nodes that fail together were last heard up to a heartbeat apart. Their work should move in one step.
-        let mut healths = judge_all(Duration::ZERO);
-        if self.all().zip(&healths).any(|(watch, &health)| watch.is_serving && health == Health::Silent) {
-            healths = judge_all(HEARTBEAT);
-        }
+        let judge = |watch: &Watch, ahead| watch.beside(&self.peers(roster, &watch.member), ahead);
+        // Owners that fail together were last heard up to a heartbeat apart. Their partitions should move in one step.
+        let is_owner = |watch: &&Watch| watch.is_serving && watch.member.role == Role::Ingest;
+        let is_one_lost =
+            self.all().filter(is_owner).any(|owner| judge(owner, Duration::ZERO) == Health::Silent);
+        let ahead = |watch| HEARTBEAT * (is_one_lost && is_owner(&watch)).into();
+        let healths = self.all().map(|watch| judge(watch, ahead(watch))).collect_vec();
         for (watch, health) in self.0.values_mut().zip(healths) {
             let is_well = health == Health::Well && watch.pulse.is_known();
             watch.health = health;

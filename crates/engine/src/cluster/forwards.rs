@@ -9,7 +9,6 @@ use std::future::pending;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use parking_lot::Mutex;
 use rootline_protocol::{Error, Result};
 use tokio::sync::oneshot;
@@ -31,8 +30,8 @@ const WAIT_AFTER_SLOW: Duration = percent(LONG, 50);
 #[derive(Default)]
 pub struct Forwards {
     links: Mutex<BTreeMap<String, Link>>,
-    /// When each owner last refused this node its turn.
-    refusals: Mutex<BTreeMap<String, Instant>>,
+    /// When a batch for each owner was last overdue, or had to wait for its turn.
+    delays: Mutex<BTreeMap<String, Instant>>,
 }
 
 impl Forwards {
@@ -51,11 +50,15 @@ impl Forwards {
         let too_slow =
             || Error::unavailable(format!("the link to {url} is too slow for the appends that wait for it"));
         let (link, asked) = (self.link_to(url), Instant::now());
-        let note = |&turn: &Turn| {
-            self.refusals.lock().extend((turn == Turn::Wait).then(|| (url.into(), Instant::now())))
+        let ask_turn = async |is_overdue| {
+            let turn = ask_turn(is_overdue).await;
+            self.delays
+                .lock()
+                .extend((is_overdue || turn == Turn::Wait).then(|| (url.into(), Instant::now())));
+            turn
         };
-        let ask_while = async |expected, is_overdue| loop {
-            match ask_turn(is_overdue).inspect(note).await {
+        let ask_while = async |expected| loop {
+            match ask_turn(false).await {
                 turn if turn == expected => sleep(HEARTBEAT).await,
                 turn => return turn,
             }
@@ -63,18 +66,26 @@ impl Forwards {
         let patience = || if self.was_slow(url) { WAIT_AFTER_SLOW } else { LONGEST_WAIT };
         let enter = async {
             let transfer = link.enter(Load { priority: 0, bytes }, asked).await;
-            let has_arrived = self.was_slow(url) && ask_while(Turn::Wait, false).await == Turn::Arrived;
+            let has_arrived = self.was_slow(url) && ask_while(Turn::Wait).await == Turn::Arrived;
             (!has_arrived).then(|| transfer.begin())
         };
         let entered = timeout(patience(), enter).await.ok().filter(|_| asked.elapsed() <= patience());
         let Some(transfer) = entered.ok_or_else(too_slow)? else { return Ok(None) };
+        let was_slow = self.was_slow(url);
         let keep_turn = async {
-            let in_time =
-                async { if self.was_slow(url) { ask_while(Turn::Go, false).await } else { pending().await } };
-            match timeout(LONG, in_time).await {
-                Ok(turn) => turn,
-                Err(_) if transfer.should_yield() => ask_turn(true).await,
-                Err(_) => ask_while(Turn::Go, true).await,
+            let in_time = async { if was_slow { ask_while(Turn::Go).await } else { pending().await } };
+            if let Ok(turn) = timeout(LONG, in_time).await {
+                return turn;
+            } else if transfer.should_yield() && !was_slow {
+                // It was begun before anything was known of the link.
+                return ask_turn(true).await;
+            }
+            loop {
+                match ask_turn(true).await {
+                    Turn::Go => sleep(HEARTBEAT).await,
+                    turn => return turn,
+                }
+                transfer.note_overdue();
             }
         };
         let mut reply = peers.forward(url, call, on_its_way);
@@ -89,13 +100,13 @@ impl Forwards {
     }
 
     pub fn was_slow(&self, url: &str) -> bool {
-        self.links.lock().get(url).is_some_and(|link| link.delay(usize::MAX) > SLOW) || self.was_refused(url)
+        self.links.lock().get(url).is_some_and(|link| link.delay(usize::MAX) > SLOW) || self.was_delayed(url)
     }
 
-    fn was_refused(&self, url: &str) -> bool {
-        let mut refusals = self.refusals.lock();
-        refusals.retain(|_, refused| refused.elapsed() < LONG);
-        refusals.contains_key(url)
+    fn was_delayed(&self, url: &str) -> bool {
+        let mut delays = self.delays.lock();
+        delays.retain(|_, delayed| delayed.elapsed() < LONG);
+        delays.contains_key(url)
     }
 
     fn link_to(&self, url: &str) -> Link {

@@ -22,7 +22,8 @@ use super::messages::Liveness;
 use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT};
 use super::turns::{Question, Turn, Turns};
 use super::{Address, Call, Command, Reply, Request, Roster};
-use crate::base::{Peers, Runtime};
+use crate::base::limits::COMMAND_DEADLINE;
+use crate::base::{LONG, Peers, Runtime};
 use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId};
 
@@ -206,7 +207,7 @@ impl Messenger {
             Way::Direct | Way::None => (url, call),
         };
         let call = match urgency {
-            Urgency::Forwarded(command) => self.forward(first_stop, call, command).boxed(),
+            Urgency::Forwarded(command) => self.forward_to_the_end(first_stop, call, command).boxed(),
             Urgency::Usual => self.0.peers.call(first_stop, call),
             Urgency::Liveness => self.0.peers.call_urgently(first_stop, call),
             Urgency::Afresh => self.0.peers.call_afresh(first_stop, call),
@@ -215,6 +216,19 @@ impl Messenger {
         let reply = reply.map_err(|_| Error::unavailable(format!("{url} does not answer")))??;
         self.0.heard.lock().insert(first_stop.to_owned(), Instant::now());
         Ok(reply)
+    }
+
+    /// A batch that has been on its way for long goes on without its caller, whose next attempt then finds it there.
+    async fn forward_to_the_end(&self, url: &str, call: Bytes, command: (String, Command)) -> Result<Bytes> {
+        let (messenger, url) = (self.clone(), url.to_owned());
+        let mut forward = async move { messenger.forward(&url, call, command).await }.boxed();
+        match timeout(LONG, &mut forward).await {
+            Ok(reply) => reply,
+            Err(_) => {
+                let reply = self.0.runtime.spawn_detached(timeout(2 * COMMAND_DEADLINE, forward)).await;
+                reply.map_err(|_| Error::unavailable("a forwarded batch does not arrive"))?
+            }
+        }
     }
 
     async fn forward(&self, url: &str, call: Bytes, command: (String, Command)) -> Result<Bytes> {

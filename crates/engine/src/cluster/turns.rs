@@ -36,8 +36,14 @@ pub struct Turns<B> {
 struct Ticket<B> {
     issued: Instant,
     asked: Instant,
+    /// When an overdue attempt was last told to go on.
+    went_on: Option<Instant>,
     last: Question,
     arrived: Option<B>,
+}
+
+fn is_recent(question: Instant) -> bool {
+    question.elapsed() <= HEARTBEAT + PROMPT
 }
 
 impl<B> Default for Turns<B> {
@@ -49,15 +55,17 @@ impl<B> Default for Turns<B> {
 impl<B: Clone> Turns<B> {
     pub fn answer(&mut self, question @ Question { sender, digest, is_overdue }: Question) -> Turn {
         let now = Instant::now();
-        let new = Ticket { issued: now, asked: now, last: question, arrived: None };
+        let new = Ticket { issued: now, asked: now, went_on: None, last: question, arrived: None };
         let own = self.tickets.entry(digest).or_insert(new);
-        let (issued, is_overdue) = (own.issued, is_overdue || own.last.is_overdue);
-        (own.asked, own.last) = (now, Question { is_overdue, ..question });
         if own.arrived.is_some() {
             return Turn::Arrived;
+        } else if !is_overdue && own.went_on.is_some_and(is_recent) {
+            return Turn::Wait;
         }
+        let (issued, is_overdue) = (own.issued, is_overdue || own.last.is_overdue);
+        (own.asked, own.last) = (now, Question { is_overdue, ..question });
         let wants_turn = |ticket: &&Ticket<B>| {
-            ticket.last.is_overdue && ticket.arrived.is_none() && ticket.asked.elapsed() <= HEARTBEAT + PROMPT
+            ticket.last.is_overdue && ticket.arrived.is_none() && is_recent(ticket.asked)
         };
         let order = |ticket: &&Ticket<B>| (Some(ticket.last.digest) != self.holder, ticket.issued);
         let holder = self.tickets.values().filter(wants_turn).min_by_key(order);
@@ -66,7 +74,10 @@ impl<B: Clone> Turns<B> {
             Some(holder) if holder.last.sender != sender && (is_overdue || holder.issued <= issued) => {
                 Turn::Wait
             }
-            _ => Turn::Go,
+            _ => {
+                self.tickets.entry(digest).and_modify(|own| own.went_on = question.is_overdue.then_some(now));
+                Turn::Go
+            }
         }
     }
 

@@ -43,6 +43,8 @@ pub struct Network {
     pub connection_rate: Mutex<Option<u64>>,
     /// As with 0.5.1 and earlier, only its reply shows that a batch has arrived.
     pub tells_no_arrival: Mutex<bool>,
+    /// A call that is given up takes no more of the links. Otherwise half go on, as if from a proxy's buffer.
+    pub resets_abandoned_calls: Mutex<bool>,
     /// Added to each trip to or from a node.
     pub delays: Mutex<BTreeMap<String, Duration>>,
     /// Addresses that lead to any one of several nodes, as through a load balancer.
@@ -126,8 +128,10 @@ impl Peers for PeerClient {
             .get(url)
             .map_or(url.to_owned(), |nodes| world.dice.pick(nodes));
         *world.network.calls.lock() += 1;
+        let resets = *world.network.resets_abandoned_calls.lock();
+        cross_links(&world, &from, &to, if resets { request.len() } else { 0 }).await;
         let exchange = async move {
-            cross_links(&world, &from, &to, request.len()).await;
+            cross_links(&world, &from, &to, if resets { 0 } else { request.len() }).await;
             let is_blocked = world.network.unreachable.lock().contains(&to);
             travel(&world, &from, &to, request.len(), is_blocked).await?;
             let _until_the_reply = world.network.tells_no_arrival.lock().then_some(on_its_way);

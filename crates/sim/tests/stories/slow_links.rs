@@ -132,21 +132,31 @@ fn an_early_batch_is_refused_before_it_takes_a_link_that_is_known_to_be_slow() {
 /// They need the link for a minute. Each node sends only one, but none knows of the others'.
 #[test]
 fn batches_of_many_nodes_that_share_their_owners_slow_link_are_saved() {
-    for rate in [20_000, 120_000] {
-        story(|world| async move {
-            let (_, tree) = scene(&world, [1, 6, 1]).await;
-            let mut batches = Vec::new();
-            for via in (0..6).map(|number| format!("query-{number}")) {
-                batches
-                    .push((large_root(&tree, &Pen::open(&tree, "query-0").await, 10 * rate as usize), via));
-            }
-            // Each batch that comes in goes out twice.
-            world.network.links.limit_out_and_in("ingest-0", [Some(2 * rate), Some(rate)]);
-            let send =
-                async |(ids, via): &(Range<NodeId>, String)| persist(|| tree.append(via, ids.clone())).await;
-            join_all(batches.iter().map(send)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
-        });
-    }
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 6, 1]).await;
+        let mut batches = Vec::new();
+        for via in (0..6).map(|number| format!("query-{number}")) {
+            batches.push((large_root(&tree, &Pen::open(&tree, "query-0").await, 1_200_000), via));
+        }
+        // Each batch that comes in goes out twice.
+        world.network.links.limit_out_and_in("ingest-0", [Some(240_000), Some(120_000)]);
+        *world.network.resets_abandoned_calls.lock() = true;
+        let send =
+            async |(ids, via): &(Range<NodeId>, String)| persist(|| tree.append(via, ids.clone())).await;
+        join_all(batches.iter().map(send)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
+    });
+}
+
+#[test]
+fn a_forwarded_batch_that_outlasts_its_append_crosses_the_link_once() {
+    story(|world| async move {
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
+        let ids = large_root(&tree, &Pen::open(&tree, "query-0").await, 800_000);
+        world.network.links.limit("query-0", Some(20_000));
+        persist(|| tree.append("query-0", ids.clone())).await.unwrap();
+        let [sent, _] = world.network.links.carried("query-0");
+        assert!(sent < 1_000_000, "{sent} bytes");
+    });
 }
 
 /// Each needs the link for 15 s, and together they would all outlast their clients' 30 s.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Membership;
-use crate::cluster::detector::STUCK_AFTER;
+use crate::cluster::detector::{STUCK_AFTER, peers};
 use crate::cluster::messages::Progress;
 use crate::cluster::timing::{HEARTBEAT, SLOW_WINDOW};
 use crate::store::{PROBE_TIME, Stall};
@@ -63,7 +63,11 @@ impl Membership {
             let (began, is_serving) = (Instant::now(), self.roster().serves(self.me.id));
             let next = {
                 let state = &mut *self.state.lock();
-                state.probing.begin(self.store.take_stall(), state.wanted_probe.take(), is_serving)
+                // With no peer to compare it with, a large probe would only take the link.
+                let has_peer = peers(&state.stored, &self.me).next().is_some();
+                let stall =
+                    self.store.take_stall().map(|it| if has_peer { it } else { Stall { bytes: 0, ..it } });
+                state.probing.begin(stall, state.wanted_probe.take(), is_serving)
             };
             let Some(stall) = next else {
                 sleep(HEARTBEAT / 2).await;
