@@ -99,6 +99,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [When a node should go on, say that it is not ready, or exit](failing-loudly.md)
 - [Many nodes, streams and trees on one machine](many-nodes.md)
 - [Scaling out](scaling.md)
+- [Ten times the rate, with the shared log](ten-times-the-rate.md)
 
 ## Clients
 

@@ -50,3 +50,10 @@ Placement with bounded loads also moves some partitions between survivors. Placi
 | Tell suspended members of each change too | A frozen owner woke to the news, which two stories on fencing need it not to have. It gains nothing over its next heartbeat |
 
 The folder did not shrink by much. The judges were a fifth of it, and the rest is placement, relays, last resorts, twins and the cluster's time.
+
+## Two more steps in a zone's move
+
+A later seed had an append wait 2.12 s. The head start for members that fail together had never applied, since a member's last heartbeat still counted as a call, which doubles its patience. Six failures were
+announced over 200 ms, and one partition moved twice. With that mended, the story of stalling members fell to 17 of 27 again, so only owners now get the head start. Only their moves cost a takeover.
+
+A zone also returned in two rosters a second apart, in the simulation and on real machines, and partitions moved twice. When one member's probation ends, those with under 1.5 s left now come along.

@@ -52,3 +52,37 @@ So the tails did not move. They were measured before the log gained its third ke
 Scans still take turns while the link is behind. A scan sends all its reads in its first 100 ms, before anything is known of the link.
 
 Slow keys cannot be cured here, since a hedge goes to the same key. The log's third key is what avoids them.
+
+## Fair turns
+
+The turn stayed with one sender for as long as that had batches, and a batch that was dropped lost all that it had sent. A batch went on without the turn for 18 s, a figure chosen between a story that
+failed at 20 and a seed that failed at 10.
+
+Now the owner knows a slow batch by its digest (`cluster/turns.rs`). The batch keeps its place in the queue across attempts and senders. An overdue batch that has the turn outlives its append, and the owner keeps it
+for the next attempt, which sends only the digest. The constant is gone: a batch asks for its turn when any transfer counts as overdue.
+
+The simulation again lets half of the abandoned calls go on, and the story of many senders again needs its link for 60 s. Making those pass showed three more causes.
+
+| cause | cost |
+|---|---|
+| The link's estimate expired while the transfers that had set it were still under way, and nine batches began at once | 12 batches that need 60 s were not saved in 90 |
+| A lone owner probed the store with up to 1 MiB after each stalled commit, although it has no peer to be compared with | six senders took 93 s. This fix was measured together with the next |
+| A batch that was begun with the link's rate known could still be dropped at 10 s, nearly whole | |
+
+That story still resets abandoned calls, and keeps its link of 120 kB/s. At 20 kB/s, the heartbeats of seven members take about a third of the link.
+
+**I was wrong about seed 1000000811691.** I had blamed unfair turns. With 0 to 29 ms added to the network's delay, it fails more often than not, whatever the forwards do.
+In one such run its writers offered 2.5 MB at once to an owner with 1 MiB of memory and 20 kB/s. By estimate the two copies of those slots need 75 of the 90 s that a client waits. Batches were saved all the while.
+
+| failures in 30 | 1000000811691 | 1000000811520 |
+|---|---|---|
+| fair turns | 18 | 5 |
+| and an upload's deadline allows for the others on its link | 18 | 6 |
+| and forwards on slow links are [compressed](rivals/compressed-forwards.patch) | 15 | 4 |
+
+Neither addition was kept. These runs came before the fix of the expiring estimate.
+
+## Requests that nobody polls
+
+A request ran inside its caller's future. A caller that stopped polling, as a reply does whose client reads slowly, kept its room on the link, and later reported a slow transfer. Large attempts now run in tasks of
+their own. Room that a waiter has been given and does not claim goes to the next after half a second.

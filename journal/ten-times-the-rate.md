@@ -10,3 +10,49 @@ with half of its ingest cores idle and a lag that kept rising.
 
 The smallest cluster that could hold the rate has, by 2.5 µs a node and one core of four for the tunnel, 18 ingest machines with 4 cores. Beside them go 12 compact machines,
 6 query machines and 12 generators, and 48 stores with one core. The load lasts about two minutes. A third of the nodes are cut off for part of it, since the run is made anyway.
+
+## The first run: 6.5M, and then less
+
+    run.py --role bench ... -- --shard I/14 --nodes 12M --writer-changes 200 --compress --rate 15M --phases rare --matching-keys --seconds 130
+
+The nodes were release builds of `e7eadf4f` with `--memory 8GiB`. There were 14 generators, since they were debug builds; they stayed over a quarter idle. No answer was wrong.
+
+| seconds | nodes/s | what happened |
+|---|---|---|
+| 0 to 28 | 6.5M | ingest machines were 45% idle |
+| 28 to 70 | 4.0M | merges and the levels began to read |
+| 72 to 90 | 1.1M | the balancer moved partitions, and one takeover took 12 s. A third of the nodes were cut off at 82 |
+| 92 to 102 | 3.3M | with two thirds of the nodes |
+| 108 to 136 | **0.4M** | the third had returned. The last takeovers took 33 s |
+
+The levels' lag by quarter was 23, 40, 53 and 54 s, with compact processes at 0.5 to 0.7 of their four cores.
+
+**The first limit was two stores.** Each copy of a log keeps to one store, so that a look at the last slots speaks for all earlier ones. The store was chosen by hash, and 36 copies fell on 48 stores
+as they will: two got three each. Those were full at 95 MB/s while a third of the stores took under 15. Their three owners needed 600 to 1,300 ms for a write, and the others 100. In `search`
+every writer soon needs a parent from every owner, so all went at that pace.
+
+**Slowness added load.** A query node's reads rose from 400 to 4,000 a second while it answered a quarter as many queries, and the full store went from 500 to 4,300. By the code, a query node gives an owner
+80 ms and then reads its log from the store. Takeovers need the same store, which is why they took so long.
+
+| for each node appended | |
+|---|---|
+| CPU of an ingest process, and of its machine's tunnel | 3.6 µs and 1.7 µs. I had guessed 2.5 and 0.8 |
+| bytes that an owner sends | 240: two copies of 72, 17 of hedges, 35 of merges and 46 to other nodes |
+| bytes written to the stores, and read | 271 and 166 |
+| bytes that the lowest level reads, and writes | 104 and 6.5 |
+| bytes in the tree | 85 |
+
+So even with even stores this cluster could not have held the rate. It needs 80 ingest cores, and at 8 ms of CPU for a MB, over 50 busy cores of stores.
+
+| to spread the logs | |
+|---|---|
+| Each slot goes to another store | Even, but two stores could then go back to an older copy without any look noticing |
+| Fewer and larger stores | 30 billion nodes need the disks of over a hundred machines |
+| **An owner picks the serial number of its log so that it falls on the store of its rank** | Chosen. It changes no format, and readers need not know |
+
+A listing of a log also went to all 48 stores, which made 2,500 to 5,000 a second in all. It now goes to the one that holds the log.
+
+## The second question
+
+With the logs spread, and with the machines that these costs call for, does the cluster hold 15M nodes a second, and what does the loss of a third cost then? The run to 30 billion nodes should not be begun before
+a short one has held the rate. It takes 30 ingest machines and 64 stores with two cores, so that each copy of a log has a store to itself.
