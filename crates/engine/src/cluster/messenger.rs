@@ -20,9 +20,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::forwards::Forwards;
 use super::messages::Liveness;
 use super::timing::{HEARTBEAT, LATE_AFTER, PROMPT};
-use super::turns::{Question, Turn, Turns};
+use super::turns::{LONGEST_OVERDUE, Question, Turn, Turns};
 use super::{Address, Call, Command, Reply, Request, Roster};
-use crate::base::limits::COMMAND_DEADLINE;
+use crate::base::limits::{COMMAND_DEADLINE, REFUSAL_DEADLINE, percent};
 use crate::base::{LONG, Peers, Runtime};
 use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId};
@@ -31,11 +31,11 @@ use crate::format::roster::{Member, MemberId};
 // guard detours: `3` -> `0`
 const RELAYS_TRIED: usize = 3;
 /// For a probe, and from one survey of a link to the next.
-const SURVEY_TIME: Duration = Duration::from_secs(1);
+const SURVEY_TIME: Duration = percent(PROMPT, 200);
 /// A detour in use is surveyed this often, in case the link is back.
-const DETOUR_TIME: Duration = Duration::from_secs(10);
+const DETOUR_TIME: Duration = SURVEY_TIME.saturating_mul(10);
 /// Longer than any caller waits.
-const RELAY_PATIENCE: Duration = Duration::from_secs(30);
+const RELAY_PATIENCE: Duration = COMMAND_DEADLINE.saturating_add(REFUSAL_DEADLINE);
 
 #[derive(Clone)]
 pub struct Messenger(Arc<Inner>);
@@ -225,7 +225,7 @@ impl Messenger {
         match timeout(LONG, &mut forward).await {
             Ok(reply) => reply,
             Err(_) => {
-                let reply = self.0.runtime.spawn_detached(timeout(2 * COMMAND_DEADLINE, forward)).await;
+                let reply = self.0.runtime.spawn_detached(timeout(LONGEST_OVERDUE, forward)).await;
                 reply.map_err(|_| Error::unavailable("a forwarded batch does not arrive"))?
             }
         }

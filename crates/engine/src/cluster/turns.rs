@@ -5,12 +5,16 @@
 //! overdue batch has the **turn**. Meanwhile no later batch of another sender may go.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::base::limits::{COMMAND_DEADLINE, HEARTBEAT, PROMPT};
+use crate::base::limits::{COMMAND_DEADLINE, HEARTBEAT, PROMPT, percent};
 use crate::format::roster::MemberId;
+
+/// An overdue batch may be on its way for so much longer. Its ticket lasts until an append has come after that.
+pub const LONGEST_OVERDUE: Duration = percent(COMMAND_DEADLINE, 200);
 
 /// A sender repeats it with each heartbeat.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -97,7 +101,7 @@ impl<B: Clone> Turns<B> {
     }
 
     pub fn forget_old(&mut self) {
-        self.tickets.retain(|_, ticket| ticket.asked.elapsed() < COMMAND_DEADLINE);
+        self.tickets.retain(|_, ticket| ticket.asked.elapsed() < LONGEST_OVERDUE + COMMAND_DEADLINE);
     }
 }
 
