@@ -15,5 +15,5 @@ pub mod model;
 pub mod workload;
 pub mod world;
 
-pub use client::{Follower, Tree, persist};
+pub use client::{Follower, RESUMES_WITHIN, Tree, persist};
 pub use cluster::Cluster;

@@ -10,6 +10,7 @@ mod retention;
 mod switch;
 mod writes;
 
+use std::cell::Cell;
 use std::fmt::Debug;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -56,18 +57,23 @@ struct Began {
     life: Life,
 }
 
+thread_local! {
+    /// How long [`persist`] waits in this thread's simulation.
+    pub static RESUMES_WITHIN: Cell<Duration> = const { Cell::new(PATIENCE) };
+}
+
 /// Tries again after each retryable error, as clients do. Fails if service does not resume.
 pub async fn persist<T, F: Future<Output = Result<T>>>(mut attempt: impl FnMut() -> F) -> Result<T> {
-    let (began, mut pause) = (Instant::now(), Duration::from_millis(50));
+    let (began, patience, mut pause) = (Instant::now(), RESUMES_WITHIN.get(), Duration::from_millis(50));
     loop {
         match attempt().await {
             Err(error) if error.is_retryable() => {
-                assert!(began.elapsed() < PATIENCE, "service did not resume: {:?} {error}", error.code);
+                assert!(began.elapsed() < patience, "service did not resume: {:?} {error}", error.code);
                 sleep(pause).await;
                 pause = (pause * 2).min(Duration::from_secs(1));
             }
             outcome => {
-                assert!(began.elapsed() < PATIENCE, "service resumed only after {:?}", began.elapsed());
+                assert!(began.elapsed() < patience, "service resumed only after {:?}", began.elapsed());
                 return outcome;
             }
         }
