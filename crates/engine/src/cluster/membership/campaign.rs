@@ -126,6 +126,7 @@ impl Membership {
         }
         let next = {
             let state = &mut *self.state.lock();
+            state.excuse_own_stall();
             if state.stored.version != stored.version || !state.may_stand() {
                 return Ok(());
             }

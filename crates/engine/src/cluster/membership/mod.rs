@@ -203,24 +203,24 @@ impl Membership {
     }
 
     async fn keep_beating(self: Arc<Self>) {
-        let (mut wake, mut next_beat) = (Instant::now(), Instant::now());
+        let mut next_beat = Instant::now();
         // A node that has stopped must not be given work in the moment before it exits.
         while self.runtime().unless_stopped().is_ok() {
-            let (now, stall) = (Instant::now(), wake.elapsed());
-            if stall > HEARTBEAT {
-                self.state.lock().note_stall(stall);
-            }
+            let now = Instant::now();
+            self.state.lock().excuse_own_stall();
             let is_beat = now >= next_beat;
             if is_beat {
                 next_beat = (next_beat + HEARTBEAT).max(now + HEARTBEAT / 2);
                 self.beat();
             }
-            {
+            let wake = {
                 let state = &mut *self.state.lock();
                 self.lead(state);
                 self.campaign(state, is_beat);
-                wake = if state.is_anyone_late() { next_beat.min(now + HEARTBEAT / 8) } else { next_beat };
-            }
+                let wake =
+                    if state.is_anyone_late() { next_beat.min(now + HEARTBEAT / 8) } else { next_beat };
+                *state.due.insert(wake)
+            };
             sleep_until(wake).await;
         }
     }

@@ -11,7 +11,9 @@ use crate::cluster::detector::LEAST_PROMPTNESS;
 use crate::cluster::election::Candidate;
 use crate::cluster::messages::{Plan, Report};
 use crate::cluster::pulse::Pulse;
-use crate::cluster::timing::{ABANDONED_AFTER, LATE_AFTER, SILENT_AFTER, SLOW_WINDOW, STALE_AFTER};
+use crate::cluster::timing::{
+    ABANDONED_AFTER, HEARTBEAT, LATE_AFTER, SILENT_AFTER, SLOW_WINDOW, STALE_AFTER,
+};
 use crate::format::roster::{MemberId, StoredRoster};
 use crate::store::Stall;
 
@@ -39,7 +41,8 @@ pub struct State {
     pub read: Instant,
     /// Present while it polls the others.
     pub candidate: Option<Candidate>,
-    /// When this node last stood still.
+    /// When this node should next run, and when it last stood still.
+    pub due: Option<Instant>,
     pub stalled: Option<Instant>,
     pub last_client: Option<Instant>,
     pub twin_rosters: u32,
@@ -63,6 +66,7 @@ impl State {
             doubting: None,
             read: Instant::now(),
             candidate: None,
+            due: None,
             stalled: None,
             last_client: None,
             twin_rosters: 0,
@@ -129,7 +133,11 @@ impl State {
         }
     }
 
-    pub fn note_stall(&mut self, stall: Duration) {
+    /// Comes before any judgement, so that this node's own pause is not taken for the others' silence.
+    pub fn excuse_own_stall(&mut self) {
+        let Some(stall) = self.due.take_if(|due| due.elapsed() > HEARTBEAT).map(|due| due.elapsed()) else {
+            return;
+        };
         self.stalled = Some(Instant::now());
         self.pulse.excuse(stall);
         let as_candidate = self.candidate.iter_mut().map(|candidate| &mut candidate.coordinator);
