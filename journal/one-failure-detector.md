@@ -57,3 +57,5 @@ A later seed had an append wait 2.12 s. The head start for members that fail tog
 announced over 200 ms, and one partition moved twice. With that mended, the story of stalling members fell to 17 of 27 again, so only owners now get the head start. Only their moves cost a takeover.
 
 A zone also returned in two rosters a second apart, in the simulation and on real machines, and partitions moved twice. When one member's probation ends, those with under 1.5 s left now come along.
+
+A candidate that had been paused for 3 s stood for election the moment it resumed, before its heartbeat loop had excused the pause. It suspended all 26 others. The excuse now comes before any judgement.

@@ -86,3 +86,6 @@ Neither addition was kept. These runs came before the fix of the expiring estima
 
 A request ran inside its caller's future. A caller that stopped polling, as a reply does whose client reads slowly, kept its room on the link, and later reported a slow transfer. Large attempts now run in tasks of
 their own. Room that a waiter has been given and does not claim goes to the next after half a second.
+
+That brought a livelock, which a seed found. An upload that made way now gave up its room only when its task had ended. So the other copy of the slot, overdue in the same instant, made way too, and both began again for ever.
+The table above was measured with this bug in place.

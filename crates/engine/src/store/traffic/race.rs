@@ -105,6 +105,8 @@ impl<'a> Race<'a> {
                 && body.is_none()
                 && first.upgrade().is_some_and(|first| first.lock().transfer.should_yield());
             if is_late || should_yield {
+                // Their tasks end a moment later. Until then, others that are overdue would make way for them too.
+                self.progress().for_each(|progress| progress.lock().transfer.resize(0));
                 return if is_late { End::TimedOut } else { End::Yielded };
             }
             if now >= sent + PROMPT + 4 * moving {
@@ -188,14 +190,17 @@ impl<'a> Race<'a> {
         watched
     }
 
+    fn progress(&self) -> impl Iterator<Item = Arc<Mutex<Progress>>> {
+        self.runners.iter().filter_map(|runner| runner.progress.upgrade())
+    }
+
     fn leave_losers(&mut self) {
         let (traffic, bytes) = (self.traffic, self.request.bytes);
         if !self.running.is_empty()
             && bytes < DROPPED_BYTES
             && traffic.link(self.request).delay(bytes) < PROMPT
         {
-            let progress = self.runners.iter().filter_map(|runner| runner.progress.upgrade());
-            progress.for_each(|progress| progress.lock().has_lost = true);
+            self.progress().for_each(|progress| progress.lock().has_lost = true);
             let losers = std::mem::take(&mut self.running);
             traffic.runtime.spawn(timeout(traffic.deadline, losers.count()));
         }

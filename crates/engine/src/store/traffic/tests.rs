@@ -481,3 +481,22 @@ async fn uploads_that_nobody_polls_hold_others_back_only_briefly() {
     assert!(neglected.iter_mut().all(|upload| upload.now_or_never().is_none()));
     timeout(Duration::from_secs(3), upload(0)).await.expect("it waits for an idle link").unwrap();
 }
+
+/// Each needs the link for 20 s.
+#[tokio::test(start_paused = true)]
+async fn of_uploads_that_are_overdue_at_once_one_goes_on() {
+    let (node, link) = (traffic(false), Arc::new(tokio::sync::Mutex::new(())));
+    let send = || {
+        let link = link.clone();
+        async move {
+            for _ in 0..200 {
+                let _turn = link.lock().await;
+                sleep(Duration::from_millis(100)).await;
+            }
+            Ok(())
+        }
+    };
+    let uploads = (0..4).map(|_| node.run(Request::write(Class::Commit, &KEY, 1 << 20), send));
+    let ends = timeout(Duration::from_secs(200), join_all(uploads)).await.expect("all make way for ever");
+    ends.into_iter().for_each(Result::unwrap);
+}
