@@ -56,3 +56,24 @@ A listing of a log also went to all 48 stores, which made 2,500 to 5,000 a secon
 
 With the logs spread, and with the machines that these costs call for, does the cluster hold 15M nodes a second, and what does the loss of a third cost then? The run to 30 billion nodes should not be begun before
 a short one has held the rate. It takes 30 ingest machines and 64 stores with two cores, so that each copy of a log has a store to itself.
+
+## The second run: the rate holds
+
+It had 30 ingest, 15 compact and 6 query machines, 12 generators and 64 stores. Besides the spread logs, the build had compact batches, shared jobs in the levels, and query nodes that wait for a slow owner.
+So the gain of each change, and of the larger cluster, is not known by itself. No answer was wrong.
+
+| seconds | nodes/s | median acknowledgement | the levels' lag | |
+|---|---|---|---|---|
+| 0 to 92 | **15.0M** | about 0.3 s | 26 s, then 37 s at most | The p99 was 2.6 to 3.5 s. It counts from when a batch was due, and one generator lost over half its cores to its host |
+| 92 to 98 | 0.9M at the least | | | A third of the nodes were cut off, with the coordinator. Their partitions had moved 3 s after the first announcement |
+| 98 to 114 | 9.5 to 17M | | 37 s | The writers stayed 6 to 7 s behind |
+| 114 to 134 | **0.7 to 12M** | | 75 s | The third had returned |
+| 134 to 140 | 11 to 18M | | | |
+
+Queries had a p99 of 0.44 and 0.61 s in the calm quarters, but single ones took up to 5 s whenever the balancer moved a partition. Ingest processes used 2.5 µs a node, and their machines were 45% idle.
+The busiest store took 83 MB/s. Compact machines were 40% idle. Ninety seconds do not show whether the lag stays flat.
+
+**The return costs more than the loss.** The returned nodes got their partitions in one step. Six seconds later the detector suspended six of them for having lost the store, and they came back after
+eleven more, so their partitions moved three times. I guess that their pools still held connections from before the cut, which TCP was backing off. That was not traced. Listings rose from 400 to 11,700 a second meanwhile.
+
+A history loaded with `--load-rate 15M`, as the run to 30 billion nodes would do it, took 13.2M nodes a second over 36 s, while the first tree's levels were still catching up. Its generators wait for each other at every change of writers.
