@@ -22,6 +22,8 @@ import os
 import re
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate, pairwise, repeat
+from math import inf
 from pathlib import Path
 
 from guards.marks import ROOT, Guard, marked_guards
@@ -29,6 +31,8 @@ from guards.scratch import BuildError, Scratch, Test
 from guards.switches import build_with_switches
 
 NOTICED_BY = ROOT / "scripts/guards/noticed-by.txt"
+# A guard that no test notices costs the whole suite. So all guards first get a little CPU time, and then more.
+BUDGETS = [-inf, 15, 100, inf]
 
 
 def words(text: str) -> set[str]:
@@ -104,21 +108,26 @@ def remove_all(trials: Trials, only: list[str], pool: ThreadPoolExecutor) -> Non
     print(f"{len(switched)} guards share one build. Others: {', '.join(others) or 'none'}", flush=True)
     tests = [test for test in scratch.tests() if any(part in test.name for part in only)]
 
-    def search(name: str) -> None:
+    def search(name: str, spent: float, budget: float) -> None:
         likely = trials.likeliest_first(name, tests)
         reaching = [test for test in likely if name in others or name in scratch.baseline(test).reached]
-        trials.remove(name, reaching)
-        if name not in trials.noticed:
+        totals = accumulate(scratch.baseline(test).seconds for test in reaching)
+        trials.remove(name, [test for test, total in zip(reaching, totals) if spent < total <= budget])
+        total = sum(scratch.baseline(test).seconds for test in reaching)
+        if name not in trials.noticed and spent < total <= budget:
             print(f"{name}\n    UNNOTICED by the {len(reaching)} tests that reach it", flush=True)
 
     list(pool.map(lambda name: trials.remove(name, trials.remembered(name, tests)), switched))
     if len(trials.noticed) < len(trials.guards):
         list(pool.map(scratch.baseline, tests))
-    list(pool.map(search, [name for name in switched if name not in trials.noticed]))
+    for spent, budget in pairwise(BUDGETS):
+        left = [name for name in switched if name not in trials.noticed]
+        print(f"Trying {len(left)} guards for up to {budget} CPU seconds each", flush=True)
+        list(pool.map(search, left, repeat(spent), repeat(budget)))
     for name in others:
         try:
             scratch.build(trials.guards[name].without())
-            search(name)
+            search(name, BUDGETS[0], BUDGETS[-1])
         except BuildError as error:
             print(f"{name}\n    DOES NOT BUILD: {error}", flush=True)
 

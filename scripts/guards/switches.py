@@ -93,4 +93,5 @@ def build_with_switches(scratch: Scratch, guards: dict[str, Guard]) -> list[str]
             }
             if not blamed:
                 raise
+            print(f"No switch builds for {', '.join(sorted(blamed))}:\n{error}", flush=True)
             switched = {name: guard for name, guard in switched.items() if name not in blamed}
