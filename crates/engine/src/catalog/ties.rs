@@ -41,7 +41,7 @@ impl Tree {
         };
         let check = async |tie: Tie, trace: Trace| match self.has_parent(tie, &trace).await {
             Ok(true) => Ok(Some(tie)),
-            // guard ties: `Ok(false)` -> `$ if false`
+            // guard ties: `Err(self.broken(tie))` -> `Ok(Some(tie))`
             Ok(false) => Err(self.broken(tie)),
             // A damaged file is no absence, and fails only the questions that need it.
             Err(error) if error.code == Code::Corrupt => Ok(None),

@@ -291,7 +291,7 @@ impl Partition {
                 None => Ok(self.prove_end(trace).await?.1.end == view.end()),
             }
         };
-        // guard second-walk: `is_stopped` -> `async { $.await.map(|_: bool| true) }`
+        // guard second-walk: `try_join(is_stopped` -> `try_join(async { is_stopped.await.map(|_: bool| true) }`
         let (is_stopped, ()) = try_join(is_stopped, self.confirm_view(trace)).await?;
         if is_stopped { Ok(()) } else { Err(has_moved_on()) }
     }

@@ -45,7 +45,7 @@ impl Writer {
         };
         let witnessed =
             OptionFuture::from((silence > SILENCE).then(|| self.persist(|| keys.confirm_witness(place))));
-        // guard witness-after-a-silence: `witnessed.map(Option::transpose)` -> `std::future::ready(Ok(witnessed))`
+        // guard witness-after-a-silence: `Option::transpose` -> `|_: Option<Result<()>>| Ok(())`
         let ((directory, (second, is_prompt)), _) = try_join(write, witnessed.map(Option::transpose)).await?;
         keys.store.metrics().log_slots.inc();
         self.note_second_copy(directory, second, is_prompt);
