@@ -333,3 +333,45 @@ Another model, which wrote none of them, read these and ran nothing.
 
 The first limits of `a_store_that_is_slow_for_all_keys_…` and `what_a_restart_costs_…` now stand beside those tests, as expected failures.
 `restore_under_busy_ingest_corrupts` failed in one trial of four, since a write under way reached the copy. It is now an expected failure, like the other scripts of that known issue. It still fails outright if an append is acknowledged late, or if `recover` does not mend the tree. That is weaker than on 0.7.0, and nobody else has checked it.
+
+## Tests that were made strict again
+
+By the model that [checked the shared log](checking-the-shared-log.md). It ran each of these, and none found a defect.
+
+| test | now |
+|---|---|
+| Seven stories or set-ups that call `commits()`, in `archive`, `backup_mishaps`, `histories`, `holes`, `load` and `losses`, and one bound in `merging` | They demand that the slots are deleted, and not only merged. That may take until the epoch is idle, and 60 s more |
+| `a_slot_that_a_stalled_owner_writes_again_…` | It is named for what it shows. A new story lands a slot behind the fence of a dropped tree's log, and demands its collection |
+| `a_gap_that_is_filled_during_a_proof_…` | It has its second reading again |
+| `a_commit_makes_as_many_requests_…` | It counts every request but the roster's. It still measures only a busy log |
+| `collector_falls_behind_on_a_narrow_link` | It compares second 80 with second 40 again, beside the later bound. One run gave 1.25 times of the 1.4 allowed. But second 60 had 1.45 times, so the slots level off only after a minute |
+
+Their owners restored the limit of `a_store_that_is_slow_for_all_keys_…`, which now passes, the mark's nonces in the test of `Commits`, and a pattern's refusal.
+These are still weaker than in 0.7.0: `late_upload_corrupts_an_empty_partition` and `a_lost_roster_witness_…` need `recover` where a repair was enough, and `what_a_restart_costs_…` and `appends_and_lag_are_counted_…` are as above.
+
+## Pruning, the witness's record of a log, and the new crews
+
+The same model read every change to an existing test from e7eadf4f to @END@, and wrote none of them. Pure additions are left out.
+
+| test | what changed | verdict |
+|---|---|---|
+| The seeds in which the store goes back | An append that was sent and acknowledged after the rollback may be given up, if `recover` says that it followed an orphan | **Weaker.** It excuses the loss of acknowledged nodes. With the excuse taken out, about 1,000 new seeds and 3000310000055 never needed it |
+| Five scripts of failovers, such as `busy_commit_after_a_short_restore` | They are no longer marked open, and expect `corrupt` until `recover` | **Weaker than 0.7.0,** as the design had accepted. Nothing was fixed. They are stricter on all that follows the recovery |
+| `owner_writes_on_behind_one_stores_lost_merge` | It is no longer marked open, and expects the paths to be `corrupt` until the file is put back | **Weaker.** The defect is the same, and is now listed as not promised |
+| `a_copy_of_a_slot_that_lands_a_second_time_…`, `overtaken_deletes_cost_a_copy_…`, `an_owner_merges_nothing_from_memory_…` | They need `recover` | **Weaker.** It is the price of the witness's record, which turns a silent loss into an error |
+| `slots_that_a_restore_overtakes_…`, `restore_unwitnessed`, and the set-up of `ties` | They take the witness's record away | As strict. Otherwise that record would hide the mechanism under test |
+| `a_merge_goes_on_while_the_parents_…` | The merge must now wait, until appends would wait too | **Another behaviour.** It still demands that no append is refused |
+| `all_compact_nodes_build_the_levels_of_one_partition` | It is renamed, and no longer counts the builders | **Weaker.** Only the stories of large windows show that the work is shared |
+| The stories of `copied_of_one_window` | They count only the files that stay | **Weaker.** Nothing there bounds what repeated shares copy |
+| Three unit tests of the levels' schedule, and two of the Rust client's cache of batches | Deleted | They went with their mechanisms |
+| The door's test of old appends | They have 1 MiB, where they had no bytes | Slightly weaker. No test has a small append wait behind a huge one there |
+| `read_until_closed`; `idle_connections_make_way_…` | The limit is for each read, and not for all. A reply is read before the next connection opens | As strict on what they assert, and independent of the machine |
+| Two tests with large events; the order of replies; a page's limit | The events no longer compress away. The sizes follow new constants | As strict |
+| `repair_calls_a_shortened_log_sound`, the hand-overs' stories, the held paths of the Rust client, and the audit of garbage | No longer open, or more cases | Stricter |
+| Seeds 1000000811691 and 1000000811520 | They have a test of their own, in which service must resume within 180 s and not 90 | **Weaker.** They passed only by chance, and are now a known issue. Every other promise is still checked on them |
+| `a_path_reads_the_keys_…` | Its rounds are counted with reads that all take 10 ms | **Weaker.** Its timing was changed after it had failed, with 10.15 rounds against 9.7. A round that keys add only when reads differ in length now passes |
+| `a_replaced_owner_acknowledges_nothing_…` | The roster can no longer be written | As strict, by reading. An owner that is elected again may rightly save the batch |
+| The simulation's network; two takeovers of `liveness` | Half of the abandoned calls go on again. The takeovers are no longer expected to fail | Stricter, but `batches_of_many_nodes_…` still has its calls reset |
+
+The checker's own changes to `rootline chaos` have had no independent check. One loosens it: its deadlines [leave out waits for a CPU](checking-the-shared-log.md#no-false-alarm-on-a-busy-machine).
+The first run in `scripts/test` now has tokens, and all four have more clients.

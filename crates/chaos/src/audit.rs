@@ -28,6 +28,7 @@ const COLLECTION_TIME: Duration = Duration::from_secs(240);
 /// A backup that merges overtake asks to be run again.
 const LAST_BACKUP_TRIES: u32 = 5;
 const TOOLS_AT_ONCE: usize = 4;
+const CALLS_AT_ONCE: usize = 16;
 /// The exit status of a command that may succeed if it is run again.
 pub const RETRYABLE: i32 = 75;
 
@@ -94,11 +95,12 @@ impl Operator {
     /// `repairs` is for runs that have lost objects which only `verify --repair` writes again.
     pub async fn check_trees(&self, repairs: bool) -> anyhow::Result<()> {
         let lags = async || {
-            let mut lags = BTreeMap::new();
-            for name in self.trees().await? {
+            let lag = async |name: String| {
                 let tree = self.get(&format!("/{name}")).await?;
-                lags.insert(name, [tree["merge_lag_s"].as_f64()?, tree["pack_lag_s"].as_f64()?]);
-            }
+                Some((name, [tree["merge_lag_s"].as_f64()?, tree["pack_lag_s"].as_f64()?]))
+            };
+            let lags = stream::iter(self.trees().await?).map(lag).buffer_unordered(CALLS_AT_ONCE);
+            let mut lags: BTreeMap<_, _> = Option::from_iter(lags.collect::<Vec<_>>().await)?;
             lags.retain(|_, lags| *lags != [0.0; 2]);
             Some(lags)
         };
@@ -180,7 +182,10 @@ impl Operator {
                 last = look().await;
             }
         };
-        self.recorder.deadlines.timeout(time, until_due).await;
+        if self.recorder.deadlines.timeout(time, until_due).await.is_none() {
+            // The last whole look may be from long before the deadline.
+            last = look().await;
+        }
         self.report(last == due, format!("{what} are {last:?}"));
     }
 
