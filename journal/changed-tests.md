@@ -351,7 +351,7 @@ These are still weaker than in 0.7.0: `late_upload_corrupts_an_empty_partition` 
 
 ## Pruning, the witness's record of a log, and the new crews
 
-The same model read every change to an existing test from e7eadf4f to @END@, and wrote none of them. Pure additions are left out.
+The same model read every change to an existing test from e7eadf4f to 67408c9e, and on the branches that were to land next, and wrote none of them. Pure additions are left out.
 
 | test | what changed | verdict |
 |---|---|---|

@@ -95,17 +95,50 @@ On a starved machine, a stall that ends by itself within ten deadlines can pass.
 
 All ran on one shared machine of 32 cores, at a load average of 40 to 210. Only e7eadf4f was a release build. Each seed ran once. Those from 206 on have pruning, policies, marks and rules, unless the store goes back.
 
-@RUNS@
+| code | seed and options | faults | calls | result |
+|---|---|---|---|---|
+| e7eadf4f | 118, `--seconds 130 --lose-copies --backups --writers 8 --readers 4 --trees 24 --relays 6` | 30 | 33,915 | held |
+| e7eadf4f | 201, `--seconds 150 --faults rollbacks` | 4 | 24,383 | held |
+| e7eadf4f | 202, `--faults kills --trees 20 --relays 6` | 52 | 69,024 | held |
+| e7eadf4f | 203, `--faults losses --seconds 130` | 6 | 50,084 | held |
+| e7eadf4f | 204, `--faults long --seconds 160` | 6 | 36,919 | held |
+| e7eadf4f | 205, `--faults timed-stops --seconds 150` | 11 | 77,265 | held |
+| pruning, before it landed | 206, `--faults groups --seconds 30 --tokens --stores 3 --backups --writers 6 --readers 3 --python python` | 7 | 5,587 | held |
+| pruning, before it landed | 207, `--faults rollbacks --auto-recover --seconds 100 --writers 10 --readers 3` | 3 | 14,287 | held |
+| pruning, before it landed | 208, `--faults losses --seconds 215 --writers 8 --readers 4` | 10 | 57,087 | **Failed** `no-crashes`. The checker was wrong: a node that has lost both the roster and its witness stops by design |
+| pruning, before it landed | 209, `--faults groups --overlap 1 --seconds 70 --trunks 24 --memory 256MiB --query 3 --writers 2 --readers 1 --trees 2 --surveyors 0` | 10 | 10,232 | held |
+| pruning, before it landed | 210, `--faults rollbacks --seconds 230 --writers 10 --readers 3` | 5 | 36,432 | held |
+| pruning, before it landed | 211, `--overlap 4 --stores 3 --lose-copies --backups --tokens --writers 8 --readers 4 --trees 24 --relays 6 --python python` | 60 | 30,869 | **Failed** `resumes`: a pruning stalled. So the trees were not read back |
+| pruning, before it landed | 212, `--faults links --overlap 3 --seconds 180 --writers 6 --readers 3 --trees 30 --relays 4` | 44 | 50,753 | held |
+| pruning, before it landed | 213, `--store-profile one-write-a-second --writers 6 --readers 3 --trees 12` | 31 | 24,449 | held |
+| f4390ebc | 214, `--faults rollbacks --auto-recover --seconds 260 --writers 12 --readers 3` | 6 | 44,286 | held |
+| f4390ebc | 215, `--faults timed-cuts --seconds 200 --writers 6 --readers 3` | 13 | 75,443 | held |
+| f4390ebc | 216, `--ingest 1 --query 1 --compact 1 --writers 6 --readers 3 --lose-copies` | 31 | 21,387 | held |
+| f4390ebc | 217, `--heavy 150 --depth 70000 --backups --writers 6 --readers 3 --large-events --python python` | 27 | 24,059 | held |
+| f4390ebc | 218, `--store-profile instant --pause-ms 30 --overlap 4 --seconds 90 --writers 4 --readers 2 --trees 4 --memory 128MiB` | 43 | 16,655 | held |
+| 7d4a8f9a | 219, `--faults kills --stores 3 --lose-copies --overlap 3 --writers 6 --readers 3 --relays 8` | 66 | 40,202 | held |
+| f4390ebc | 220, `--faults losses --seconds 215 --writers 6 --readers 3` | 10 | 58,114 | held |
+| 7d4a8f9a | 221, `--overlap 3 --tokens --depth 70000 --branchers 2 --backups --writers 8 --readers 4 --trees 12 --relays 6` | 42 | 28,234 | held |
+| ed9b0f36 | 222, `--faults basic,groups --overlap 3 --writers 8 --readers 4 --trees 16 --relays 6 --lose-copies` | 49 | 30,281 | the same as 211 |
+| 44074ac0 | 223, `--faults rollbacks --seconds 230 --writers 10 --readers 3` | 6 | 42,861 | held |
+| 0245f9d7 | 224, `--depth 70000 --trunks 24 --memory 256MiB --query 3 --large-events --branchers 1 --writers 4 --readers 6 --trees 2 --tokens --python python` | 25 | 16,383 | held |
+| 0245f9d7 | 225, `--faults rollbacks --auto-recover --seconds 230 --writers 14 --readers 3` | 5 | 44,391 | held |
+| 0245f9d7 | 227, `--faults links,groups --overlap 3 --stores 3 --lose-copies --backups --writers 6 --readers 3 --relays 10` | 32 | 19,071 | **Failed** `errors` and `no-crashes`: two findings below |
+| 6b9afdfd | 228, `--faults basic,groups --overlap 3 --writers 6 --readers 3 --trees 24 --relays 6 --lose-copies --backups` | 49 | 32,408 | **Failed** `sound`: late levels, below |
+| 6b9afdfd | 229, `--faults links,groups --overlap 3 --seconds 100 --writers 4 --readers 3 --trees 12 --relays 6 --tokens` | 35 | 20,674 | **Failed** `no-crashes`: the gateway's 400 again |
 
 ## What was found
 
-**No run lost, changed or invented a node, or gave a wrong answer.**
+**No run lost, changed or invented a node.** One gave a wrong final error.
 
 | finding | state |
 |---|---|
-| A pruning whose leader had died stood still for over a minute after the last fault (211, 222). The new keeper learned of it only from a sweep of one tree a second, which began again at each change of members | @PRUNE@ |
+| A pruning whose leader had died stood still for over a minute after the last fault (211, 222). The new keeper learned of it only from a sweep of one tree a second, which began again at each change of members | Fixed. Every pruning ended in 228 and 229 |
+| One lost copy of a slot gave `corrupt` for two trees, for a moment (227). A fence had just taken that key. By reading, a reader that completes a half-written slot takes the fence for damage | reported |
+| A node that starts behind a gateway's 400 exits, where it waits a 404 out (227, 229) | reported |
+| Three small trees that were closed during the faults got their levels only two minutes after the last fault (228) | reported, and not traced. The checker's last look was 25 s old, so it now looks once more at its deadline |
 | Simulation seed 3000770000850: a rollback loses two receipts, only one is written again, and `verify` finds damage after `recover` | reported |
 | Simulation seed 3000770000987: one late copy of a slot lands in the third key. `recover` passes the log, and `verify --repair` then finds a gap | reported |
 | The stall of seed 118 | It did not come back in one run, nor in any other. It had been seen only once, so that is weak evidence |
 
-Power loss, separate machines and `--overload` were not run.
+The two simulation seeds came from about 1,000 new ones in which the store goes back, on 0245f9d7. Power loss, separate machines and `--overload` were not run.

@@ -210,3 +210,31 @@ The marks do not say what goes wrong without the guard, since the code and its c
 | `new-work-first` | A builder tries what is put off before it cuts a window, which then finds no room |
 | `departure-from-the-record` | A write that has taken a lost slot's place is part of the log |
 | `merges-read-the-record` | A write that has taken a lost slot's place is merged |
+
+## One build for all removals
+
+The removals had never run on the shared log. Each of the 210 needed a build, and then every test. One build of the stories took 36 CPU-minutes.
+
+| option | verdict |
+|---|---|
+| A macro at each guard | Still no. It needs an edit in every file, and many removals are no condition |
+| Several removals in one build | No. A failure would not say which one was noticed |
+| In the scratch copy only, give each function one more body for each of its guards, and choose by a variable | Chosen. The marks stay as they are, and the product has no switch |
+
+201 guards share that build. Six edit a constant, a signature or a struct, and need their own. The other three marks had never compiled, and a fourth had matched inside a string.
+
+The switch also shows which tests reach a guard, so only those are run, the cheapest first, until one fails. Its name is kept for the next run, which confirmed 65 guards in a few minutes.
+A guard that no test notices still costs all the tests that reach it. At first three such guards held up all the others, so now every guard gets 15 CPU-seconds before any gets more.
+
+The first run, on fcbf6ee0, took 196 CPU-minutes with its build, and was stopped after 78 guards. It found no test for these:
+
+| guard | tests that reach it |
+|---|---|
+| `closed-snapshots` | 53 |
+| `restored-stream-names` | 47 |
+| `patience-of-a-minority` | 532 |
+| `lost-descriptors` | 35 |
+| `barrier-of-slow-appends` | 11 |
+| `parents-of-a-resend` | 41 |
+
+The first test that fails counts, so read its message. The removal of `slot-before-a-commit` ends every busy owner at once, and so shows nothing about safety.
