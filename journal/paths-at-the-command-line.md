@@ -52,7 +52,7 @@ A run at a worse moment gave 168, 114 and 97 for the first call. The gain costs 
 ## Later: checks in bulk, and only the rest
 | change | its own gain |
 |---|---|
-| A batch of the usual types has its limits and its UTF-8 checked by the column, and its rows are written once | Not shown. As JSON, all events took 155 ms of CPU in place of 184, and faults 110 in place of 87, at a load average of 200 |
+| A batch of the usual types has its limits and its UTF-8 checked by the column, and its rows are written once | A tenth less CPU for all events, and up to a quarter less memory. No gain in wall time: JSON took 68 ms against 64, CSV 60 against 72 and Parquet 87 against 86, where curl takes 22 |
 | Plain ASCII is recognised in one pass, with no check for UTF-8 before it | In a loop, 8.1 to 3.9 ns a value for JSON, and 14.2 to 4.2 for CSV. Servers use the same code for JSON |
 | A union is decoded side by side, as a path is | Not timed by itself |
 | The Rust client holds whole paths and sends `Rootline-Held`, as [Python does](python-read-path.md#fetching-only-the-rest) | A related path moves only its rest, where the cache of batches moved and compared all of it. `path_in_parts` shares the trunk and copies at most one part. Not timed |

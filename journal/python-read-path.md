@@ -110,7 +110,7 @@ the same as 0.7.0's 50 and 88, since the threads found no free core. Only a chea
 
 ## A burst from one process, again
 On twelve quiet cores one process led LMDB by only 3.9 times: 0.90 s for 200 paths. That is about 200 times what a query cost it in CPU with twelve threads, so its lock is the likely limit.
-The following ran on twelve cores at a load average of 100, where wall times said nothing. **The lead was not measured again.** Cells are the client's CPU seconds for one burst of faults.
+The following ran on twelve cores at a load average of 100, where wall times said nothing. Cells are the client's CPU seconds for one burst of faults.
 
 | | 12 threads | 200 threads |
 |---|---|---|
@@ -120,7 +120,17 @@ The following ran on twelve cores at a load average of 100, where wall times sai
 
 In a loop, making the whole path read-only took 273 µs against 25 for its rest, weighing it 174 µs, and cutting a short reply into parts 78 µs.
 
-Turns spare the hand-overs of Python's lock: a trial had 15 context switches a query in place of 183. They were left out because their gain in wall time is unproven, and they need a guard against a program's own busy threads.
+Turns spare the hand-overs of Python's lock: a trial had 15 context switches a query in place of 183. They were left out because a repeated burst gained only a tenth in wall time with 12 threads and nothing with 200, and they need a guard against a program's own busy threads.
+
+At a load average of 25 to 45, one round of the comparison then gave these p99s on warm nodes, with every answer checked. Other work slowed LMDB too, so the lead is taken against its earlier times on quiet cores. ClickHouse was not run.
+
+| | faults, s | lead | all events, s | lead |
+|---|---|---|---|---|
+| LMDB in this round; on quiet cores | 5.93; 3.56 | | 6.83; 3.67 | |
+| one process with 12 threads | 0.54 | 6.6 | 0.63 | 5.8 |
+| one process with 200 threads | 0.73 | **4.9** | 1.53 | **2.4** |
+
+So twelve threads, which is how the peers are driven, meet both targets, and 200 threads miss them. Not all of that is this change: in repeated bursts of faults, the old client took 0.61 and 1.19 s where the new one took 0.54 and 0.55.
 
 My first profile showed the server as the limit, with 11 ms a query, 60% of it in the search for the common ancestor. That was an outdated build. The search now decodes a span's ids a few times and not at each of its steps,
 which on the real code gained only a tenth: 2.9 to 2.6 ms.
