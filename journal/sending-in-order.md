@@ -68,7 +68,8 @@ The stand-in's delays are independent, so a real store may reward the early hedg
 The owners' events cost the ingest nodes nothing that showed: 21.6 CPU s without, and 21.8 with half as many queries again.
 
 ## The slow first bytes in `relay`
-They did not recur: the slowest 1% had their first byte after 103 ms. The earlier run had acknowledgements of a second, so an owner was stalled. Freezing one gives the same picture: fresh leaves take up to 12 rounds and 0.8 s (*busy*).
+They come with slow acknowledgements. In three runs those had p99s of 1.04, 0.49 and 2.06 s, and the slowest 1% of paths had their first byte after 1.43, 0.10 and 1.10 s. Hot leaves were spared in the last, which had all the changes here.
+So I take it that an owner stalls, **and why is not traced**. Freezing one gives the same picture: fresh leaves take up to 12 rounds and 0.8 s (*busy*).
 A query node gave an owner 80 ms, and then found the log's end in the store and read all its unmerged pieces.
 
 That is right for an owner that is frozen, and wrong for one that is overloaded. At 15 million nodes a second a query node's reads rose tenfold while it answered a quarter as many queries, which this would explain.
@@ -83,3 +84,25 @@ So once an owner has answered late, it gets 0.5 s for its indexes. Heads and eve
 | Huge pages | 966 a second, p99 333 ms. One cold burst in `shuffle` took 9.2 CPU s against 13.6, but the host disturbed both |
 | Query nodes at the usual priority | 1,012 a second and p99 296 ms, with acknowledgements 9 ms slower at the median. Commits come first |
 | A send buffer of 256 KiB, with Reno | 1,103 a second, p99 383 ms against 270 |
+
+## After
+[Performance](../docs/performance.md) has the final runs, on seed 7321 and with the other changes of that day. **They did not repeat the trial's 270 ms.** The p99s were 366, 432 and 545 ms at 902, 821 and 819 queries a second,
+while the host took 0.3, 0.8 and 1.8 cores. The trials had lost 0.1 at most. They also lasted 11 s against 20, so they had less compaction beside them (0.3 cores against 0.7) and fewer reads a query (2.1 against 3.6).
+The four choices were never run together against each alone, so they may not add up: one turn for each thread may leave threads idle now that writes are quicker. That is the first thing to try.
+
+The order does hold: rare kinds and all events have p99s within 11% in two runs, and 24% in the third. The p99 is still 1.6 to 2.2 times the mean, which I put down to the rate varying from second to second.
+Stored bytes in `islands` were 3.2 for a byte of body, against 2.8 in the last round. The rare events should be about 2% of a long copy, but their part was not measured.
+
+Other shapes, before these changes:
+
+| | `hubs` | `comb` | `old-forks` | `backtracking` | `rerun` | `scatter` | `chains` | `hops` | `shuffle` | `relay` |
+|---|---|---|---|---|---|---|---|---|---|---|
+| warm p99, ms | 405 | 419 | 445 | 424 | 525 | 548 | 646 | 674 | 837 | 972 |
+| cold p99, ms | 597 | 594 | 552 | 702 | 703 | 1,319 | 1,190 | 1,458 | 2,072 | 1,502 |
+
+## What is left
+- **A cold burst on many lineages is CPU:** 50 to 60 ms a query. In a small one (*busy*), encoding short spans and blocks took 26% and store requests 20%. Page faults, in those and elsewhere, were 19%.
+- **Partitions.** With 256 in place of 8, a query made 1.4 reads against 0.3 and took twice the CPU (*busy*). By reading, each partition that paths touch costs about three reads a second, and an owner's partitions are asked one by one.
+- **Trees.** Each tree in use costs a query node two manifests a second, and its descriptor every four.
+- **A query node that is short of CPU takes its owners for late,** and reads the store: 2.6 reads a query with 500 queriers on 1.3 cores, against 0.23 with 10.
+- **No code was deleted.** The caches and read-aheads in `query/` and `lsm/` each still save a round or serve a stored format.
