@@ -18,6 +18,9 @@ Appends resumed 1.55 to 1.86 s after a kill, against a limit of 1.5 s. About 0.7
 With the first three, the worst of 64 takeovers took 1.60 s, and 12 took 1.5 s or more. With all five the worst took 1.48 s, and the median 1.24 s.
 I guessed that the protocol's rounds were the cost. A trace showed 0.37 s for the takeover and 0.42 s for the first append after it.
 
+Two successors fence the same log, and the loser reads each key that refuses it. The third key is now offered beside the proof of the end. The worst of 64 went from 1.50 to 1.43 s, and the median from 1.23 to 1.21 s.
+The tellings differ between builds, so only about 20 ms of that is sure. Offering it beside the seal would save about 65 ms more, but readers would then trust a fence of two keys.
+
 A dead owner of 100 light trees, with 30 pieces each, would cost a read for each piece. A slot of many small pieces is now read once, and the takeovers make 1,340 reads in all.
 
 ## Collection
@@ -96,7 +99,17 @@ The price is that a rollback by under 4 s now needs `recover` also where the wri
 ## A node that exits twice
 
 `restore_under_busy_ingest_corrupts` restarts the nodes one by one, and its new ingest node sometimes exited again. A node that had not noticed the rollback yet had answered its heartbeat with a roster of the lost history.
-The new node then read an older one in the store, and took that for a second rollback.
+The new node then read an older one in the store, and took that for a second rollback. A node that has never had a seat now takes the store's.
+A report that this node said `corrupt` after a sound `verify` was not reproduced in 30 trials. My own first witness had such a flaw, in 4 of about 600 rollback seeds: a takeover let the witness beat a fence, and a reader did not.
+
+## Smaller mends
+
+| problem | mend |
+|---|---|
+| A token covered an epoch with no commit, which a rebuilt manifest lacks (seed 2000320000258) | Cuts end at the last stored piece |
+| One lost receipt of an older epoch made every backup fail for good | `recover` writes a stand-in. Its start is unknown, and the earliest possible one can only refuse tokens, never accept a wrong one |
+| `recover` let the collector delete what it gave up | It copies those pieces aside |
+| Twelve of about 15,000 seeds never fell silent | A log that one merge could not take waited anew for each part. The real settings cannot lead there |
 
 ## `--auto-recover`
 

@@ -206,7 +206,8 @@ impl Collector<'_> {
         // A log that rests makes no more garbage, so its open epochs can wait until they end.
         let rests = needed_by_looks.is_some()
             && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written;
-        let has_mergers = self.compactor.membership.roster().count(Role::Compact) > 0;
+        // The last compact node goes on merging while it is suspended.
+        let has_mergers = self.compactor.membership.roster().member_for(Role::Compact, 0, 0, 1).is_some();
         let may_have_changed = |(key, tracked): (&EpochKey, &Tracked)| match tracked.needs {
             ALL => false,
             needs if tracked.is_open => !rests && needs < tracked.slots.1,

@@ -338,6 +338,25 @@ fn a_running_reader_takes_no_lost_piece_of_an_open_epoch_from_its_owner() {
     });
 }
 
+#[test]
+fn a_node_that_starts_after_a_restore_is_not_stopped_by_the_roster_of_one_that_has_not_noticed() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let backup = Backup::of(&tree);
+        wait(10.0).await;
+        let unaware = hold(&world, "ingest-0", |request| request.concerns(Object::Roster));
+        wait(0.1).await;
+        backup.restore(&tree);
+        cluster.restart("query-0").await;
+        wait(10.0).await;
+        assert!(unaware.catches() > 0 && !cluster.has_stopped("query-0"));
+        cluster.kill("ingest-0");
+        unaware.release();
+        cluster.restart("ingest-0").await;
+        Pen::start(&tree, 5).await;
+    });
+}
+
 /// What follows every restore: the tree is what the copy held, and it grows past all that the lost one left.
 async fn assert_recovers(tree: &Arc<Tree>, backup: Backup) {
     tree.cluster.kill_all();

@@ -73,7 +73,14 @@ impl Membership {
             let last = self.state.lock().stored.clone();
             // One that was deleted has no seats, or those of nodes that have started since and founded it anew.
             if found.seats.iter().any(|seat| last.seat(seat.member.id).is_some()) {
-                return Err(self.store.has_lost(&ROSTER.into()));
+                let mut state = self.state.lock();
+                // guard rosters-of-newcomers: if true || $
+                if state.has_had_seat {
+                    return Err(self.store.has_lost(&ROSTER.into()));
+                }
+                // A member that has not noticed the loss yet may have passed its roster on. The witness shows a later loss.
+                state.stored.version = 0;
+                break;
             }
             // If the store has gone back to before all these members, it has lost the witness too.
             self.witness.note_deleted_roster()?;
