@@ -108,6 +108,8 @@ A report that this node said `corrupt` after a sound `verify` was not reproduced
 |---|---|
 | A token covered an epoch with no commit, which a rebuilt manifest lacks (seed 2000320000258) | Cuts end at the last stored piece |
 | One lost receipt of an older epoch made every backup fail for good | `recover` writes a stand-in. Its start is unknown, and the earliest possible one can only refuse tokens, never accept a wrong one |
+| A late slot reached only the third key, which `recover` did not list, and a later fence then showed the gap (seed 3000770000987) | Commands list all three keys. Nodes still save that listing, so such a tree can answer until its log is fenced |
+| A reader completed a half slot whose key a fence had just taken, and called it damaged | A fence there counts as an absence |
 | `recover` let the collector delete what it gave up | It copies those pieces aside |
 | Twelve of about 15,000 seeds never fell silent | A log that one merge could not take waited anew for each part. The real settings cannot lead there |
 

@@ -377,11 +377,13 @@ impl Reader {
     async fn copy(&self, place: Place, from: usize, to: usize) -> Outcome<Option<bool>> {
         let store = &self.keys.store;
         // A read that was garbled on its way must not become a copy.
-        let decode = |read: Fetched| Body::of(&read.bytes).filter(|_| is_sound(&read.bytes));
-        let Some(body) = store.read_start(&place.path(from), u32::MAX, &Trace::default(), decode).await?
-        else {
-            return Ok(None);
+        let decode = |read: Fetched| match Prelude::decode(&read.bytes)? {
+            // guard fence-in-a-half-slots-key: `Some(None)` -> `None`
+            Prelude::Fence => Some(None),
+            Prelude::Slot { .. } => Body::of(&read.bytes).filter(|_| is_sound(&read.bytes)).map(Some),
         };
+        let found = store.read_start(&place.path(from), u32::MAX, &Trace::default(), decode).await?;
+        let Some(body) = found.flatten() else { return Ok(None) };
         // A failure may be a restore under way, and the slot would prove a loss in the copy.
         let is_still_there = || {
             let keys = self.keys.clone();
@@ -414,7 +416,10 @@ impl Reader {
 
     async fn list_near(&self, from: u64) -> Result<Vec<Vec<Listed>>> {
         let trace = &Trace::default();
-        try_join_all([0, 1].map(|copy| self.keys.list(self.log, copy, from, NEAR_SLOTS as usize, trace)))
+        // Only a rollback leaves a slot in the third key alone. Nodes meet it when they fence the log, and a recovery must before.
+        // guard recovery-lists-the-third-key: if true || $
+        let keys = if self.keys.witness.is_of_a_node() { KEYS - 1 } else { KEYS };
+        try_join_all((0..keys).map(|copy| self.keys.list(self.log, copy, from, NEAR_SLOTS as usize, trace)))
             .await
     }
 

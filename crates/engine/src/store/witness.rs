@@ -190,6 +190,10 @@ impl Witness {
         Ok(outcome)
     }
 
+    pub fn is_of_a_node(&self) -> bool {
+        self.written.load(SeqCst) > 0
+    }
+
     pub fn stores(&self) -> usize {
         self.paths.len()
     }

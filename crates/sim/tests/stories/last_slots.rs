@@ -1,9 +1,12 @@
 //! Both copies of a log's last slots are lost, and no fence or manifest vouches for them. The writer's witness does.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use rootline_protocol::{Code, Role};
-use rootline_sim::persist;
+use rootline_sim::layout::{Object, SlotKey};
+use rootline_sim::world::World;
+use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
 use crate::restores::recover;
@@ -88,4 +91,54 @@ fn the_loss_shows_if_the_writer_was_shut_down() {
 #[test]
 fn the_loss_shows_if_the_writer_has_noticed_it_and_exited() {
     lose_the_last_slots(Writer::NoticesAndExits);
+}
+
+/// A tree of five nodes whose writer is dead. Of so many later `slots`, only the last is stored, and only in this key.
+async fn tree_with_a_lone_copy(world: &Arc<World>, slots: usize, copy: usize) -> (Arc<Tree>, String) {
+    let (cluster, tree) = scene(world, [1, 1, 0]).await;
+    let mut pen = Pen::start(&tree, 5).await;
+    let (earlier, model) = (world.store.bucket.lock().clone(), tree.model.lock().clone());
+    for _ in 0..slots {
+        pen.write(1).await;
+    }
+    cluster.kill_all();
+    world.store.all_writes_landed().await;
+    let last = world.commits().pop().unwrap();
+    let (key, (_, bytes)) =
+        (SlotKey::parse(&last).unwrap().keys()[copy].clone(), world.store.bucket.lock().get(&last).unwrap());
+    *world.store.bucket.lock() = earlier;
+    *tree.model.lock() = model;
+    world.store.bucket.lock().put(&key.as_str().into(), bytes, &Default::default(), 0).unwrap();
+    (tree, key)
+}
+
+#[test]
+fn a_fence_that_replaces_a_half_slot_under_its_reader_is_no_damage() {
+    story(|world| async move {
+        let (tree, key) = tree_with_a_lone_copy(&world, 1, 1).await;
+        let whole = format!("..{}", u32::MAX);
+        let copying = hold(&world, "query-0", move |request| {
+            request.reads(Object::Slot) && request.to_string().contains(&whole)
+        });
+        tree.cluster.restart("query-0").await;
+        let (found, ()) = tokio::join!(biased; tree.describe("query-0"), async {
+            copying.sprung().await;
+            let fence = [&b"RLLS\x08"[..], &[0; 13]].concat();
+            let fence = [&fence[..], &crc32c::crc32c(&fence).to_le_bytes()].concat();
+            world.store.bucket.lock().put(&key.as_str().into(), fence.into(), &Default::default(), 0).unwrap();
+            assert!(world.is_fence(&key));
+            copying.release();
+        });
+        assert_eq!(found.unwrap().nodes, 5);
+    });
+}
+
+#[test]
+fn a_recovery_finds_a_late_slot_that_has_reached_only_the_third_key() {
+    story(|world| async move {
+        let (tree, _) = tree_with_a_lone_copy(&world, 20, 2).await;
+        assert_eq!(tree.cluster.recover("main").await.unwrap().given_up.len(), 1);
+        tree.cluster.add(Role::Compact).await;
+        assert_intact(&tree).await;
+    });
 }
