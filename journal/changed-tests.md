@@ -351,7 +351,7 @@ These are still weaker than in 0.7.0: `late_upload_corrupts_an_empty_partition` 
 
 ## Pruning, the witness's record of a log, and the new crews
 
-The same model read every change to an existing test from e7eadf4f to 67408c9e, and on the branches that were to land next, and wrote none of them. Pure additions are left out.
+The same model read every change to an existing test from e7eadf4f to e6402248, and wrote none of them. Pure additions are left out.
 
 | test | what changed | verdict |
 |---|---|---|
@@ -371,6 +371,7 @@ The same model read every change to an existing test from e7eadf4f to 67408c9e, 
 | Seeds 1000000811691 and 1000000811520 | They have a test of their own, in which service must resume within 180 s and not 90 | **Weaker.** They passed only by chance, and are now a known issue. Every other promise is still checked on them |
 | `a_path_reads_the_keys_…` | Its rounds are counted with reads that all take 10 ms | **Weaker.** Its timing was changed after it had failed, with 10.15 rounds against 9.7. A round that keys add only when reads differ in length now passes |
 | `a_replaced_owner_acknowledges_nothing_…` | The roster can no longer be written | As strict, by reading. An owner that is elected again may rightly save the batch |
+| `a_pruning_that_is_polled_…` | Its other trees are created after the crash, and its 60 s count from the restart | As strict. A sweep would still take 120 s |
 | The simulation's network; two takeovers of `liveness` | Half of the abandoned calls go on again. The takeovers are no longer expected to fail | Stricter, but `batches_of_many_nodes_…` still has its calls reset |
 
 The checker's own changes to `rootline chaos` have had no independent check. One loosens it: its deadlines [leave out waits for a CPU](checking-the-shared-log.md#no-false-alarm-on-a-busy-machine).

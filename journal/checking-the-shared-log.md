@@ -93,7 +93,7 @@ On a starved machine, a stall that ends by itself within ten deadlines can pass.
 
 ## The runs
 
-All ran on one shared machine of 32 cores, at a load average of 40 to 210. Only e7eadf4f was a release build. Each seed ran once. Those from 206 on have pruning, policies, marks and rules, unless the store goes back.
+All ran on one shared machine of 32 cores, at a load average of 40 to 210. Only e7eadf4f was a release build. Each seed ran once, and 226 was ended early to free the machine. Those from 206 on have pruning, policies, marks and rules, unless the store goes back.
 
 | code | seed and options | faults | calls | result |
 |---|---|---|---|---|
@@ -126,6 +126,9 @@ All ran on one shared machine of 32 cores, at a load average of 40 to 210. Only 
 | 0245f9d7 | 227, `--faults links,groups --overlap 3 --stores 3 --lose-copies --backups --writers 6 --readers 3 --relays 10` | 32 | 19,071 | **Failed** `errors` and `no-crashes`: two findings below |
 | 6b9afdfd | 228, `--faults basic,groups --overlap 3 --writers 6 --readers 3 --trees 24 --relays 6 --lose-copies --backups` | 49 | 32,408 | **Failed** `sound`: late levels, below |
 | 6b9afdfd | 229, `--faults links,groups --overlap 3 --seconds 100 --writers 4 --readers 3 --trees 12 --relays 6 --tokens` | 35 | 20,674 | **Failed** `no-crashes`: the gateway's 400 again |
+| 6b9afdfd | 230, `--faults rollbacks --seconds 130 --writers 8 --readers 3` | 4 | 28,962 | held |
+| e6402248 | 231, `--overlap 3 --seconds 70 --writers 6 --readers 3 --trees 12 --relays 6 --lose-copies --stores 3` | 29 | 14,944 | held. Only this run and the next have the new failure detector |
+| e6402248 | 232, `--faults rollbacks --seconds 30 --writers 8 --readers 3` | 1 | 9,199 | held |
 
 ## What was found
 
@@ -134,11 +137,11 @@ All ran on one shared machine of 32 cores, at a load average of 40 to 210. Only 
 | finding | state |
 |---|---|
 | A pruning whose leader had died stood still for over a minute after the last fault (211, 222). The new keeper learned of it only from a sweep of one tree a second, which began again at each change of members | Fixed. Every pruning ended in 228 and 229 |
-| One lost copy of a slot gave `corrupt` for two trees, for a moment (227). A fence had just taken that key. By reading, a reader that completes a half-written slot takes the fence for damage | reported |
+| One lost copy of a slot gave `corrupt` for two trees, for a moment (227). A fence had just taken that key. By reading, a reader that completes a half-written slot takes the fence for damage | Fixed, and not run again here |
 | A node that starts behind a gateway's 400 exits, where it waits a 404 out (227, 229) | reported |
 | Three small trees that were closed during the faults got their levels only two minutes after the last fault (228) | reported, and not traced. The checker's last look was 25 s old, so it now looks once more at its deadline |
 | Simulation seed 3000770000850: a rollback loses two receipts, only one is written again, and `verify` finds damage after `recover` | reported |
-| Simulation seed 3000770000987: one late copy of a slot lands in the third key. `recover` passes the log, and `verify --repair` then finds a gap | reported |
+| Simulation seed 3000770000987: one late copy of a slot lands in the third key. `recover` passes the log, and `verify --repair` then finds a gap | Fixed, and not run again here |
 | The stall of seed 118 | It did not come back in one run, nor in any other. It had been seen only once, so that is weak evidence |
 
 The two simulation seeds came from about 1,000 new ones in which the store goes back, on 0245f9d7. Power loss, separate machines and `--overload` were not run.

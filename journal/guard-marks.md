@@ -237,4 +237,7 @@ The first run, on fcbf6ee0, took 196 CPU-minutes with its build, and was stopped
 | `barrier-of-slow-appends` | 11 |
 | `parents-of-a-resend` | 41 |
 
+The second, on 44074ac0, found a test for 159 guards before it too was stopped. It found none for `strays-need-a-witness` and `witnesses-refute-strays`, which two tests reach,
+`queued-parents-that-are-lost` (6) and `crowded-level` (3). So of 234 guards, 168 have a test, 10 have none, and 56 are undecided. The three mended marks have not been built.
+
 The first test that fails counts, so read its message. The removal of `slot-before-a-commit` ends every busy owner at once, and so shows nothing about safety.
