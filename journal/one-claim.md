@@ -49,10 +49,17 @@ Twelve nodes with one core do nearly what three with four do.
 
 On [separate machines](ten-times-the-rate.md), with the first six cures, 15 compact machines had a lag of 26 and then 37 s beside 15M nodes/s. That lasted 92 s, so it does not show a flat lag.
 
-**`shuffle` is short of CPU.** It takes about 7 µs a node, or ten of the twelve cores, before level 10 has begun. Its lag is about two windows and the log's 7 s, so near 40 s. In a profile, zstd is 47%: half to decompress
+With all the cures, on 3 × 4 cores at 1.5M, one run each:
+
+| shape | most lag by quarter, s | busy by quarter | before, in 90 s |
+|---|---|---|---|
+| `scatter`, 90 s | 10, 9, 20, 32 | 2, 7, 51, 47% | 19, 18, 25, 44 |
+| `shuffle`, 112 s | 15, 29, 34, 37 | 20, 58, 73, 76% | 14, 20, 29, 30 |
+
+**`shuffle` has not gained, and may have lost a few seconds.** It uses nine of the twelve cores before level 10 has begun, and the rest probably idle at the ends of rounds. In a profile, zstd is 47%: half to decompress
 each block of the reach again for each window, and half to compress copies of 64 nodes, parcels and rows. Nothing else is over 10%.
 
-Windows in work together slow one another down, and each reads the whole reach. So the second now waits 14 s in place of 7, and the third 32 s. That is reasoned, and was not compared.
+Windows in work together slow one another down, and each reads the whole reach. So the second now waits 14 s in place of 7, and the third 32 s. That is reasoned, and was not compared. It is the first thing to try undoing for `shuffle`.
 
 ## At 15M nodes/s and 30 billion nodes, on paper
 
@@ -81,6 +88,6 @@ An exchange of R gathers and B shares makes R × B reads of parcels. That is sti
 
 ## Wrong guesses
 
-- That `shuffle` waited and had CPU to spare. Its nodes were 57% busy over a run whose first 40 s have no marks.
+- That `shuffle` mostly waited. Its nodes were 57% busy over a run whose start has no marks, and are 76% busy later.
 - That `scatter`'s small shares waited for the store. It was the window, reading its marks.
 - That joined blocks hide an anchor's earlier trails from the exchange, because a profile showed shares reading blocks. That run's windows were too small for an exchange.
