@@ -89,3 +89,5 @@ their own. Room that a waiter has been given and does not claim goes to the next
 
 That brought a livelock, which a seed found. An upload that made way now gave up its room only when its task had ended. So the other copy of the slot, overdue in the same instant, made way too, and both began again for ever.
 The table above was measured with this bug in place.
+
+Tasks also freed their room too early. Two merges that ended together let the levels in before they could send their next files, and fell from 26 to 20 MB/s. The room is now kept until the caller has the answer, or for half a second.

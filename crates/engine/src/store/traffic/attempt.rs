@@ -25,6 +25,7 @@ pub struct Progress {
     pub transfer: Transfer,
     is_hedge: bool,
     pub has_lost: bool,
+    pub has_failed: bool,
     pub body: Option<Body>,
 }
 
@@ -67,14 +68,15 @@ pub fn note_empty_reply() {
 
 impl Progress {
     pub fn new(transfer: Transfer, is_hedge: bool) -> Arc<Mutex<Self>> {
-        Arc::new(Mutex::new(Progress { transfer, is_hedge, has_lost: false, body: None }))
+        Arc::new(Mutex::new(Progress { transfer, is_hedge, has_lost: false, has_failed: false, body: None }))
     }
 
     pub async fn watch<T, E>(
         progress: Arc<Mutex<Self>>,
         attempt: impl Future<Output = Result<T, E>>,
     ) -> Result<T, E> {
-        let answer = PROGRESS.scope(progress.clone(), attempt).await?;
+        let answer = PROGRESS.scope(progress.clone(), attempt).await;
+        let answer = answer.inspect_err(|_| progress.lock().has_failed = true)?;
         let Progress { transfer, body, .. } = &*progress.lock();
         transfer.note_end(body.map(|body| body.moved - body.began));
         Ok(answer)

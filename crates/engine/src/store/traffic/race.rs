@@ -7,6 +7,7 @@ use futures::future::{AbortHandle, Abortable, BoxFuture, abortable};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::attempt::{Body, Progress};
@@ -49,7 +50,8 @@ struct Runner {
 
 impl Runner {
     fn is_running(&self) -> bool {
-        self.progress.strong_count() > 0 && !self.abort.is_aborted()
+        self.progress.upgrade().is_some_and(|progress| !progress.lock().has_failed)
+            && !self.abort.is_aborted()
     }
 
     fn arriving_body(&self) -> Option<Body> {
@@ -176,11 +178,19 @@ impl<'a> Race<'a> {
         }
         let progress = Progress::new(transfer, is_hedge);
         let watched = Arc::downgrade(&progress);
-        let attempt = Progress::watch(progress, (self.send)()).map(move |outcome| (outcome, is_hedge));
+        let attempt =
+            Progress::watch(progress.clone(), (self.send)()).map(move |outcome| (outcome, is_hedge));
         // A caller that stops polling must not hold the link, nor make it look slow.
         let (attempt, abort) = abortable(match self.request.load().bytes {
             ..LARGE_BYTES => attempt.boxed(),
-            _ => self.traffic.runtime.spawn_child(attempt).boxed(),
+            _ => {
+                let (attempt, outcome) = attempt.remote_handle();
+                let (waiting, taken) = oneshot::channel::<()>();
+                // One that does poll gets to send its next request before lower priorities get the room.
+                let linger = |()| timeout(PROMPT, taken).map(|_| drop(progress));
+                self.traffic.runtime.spawn(attempt.then(linger));
+                outcome.inspect(|_| drop(waiting)).boxed()
+            }
         });
         self.running.push(attempt);
         let upload =

@@ -496,7 +496,7 @@ async fn of_uploads_that_are_overdue_at_once_one_goes_on() {
             Ok(())
         }
     };
-    let uploads = (0..4).map(|_| node.run(Request::write(Class::Commit, &KEY, 1 << 20), send));
+    let uploads = (0..4).map(|_| node.run(Request::write(Class::Bulk, &KEY, 1 << 20), send));
     let ends = timeout(Duration::from_secs(200), join_all(uploads)).await.expect("all make way for ever");
     ends.into_iter().for_each(Result::unwrap);
 }
