@@ -91,3 +91,5 @@ That brought a livelock, which a seed found. An upload that made way now gave up
 The table above was measured with this bug in place.
 
 Tasks also freed their room too early. Two merges that ended together let the levels in before they could send their next files, and fell from 26 to 20 MB/s. The room is now kept until the caller has the answer, or for half a second.
+
+The same seed then stalled again on one slot, for 140 s. So that livelock, which I had found by reading, was not the only cause, or not the cause. I suspect that an upload makes way for its own hedge, or meets its deadline while it shares the link.
