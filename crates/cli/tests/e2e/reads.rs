@@ -168,6 +168,8 @@ async fn a_cold_query_reports_no_more_than_the_store_served() {
     let mut world = World::start().await;
     let first = world.http().open("t").await;
     world.http().append("t", &chain(first..first + 5000, None)).await.assert_ok();
+    // Until then the owner sends the events.
+    eventually("the log is merged", async || world.http().get("t").await["merge_lag_s"] == 0.0).await;
     let cold = world.cluster.add(rootline_local::Role::Query).await.unwrap();
     let stats = async || world.store().send(world.store().request("GET", "/_stats")).await.ok();
     let before = stats().await;
