@@ -153,6 +153,8 @@ pub enum Command {
         wait: Duration,
         or_queued: bool,
     },
+    /// An append whose parents in the same partition need only be queued.
+    HandOver(Arc<Received>),
 }
 
 /// There is work in this partition, or (`None`) for the tree as a whole.

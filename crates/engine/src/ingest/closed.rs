@@ -23,7 +23,7 @@ impl Ingest {
         tree.finish_close().await?;
         let (partition, trace) = (tree.partition(partition_of(tree, command)?), &Trace::default());
         let value = match *command {
-            Command::Append(ref batch) => {
+            Command::Append(ref batch) | Command::HandOver(ref batch) => {
                 // guard resends-to-closed-trees: if true || $
                 if !resend::is_saved(&partition, batch, batch.first_id..batch.end_id()).await? {
                     // A stream is saved in order, so the last node tells whether the batch ever was.

@@ -30,7 +30,7 @@ impl Ingest {
     ) -> Result<Routed<NodeId>> {
         let deadline = Instant::now() + wait.min(limits::PARENT_WAIT);
         self.await_parents(&tree, batch, deadline, tree.known_partition_of(batch.first_id)).await?;
-        match self.route(tree.clone(), Command::Append(batch.clone())).boxed().await {
+        match self.route(tree.clone(), Command::HandOver(batch.clone())).boxed().await {
             // A parent that was only queued may have gone with its owner, and will be sent again.
             // guard queued-parents-that-are-lost: `error.code == Code::UnknownParent` -> `$ && false`
             Err(error) if error.code == Code::UnknownParent => {}

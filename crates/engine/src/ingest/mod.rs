@@ -131,7 +131,10 @@ impl Ingest {
         }
         let owner = self.owner(tree, partition).await?;
         let outcome = match command {
-            Command::Append(batch) => owner.append(&batch, &self.parents, &self.room).await,
+            Command::Append(ref batch) | Command::HandOver(ref batch) => {
+                let is_hand_over = matches!(command, Command::HandOver(_));
+                owner.append(batch, is_hand_over, &self.parents, &self.room).await
+            }
             Command::Seal { first_id } => owner.seal(first_id, &self.parents).boxed().await,
             Command::AwaitTurn { first_id } => owner.await_turn(first_id).boxed().await,
             Command::AwaitSaved { ids, wait, or_queued } => {
@@ -227,7 +230,7 @@ fn partition_of(tree: &Tree, command: &Command) -> Result<u16> {
         Command::Open { partition } => {
             return Err(Code::BadRequest.error(format!("the tree has no partition {partition}")));
         }
-        Command::Append(ref batch) => batch.first_id,
+        Command::Append(ref batch) | Command::HandOver(ref batch) => batch.first_id,
         Command::Seal { first_id } | Command::AwaitTurn { first_id } => first_id,
         Command::AwaitSaved { ref ids, .. } => ids.first().copied().unwrap_or_default(),
     };

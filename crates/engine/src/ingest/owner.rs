@@ -157,11 +157,14 @@ impl Owner {
     pub async fn append(
         self: &Arc<Self>,
         batch: &Arc<Received>,
+        is_hand_over: bool,
         parents: &Arc<Parents>,
         room: &Arc<Room>,
     ) -> Result<NodeId> {
         let (owner, sent, lookups, room) = (self.clone(), batch.clone(), parents.clone(), room.clone());
-        let attempt = async move { owner.try_append(&sent, &lookups, &room).await.map(|()| sent.end_id()) };
+        let attempt = async move {
+            owner.try_append(&sent, is_hand_over, &lookups, &room).await.map(|()| sent.end_id())
+        };
         self.go_on_with(Change::Append(batch), parents, attempt.boxed()).await
     }
 
@@ -240,7 +243,13 @@ impl Owner {
     }
 
     /// What few batches need is boxed, since every batch in flight would otherwise hold room for it.
-    async fn try_append(&self, batch: &Arc<Received>, parents: &Arc<Parents>, room: &Room) -> Result<()> {
+    async fn try_append(
+        &self,
+        batch: &Arc<Received>,
+        is_hand_over: bool,
+        parents: &Arc<Parents>,
+        room: &Room,
+    ) -> Result<()> {
         let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
         let asking @ (caller, since) = Caller::asking();
         self.check_stream_limit(batch).await?;
@@ -251,7 +260,8 @@ impl Owner {
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (mut own, mut committed) = outside_parents(batch, stream.committed());
-        let mut pending = self.queued_in_other_streams(batch, &committed).await;
+        let mut pending =
+            if is_hand_over { self.queued_in_other_streams(batch, &committed).await } else { Vec::new() };
         own.extend(committed.extract_if(.., |id| block_of(&pending, *id).is_some()));
         let number = self.partition.key.number;
         let mut ancestries = parents.look_up_for_commit(&self.tree, committed, number).await?;

@@ -81,7 +81,7 @@ impl Ingest {
 
     async fn forward(&self, tree: &Tree, owner: &Member, command: &Command) -> Result<(NodeId, u64)> {
         let _copy = match command {
-            Command::Append(batch) => {
+            Command::Append(batch) | Command::HandOver(batch) => {
                 let copy = self.room.reserve_to_forward(batch, Caller::asking()).await?;
                 self.refuse_if_early(tree, owner, batch).await?;
                 Some(copy)
@@ -146,7 +146,10 @@ async fn again_if_refused_late<T, F: Future<Output = Result<T>>>(forward: impl F
 
 /// What a command counts for when partitions are spread by load.
 pub(super) fn work(command: &Command) -> u64 {
-    (COMMAND_WORK + if let Command::Append(batch) = command { build::work_bytes(batch) } else { 0 }) as u64
+    match command {
+        Command::Append(batch) | Command::HandOver(batch) => (COMMAND_WORK + build::work_bytes(batch)) as u64,
+        _ => COMMAND_WORK as u64,
+    }
 }
 
 #[tokio::test(start_paused = true)]

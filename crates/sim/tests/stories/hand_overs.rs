@@ -127,6 +127,27 @@ fn a_parent_whose_commit_fails_or_whose_owner_dies_is_still_waited_for() {
 }
 
 #[test]
+fn a_batch_that_does_not_ask_to_wait_is_not_queued_behind_its_parent() {
+    story(|world| async move {
+        let (tree, mut parents, mut children) = two_pens(&world, false).await;
+        let (parent, child) = hand_over(&mut parents, &mut children);
+        let commit = world.store.trap_all(Mishap::SlowRequest, |request| request.writes(Object::Slot));
+        let early_child = async {
+            commit.sprung().await;
+            let release = async {
+                wait(0.2).await;
+                commit.release();
+            };
+            tokio::join!(biased; tree.append_waiting("query-0", child.clone(), None), release).0
+        };
+        let refusal = tokio::join!(biased; early_child, parents.send(parent)).0.unwrap_err();
+        assert_eq!(refusal.code, Code::UnknownParent);
+        children.send(child).await;
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
 fn a_chain_of_hand_overs_that_is_sent_at_once_is_saved_in_order() {
     story(|world| async move {
         let (tree, mut first, _) = two_pens(&world, true).await;
