@@ -130,6 +130,8 @@ impl Leader<'_> {
                     let staged = self.tree.incarnation(staged).ok_or_else(is_taken_over)?;
                     // Their keepers search for the files of attempts that have lost.
                     self.retention.nudge_partitions(&staged);
+                    // A spill tells runs apart by their files, so none may be merged during the check.
+                    self.while_leading(self.until_settled(&staged, false)).await?;
                     let ready = try_join(self.check(&staged, sizes), self.until_settled(&staged, true));
                     let ((), bytes_kept) = self.while_leading(ready).await?;
                     return self.switch(staged.id, Sizes { bytes_kept, ..sizes }).await;
