@@ -125,7 +125,7 @@ The shape `old-forks`, pruned to crashes and faults, should spill at about a bil
 | The leader can ask for a tree's bugs like any function | Outside the admission's loop, a large answer was refused on every try |
 | The usual search finds the files of attempts that lost | Only the partitions with jobs were visited, and a later leader's files had numbers that the manifest had not reached |
 | A refused create means that the object is there | It may have clashed, and then the check of the copy found no findings |
-| The copy can be checked while it is compacted | A spill goes by files, so after a merge it sent a parent to the wrong run, and the check called that lost. This is still open |
+| The copy can be checked while it is compacted | A spill goes by files, so after a merge it sent a parent to the wrong run, and the check called that lost. The check now waits for the merges; the times above are from before that |
 | Only listings assume that a stream has no gaps | An export by ids checked only the first and the last of each stream |
 | Blocks with gaps need only a new kind of chain | Thresholds went by a block's ids and not its nodes. Keys then stayed among the events, and the runs were a fifth larger |
 

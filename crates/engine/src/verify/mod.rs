@@ -77,13 +77,31 @@ impl Default for VerifyOptions {
 
 #[boxed]
 pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions) -> Result<Verification> {
-    let storage = Storage::new(&environment, options.settings, Role::Ingest);
-    let tree = match Catalog::new(storage).open(tree, &Trace::default()).await {
+    let catalog = Catalog::new(Storage::new(&environment, options.settings.clone(), Role::Ingest));
+    let mut tree = match catalog.open(tree, &Trace::default()).await {
         Ok(tree) => tree,
         Err(error) => {
             return Ok(Verification { problems: vec![as_problem(error)?], ..Default::default() });
         }
     };
+    loop {
+        let found = verify_incarnation(environment.clone(), tree.clone(), &options).await;
+        if found.as_ref().is_ok_and(|found| found.problems.is_empty() && found.level_problems.is_empty()) {
+            return found;
+        }
+        // A pruning may have replaced it meanwhile.
+        match catalog.reopen(&tree.name, &Trace::default()).await {
+            Ok(pruned) if pruned.id != tree.id && pruned.descriptor().is_or_was(tree.id) => tree = pruned,
+            _ => return found,
+        }
+    }
+}
+
+async fn verify_incarnation(
+    environment: Environment,
+    tree: Arc<Tree>,
+    options: &VerifyOptions,
+) -> Result<Verification> {
     let mut found = Verification::default();
     if !options.levels_only {
         let mut repairs = Vec::new();
