@@ -178,13 +178,16 @@ impl Transfer {
     }
 
     /// The same. If the others of its priority fill such a link, it should be dropped so that those can finish.
-    pub fn should_yield(&self) -> bool {
+    /// Its own `attempts` do not count.
+    pub fn should_yield(&self, attempts: usize) -> bool {
         let Permit { limiter, load } = &self.permit;
         if load.bytes < LARGE_BYTES {
             return false;
         }
         self.note_overdue();
-        limiter.read(|link| link.in_flight[load.priority].saturating_sub(load.bytes) >= link.limit(*load))
+        limiter.read(|link| {
+            link.in_flight[load.priority].saturating_sub(attempts * load.bytes) >= link.limit(*load)
+        })
     }
 
     fn measure(&self, bytes: usize, arriving: Option<Duration>, is_bound: bool) {

@@ -76,7 +76,7 @@ impl Forwards {
             let in_time = async { if was_slow { ask_while(Turn::Go).await } else { pending().await } };
             if let Ok(turn) = timeout(LONG, in_time).await {
                 return turn;
-            } else if transfer.should_yield() && !was_slow {
+            } else if transfer.should_yield(1) && !was_slow {
                 // It was begun before anything was known of the link.
                 return ask_turn(true).await;
             }

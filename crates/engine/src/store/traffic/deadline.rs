@@ -1,7 +1,7 @@
 //! When a request is given up: once it has made no progress for its **patience**. No I/O.
 //!
 //! A read makes progress while its body arrives. Nothing shows an upload's progress, so until it meets a failure it is
-//! presumed to move as on the slowest link.
+//! presumed to get its share of the slowest link.
 
 use std::time::Duration;
 
@@ -29,6 +29,13 @@ impl Deadline {
     /// The way to the store was open at that time.
     pub fn presume_progress(&mut self, until: Instant) {
         self.note_progress(until.min(self.moves_until));
+    }
+
+    /// For so `long`, so many `uploads` have shared the link.
+    pub fn note_sharing(&mut self, long: Duration, uploads: usize) {
+        if self.moves_until + long > Instant::now() {
+            self.moves_until += long - long / uploads.max(1) as u32;
+        }
     }
 
     pub fn note_failure(&mut self) {

@@ -80,6 +80,7 @@ impl<'a> Race<'a> {
         };
         let first = self.start(transfer, false);
         loop {
+            let asleep = Instant::now();
             match timeout_at(wake.min(deadline.at()), self.running.next()).await {
                 Ok(Some(Ok((Ok(answer), is_hedge)))) => {
                     if is_hedge && bytes >= LARGE_BYTES {
@@ -100,13 +101,19 @@ impl<'a> Race<'a> {
             }
             let (now, body) = (Instant::now(), self.keep_leader());
             body.inspect(|body| deadline.note_progress(body.moved));
+            if request.is_large_upload() && !class.can_wait() {
+                deadline.note_sharing(now - asleep, traffic.link(request).transfers());
+            }
             deadline.presume_progress(if class.can_wait() { now } else { *traffic.answered.lock() });
             let is_late = now >= deadline.at();
             let is_overdue = overdue.take_if(|at| now >= *at).is_some() || (is_late && bytes >= LARGE_BYTES);
             let should_yield = is_overdue
                 && body.is_none()
-                && first.upgrade().is_some_and(|first| first.lock().transfer.should_yield());
+                && first
+                    .upgrade()
+                    .is_some_and(|first| first.lock().transfer.should_yield(self.runners.len()));
             if is_late || should_yield {
+                tracing::debug!(path = %request.path, bytes, is_late, "giving a request up");
                 // Their tasks end a moment later. Until then, others that are overdue would make way for them too.
                 self.progress().for_each(|progress| progress.lock().transfer.resize(0));
                 return if is_late { End::TimedOut } else { End::Yielded };
