@@ -67,7 +67,7 @@ fn report(
     report.extend(set_aside.iter().chain(replaced).map(|done| format!("{tree}: {done}\n")));
     report.extend(problems.iter().map(|problem| format!("{tree}: damaged: {problem}\n")));
     if given_up.is_empty() && problems.is_empty() {
-        report += &format!("{tree}: its logs have lost nothing\n");
+        report += &format!("{tree}: its logs have no gap\n");
     }
     report
 }
