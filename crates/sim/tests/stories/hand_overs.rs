@@ -138,7 +138,7 @@ fn a_batch_that_does_not_ask_to_wait_is_not_queued_behind_its_parent() {
                 wait(0.2).await;
                 commit.release();
             };
-            tokio::join!(biased; tree.append_waiting("query-0", child.clone(), None), release).0
+            tokio::join!(biased; tree.append(&children.owner, child.clone()), release).0
         };
         let refusal = tokio::join!(biased; early_child, parents.send(parent)).0.unwrap_err();
         assert_eq!(refusal.code, Code::UnknownParent);
