@@ -119,6 +119,8 @@ Each file records one design decision: the problem, the options with their numbe
 
 ## Building and testing
 
+- [One fault checker, and its runs on the shared log](one-fault-checker.md)
+- [A first use, from the docs alone](first-use.md)
 - [The build](build.md)
 - [The simulation](simulation.md)
 - [Guards are marked in the source](guard-marks.md)

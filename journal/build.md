@@ -25,6 +25,9 @@ Four units save a tenth of the CPU, but take 4 min 23 s on 32 cores, where 16 ta
 The size-optimised crates shrank by about 3 MB in all, and some of them are on `import`'s path, so that part was dropped.
 Leaving the simulation out also keeps tokio's `test-util` feature, and its pausable clock, out of the released program.
 
+Later, with the shared log, the last crate and its link-time optimisation took half of a build's 39 CPU-minutes. One codegen unit for each dependency, two to eight for our crates,
+and three cold crates optimised for size gave 35 CPU-minutes and 96 MB in place of 109. The machine was far busier during the second build, and neither its wall time on 32 cores nor the program's speed was measured. So it was not adopted.
+
 Symbols are about a quarter of what is left. They stay, since a panic's backtrace and a profile need them. Arrow's casts, Parquet and destructors are the largest parts of the code.
 
 ## Wrong guesses

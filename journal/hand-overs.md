@@ -18,3 +18,6 @@ Waiting batches have an eighth of the memory for appends. Past that they are ans
 
 A stream counts what its log has queued. So an owner whose log has failed must not say that a parent is saved: the child would get a final `unknown_parent`
 for a parent that its writer is about to send again. For the same reason, a child that relied on a queued parent and then gets `unknown_parent` waits once more, now for the parent to be saved.
+
+At first every batch could queue behind a parent, whether or not it had asked to wait. With the log's writes held, 0.7.0 answered such a child with `unknown_parent`, and the new code with 200.
+Now only a batch with `wait_for_parents_ms` queues. The first story for this sent the child through a query node, and it was saved even with the fix. The likely reason is that a node repeats a refused call when it finds its descriptor stale, and by then the parent was saved.
