@@ -374,5 +374,21 @@ The same model read every change to an existing test from e7eadf4f to e6402248, 
 | `a_pruning_that_is_polled_…` | Its other trees are created after the crash, and its 60 s count from the restart | As strict. A sweep would still take 120 s |
 | The simulation's network; two takeovers of `liveness` | Half of the abandoned calls go on again. The takeovers are no longer expected to fail | Stricter, but `batches_of_many_nodes_…` still has its calls reset |
 
-The checker's own changes to `rootline chaos` have had no independent check. One loosens it: its deadlines [leave out waits for a CPU](checking-the-shared-log.md#no-false-alarm-on-a-busy-machine).
+The checker changed `rootline chaos` too. One change loosens it: its deadlines [leave out waits for a CPU](checking-the-shared-log.md#no-false-alarm-on-a-busy-machine).
 The first run in `scripts/test` now has tokens, and all four have more clients.
+
+## A reading of the checker's changes, and of the last ones
+
+Another model, which wrote none of them, read these and ran nothing.
+
+| test | what changed | verdict |
+|---|---|---|
+| `idle_connections_make_way_…` | It awaits each reply before the next connection. It had failed once in CI, and not in 1,300 runs on a starved machine | Slightly weaker: nothing is evicted amid unread requests. A looser limit in its helper was taken back |
+| `a_cold_query_reports_no_more_…` | It waits for the merge, since owners now send unmerged events | Slightly weaker: the cost before a merge is not checked |
+| `a_few_slow_keys_hold_few_appends_up` | It is expected to fail. It failed 6 of 12 rounds of seeds, both before and after the new failure detector | **Weaker.** A new story keeps the limit on the median, but nothing guards the p90 |
+| `of_uploads_that_are_overdue_…` | Its uploads are no longer commits | Weaker. A new test sends commits. It passes beside small writes that the store answers, and without those the commits time out |
+| Deadlines of `chaos` | They stretch up to tenfold by any thread's wait for a CPU | **Weaker.** A node that saturates the CPUs excuses itself. A hang still fails |
+| The last look at health | A node gets 20 s to serve | Weaker: a brief outage after the healing passes |
+| New losses | A lost descriptor or receipt excuses `corrupt`, and a descriptor also any exit with 1 | Stricter for the old faults, but an unrelated exit at that time passes |
+| Pruning | Once it begins, any cursor may be refused | As strict on the old workloads |
+| The last survey; the first run in `scripts/test` | The rarest kind is never negated. The run has tokens | Slightly weaker; stricter |

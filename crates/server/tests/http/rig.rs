@@ -223,11 +223,7 @@ pub async fn read_reply(socket: &mut TcpStream) -> (u16, String) {
 /// What remains on a connection that the server closes or resets.
 pub async fn read_until_closed(socket: &mut TcpStream) -> Vec<u8> {
     let mut rest = Vec::new();
-    loop {
-        match tokio::time::timeout(GIVE_UP, socket.read_buf(&mut rest)).await {
-            Ok(Ok(1..)) => {}
-            Ok(_) => return rest,
-            Err(_) => panic!("it stayed open after {} bytes", rest.len()),
-        }
-    }
+    let closed = tokio::time::timeout(GIVE_UP, socket.read_to_end(&mut rest)).await;
+    assert!(closed.is_ok(), "it stayed open after {} bytes", rest.len());
+    rest
 }

@@ -86,12 +86,22 @@ async fn waits_with(world: &Arc<World>, slow_keys: SlowKeys) -> [u128; 2] {
     [0.5, 0.9].map(|quantile| bill.acknowledgement(quantile).as_millis())
 }
 
+const A_FEW: SlowKeys = SlowKeys { one_in: 50, salt: 0, delay: Duration::from_secs(2) };
+
+#[test]
+fn a_few_slow_keys_leave_most_appends_fast() {
+    stories(0..2, |world| async move {
+        let [median, _] = waits_with(&world, A_FEW).await;
+        assert!(median < 150, "{median}");
+    });
+}
+
 /// A known issue: a log waits for a slot that has drawn two slow keys, which happens with some seeds.
 #[test]
 #[should_panic(expected = "slow keys held appends up")]
 fn a_few_slow_keys_hold_few_appends_up() {
     stories(0..24, |world| async move {
-        let waits = waits_with(&world, SlowKeys { one_in: 50, salt: 0, delay: Duration::from_secs(2) }).await;
+        let waits = waits_with(&world, A_FEW).await;
         assert!(waits[0] < 150 && waits[1] < 300, "slow keys held appends up: {waits:?}");
     });
 }

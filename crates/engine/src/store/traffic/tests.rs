@@ -483,8 +483,7 @@ async fn uploads_that_nobody_polls_hold_others_back_only_briefly() {
 }
 
 /// Each needs the link for 20 s.
-#[tokio::test(start_paused = true)]
-async fn of_uploads_that_are_overdue_at_once_one_goes_on() {
+async fn send_four_overdue_uploads(class: Class) {
     let (node, link) = (traffic(false), Arc::new(tokio::sync::Mutex::new(())));
     let send = || {
         let link = link.clone();
@@ -496,7 +495,28 @@ async fn of_uploads_that_are_overdue_at_once_one_goes_on() {
             Ok(())
         }
     };
-    let uploads = (0..4).map(|_| node.run(Request::write(Class::Bulk, &KEY, 1 << 20), send));
-    let ends = timeout(Duration::from_secs(200), join_all(uploads)).await.expect("all make way for ever");
+    let uploads = (0..4).map(|_| node.run(Request::write(class, &KEY, 1 << 20), send));
+    // A commit is presumed to make progress only while the store answers something.
+    let small_writes = async {
+        loop {
+            node.run(Request::write(Class::Record, &KEY, 1), || async { Ok(()) }).await.unwrap();
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    let ends = tokio::select! {
+        biased;
+        ends = timeout(Duration::from_secs(200), join_all(uploads)) => ends.expect("all make way for ever"),
+        never = small_writes, if !class.can_wait() => never,
+    };
     ends.into_iter().for_each(Result::unwrap);
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_uploads_that_are_overdue_at_once_one_goes_on() {
+    send_four_overdue_uploads(Class::Bulk).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_commits_that_are_overdue_at_once_one_goes_on() {
+    send_four_overdue_uploads(Class::Commit).await;
 }
