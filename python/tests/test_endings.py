@@ -118,7 +118,7 @@ def test_a_node_that_is_appended_while_python_shuts_down_is_saved_or_fails_the_p
         "tree.export().read_all()",
         "tree.export().read_pandas()",
         "tree.path(leaf).to_pandas()",
-        "tree.path(leaf).to_batches()[0].to_pandas()",
+        "pandas.concat(batch.to_pandas() for batch in tree.path(leaf).to_batches())",
         "tree.search().to_pandas()",
     ],
 )
