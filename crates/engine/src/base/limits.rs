@@ -18,7 +18,6 @@ pub const PROMPT: Duration = Duration::from_millis(500);
 pub const HEARTBEAT: Duration = Duration::from_millis(200);
 
 /// What the slowest supported link moves in a second. A smaller transfer never waits for a link.
-// guard moving-writes: `4` -> `64`
 pub const LARGE_BYTES: usize = 4 << 10;
 
 /// A multiple of a limit, for constants.

@@ -15,7 +15,6 @@ use crate::format::names::PartitionKey;
 use crate::format::roster::{MemberId, StoredRoster};
 
 /// A node with more room than this keeps what it has.
-// guard balance: `0.4` -> `400.0`
 const BUSY: f64 = 0.4;
 /// Only a node that is this busy loses its last partition, after which its cost can no longer be measured.
 const FULL: f64 = 0.8;
@@ -162,6 +161,7 @@ fn plan(mut nodes: Vec<Node>, inertia: f64) -> Vec<(PartitionKey, MemberId)> {
 }
 
 fn best_exchange(nodes: &[Node], from: &Node, inertia: f64) -> Option<Exchange> {
+    // guard balance: `from.busy > BUSY` -> `$ && false`
     let with_room =
         nodes.iter().positions(|to| from.busy > BUSY && to.busy < (1.0 - inertia * LEAST_GAP) * from.busy);
     let exchanges = with_room.cartesian_product(0..from.movable.len()).flat_map(|(to, given)| {

@@ -14,7 +14,6 @@ use super::timing::{FORGIVEN_AFTER, FORGOTTEN_AFTER, RENEWAL, probation};
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 
 /// Of a role's members that answer, at most one in this many is kept from work.
-// guard a-third-at-most: `3` -> `1`
 const ONE_SUSPENDED_IN: usize = 3;
 /// Where most peers keep stalling, chance decides who is suspended most often. That earns no more strikes than this.
 const MOST_SHARED_STRIKES: u8 = 2;
@@ -101,6 +100,7 @@ impl Coordinator {
     fn can_spare(&self, roster: &StoredRoster, member: &Member, stays_out: impl Fn(&Watch) -> bool) -> bool {
         let peers = peers(roster, member).filter(|seat| self.of(&seat.member).answers()).collect_vec();
         let out = peers.iter().filter(|seat| !seat.is_serving && stays_out(self.of(&seat.member))).count();
+        // guard a-third-at-most: `ONE_SUSPENDED_IN` -> `1`
         !peers.is_empty() && out < (peers.len() + 1).div_ceil(ONE_SUSPENDED_IN)
     }
 

@@ -28,7 +28,6 @@ use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId};
 
 /// Members that are asked to relay a probe.
-// guard detours: `3` -> `0`
 const RELAYS_TRIED: usize = 3;
 /// For a probe, and from one survey of a link to the next.
 const SURVEY_TIME: Duration = percent(PROMPT, 200);
@@ -295,6 +294,7 @@ impl Messenger {
             }
             .boxed()
         };
+        // guard detours: `RELAYS_TRIED` -> `0`
         let ways = [Way::Direct].into_iter().chain(relays.into_iter().take(RELAYS_TRIED));
         let began = Instant::now();
         let found = select_ok(ways.map(probe)).await.map_or(Way::None, |(way, _)| way);

@@ -93,8 +93,7 @@ impl Root for Manifest {
         }
     }
 
-    // guard fence-in-a-strays-place: `_: u64` -> `bytes: u64`
-    async fn needs(&self, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
+    async fn needs(&self, files: &Files, file: FileName, _bytes: u64) -> Outcome<bool> {
         let name = match file {
             _ if self.names(file) => return Ok(true),
             FileName::Slot(number) if self.epoch != Epoch::default() && number == self.epoch.start => {
@@ -102,7 +101,7 @@ impl Root for Manifest {
             }
             FileName::Slot(number) => {
                 // A stray may have given way to a fence since its size was listed.
-                // guard fence-in-a-strays-place: `slot(number), 0` -> `slot(number), bytes`
+                // guard fence-in-a-strays-place: `slot(number), 0` -> `slot(number), _bytes`
                 return Ok(collect::is_fence(&files.storage, files.folder.slot(number), 0).await?);
             }
             FileName::Piece(..) => return Ok(true),

@@ -115,7 +115,6 @@ impl Commits {
 
     pub fn next_acknowledgement(&mut self) -> Option<u64> {
         let slot = self.acked;
-        // guard slot-before-a-commit: `self.slot(earlier).found_for > slot` -> `$ || true`
         let is_found = |earlier| self.slot(earlier).found_for > slot;
         (slot < self.saved && (self.reach(slot)..slot).all(is_found)).then(|| {
             self.acked += 1;

@@ -110,6 +110,7 @@ impl Writer {
     }
 
     pub(super) async fn read(self: Arc<Self>, read: Read) -> Result<()> {
+        // guard slot-before-a-commit: `self.persist(|| self.find(read.slot, &read.replicas)).await?` -> `true`
         let is_found = self.persist(|| self.find(read.slot, &read.replicas)).await?;
         let commits = &mut self.state.lock().commits;
         if is_found {

@@ -18,6 +18,7 @@ pub struct Deadline {
 
 impl Deadline {
     pub fn new(patience: Duration, uploaded_bytes: usize) -> Self {
+        // guard moving-writes: `/ LARGE_BYTES` -> `$ / 16`
         let (sent, upload) = (Instant::now(), Duration::from_secs((uploaded_bytes / LARGE_BYTES) as u64));
         Deadline { sent, patience, progress: sent, moves_until: sent + upload }
     }
