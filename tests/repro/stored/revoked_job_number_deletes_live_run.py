@@ -15,16 +15,18 @@ keys = lambda part: {key for key in objects(store, "trees/") if "/0/" + part in 
 must(ingest, "PUT", "/v1/trees/t?partitions=1")
 c.stop("compact0")
 copied, uploading, woken = threading.Event(), threading.Event(), threading.Event()
+lock = threading.Lock()
 
 
 def answer(method, path, _):
     """Copies the store just before the claim, and fails the job's upload until its node has been paused."""
-    if method == "PUT" and path.endswith("/0/manifest") and not copied.is_set():
-        c.signal("store0", signal.SIGSTOP)
-        time.sleep(0.05)
-        shutil.copytree(folder, c.dir + "/copy")
-        c.signal("store0", signal.SIGCONT)
-        copied.set()
+    with lock:  # The claim is hedged while it waits.
+        if method == "PUT" and path.endswith("/0/manifest") and not copied.is_set():
+            c.signal("store0", signal.SIGSTOP)
+            time.sleep(0.05)
+            shutil.copytree(folder, c.dir + "/copy")
+            c.signal("store0", signal.SIGCONT)
+            copied.set()
     if method == "PUT" and "/0/data/" in path and not woken.is_set():
         return uploading.set() or s3_error(500, "InternalError", "try again")
 
