@@ -15,6 +15,9 @@
 //! The leaf's block names `f`, its marked anchor, and its tower names `e`, `d` and `c`. Each is looked up in
 //! the highest level that holds it, side by side, and the blocks below `f` are read meanwhile.
 //!
+//! A **stretch** is a path from one anchor to the next. A **cell** is the spans of one level that hang under one node of
+//! the next, whose rows lie together.
+//!
 //! `build` makes the spans of one level from the level below, and the lowest from blocks. `schedule` says
 //! what is due, `builder` claims and runs it on any compact node, and `read` finds rows and spans.
 //! What damage keeps from being built is `put_off`. `repair` replaces what `verify` has found damaged.
