@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rootline_local::{Bucket, Cluster, Config};
 use serde_json::Value;
 use tokio::process::Command;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::bucket::Objects;
@@ -175,7 +175,7 @@ impl Operator {
         look: impl AsyncFn() -> Option<T>,
         due: T,
     ) {
-        let (due, mut last) = (Some(due), look().await);
+        let (began, due, mut last) = (Instant::now(), Some(due), look().await);
         let until_due = async {
             while last != due {
                 sleep(Duration::from_secs(1)).await;
@@ -186,6 +186,7 @@ impl Operator {
             // The last whole look may be from long before the deadline.
             last = look().await;
         }
+        eprintln!("The wait for {what} took {:.0?}", began.elapsed());
         self.report(last == due, format!("{what} are {last:?}"));
     }
 

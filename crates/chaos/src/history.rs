@@ -144,6 +144,8 @@ pub enum Call {
     Retain {
         after_s: u64,
     },
+    /// Removes the policy.
+    Withdraw,
     /// The mark's link holds the version.
     Mark {
         signature: String,
@@ -206,7 +208,7 @@ impl Call {
         match self {
             Self::Create { .. } => "create",
             Self::Drop | Self::DropEarlier { .. } => "drop",
-            Self::Retain { .. } => "retain",
+            Self::Retain { .. } | Self::Withdraw => "retain",
             Self::Mark { .. } => "mark",
             Self::SetRules { .. } => "rules",
             Self::Get(_) => "project",

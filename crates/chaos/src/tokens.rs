@@ -42,6 +42,7 @@ impl Right {
             | Call::Close
             | Call::Prune
             | Call::Retain { .. }
+            | Call::Withdraw
             | Call::SetRules { .. } => Self::Admin,
         }
     }

@@ -53,7 +53,7 @@ impl<'a> Judge<'a> {
     ) -> Vec<Hit<'a>> {
         let hit = |(position, event): (usize, &'a Event)| {
             let place = &forest.places[position];
-            let is_certain = self.must_see(line, place.id, line.start);
+            let is_certain = self.must_count(line, place.id, line.start);
             let sealed = self.tree.streams.get(&place.node.stream).and_then(|stream| stream.sealed);
             let is_sealed_out =
                 sealed.is_some_and(|(_, next_id)| place.id >= next_id) && !self.tree.may_be_lost(line);

@@ -171,11 +171,15 @@ impl<'a> Judge<'a> {
 
     /// Whether a reply that is fresh as of `since` has to know the node.
     pub fn must_see(&self, line: Line, id: Id, since: Micros) -> bool {
+        self.must_count(line, id, since)
+            && self.tree.pruning_by(line.end).is_none_or(|pruning| pruning.kept.contains(&id))
+    }
+
+    /// The same for a count, which a pruning may refuse but never lower.
+    pub fn must_count(&self, line: Line, id: Id, since: Micros) -> bool {
         let node = self.tree.nodes.get(&id);
         node.is_some_and(|node| {
-            node.proven_before(since)
-                && self.tree.pruning_by(line.end).is_none_or(|pruning| pruning.kept.contains(&id))
-                && self.tree.stream_lasts_until(node.stream, line.end)
+            node.proven_before(since) && self.tree.stream_lasts_until(node.stream, line.end)
         })
     }
 

@@ -213,6 +213,10 @@ impl<'a> Tree<'a> {
         self.lost.iter().any(|lost| lost.start < line.end && line.start < end(lost))
     }
 
+    pub fn has_gone_back_by(&self, time: Micros) -> bool {
+        self.lost.iter().any(|lost| lost.end < time)
+    }
+
     /// Whether a token from this time may cover lost writes.
     pub fn may_cover_a_loss(&self, given: &Range<Micros>) -> bool {
         self.lost.iter().any(|lost| lost.start < given.end && given.start < lost.noticed_by)

@@ -1,7 +1,7 @@
-//! A policy closes a tree, and then drops it, only after its time has passed with no append.
+//! A policy closes a tree, and then drops it, only after its time has passed with no append, and never once it is withdrawn.
 
 use super::model::{NEVER, Tree};
-use super::promises::{Findings, Promise};
+use super::promises::{Findings, Line, Promise};
 use crate::history::{Call, Micros, Outcome, SECOND};
 
 /// The earliest times at which the policy may act.
@@ -31,6 +31,9 @@ impl Expiry {
                 expiry.close = expiry.drop;
             }
         }
+        if let Some(withdrawn) = withdrawal(tree) {
+            expiry = Self { close: if withdrawn < expiry.close { NEVER } else { expiry.close }, drop: NEVER };
+        }
         Some(expiry)
     }
 
@@ -48,4 +51,14 @@ impl Expiry {
             }
         }
     }
+}
+
+/// When the policy was gone for sure: the name has had one tree, and no call that sets the policy can still arrive.
+fn withdrawal(tree: &Tree) -> Option<Micros> {
+    let lines = || tree.lines.iter().filter(|line| !matches!(line.outcome, Outcome::Failed(_)));
+    let end = |line: &Line| if matches!(line.outcome, Outcome::Ok(_)) { line.end } else { NEVER };
+    let set = lines().filter(|line| matches!(line.call, Call::Retain { .. })).map(end).max()?;
+    let is_one_tree = lines().filter(|line| matches!(line.call, Call::Create { .. })).count() == 1;
+    let withdrawals = lines().filter(|line| matches!(line.call, Call::Withdraw) && line.start > set);
+    withdrawals.map(end).min().filter(|&end| is_one_tree && end < NEVER)
 }

@@ -1,4 +1,5 @@
 //! A pruned tree has just the paths to the kept kind, and says of every other saved node that it was removed.
+//! Its counts and bugs are those of the whole tree, unless it refuses them.
 //! The workload seals every stream first, so no node is in doubt.
 
 use std::collections::HashSet;
@@ -54,6 +55,7 @@ impl Judge<'_> {
             Call::Path { leaf, .. } => vec![*leaf],
             Call::Ancestor { ids } => ids.clone(),
             Call::Append(batch) => batch.ids().collect(),
+            Call::Ask { question, .. } => question.subjects(),
             _ => Vec::new(),
         };
         let is_right = match (&line.call, &line.outcome) {
@@ -70,8 +72,23 @@ impl Judge<'_> {
                 is_size(count) && (count == pruning.nodes_before || !nodes.ids().any(|id| is_removed(&id)))
             }
             (Call::Seal { .. }, _) => return,
+            // These name the same crashes as before, kept or not.
+            (
+                Call::Ask {
+                    question: Question::Bugs { .. } | Question::Signatures | Question::Causes { .. },
+                    ..
+                },
+                Outcome::Ok(_),
+            ) => return,
+            (Call::Ask { question, .. }, _) if is_removal && would_be_biased(question) => true,
             (_, Outcome::Ok(_)) => !is_done || !shown(line).iter().any(is_removed),
             _ if is_removal => subjects.iter().any(is_removed),
+            // A removed node's key is no longer found.
+            (Call::Ask { question: Question::Paths { by_keys: true, .. }, .. }, outcome)
+                if outcome.is_refused_as("unknown_node") =>
+            {
+                !subjects.iter().all(|id| pruning.kept.contains(id))
+            }
             (_, outcome) if outcome.is_refused_as("unknown_node") => !subjects.iter().all(is_saved),
             _ => return,
         };
@@ -82,5 +99,17 @@ impl Judge<'_> {
                 format!("{:?}", line.outcome)
             )
         });
+    }
+}
+
+/// Whether its answer may need removed nodes.
+fn would_be_biased(question: &Question) -> bool {
+    match question {
+        Question::Counts { filter, .. } | Question::Outcomes { filter, .. } => {
+            filter.kinds.as_ref().is_none_or(|kinds| *kinds != [KEPT_KIND])
+        }
+        Question::Bugs { kind } => kind != "crash" && kind != KEPT_KIND,
+        Question::Causes { .. } => true,
+        _ => false,
     }
 }

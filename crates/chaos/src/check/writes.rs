@@ -90,6 +90,7 @@ impl Judge<'_> {
             ("parent_pending", None) => false,
             ("parent_pending", _) => stream.sealed.is_none_or(|(seal, _)| seal.end > line.start),
             (_, None) => return,
+            _ if tree.has_gone_back_by(line.end) => return,
             _ => {
                 node.proof.is_none()
                     && stream.possibly_sealed.min(tree.possibly_closed.unwrap_or(NEVER)) < line.end

@@ -43,7 +43,7 @@ impl Api {
             Some(format!("--nodes={}", if query.matching_only { "matching" } else { "all" })),
             query.last.map(|rows| format!("--last={rows}")),
         ];
-        let mut command = self.client_command(&std::env::current_exe()?);
+        let mut command = self.client_command(&std::env::current_exe()?, Right::Read);
         command.args(if is_union { ["paths", tree, "--ids"] } else { ["path", tree, "--id"] });
         command.args(leaves.iter().map(Id::to_string)).args(["--retry-for=3", "--format", format]);
         let start = self.start_time();
@@ -63,7 +63,7 @@ impl Api {
     }
 
     pub fn start_python(&self, interpreter: &Path, tree: &str) -> anyhow::Result<Python> {
-        let mut command = self.client_command(interpreter);
+        let mut command = self.client_command(interpreter, Right::Read);
         command.args(["-c", include_str!("reader.py"), tree]);
         let process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn();
         let mut process = process.with_context(|| format!("cannot run {}", interpreter.display()))?;
@@ -103,11 +103,11 @@ impl Api {
         Ok(())
     }
 
-    fn client_command(&self, program: &Path) -> Command {
+    pub fn client_command(&self, program: &Path, right: Right) -> Command {
         let urls = Vec::from_iter(self.urls.choose_multiple(&mut rand::rng(), 2).cloned()).join(",");
         let mut command = Command::new(program);
         command.env("ROOTLINE_URL", urls).kill_on_drop(true);
-        command.envs(self.tokens.with(Right::Read).map(|token| ("ROOTLINE_TOKEN", token)));
+        command.envs(self.tokens.with(right).map(|token| ("ROOTLINE_TOKEN", token)));
         command
     }
 

@@ -125,7 +125,9 @@ pub fn decode_lines(body: &[u8]) -> anyhow::Result<Vec<(Row, Option<Id>)>> {
 /// The 200 reply to any call but a path.
 pub fn decode_reply(call: &Call, body: &[u8]) -> anyhow::Result<Reply> {
     Ok(match call {
-        Call::Create { .. } | Call::Drop | Call::Close | Call::Prune | Call::Append(_) => Reply::Done,
+        Call::Create { .. } | Call::Drop | Call::Close | Call::Prune | Call::Withdraw | Call::Append(_) => {
+            Reply::Done
+        }
         Call::PruneStatus => match field(body, "result")? {
             Value::Null => Reply::Done,
             sizes => Reply::deserialize(json!({"pruned": sizes}))?,

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -26,7 +26,7 @@ use tokio_util::task::TaskTracker;
 use crate::content::Id;
 use crate::history::{Call, Entry, Format, Micros, Op, Outcome, PathReply, Problem, Recorder, Reply};
 use crate::questions::{Answer, Nodes};
-use crate::rows::stretches;
+use crate::rows::{Row, stretches};
 use crate::tokens::{Right, Tokens};
 pub use arrow::encode as encode_arrow;
 pub use command::Python;
@@ -218,6 +218,23 @@ impl Api {
                 }
             }
         }
+    }
+
+    /// Every node of a tree that the history does not have. It tries node after node until one gives them.
+    pub async fn export_unrecorded(&self, tree: &str) -> anyhow::Result<Vec<(Row, Option<Id>)>> {
+        while !self.give_up.is_cancelled() {
+            let url = &self.urls[rand::random_range(0..self.urls.len())];
+            let request = self.client.get(format!("{url}/v1/trees/{tree}/export")).timeout(TIMEOUT);
+            if let Ok(reply) = self.tokens.sign(request, Right::Read).send().await
+                && let (status, Ok(body)) = (reply.status(), reply.bytes().await)
+                && !(status.is_server_error() || status == StatusCode::TOO_MANY_REQUESTS)
+            {
+                ensure!(status.is_success(), "{}", String::from_utf8_lossy(&body));
+                return json::decode_rows(&body);
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        bail!("no node exports it")
     }
 
     /// Waits until every attempt is on the record.

@@ -27,6 +27,7 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
         Call::Retain { after_s } => {
             at(Method::PUT, "/policy".into()).json(&serde_json::json!({"after_s": after_s, "drop": true}))
         }
+        Call::Withdraw => at(Method::DELETE, "/policy".into()),
         Call::Mark { signature, version } => {
             let query = query
                 .text("status", Some("known"))

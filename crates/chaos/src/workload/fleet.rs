@@ -75,7 +75,7 @@ impl Client {
     }
 
     /// With readers before, during and after the switch.
-    async fn prune(&mut self) {
+    pub async fn prune(&mut self) {
         self.seal_all().await;
         let stop = self.api.give_up.child_token();
         let reader = tokio::spawn(Client { stop: stop.clone(), pause_ms: 100, ..self.fork() }.read());
@@ -93,7 +93,7 @@ impl Client {
         super::join([reader]).await;
     }
 
-    async fn close(&mut self) {
+    pub async fn close(&mut self) {
         for call in [Call::Close, Call::Describe] {
             self.api.insist(self.request(call)).await.ok();
         }

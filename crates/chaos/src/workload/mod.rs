@@ -5,12 +5,14 @@ mod brancher;
 mod fleet;
 mod follower;
 mod greed;
+mod importer;
 mod lifecycle;
 mod plain;
 mod project;
 mod readback;
 mod reader;
 mod relay;
+mod retention;
 mod rights;
 mod stream;
 mod surveyor;
@@ -61,6 +63,12 @@ pub struct Load {
     /// Light trees beside the main one. Each is soon dropped, closed or left, and another takes its place
     #[arg(long, default_value_t = 8)]
     trees: usize,
+    /// Further trees at a time that grow large, and are then pruned under every question. Others lose their policies
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pruned: usize,
+    /// Keeps running `import` and `copy-paths` on further trees, and kills some of those runs
+    #[arg(long)]
+    imports: bool,
     /// Batches of 4.5 MiB in each life of a further tree
     #[arg(long, default_value_t = 0, value_name = "N")]
     heavy: usize,
@@ -70,7 +78,7 @@ pub struct Load {
     /// Trunks of 5 MiB in a further tree. If they overflow a query node's cache, it must relay paths
     #[arg(long, default_value_t = 0, value_name = "N")]
     pub trunks: usize,
-    /// A Python that has Rootline's client, which then reads paths too
+    /// A Python that has Rootline's client, which then reads and writes too
     #[arg(long, value_name = "PROGRAM")]
     python: Option<PathBuf>,
     /// Adds 240 greedy callers. With `--overlap 0`, each refusal must come within 2 s
@@ -115,6 +123,7 @@ impl Workload {
                 Vec::from_iter((0..load.writers).map(|_| tokio::spawn(main.fork().write_warily())));
             clients.extend((0..load.readers).map(|_| tokio::spawn(main.fork().read_warily())));
             clients.extend((0..load.trees).map(|number| tokio::spawn(main.fork().run_tree_warily(number))));
+            clients.extend((0..load.relays).map(|_| tokio::spawn(main.fork().relay_warily())));
             clients.push(tokio::spawn(main.fork().try_old_tokens()));
             return Ok(Self { main, clients });
         }
@@ -146,7 +155,13 @@ impl Workload {
         clients.push(tokio::spawn(main.fork().run_project()));
         clients.extend(can_prune.then(|| tokio::spawn(main.fork().run_trees_with_policies())));
         clients.extend(main.api.tokens.differ().then(|| tokio::spawn(main.fork().lack_rights())));
+        for lane in 0..load.pruned {
+            clients.push(tokio::spawn(main.fork().prune_large_trees(lane)));
+            clients.push(tokio::spawn(main.fork().withdraw_policies(lane)));
+        }
+        clients.extend(load.imports.then(|| tokio::spawn(main.fork().import_and_copy())));
         if let Some(interpreter) = &load.python {
+            clients.push(tokio::spawn(main.fork().write_by_python(interpreter.clone())));
             let python = main.api.start_python(interpreter, &main.board.tree)?;
             clients.push(tokio::spawn(main.fork().read_by_python(python)));
         }

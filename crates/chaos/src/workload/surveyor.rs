@@ -19,6 +19,8 @@ const PATIENCE: Duration = Duration::from_millis(500);
 pub const SORTS: u32 = 10;
 pub const SEARCH: u32 = 1;
 pub const COUNTS: u32 = 2;
+/// Those that take one request, and so no cursor.
+pub const UNPAGED: Range<u32> = COUNTS..SORTS - 1;
 /// An export of the whole tree is as heavy as the rest of the load.
 const WHOLE_EXPORT_ODDS: u32 = 12;
 
@@ -198,7 +200,8 @@ impl Client {
 
     fn any_rare_filter(&mut self) -> Filter {
         let [_, _, odd, fault, crash] = KINDS;
-        let choices: [&[&str]; 4] = [&[crash], &[crash, fault], &[fault, UNUSED_KIND], &[odd, crash]];
+        let choices: [&[&str]; 5] =
+            [&[crash], &[fault], &[crash, fault], &[fault, UNUSED_KIND], &[odd, crash]];
         let kinds = choices.choose(&mut self.rng).and_then(|kinds| names(kinds));
         Filter { kinds, ..self.any_wide_filter() }
     }

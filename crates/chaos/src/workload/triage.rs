@@ -41,7 +41,7 @@ impl Client {
         }
     }
 
-    async fn triage(&mut self) {
+    pub async fn triage(&mut self) {
         let Some(Answer::Bugs { names, .. }) = self.answer(Question::Signatures, Paging::default()).await
         else {
             return;

@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tokio::time::timeout;
 
 use super::Client;
+use crate::content::Batch;
 use crate::history::Call;
 
 /// After the store has gone back, `sequence_gap` can be the right answer for ever.
@@ -26,6 +28,27 @@ impl Client {
                     break;
                 }
                 self.board.notes.lock().saved.push(tip);
+                self.pause().await;
+            }
+        }
+    }
+
+    /// Hands a lineage through several streams at once. It seals none, since a seal can be lost too.
+    pub async fn relay_warily(mut self) {
+        while !self.stop.is_cancelled() {
+            let opened = join_all((0..3).map(|_| self.open())).await;
+            let Some(mut streams) = Option::<Vec<_>>::from_iter(opened) else { return };
+            while !self.stop.is_cancelled() {
+                let mut tip = self.any_parent();
+                let legs = join_all(streams.iter_mut().map(|stream| {
+                    let ((batch, last), mut worker) = (self.chain(stream, tip, 1..=8), self.fork());
+                    tip = Some(last);
+                    async move { worker.deliver(Batch { wait_ms: Some(2_000), ..batch }).await }
+                }));
+                if !timeout(STREAM_PATIENCE, legs).await.is_ok_and(|saved| !saved.contains(&false)) {
+                    break;
+                }
+                self.board.notes.lock().saved.extend(tip);
                 self.pause().await;
             }
         }

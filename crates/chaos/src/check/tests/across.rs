@@ -146,6 +146,22 @@ pub fn counts(s: &mut Story, change: fn(&mut Counts)) -> &mut Story {
     s.call(ask(question), ok(Answer::Counts(counts)))
 }
 
+/// Counts all logs while the tree is being pruned.
+pub fn logs_of_a_pruned_tree(s: &mut Story, with_the_removed: bool) -> &mut Story {
+    let removed = (200..205).chain([kept_leaf() + 1]).filter(|_| with_the_removed);
+    let ids =
+        Vec::from_iter((100..110).chain(removed).chain(300..=kept_leaf()).filter(|&id| logs_of(id) > 0));
+    let (count, newest) = (ids.iter().map(|&id| logs_of(id)).sum(), *ids.last().unwrap());
+    let group =
+        Group { kind: "log".into(), body: None, count, shallowest: (ids[0] as u32 - 100, ids[0]), newest };
+    let question =
+        Question::Counts { filter: logs(), selection: Selection::default(), by_body: false, limit: None };
+    pruning(s).call(
+        ask(question),
+        ok(Answer::Counts(Counts { total: count, total_groups: 1, groups: vec![group] })),
+    )
+}
+
 pub fn outcomes(s: &mut Story, change: fn(&mut Vec<Fork>)) -> &mut Story {
     let fork = |id: Id| {
         let below = (id..110).chain((200..205).filter(|_| id <= 103)).map(logs_of).sum();

@@ -232,6 +232,8 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Prunes, "a removed node is unknown", |s| pruning(s).call(path(204), unknown_node())),
     (Prunes, "one too many", |s| pruned(s, 1)),
     (Prunes, "a removed node stays", |s| pruned(s, 0).call(path(200), whole((100..104).chain([200])))),
+    (Prunes, "bugs are forgotten", |s| pruned(s, 0).call(across::ask(Question::Signatures), removed())),
+    (Counts, "only of the kept nodes", |s| across::logs_of_a_pruned_tree(s, false)),
     (Prunes, "half done", |s| totals_with(pruning(s), |_| {})),
     (Bugs, "a crash of another bug", |s| {
         triage::bugs(s, |bugs| (bugs[0].count, bugs[2].count) = (bugs[0].count + 1, bugs[2].count - 1))
@@ -281,6 +283,12 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Policies, "closed at once", |s| with_policy(s).call(chain(111..112, Some(110)), closed())),
     (Policies, "the time counts from the policy", |s| {
         with_policy(s).wait(3 * SECOND).call(Call::Describe, unknown_tree())
+    }),
+    (Policies, "withdrawn, and closed", |s| {
+        with_policy(s).call(Call::Withdraw, DONE).wait(9 * SECOND).call(Call::Open, closed())
+    }),
+    (Policies, "withdrawn late, and dropped", |s| {
+        with_policy(s).wait(9 * SECOND).call(Call::Withdraw, DONE).call(Call::Describe, unknown_tree())
     }),
     (Rights, "a reader drops the tree", |s| {
         s.note(Entry::Unentitled { call: "drop".into(), right: Right::Read, outcome: DONE })

@@ -5,6 +5,7 @@ use super::{across, findings, triage};
 use crate::content::Content;
 use crate::faults::Loss;
 use crate::history::{Call, Filter, Harm, Outcome, PathQuery, Reply, SECOND};
+use crate::questions::Question;
 
 #[track_caller]
 fn allowed(plot: impl FnOnce(&mut Story) -> &mut Story) {
@@ -215,6 +216,21 @@ fn a_policy_may_act_once_its_time_has_passed() {
             .call(chain(111..112, Some(110)), closed())
             .call(Call::Describe, unknown_tree())
     });
+}
+
+#[test]
+fn a_withdrawal_may_come_after_the_close_or_before_a_late_policy() {
+    allowed(|s| with_policy(s).wait(9 * SECOND).call(Call::Withdraw, DONE).call(Call::Open, closed()));
+    allowed(|s| {
+        s.call(Call::Retain { after_s: 5 }, timed_out()).call(Call::Withdraw, DONE);
+        s.wait(9 * SECOND).call(Call::Describe, unknown_tree())
+    });
+}
+
+#[test]
+fn a_pruned_tree_counts_as_the_whole_one_did_or_refuses() {
+    allowed(|s| across::logs_of_a_pruned_tree(s, true));
+    allowed(|s| pruned(s, 0).call(across::ask(Question::Bugs { kind: "log".into() }), removed()));
 }
 
 #[test]

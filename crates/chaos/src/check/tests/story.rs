@@ -205,7 +205,7 @@ pub fn pruned(s: &mut Story, too_many: usize) -> &mut Story {
     )
 }
 
-fn kept_leaf() -> Id {
+pub fn kept_leaf() -> Id {
     (300..).find(|&id| Content::of(TREE, id).events.iter().any(|event| event.kind == KEPT_KIND)).unwrap()
 }
 
