@@ -19,7 +19,7 @@ use crate::format::names::{self, FileName};
 use crate::format::rows;
 use crate::format::tally::KindCount;
 use crate::jobs::{Root, collect};
-use crate::lsm::table::{self, Files, Merge, Row, Table, Writer};
+use crate::lsm::table::{self, Files, Merge, Reading, Row, Table, Writer};
 use crate::lsm::{Partition, View};
 
 pub enum Output {
@@ -121,7 +121,8 @@ impl Root for Manifest {
 /// Whether the file belongs to an archived run.
 pub async fn is_archived(archive: &Archive, files: &Files, name: u64) -> Outcome<bool> {
     let job = names::job_of(name);
-    let found = archive.pointers.get(files, &[(Target::Job(job), None)], &Trace::default()).await?;
+    let found =
+        archive.pointers.get(files, &[(Target::Job(job), None)], Reading::Pages, &Trace::default()).await?;
     Ok(found.iter().flatten().any(|kept| name < names::data_file(job, kept.len as usize)))
 }
 
@@ -165,6 +166,11 @@ async fn merge_table<R: Row>(
     budgets: &Budgets,
     job: u64,
 ) -> Result<table::Merged<R>> {
-    let _memory = budgets.runs.reserve(table.merge_memory_bytes(&merge, &files.storage.settings.table)).await;
+    let settings = &files.storage.settings.table;
+    let _turn = match policy::can_wait(table, &merge, settings) {
+        true => Some(budgets.long_merges.acquire().await),
+        false => None,
+    };
+    let _memory = budgets.runs.reserve(table.merge_memory_bytes(&merge, settings)).await;
     Ok(table.merge(&merge, &Writer::new(files, job)).await?)
 }

@@ -10,6 +10,7 @@ use futures::future::try_join_all;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use rootline_protocol::{Code, NodeId, Result};
+use tokio::sync::Semaphore;
 
 use super::summary::LogSummary;
 use crate::base::fault::{Outcome, broken_links};
@@ -41,18 +42,22 @@ const ROWS_AT_ONCE: usize = 1024;
 const RARER_IN_LOG: usize = 4;
 /// The least and the most to which a merge of the log is limited, in files' worth of input.
 const FILES_IN_A_LOG_MERGE: [u64; 2] = [4, 12];
+const CORES_FOR_A_LONG_MERGE: usize = 4;
 
-/// The memory for a node's merges.
+/// The memory and the cores for a node's merges.
 pub struct Budgets {
     /// Two budgets, so that long merges of runs never hold up the log's. Those mostly wait for the store, so how
     /// many fit at once bounds the rate of appends.
     logs: Budget,
     pub runs: Budget,
+    /// A tree's partitions fill their tiers at the same moment. All at once, those merges would hold the levels up for minutes.
+    pub long_merges: Semaphore,
 }
 
 impl Budgets {
-    pub fn new(bytes: u64) -> Self {
-        Budgets { logs: Budget::new(bytes / 3 * 2), runs: Budget::new(bytes / 3) }
+    pub fn new(bytes: u64, cores: usize) -> Self {
+        let long_merges = Semaphore::new(cores.div_ceil(CORES_FOR_A_LONG_MERGE));
+        Budgets { logs: Budget::new(bytes / 3 * 2), runs: Budget::new(bytes / 3), long_merges }
     }
 
     /// How much of a log one merge takes. A partition's merges run in turn, so this bounds its rate.
@@ -382,7 +387,7 @@ mod tests {
     #[test]
     fn an_owner_has_room_for_two_of_the_largest_merges_from_the_store_or_four_from_its_memory() {
         let settings = Settings::for_memory(4000 << 20);
-        let room = Budgets::new(settings.shares(Role::Ingest).merges).logs.bytes();
+        let room = Budgets::new(settings.shares(Role::Ingest).merges, 1).logs.bytes();
         let needs = |bytes, unread| log_merge_bytes(bytes, unread, bytes / 4000, &settings);
         assert!(2 * needs(64 << 20, 64 << 20) <= room);
         assert!(4 * needs(settings.log_bytes, 0) <= room);

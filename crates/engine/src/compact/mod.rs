@@ -129,7 +129,7 @@ impl Compactor {
     ) -> Arc<Self> {
         Arc::new(Compactor {
             chores: Chores::new(storage.store.clone()),
-            budgets: Arc::new(Budgets::new(shares.merges)),
+            budgets: Arc::new(Budgets::new(shares.merges, storage.runtime.cores())),
             sweeps: Mutex::default(),
             own_logs: Mutex::default(),
             left_to_owners: Mutex::default(),

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::base::{Runtime, Settings};
+use crate::base::{Runtime, Settings, TableSettings};
 use crate::format::manifest::{Manifest, Run, Work};
+use crate::lsm::table::{Merge, Row, Table};
 use crate::lsm::{Slot, View};
 
 /// Bounds a merge's memory: each input has reads in flight.
@@ -149,6 +150,11 @@ fn archive_oldest(manifest: &Manifest, settings: &Settings) -> Option<Work> {
     let has_room = archive.pointers.backlog(&settings.table).max(archive.rows.backlog(&settings.table))
         < MOST_TABLE_BACKLOG;
     (has_room && !manifest.is_claimed(&oldest.slots)).then(|| Work::Archive(oldest.slots.clone()))
+}
+
+/// Whether the merge is long, and no run will have to wait for it soon.
+pub fn can_wait<R: Row>(table: &Table<R>, merge: &Merge, settings: &TableSettings) -> bool {
+    table.is_long(merge, settings) && 100 * table.backlog(settings) < CROWDED * MOST_TABLE_BACKLOG
 }
 
 fn table_merge(manifest: &Manifest, settings: &Settings) -> Option<Work> {

@@ -20,7 +20,7 @@ use crate::catalog::Tree;
 use crate::format::names::Folder;
 use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::table::{Row, Table};
-use crate::lsm::table::Files;
+use crate::lsm::table::{Files, Reading};
 use crate::skiptree::SpanKey;
 use crate::store::{self, Cache, Cached, Fetched, JOB_GAP_BYTES};
 
@@ -80,8 +80,10 @@ pub async fn rows(
     let find = async {
         let mut manifest = tree.levels_manifest.recent(trace).await?;
         let get = async |table: &Table<SpanRow>, files: &Files| match reach {
-            Reach::Recent => table.recent(&tree.storage.settings.table).get(files, &keys, trace).await,
-            Reach::All => table.get(files, &keys, trace).await,
+            Reach::Recent => {
+                table.recent(&tree.storage.settings.table).get(files, &keys, Reading::Groups, trace).await
+            }
+            Reach::All => table.get(files, &keys, Reading::Pages, trace).await,
         };
         loop {
             let found = get(&manifest.levels[level].table, &files).await;

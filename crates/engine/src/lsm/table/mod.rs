@@ -30,6 +30,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 pub use merge::Merged;
 pub use ranges::PAGES_A_READ;
+pub use read::Reading;
 pub use write::Writer;
 
 use super::Storage;

@@ -72,6 +72,12 @@ impl<R: Row> Table<R> {
         small.len() + large.into_iter().counts().into_values().max().unwrap_or(0)
     }
 
+    /// Whether the merge takes several jobs.
+    pub fn is_long(&self, merge: &Merge, settings: &TableSettings) -> bool {
+        let segments = self.all_runs().filter(|run| merge.takes(run)).flatten();
+        segments.map(|segment| segment.bytes).sum::<u64>() > settings.merge_bytes
+    }
+
     /// About the most that the merge holds at once: what it has read of each run, and those rows once more in order.
     pub fn merge_memory_bytes(&self, merge: &Merge, settings: &TableSettings) -> u64 {
         let runs = self.all_runs().filter(|run| merge.takes(run)).collect_vec();
