@@ -16,6 +16,11 @@ impl Tree {
         self.life().pruned.first().map_or(self.id, |first| first.replaced)
     }
 
+    /// Whether a pruning has made this incarnation, which need not be the tree yet.
+    pub fn is_pruned_copy(&self) -> bool {
+        !self.life().pruned.is_empty() || self.life().copied() == Some(self.id)
+    }
+
     /// For a node that the tree lacks.
     #[boxed]
     pub async fn refuse_if_removed(&self, id: NodeId, trace: &Trace) -> Result<()> {

@@ -47,7 +47,8 @@ impl Job {
     pub(super) async fn build_lowest(&self, nodes: Vec<Link>) -> Result<()> {
         for stretches in even_parts(self.stretches(nodes).await?, self.room(), Stretch::plain_bytes) {
             let (stored, work) = (self.stored, size_of_val(&stretches[..]));
-            let arrange = move || Arc::new(join(stretches, stored));
+            let is_pruned = self.tree.is_pruned_copy();
+            let arrange = move || Arc::new(join(stretches, stored, is_pruned));
             self.copy_arranged(&self.runtime().compute(work, arrange).await, None).await?;
         }
         Ok(())

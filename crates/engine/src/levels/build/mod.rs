@@ -56,6 +56,8 @@ pub use upper::{MOST_COPIES, parts_of};
 const HEAVY_SHARE: u64 = 16;
 /// For sizes that are not known, and to tell what is unusually large.
 const USUAL_NODE_BYTES: u64 = 100;
+/// A pruned tree is nearly all trunks, and is kept for long. So it makes do with copies that are this many times shorter.
+const SHORTER_IF_PRUNED: usize = 4;
 /// A job writes its shares' rows as a run once they are this many, which take about 50 MB.
 const ROWS_IN_MEMORY: usize = 1 << 17;
 
@@ -308,6 +310,11 @@ impl Job {
         let Memory { buffers, scratch, .. } = self.memory.clone();
         let has_met_damage = self.has_met_damage.clone();
         self.tree.visit_blocks(wanted, Visitor { section, buffers, scratch, has_met_damage, visit }).await
+    }
+
+    /// Whether copies of so many `nodes` serve the level as they are.
+    fn is_long_enough(&self, level: usize, nodes: usize) -> bool {
+        self.stored.is_long(level, if self.tree.is_pruned_copy() { SHORTER_IF_PRUNED * nodes } else { nodes })
     }
 
     fn heavy_bytes(&self) -> u64 {

@@ -21,7 +21,7 @@ use crate::base::id;
 use crate::format::names::files_of_attempt;
 use crate::format::span_row::SpanRow;
 use crate::jobs::{Crew, Round};
-use crate::skiptree::Link;
+use crate::skiptree::{Link, STORED_LEVELS};
 
 const SAMPLED_MARKS: usize = 64;
 /// A node takes about as long to copy as so many bytes of its events.
@@ -54,9 +54,15 @@ impl Job {
     /// Builds the spans of these marks, which stem from runs of so many bytes.
     pub(super) async fn share_marks(&self, marks: Vec<Link>, run_bytes: u64, crew: &Crew) -> Result<()> {
         let sort = || marks.into_iter().sorted_unstable_by_key(|mark| mark.id).dedup().collect_vec();
-        let marks = self.runtime().compute(usize::MAX, sort).await;
+        let mut marks = self.runtime().compute(usize::MAX, sort).await;
         let Division { shares, exchanged_bytes } = self.divide(&marks, run_bytes, crew).await?;
-        if let Some(bytes) = exchanged_bytes {
+        let (top, bottom) =
+            marks.iter().map(|mark| mark.depth as usize).minmax().into_option().unwrap_or_default();
+        if self.tree.is_pruned_copy() && self.is_long_enough(STORED_LEVELS - 1, (bottom - top) / shares) {
+            // Each share is then a range of depths, and copies each path through it once for all levels.
+            marks =
+                self.runtime().compute(usize::MAX, || marks.into_iter().sorted_unstable().collect()).await;
+        } else if let Some(bytes) = exchanged_bytes {
             return self.build_shares(self.exchange(&marks, shares, bytes, crew).await?, crew).await;
         }
         let most = self.memory.held.bytes() / MARK_BYTES;

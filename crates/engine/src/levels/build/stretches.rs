@@ -96,13 +96,21 @@ impl Stretch {
 
 /// Makes one of a stretch and the only one below it, until they are long enough for every level. So the more
 /// a job has of a path, the fewer copies it makes, and the less the levels above have to copy again.
-pub fn join(mut stretches: Vec<Stretch>, stored: StoredLevels) -> Vec<Stretch> {
+///
+/// Where it is known how the tree ends, it goes on `through_forks`, along the branch that goes deepest.
+pub fn join(mut stretches: Vec<Stretch>, stored: StoredLevels, through_forks: bool) -> Vec<Stretch> {
     let (below, mut open) = (stretches.iter().counts_by(|stretch| stretch.top), FxHashMap::default());
     let mut joined = Vec::<Stretch>::new();
     stretches.sort_unstable_by_key(|stretch| stretch.end);
+    // For each top, the deepest end below it, and the first on the way there.
+    let mut deepest = FxHashMap::<Option<Link>, (Link, Link)>::default();
+    for &Stretch { end, top, .. } in stretches.iter().rev() {
+        let own = (deepest.get(&Some(end)).map_or(end, |below| below.0), end);
+        deepest.entry(top).and_modify(|other| *other = own.max(*other)).or_insert(own);
+    }
     for stretch in stretches {
         let (end, mut at) = (stretch.end, joined.len());
-        match open.remove(&stretch.top) {
+        match open.remove(&end) {
             Some(above) => {
                 at = above;
                 let above = &mut joined[at];
@@ -114,9 +122,11 @@ pub fn join(mut stretches: Vec<Stretch>, stored: StoredLevels) -> Vec<Stretch> {
             }
             None => joined.push(stretch),
         }
-        if below.get(&Some(end)) == Some(&1) && !stored.is_long(STORED_LEVELS - 1, joined[at].depths().len())
+        if let Some(&(_, next)) = deepest.get(&Some(end))
+            && (through_forks || below[&Some(end)] == 1)
+            && !stored.is_long(STORED_LEVELS - 1, joined[at].depths().len())
         {
-            open.insert(Some(end), at);
+            open.insert(next, at);
         }
     }
     joined

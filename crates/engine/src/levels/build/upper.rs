@@ -79,7 +79,7 @@ impl Job {
         // The first and the last are cut short by the span's own ends.
         let is_scattered = |row: &&mut SpanRow| match &row.copies[..] {
             [first, inner @ .., last] if !inner.is_empty() => {
-                !self.stored.is_long(level, (last.used.start - first.used.end) as usize / inner.len())
+                !self.is_long_enough(level, (last.used.start - first.used.end) as usize / inner.len())
             }
             _ => false,
         };
