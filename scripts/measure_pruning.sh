@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Loads a benchmark tree, and prunes it on freshly started nodes with S3's latencies. Prints sizes, times and the compact
-# nodes' peak memory, and fails unless the paths to some crashes are the same afterwards. Needs jq.
+# Loads a benchmark tree, and prunes it on freshly started nodes with S3's latencies. Prints sizes, times, the compact
+# nodes' peak memory and the cost of paths, and fails unless those to some crashes are the same afterwards. Needs curl and jq.
 # Usage: [COMPACT=2] [MEMORY=2GiB] measure_pruning.sh PROGRAM DIR 'OPTIONS OF BENCH' 'OPTIONS OF PRUNE'...
 # Each pruning starts from the whole tree, which stays in DIR for later calls.
 set -euo pipefail
@@ -22,6 +22,21 @@ report() {
     echo " each compact node's CPU and peak"
 }
 hash_paths() { for id in $(<"$dir/crashes"); do "$program" path t "$id" --format jsonl; done | sha256sum; }
+# The paths to 40 crashes from all over the tree, one after another, on a node that has read none.
+time_paths() {
+    local api=$ROOTLINE_URL/v1/trees/t
+    curl -fsS "$api/status" | jq -r '" bytes of the levels: \([.levels[].bytes])"'
+    "$program" search t --kinds crash --all --format jsonl | jq -r .id | sort | shuf --random-source="$0" -n 80 >"$dir/leaves"
+    for query in head:kinds=fault,crash tail:; do
+        for id in $("${query%:*}" -n 40 "$dir/leaves"); do
+            curl -fsS -o /dev/null -H 'Accept: application/vnd.apache.arrow.stream' "$api/nodes/$id/path?${query#*:}" \
+                -w '%header{rootline-nodes} %{time_total} %header{rootline-store-rounds} %header{rootline-store-reads}\n'
+        done | awk -v query="${query#*:}" '
+            NR == 1 { printf " path?%s first: %d nodes, %.2f s, %d rounds, %d reads;", query, $1, $2, $3, $4 }
+            { for (i = 1; i <= 4; i++) sum[i] += $i }
+            END { printf " mean: %d, %.2f, %.1f, %d\n", sum[1] / NR, sum[2] / NR, sum[3] / NR, sum[4] / NR }'
+    done
+}
 
 trap '[ -z "$up" ] || stop' EXIT
 dir=$base/loaded
@@ -47,6 +62,7 @@ for options in "${@:4}"; do
     time "$program" prune t $options --yes --format json |
         jq -c '.ratio = (100 * .bytes_kept / .bytes_before / (.nodes_kept / .nodes_before) | round) / 100'
     report
+    time_paths
     hash_paths | cmp - "$dir/paths"
     stop
 done
