@@ -125,9 +125,12 @@ impl Operator {
                 *uncounted.entry(String::from_iter(object.key.split_inclusive('/').take(2))).or_default() +=
                     1;
             }
-            for tree in self.trees().await? {
-                let files = self.get(&format!("/{tree}")).await?["files"].as_i64()?;
-                *uncounted.entry(self.folder_of(&tree).await?).or_insert(0) -= files;
+            // The list of trees leaves out the records of imports.
+            for descriptor in objects.list("catalog/").await? {
+                let tree = descriptor.key.strip_prefix("catalog/")?;
+                // A dropped tree keeps its descriptor.
+                let Some(files) = self.get(&format!("/{tree}")).await?["files"].as_i64() else { continue };
+                *uncounted.entry(self.folder_of(tree).await?).or_insert(0) -= files;
             }
             uncounted.retain(|_, files| *files != 0);
             Some(uncounted)
