@@ -173,6 +173,9 @@ impl Injector {
             victims.push(coordinator);
             held.push(lock);
         }
+        if matches!(harm, Harm::Links { .. }) {
+            self.network.senders.look_ahead().await;
+        }
         let start = self.recorder.now();
         let link_rules = if let Harm::Links { rules, .. } = &harm { &rules[..] } else { &[] };
         let links = self.network.links.apply(link_rules, &victims, self.processes.len());

@@ -82,6 +82,7 @@ async fn connect(mut caller: TcpStream, way: Arc<Way>) -> io::Result<()> {
     let connection = Connection {
         way: &way,
         ports,
+        opened: tokio::time::Instant::now(),
         sender: OnceCell::new(),
         to_caller: to_caller.into(),
         on_reply: Mutex::default(),
@@ -93,6 +94,7 @@ async fn connect(mut caller: TcpStream, way: Arc<Way>) -> io::Result<()> {
 struct Connection<'a> {
     way: &'a Way,
     ports: (u16, u16),
+    opened: tokio::time::Instant,
     sender: OnceCell<Option<usize>>,
     to_caller: tokio::sync::Mutex<WriteHalf<'a>>,
     /// The rule that strikes the next reply. HTTP/1.1 clients send no request before the last one's reply.
@@ -179,7 +181,7 @@ impl Connection<'_> {
         }
         let sender = match &self.way.sender {
             Sender::Known(index) => *index,
-            Sender::Any(senders) => (*self.sender.get_or_init(|| senders.of(self.ports)).await)?,
+            Sender::Any(senders) => (*self.sender.get_or_init(|| senders.of(self.ports, self.opened)).await)?,
         };
         striking.retain(|active| active.senders.contains(&sender));
         striking.into_iter().next()

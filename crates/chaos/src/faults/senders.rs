@@ -13,7 +13,7 @@ type Connection = (u16, u16);
 pub struct Senders {
     /// By the process's index.
     pids: Mutex<Vec<u32>>,
-    /// One scan serves all who were waiting when it began.
+    /// One scan serves all connections that were open when it began.
     last_scan: tokio::sync::Mutex<Option<(Instant, HashMap<Connection, usize>)>>,
 }
 
@@ -22,11 +22,15 @@ impl Senders {
         *self.pids.lock() = pids;
     }
 
+    /// A scan can take a second. So one precedes each fault, or that would delay the calls of all other nodes too.
+    pub async fn look_ahead(&self) {
+        self.of((0, 0), Instant::now()).await;
+    }
+
     /// `None` for a client, and for a process that has closed its end.
-    pub async fn of(&self, connection: Connection) -> Option<usize> {
-        let asked = Instant::now();
+    pub async fn of(&self, connection: Connection, opened: Instant) -> Option<usize> {
         let mut last_scan = self.last_scan.lock().await;
-        if last_scan.as_ref().is_none_or(|(began, _)| *began < asked) {
+        if last_scan.as_ref().is_none_or(|(began, _)| *began < opened) {
             let (began, pids) = (Instant::now(), self.pids.lock().clone());
             *last_scan = Some((began, tokio::task::spawn_blocking(move || scan(&pids)).await.ok()?));
         }
