@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Result, Signature};
-use tokio::time::{Instant, sleep, timeout};
+use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Error, Result, Signature};
+use tokio::time::{sleep, timeout};
 
 use super::causes::Controls;
 use super::{Findings, Grouping, Triage};
@@ -57,6 +57,16 @@ async fn persist<T, F: Future<Output = Result<T>>>(tree: &Tree, query: impl Fn()
     }
 }
 
+fn explained(error: Error) -> Error {
+    match error.code {
+        Code::TooLarge => error.code.error(format!(
+            "its bugs or their causes would be lost, since a compact node could not find them: {}",
+            error.message
+        )),
+        _ => error,
+    }
+}
+
 impl Triage {
     #[boxed]
     pub async fn keep_findings(
@@ -72,7 +82,8 @@ impl Triage {
             if found.content.is_ok() {
                 return Ok(());
             }
-            store.replace(path, found, self.findings_to_keep(tree, keep).await?.encode()).await?;
+            let findings = self.findings_to_keep(tree, keep).await.map_err(explained)?;
+            store.replace(path, found, findings.encode()).await?;
         }
     }
 
@@ -82,14 +93,7 @@ impl Triage {
         keep: &KeptKinds,
     ) -> Result<StoredFindings> {
         let grouping = Grouping { kinds: BugsQuery::default().kinds, rules: project::rules(tree).await? };
-        let groups = match persist(tree, || self.findings(tree, &grouping)).await {
-            // The crashes stay, so too many signatures need not stop the pruning.
-            Err(error) if error.code == Code::TooLarge && !removes_crashes(keep) => {
-                tracing::warn!(tree = tree.name, %error, "a pruning keeps no causes");
-                Default::default()
-            }
-            found => found?.summary.groups,
-        };
+        let groups = persist(tree, || self.findings(tree, &grouping)).await?.summary.groups;
         let large = groups.iter().filter(|(_, group)| group.count >= LEAST_CRASHES);
         let large = large.map(|(&signature, group)| (Reverse(group.count), signature));
         let largest = large.k_smallest(BUGS_WITH_CAUSES).map(|(_, signature)| signature).collect();
@@ -105,26 +109,16 @@ impl Triage {
         Ok(StoredFindings { rules: grouping.rules.fingerprint(), bugs, causes })
     }
 
-    /// Together they get the time of one query. Failed attempts do not count, so an outage costs none of them.
+    /// Each attempt gets the time of one query.
     async fn causes_to_keep(self: &Arc<Self>, tree: &Arc<Tree>, bugs: Vec<Signature>) -> Result<Vec<String>> {
         let (query, controls, mut replies) = (&CausesQuery::default(), &Controls::default(), Vec::new());
-        let mut time_left = tree.storage.settings.query_deadline;
         for signature in bugs {
             let ask = || async move {
-                let (began, causes) =
-                    (Instant::now(), self.find_causes(tree.clone(), None, signature, query, controls));
-                let too_slow = |_| Code::TooLarge.error("finding them takes too long");
-                Ok((timeout(time_left, causes).await.map_err(too_slow)??, began.elapsed()))
+                let causes = self.find_causes(tree.clone(), None, signature, query, controls);
+                let too_slow = |_| Code::TooLarge.error("that takes too long; ask a node with more cores");
+                timeout(tree.storage.settings.query_deadline, causes).await.map_err(too_slow)?
             };
-            let (reply, took) = match persist(tree, ask).await {
-                Err(error) if error.code == Code::TooLarge => {
-                    tracing::warn!(tree = tree.name, %error, "a pruning keeps no further causes");
-                    break;
-                }
-                found => found?,
-            };
-            replies.push(serde_json::to_string(&reply).expect("a reply is plain data"));
-            time_left = time_left.saturating_sub(took);
+            replies.push(serde_json::to_string(&persist(tree, ask).await?).expect("a reply is plain data"));
         }
         Ok(replies)
     }

@@ -12,7 +12,7 @@ const FAULTS: [&str; 6] = ["kill 1", "cut 2", "pause 3", "skew 4", "drop 5", "fl
 
 /// Each run goes on from an earlier one, and crashes if a cut is followed at once by a kill.
 async fn fuzz(pen: &mut Pen, runs: usize) {
-    let (tree, mut passed) = (pen.tree.clone(), vec![None]);
+    let (tree, mut passed) = (pen.tree.clone(), vec![pen.tip]);
     let dice = &tree.world().dice;
     for _ in 0..runs {
         let (start, mut faults) = (tree.model.lock().next_id(pen.stream), Vec::new());
@@ -104,5 +104,39 @@ fn causes_outlive_a_pruning_and_one_that_removes_the_crashes() {
         let biased =
             cluster.call("query-0", |node| async move { node.causes("main", signature, query).await });
         assert_eq!(biased.await.unwrap_err().code, Code::Removed);
+    });
+}
+
+#[test]
+fn a_pruning_that_has_no_memory_for_the_causes_removes_nothing() {
+    stories(0..1, |world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(2 << 30)).await;
+        let restart_with = async |memory| {
+            *cluster.settings.lock() = Settings::for_memory(memory);
+            cluster.restart("compact-0").await;
+        };
+        let mut pen = Pen::open(&tree, "ingest-0").await;
+        let mut fault = Payloads::default();
+        fault.push(None, [Event { kind: "fault", time: None, body: b"pause 3" }]);
+        for _ in 0..130 {
+            pen.tip = Some(tree.model.lock().add(pen.stream, pen.tip, fault.clone()));
+        }
+        pen.send(pen.stream..pen.leaf() + 1).await;
+        fuzz(&mut pen, 2000).await;
+        tree.close().await;
+        let before = causes(&tree, "query-0").await;
+
+        restart_with(128 << 20).await;
+        let keep = Keep { kinds: ["crash".to_owned()].into(), ..Keep::default() };
+        let error = tree.run_pruning(&keep, false).await.unwrap_err();
+        assert!(
+            error.message.contains("causes would be lost") && error.message.contains("memory"),
+            "{error}"
+        );
+        assert_eq!(causes(&tree, "query-0").await, before);
+
+        restart_with(2 << 30).await;
+        tree.run_pruning(&keep, false).await.unwrap();
+        assert_eq!(causes(&tree, "query-0").await, before);
     });
 }
