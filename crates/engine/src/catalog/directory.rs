@@ -156,10 +156,20 @@ impl Catalog {
     }
 
     /// Every name that has a descriptor, live or not, or has lost it. The last to be created or changed come first.
-    pub async fn names(&self) -> Result<Vec<String>> {
+    /// Each comes with the time since it was closed, dropped or otherwise changed, if it ever was.
+    pub async fn names(&self) -> Result<Vec<(String, Option<Duration>)>> {
         let (listed, used) = try_join(self.list(names::CATALOG), self.list(names::USED_NAMES)).await?;
         let newest_first = listed.iter().chain(&used).sorted_by_key(|object| Reverse(object.last_modified));
-        Ok(newest_first.filter_map(|object| object.location.filename()).unique().map(String::from).collect())
+        let [written, created] = [&listed, &used].map(|objects| {
+            let times =
+                objects.iter().filter_map(|object| Some((object.location.filename()?, object.last_modified)));
+            times.collect::<BTreeMap<_, _>>()
+        });
+        let with_age = |name: &str| {
+            let changed = written.get(name).filter(|&written| Some(written) > created.get(name));
+            (name.to_owned(), changed.map(|at| self.storage.runtime.age(at.timestamp_millis() as u64)))
+        };
+        Ok(newest_first.filter_map(|object| object.location.filename()).unique().map(with_age).collect())
     }
 
     /// A name whose descriptor is lost or damaged counts as live.

@@ -1,7 +1,8 @@
 //! Finds the work that a node has left undone, after a change of members.
 //!
 //! Each compact node keeps a few other members told of the trees that it works on. When it is gone, they nudge those
-//! trees' keepers at once. Nothing else is urgent, so the **sweep** of all trees, which finds the rest, is slow.
+//! trees' keepers at once. A **sweep** finds the rest. It begins with the trees that were lately closed or dropped, since
+//! no writer will tell of those again. The others are not urgent, and only an ingest or compact node can leave work in them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,25 +15,40 @@ use tokio::time::sleep;
 use super::{Chore, Compactor};
 use crate::base::Trace;
 use crate::catalog::Tree;
-use crate::cluster::Request;
+use crate::cluster::{Request, Roster};
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::roster::MemberId;
 use crate::jobs::Requests;
 
 /// The pause between two trees of a sweep, so that its requests a second do not grow with the number of trees.
 pub const SWEEP_PACE: Duration = Duration::from_secs(1);
+/// Trees that have changed in this time are swept so many times as fast.
+const LATELY: Duration = Duration::from_secs(300);
+const HASTE: u32 = 10;
 /// One of so many is likely to outlive a zone.
 const MEMBERS_TOLD: usize = 3;
 
 #[derive(Default)]
 pub struct Sweeps {
-    /// While one is under way, the trees that it has come to.
+    /// At the last change of members.
+    roster: Option<Arc<Roster>>,
+    /// While one of all trees is under way, the trees that it has come to.
     swept: Option<BTreeSet<String>>,
     /// Those that interrupted ones came to, in order. They go last, so that every tree has its turn.
     swept_before: Vec<String>,
     /// What this node last said that it works on, and in which epoch of the roster.
     told: (u64, BTreeSet<String>),
     of_others: BTreeMap<MemberId, BTreeSet<String>>,
+}
+
+/// Unless it is known that only query nodes have come or gone, or that ingest nodes have come.
+fn concerns_all_trees(before: &Roster, now: &Roster) -> bool {
+    let mut left = before.serving().iter().filter(|member| !now.serves(member.id));
+    let mut joined = now.serving().iter().filter(|member| !before.serves(member.id));
+    now.epoch != before.epoch + 1
+        || now.serving() == before.serving()
+        || left.any(|member| member.role != Role::Query)
+        || joined.any(|member| member.role == Role::Compact)
 }
 
 impl Compactor {
@@ -43,7 +59,10 @@ impl Compactor {
         // guard work-of-departed-nodes: `.for_each(` -> `.take(0).for_each(`
         left.flat_map(|(_, trees)| trees).for_each(|tree| self.request(Chore::HandOn { tree }));
         if self.membership.me.role == Role::Compact {
-            sweeps.swept = Some(BTreeSet::new());
+            if sweeps.roster.replace(roster.clone()).is_none_or(|before| concerns_all_trees(&before, &roster))
+            {
+                sweeps.swept = Some(BTreeSet::new());
+            }
             self.request(Chore::Sweep);
         } else if self.storage.logs.has_forgotten_any() {
             self.request(Chore::SweepOwnLogs);
@@ -87,15 +106,16 @@ impl Compactor {
         self.sweep_logs(None).await?;
         let mut names = self.catalog.names().await?;
         let turns = BTreeMap::from_iter(self.sweeps.lock().swept_before.iter().cloned().zip(0..));
-        names.sort_by_key(|name| turns.get(name));
-        for tree in names {
+        let is_urgent = |changed: Option<Duration>| changed.is_some_and(|age| age < LATELY);
+        names.sort_by_key(|(name, changed)| (!is_urgent(*changed), turns.get(name)));
+        for (tree, changed) in names {
             if requests.are_waiting() {
                 return Ok(());
-            } else if self.comes_to(&tree) {
+            } else if self.comes_to(&tree) || is_urgent(changed) {
                 self.sweeps.lock().swept_before.retain(|name| *name != tree);
                 self.sweeps.lock().swept_before.push(tree.clone());
                 self.request(Chore::SweepTree { tree });
-                sleep(SWEEP_PACE).await;
+                sleep(if is_urgent(changed) { SWEEP_PACE / HASTE } else { SWEEP_PACE }).await;
             }
         }
         let mut sweeps = self.sweeps.lock();

@@ -220,9 +220,54 @@ fn a_sweep_comes_to_every_tree_although_members_keep_changing() {
         cluster.restart_all().await;
         for _ in 0..8 {
             wait(20.0).await;
-            cluster.add(Role::Query).await;
+            cluster.restart("ingest-0").await;
         }
         assert_eq!(tree.describe("query-0").await.unwrap().pack_lag_s, 0.0);
+    });
+}
+
+#[test]
+fn a_tree_that_was_closed_just_before_all_nodes_died_is_swept_before_long() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = beside_newer_trees(&world).await;
+        tree.close().await;
+        wait(2.0).await;
+        let close = |number| {
+            cluster.call("query-0", move |node| async move {
+                node.close_tree(&format!("idle-{number}"), None).await
+            })
+        };
+        assert!(join_all((0..100).map(close)).await.iter().all(Result::is_ok));
+        cluster.kill_all();
+        cluster.restart_all().await;
+        wait(30.0).await;
+        assert_eq!(tree.describe("query-0").await.unwrap().pack_lag_s, 0.0);
+    });
+}
+
+#[test]
+fn idle_trees_cost_nothing_when_a_query_node_restarts_or_an_ingest_node_joins() {
+    beside_idle_trees(async |cluster| cluster.restart("query-0").await);
+    beside_idle_trees(async |cluster| drop(cluster.add(Role::Ingest).await));
+}
+
+/// A known issue: only a sweep finds what the node may have left.
+#[test]
+#[should_panic(expected = "requests for idle trees")]
+fn idle_trees_cost_nothing_when_a_compact_node_restarts() {
+    beside_idle_trees(async |cluster| cluster.restart("compact-0").await);
+}
+
+fn beside_idle_trees(change_members: impl AsyncFn(&Cluster) + Sync) {
+    let change_members = &change_members;
+    stories(0..1, |world| async move {
+        let cluster = cluster_of(&world, [1, 2, 1]).await;
+        join_all((0..10).map(|number| Tree::create(&cluster, format!("idle-{number}").leak(), 1))).await;
+        wait(200.0).await;
+        let change = async { tokio::join!(biased; change_members(&cluster), wait(30.0)).0 };
+        let mut requests = world.store.requests_during(change).await;
+        requests.retain(|request| request.concerns(Object::Manifest) || request.reads(Object::Descriptor));
+        assert!(requests.is_empty(), "{} requests for idle trees", requests.len());
     });
 }
 
