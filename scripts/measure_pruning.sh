@@ -26,9 +26,9 @@ hash_paths() { for id in $(<"$dir/crashes"); do "$program" path t "$id" --format
 time_paths() {
     local api=$ROOTLINE_URL/v1/trees/t
     curl -fsS "$api/status" | jq -r '" bytes of the levels: \([.levels[].bytes])"'
-    "$program" search t --kinds crash --all --format jsonl | jq -r .id | sort | shuf --random-source="$0" -n 80 >"$dir/leaves"
-    for query in head:kinds=fault,crash tail:; do
-        for id in $("${query%:*}" -n 40 "$dir/leaves"); do
+    "$program" search t --kinds crash --all --format jsonl | jq -r .id | sort | shuf --random-source="$0" -n 120 >"$dir/leaves"
+    for query in 1:kinds=fault,crash 2:kinds=log 3:; do
+        for id in $(sed -n "${query%:*}~3p" "$dir/leaves"); do
             curl -fsS -o /dev/null -H 'Accept: application/vnd.apache.arrow.stream' "$api/nodes/$id/path?${query#*:}" \
                 -w '%header{rootline-nodes} %{time_total} %header{rootline-store-rounds} %header{rootline-store-reads}\n'
         done | awk -v query="${query#*:}" '

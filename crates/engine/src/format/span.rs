@@ -22,7 +22,7 @@
 //! | 3 | the same, if their keys lie apart | as in 2 | frame(message with all columns, whose `events` are the digest's) |
 //!
 //! A **kind** is a frame around a message with the events of one kind only. Up to eight of the largest kinds that the digest leaves out have one, unless the
-//! copy has no other kind or their events average over 4 KiB. Keys that do not lie apart are in the digest. The **digest's keys** repeat
+//! copy has no other kind, its tree is pruned, or their events average over 4 KiB. Keys that do not lie apart are in the digest. The **digest's keys** repeat
 //! those of the nodes with an event in the digest, if that is at most a quarter of their bytes. A row has the extents of both frames of keys, in the head's file.
 
 use std::ops::{Range, RangeInclusive};
@@ -102,8 +102,17 @@ pub struct SpanHead {
     kind_frames: Vec<(String, Extent)>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Form {
+    Rows,
+    Columns,
+    /// With each common kind once more.
+    ColumnsAndKinds,
+}
+
 /// The frames for these rows, which follow `parent`.
-pub fn encode(parent: Option<NodeId>, rows: Rows, is_arrow: bool) -> Frames<Vec<u8>> {
+pub fn encode(parent: Option<NodeId>, rows: Rows, form: Form) -> Frames<Vec<u8>> {
+    let is_arrow = form != Form::Rows;
     let (mut ids, mut previous_end) = (Vec::new(), 0u64);
     for run in rows.ids.chunk_by(|id, next| id.wrapping_add(1) == *next) {
         ids.number(run[0].wrapping_sub(previous_end) as i64);
@@ -131,18 +140,18 @@ pub fn encode(parent: Option<NodeId>, rows: Rows, is_arrow: bool) -> Frames<Vec<
             encode_body(&without_keys(&rows.payloads, all.clone()), all)
         }
         Layout::Rows => encode_body(&rows.payloads, all),
-        _ => encode_columns(&rows, &contents, &mut head),
+        _ => encode_columns(&rows, &contents, form, &mut head),
     };
     Frames { head: frame(head), keys, body }
 }
 
 /// The body. The places of its kinds' frames end the `head`.
-fn encode_columns(rows: &Rows, contents: &Contents, head: &mut Vec<u8>) -> Vec<u8> {
+fn encode_columns(rows: &Rows, contents: &Contents, form: Form, head: &mut Vec<u8>) -> Vec<u8> {
     let events =
         |rows: &Rows| frame(Columns::join(&[&Columns::encode(Format::Arrow, Group::Events, rows)]).concat());
     let mut body = events(rows);
-    let is_only_kind = contents.kinds().nth(1).is_none();
-    for kind in contents.kinds().filter(|kind| !kind.in_digest && !is_only_kind).tail(KIND_FRAMES) {
+    let repeats_kinds = form == Form::ColumnsAndKinds && contents.kinds().nth(1).is_some();
+    for kind in contents.kinds().filter(|kind| !kind.in_digest && repeats_kinds).tail(KIND_FRAMES) {
         let mut own =
             Rows { payloads: Payloads::with_capacity(rows.len(), contents.bytes), ..Rows::default() };
         for payload in rows.payloads.iter() {

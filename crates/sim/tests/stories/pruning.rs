@@ -98,6 +98,39 @@ fn all_compact_nodes_prune_a_tree_to_its_kept_paths() {
 }
 
 #[test]
+fn the_levels_of_a_pruned_tree_copy_its_paths_only_once() {
+    stories(0..2, |world| async move {
+        let settings = Settings {
+            stored_levels: [6, 8, 10, 13],
+            anchor_spacing: 16,
+            share_bytes: 1 << 20,
+            ..Settings::for_memory(1 << 30)
+        };
+        let (cluster, tree) = scene_with(&world, [1, 1, 2], settings).await;
+        let mut pens = [Pen::open(&tree, "ingest-0").await, Pen::open(&tree, "ingest-0").await];
+        let mut extend = async |mut tip, batches| {
+            for batch in 0..batches {
+                let pen: &mut Pen = &mut pens[batch % 2];
+                pen.tip = tip;
+                tip = Some(pen.write(3).await);
+            }
+            tip
+        };
+        let mut trunk = None;
+        for _ in 0..40 {
+            trunk = extend(trunk, 40).await;
+            extend(trunk, 30).await;
+        }
+        tree.close().await;
+        tree.prune("crash").await;
+        let status = cluster.call("query-0", |node| async move { node.tree_status("main").await });
+        let bytes = Vec::from_iter(status.await.unwrap().levels.iter().map(|level| level.bytes));
+        assert!(4 * (bytes[1] + bytes[2]) < bytes[0], "{bytes:?}");
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
 fn a_pruning_outlives_the_death_of_all_compact_nodes_at_each_step() {
     for step in 0..4 {
         stories(0..2, |world| async move {

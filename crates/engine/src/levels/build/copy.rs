@@ -10,6 +10,7 @@ use rootline_protocol::{NodeId, Payloads, Result, Rows};
 use rustc_hash::FxHashMap;
 
 use super::{Job, USUAL_NODE_BYTES, even_parts};
+use crate::format::span::Form;
 use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::{span, span_file};
 use crate::skiptree::{STORED_LEVELS, StoredLevels};
@@ -54,6 +55,7 @@ impl Job {
     ) -> Result<Copies> {
         let (settings, stored, nodes) = (&self.tree.storage.settings, self.stored, Arc::new(nodes));
         let largest = settings.largest_span_bytes as usize;
+        let long = if self.tree.is_pruned_copy() { Form::Columns } else { Form::ColumnsAndKinds };
         drafts.sort_by_key(|draft| (draft.cell, draft.depths.end));
 
         let write = async |drafts: Vec<Draft<S>>| {
@@ -78,7 +80,10 @@ impl Job {
                             rows.ids[last],
                             weight as u32,
                         ));
-                        frames.push((cell, span::encode(parent, rows, is_arrow)));
+                        frames.push((
+                            cell,
+                            span::encode(parent, rows, if is_arrow { long } else { Form::Rows }),
+                        ));
                     }
                 }
                 let (extents, bytes) = span_file::encode(stored.numbers[level], &frames);

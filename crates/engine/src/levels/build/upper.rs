@@ -76,10 +76,13 @@ impl Job {
             true
         });
         drop(below);
+        // In a pruned tree, a short span may list as many copies as a usual one.
+        let least_nodes = usize::from(self.tree.is_pruned_copy()) << self.stored.numbers[level];
         // The first and the last are cut short by the span's own ends.
         let is_scattered = |row: &&mut SpanRow| match &row.copies[..] {
             [first, inner @ .., last] if !inner.is_empty() => {
-                !self.is_long_enough(level, (last.used.start - first.used.end) as usize / inner.len())
+                let nodes = least_nodes.max((last.used.start - first.used.end) as usize);
+                !self.is_long_enough(level, nodes / inner.len())
             }
             _ => false,
         };
