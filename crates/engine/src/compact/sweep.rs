@@ -2,7 +2,7 @@
 //!
 //! Each compact node keeps a few other members told of the trees that it works on. When it is gone, they nudge those
 //! trees' keepers at once. A **sweep** finds the rest. It begins with the trees that were lately closed or dropped, since
-//! no writer will tell of those again. The others are not urgent, and only an ingest or compact node can leave work in them.
+//! no writer will tell of those again. The others are not urgent, so it goes through them slowly.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,6 +32,7 @@ const MEMBERS_TOLD: usize = 3;
 pub struct Sweeps {
     /// At the last change of members.
     roster: Option<Arc<Roster>>,
+    seen: BTreeSet<MemberId>,
     /// While one of all trees is under way, the trees that it has come to.
     swept: Option<BTreeSet<String>>,
     /// Those that interrupted ones came to, in order. They go last, so that every tree has its turn.
@@ -41,14 +42,27 @@ pub struct Sweeps {
     of_others: BTreeMap<MemberId, BTreeSet<String>>,
 }
 
-/// Unless it is known that only query nodes have come or gone, or that ingest nodes have come.
-fn concerns_all_trees(before: &Roster, now: &Roster) -> bool {
-    let mut left = before.serving().iter().filter(|member| !now.serves(member.id));
-    let mut joined = now.serving().iter().filter(|member| !before.serves(member.id));
-    now.epoch != before.epoch + 1
-        || now.serving() == before.serving()
-        || left.any(|member| member.role != Role::Query)
-        || joined.any(|member| member.role == Role::Compact)
+impl Sweeps {
+    /// Says whether the change calls for a sweep of all trees. Overloaded query nodes may go and return again and again.
+    fn note_change(&mut self, now: &Arc<Roster>) -> bool {
+        let known = self.seen.len();
+        self.seen.extend(now.serving().iter().map(|member| member.id));
+        let workers = |roster: &Roster| {
+            roster
+                .serving()
+                .iter()
+                .filter(|member| member.role != Role::Query)
+                .map(|member| member.id)
+                .collect_vec()
+        };
+        // A command asks for a sweep by raising the epoch alone.
+        let is_of_query_nodes = |before: Arc<Roster>| {
+            now.epoch == before.epoch + 1
+                && now.serving() != before.serving()
+                && workers(now) == workers(&before)
+        };
+        !self.roster.replace(now.clone()).is_some_and(is_of_query_nodes) || self.seen.len() > known
+    }
 }
 
 impl Compactor {
@@ -59,8 +73,7 @@ impl Compactor {
         // guard work-of-departed-nodes: `.for_each(` -> `.take(0).for_each(`
         left.flat_map(|(_, trees)| trees).for_each(|tree| self.request(Chore::HandOn { tree }));
         if self.membership.me.role == Role::Compact {
-            if sweeps.roster.replace(roster.clone()).is_none_or(|before| concerns_all_trees(&before, &roster))
-            {
+            if sweeps.note_change(&roster) {
                 sweeps.swept = Some(BTreeSet::new());
             }
             self.request(Chore::Sweep);

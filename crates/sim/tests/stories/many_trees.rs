@@ -220,7 +220,7 @@ fn a_sweep_comes_to_every_tree_although_members_keep_changing() {
         cluster.restart_all().await;
         for _ in 0..8 {
             wait(20.0).await;
-            cluster.restart("ingest-0").await;
+            cluster.add(Role::Query).await;
         }
         assert_eq!(tree.describe("query-0").await.unwrap().pack_lag_s, 0.0);
     });
@@ -246,9 +246,12 @@ fn a_tree_that_was_closed_just_before_all_nodes_died_is_swept_before_long() {
 }
 
 #[test]
-fn idle_trees_cost_nothing_when_a_query_node_restarts_or_an_ingest_node_joins() {
-    beside_idle_trees(async |cluster| cluster.restart("query-0").await);
-    beside_idle_trees(async |cluster| drop(cluster.add(Role::Ingest).await));
+fn idle_trees_cost_nothing_when_a_query_node_is_suspended_and_returns() {
+    beside_idle_trees(async |cluster| {
+        cluster.pause("query-1");
+        wait_until_presumed_dead().await;
+        cluster.resume("query-1");
+    });
 }
 
 /// A known issue: only a sweep finds what the node may have left.
