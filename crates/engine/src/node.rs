@@ -297,8 +297,8 @@ impl Node {
 
     /// Ends a stream for good, and returns the id after its last saved node.
     #[boxed]
-    pub async fn seal(&self, tree: &str, first_id: NodeId) -> Result<NodeId> {
-        Ok(self.command(tree, Command::Seal { first_id }).await?.value)
+    pub async fn seal(&self, tree: &str, first_id: NodeId) -> Result<Routed<NodeId>> {
+        self.command(tree, Command::Seal { first_id }).await
     }
 
     #[boxed]

@@ -76,13 +76,6 @@ impl Node {
         }
     }
 
-    /// The incarnation that receipts name.
-    #[boxed]
-    pub async fn incarnation_of_streams(&self, tree: &str) -> Result<u64> {
-        validate_tree_name(tree)?;
-        Ok(self.0.catalog.reopen(tree, &Trace::default()).await?.incarnation_of_streams())
-    }
-
     /// Idle time counts from now, unless the tree has this policy already.
     #[boxed]
     pub async fn set_policy(

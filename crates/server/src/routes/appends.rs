@@ -112,9 +112,9 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
 pub async fn seal(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, first_id) = (call.node(Right::Append)?, call.tree()?, call.id("first_id")?);
     query_string::parse_nothing(call.query())?;
-    let (next_id, incarnation) =
-        tokio::try_join!(call.command(node.seal(tree, first_id)), node.incarnation_of_streams(tree))?;
-    Ok(([receipt(tree, incarnation, first_id..next_id)], Json(StreamSealed { next_id: Id(next_id) })))
+    let sealed = call.command(node.seal(tree, first_id)).await?;
+    let receipt = receipt(tree, sealed.tree, first_id..sealed.value);
+    Ok(([receipt], Json(StreamSealed { next_id: Id(sealed.value) })))
 }
 
 fn receipt(tree: &str, incarnation: u64, ids: Range<NodeId>) -> (HeaderName, String) {

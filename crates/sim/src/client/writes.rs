@@ -88,7 +88,7 @@ impl Tree {
         self.model.lock().stream_of(stream).seal_requested = true;
         let (name, what) = (self.name, ("seal", stream));
         let (_, reply) = self.request(via, what, |node| async move { node.seal(name, stream).await }).await;
-        let next_id = reply.map_err(|error| self.excuse(error, false, what))?;
+        let next_id = reply.map_err(|error| self.excuse(error, false, what))?.value;
         let mut model = self.model.lock();
         assert!(!model.was_saved(next_id, model.now()), "the seal at {next_id} leaves out saved nodes");
         let known = model.stream_of(stream);

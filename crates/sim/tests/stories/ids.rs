@@ -95,7 +95,7 @@ fn a_stream_has_exactly_its_own_ids_for_its_first_owner_and_the_next() {
                 assert_refused(&tree, one_node(last_id + 1, None), Code::TooLarge).await;
                 for id in [first_id >> 32 << 32, first_id + 1] {
                     let seal = || cluster.call("query-0", |node| async move { node.seal("main", id).await });
-                    assert_eq!(persist(seal).await.unwrap_err().code, Code::BadRequest);
+                    assert_eq!(persist(seal).await.err().unwrap().code, Code::BadRequest);
                 }
             }
             assert_refused(&tree, one_node(empty.stream + (1 << 32), None), Code::BadRequest).await;

@@ -80,6 +80,34 @@ fn a_stalled_writer_cannot_revive_a_dropped_tree() {
 }
 
 #[test]
+fn a_seal_names_its_own_tree_although_the_name_has_gone_to_another() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let pen = Pen::start(&tree, 5).await;
+        let open = |node: rootline_engine::Node| async move { node.open_stream("main").await };
+        let (stream, old) = (pen.stream, cluster.call("query-0", open).await.unwrap().tree);
+
+        let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        let seal = cluster.call("query-0", |node| async move { node.seal("main", stream).await });
+        let replace_the_tree = async {
+            commit.sprung().await;
+            cluster.pause("query-0");
+            commit.release();
+            wait(0.5).await;
+            let replace = |node: rootline_engine::Node| async move {
+                node.drop_tree("main", None).await?;
+                node.create_tree("main", None).await?;
+                node.open_stream("main").await
+            };
+            assert_ne!(cluster.call("ingest-0", replace).await.unwrap().tree, old);
+            cluster.resume("query-0");
+        };
+        let sealed = tokio::join!(biased; seal, replace_the_tree).0.unwrap();
+        assert_eq!((sealed.tree, sealed.value), (old, stream + 5));
+    });
+}
+
+#[test]
 fn a_new_tree_is_compacted_although_its_dropped_namesake_is_still_in_work() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
