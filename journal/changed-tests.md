@@ -392,3 +392,16 @@ Another model, which wrote none of them, read these and ran nothing.
 | New losses | A lost descriptor or receipt excuses `corrupt`, and a descriptor also any exit with 1 | Stricter for the old faults, but an unrelated exit at that time passes |
 | Pruning | Once it begins, any cursor may be refused | As strict on the old workloads |
 | The last survey; the first run in `scripts/test` | The rarest kind is never negated. The run has tokens | Slightly weaker; stricter |
+
+## The last fixes before 0.8.0
+
+A further model, which wrote none of the product, read every changed or deleted test from 600f7647 on. It ran none of them but `rootline chaos`.
+
+| test | what changed | verdict |
+|---|---|---|
+| The three tests of d55dc68b | They were made strict again | Stricter, as they claim |
+| `revoked_job_number_deletes_live_run` | Its proxy copies the store under a lock | As strict. The script had frozen its own store |
+| Policies in `chaos` and in the seeds; the fixture of a pruned tree | They set a policy again when the tree says that it is held | Another behaviour, and slightly weaker: a policy that is held for no reason passes there. Only the stories of `held_policies` would notice |
+| `a_merge_waits_for_parents_that_cannot_be_read_…` | The merge must go on waiting, and an append must get a retryable refusal | **Another behaviour.** It no longer demands that appends go on, and now demands that no orphan is merged |
+| `a_childs_path_is_corrupt_until_a_repair_…`, `a_starting_node_waits_out_a_gateways_page` | More steps, and more cases | Stricter |
+| The stories of zones and of causes; the long listing | Their helpers take a further argument, or a reply has a further field | As strict |
