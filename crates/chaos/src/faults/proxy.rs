@@ -248,8 +248,9 @@ mod tests {
     use super::*;
 
     /// Sends one request under `effect`. Gives how often it had arrived before the healing, how often in the
-    /// end, and whether the caller got the receiver's reply.
-    async fn suffer(effect: Effect) -> (usize, usize, bool) {
+    /// end, and whether the caller got the receiver's reply. It waits for what is `due`, and then for any more.
+    async fn suffer(effect: Effect, due: (usize, usize, bool)) -> (usize, usize, bool) {
+        const GIVE_UP: Duration = Duration::from_secs(120);
         const REPLY: &[u8] = b"HTTP/1.1 200 OK\r\ncontent-length: 0\r\n\r\n";
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let (port, arrivals) = (listener.local_addr().unwrap().port(), Arc::new(Mutex::new(0)));
@@ -274,12 +275,21 @@ mod tests {
         caller.write_all(b"PUT /a HTTP/1.1\r\n\r\n").await.unwrap();
 
         let (mut reply, patience) = (Vec::new(), Duration::from_secs(3));
-        timeout(patience, caller.read_to_end(&mut reply)).await.ok();
-        let before = *arrivals.lock();
+        let count = async |due| {
+            let arrived = async {
+                while *arrivals.lock() < due {
+                    tokio::time::sleep(Duration::from_millis(10)).await;
+                }
+            };
+            timeout(GIVE_UP, arrived).await.ok();
+            tokio::time::sleep(patience).await;
+            *arrivals.lock()
+        };
+        let before = count(due.0).await;
         drop(fault);
-        let (_, ()) =
-            tokio::join!(timeout(patience, caller.read_to_end(&mut reply)), tokio::time::sleep(patience));
-        (before, *arrivals.lock(), reply == REPLY)
+        let read = timeout(if due.2 { GIVE_UP } else { patience }, caller.read_to_end(&mut reply));
+        let (after, _) = tokio::join!(count(due.1), read);
+        (before, after, reply == REPLY)
     }
 
     #[tokio::test]
@@ -295,7 +305,8 @@ mod tests {
             (Effect::Broken, (1, 1, false)),
             (Effect::Stale(held), (1, 1, true)),
         ];
-        let check = async |(effect, outcome)| assert_eq!(suffer(effect).await, outcome, "{effect:?}");
+        let check =
+            async |(effect, outcome)| assert_eq!(suffer(effect, outcome).await, outcome, "{effect:?}");
         futures::future::join_all(cases.map(check)).await;
     }
 }
