@@ -40,7 +40,7 @@ fn http_client_without_pool() -> reqwest::Client {
     reqwest::Client::builder().no_proxy().tls_certs_only([]).pool_max_idle_per_host(0).build().unwrap()
 }
 
-/// An error's status and S3's code for it.
+/// An error's status and S3's code for it, or a page of HTML.
 pub type Refusal = (u16, &'static str);
 type Rule = Box<dyn Fn(&Parts) -> Option<Refusal> + Send>;
 
@@ -61,7 +61,10 @@ impl Guarded {
             async move {
                 let Some((status, code)) = refusal else { return forward(&behind, head, body).await };
                 _ = to_bytes(body, usize::MAX).await;
-                let error = format!("<Error><Code>{code}</Code></Error>");
+                let error = match code.starts_with("<html>") {
+                    true => code.to_owned(),
+                    false => format!("<Error><Code>{code}</Code></Error>"),
+                };
                 (StatusCode::from_u16(status).unwrap(), error).into_response()
             }
         });

@@ -13,7 +13,7 @@ type Rule = fn(&Parts) -> Option<Refusal>;
 const DENIED: Refusal = (403, "AccessDenied");
 
 /// Each with a word of the advice.
-const REFUSALS: [(Rule, &str); 7] = [
+const REFUSALS: [(Rule, &str); 9] = [
     (|_| Some((400, "ExpiredToken")), "expired"),
     (|_| Some((301, "PermanentRedirect")), "AWS_REGION"),
     (|_| Some((400, "AuthorizationHeaderMalformed")), "AWS_REGION"),
@@ -21,6 +21,8 @@ const REFUSALS: [(Rule, &str); 7] = [
     (|head| (head.method == "PUT").then_some(DENIED), "credentials"),
     (|head| head.uri.query().map(|_| DENIED), "listing"),
     (|_| Some((404, "NoSuchBucket")), "create it first"),
+    (|_| Some((400, "InvalidBucketName")), "InvalidBucketName"),
+    (|_| Some((400, "<html>The plain HTTP request was sent to HTTPS port</html>")), "HTTPS port"),
 ];
 
 #[tokio::test(flavor = "multi_thread")]
@@ -35,14 +37,23 @@ async fn a_starting_node_that_is_refused_exits_with_the_cause() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_starting_node_waits_out_a_gateways_404() {
-    let store = Guarded::start().await;
-    store.refuse(|_| Some((404, "a gateway's own page")));
-    let mut node = Node::spawn(&mut store.serve()).await;
-    node.logged("404").await;
-    store.refuse(|_| None);
-    eventually("it is ready", async || node.health().await == 200).await;
-    node.save_path(1).await;
+async fn a_starting_node_waits_out_a_gateways_page() {
+    let pages = [
+        (404, "a gateway's own page", "404"),
+        (400, "<html>Back soon</html>", "check --endpoint"),
+        (403, "<html></html>", "check --endpoint"),
+        (405, "<html>Not Allowed</html>", "check --endpoint"),
+    ];
+    let cases = pages.map(async |(status, page, said)| {
+        let store = Guarded::start().await;
+        store.refuse(move |_| Some((status, page)));
+        let mut node = Node::spawn(&mut store.serve()).await;
+        node.logged(said).await;
+        store.refuse(|_| None);
+        eventually("it is ready", async || node.health().await == 200).await;
+        node.save_path(1).await;
+    });
+    join_all(cases).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

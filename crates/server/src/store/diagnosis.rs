@@ -9,6 +9,8 @@ const CREDENTIALS: &str =
 const REGION: &str = "the bucket is in another region; set AWS_REGION";
 const REDIRECT: &str =
     "the store redirects its requests; set AWS_REGION to the bucket's, or --endpoint to where they are sent";
+const STRANGER: &str =
+    "something answers in the store's place; unless that is a gateway, check --endpoint and --credentials";
 
 /// Retryable unless waiting cannot help. An absent object is no failure, and must not be passed here.
 pub fn diagnose(error: StoreError) -> Error {
@@ -34,7 +36,11 @@ pub fn diagnose(error: StoreError) -> Error {
         _ if says(&["incorrectly configured region", "AuthorizationHeaderMalformed"]) => REGION,
         Some(301) => REGION,
         Some(302 | 303 | 307 | 308) => REDIRECT,
-        Some(401 | 403) => CREDENTIALS,
+        Some(401 | 403) if !says(&["<html", "<HTML"]) => CREDENTIALS,
+        // Stores name an error in XML, and token services in JSON. A port that expects TLS says so.
+        Some(400..=499) if !says(&["<Code>", "\"error\"", "HTTPS"]) => {
+            return Error::unavailable(format!("{STRANGER}: {error}"));
+        }
         // One part of a batch on Azure.
         None if says(&["(code: 403)"]) => CREDENTIALS,
         Some(400 | 404 | 405) => "the store, or the source of its credentials, refuses this node's requests",
