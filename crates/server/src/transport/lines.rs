@@ -3,7 +3,8 @@
 //! The HTTP libraries' pools bound the idle ones of each host, and not those of all hosts together.
 //!
 //! A firewall may forget an open one, and drop what is sent on it. Clients wait long for a forwarded command, so a
-//! kept line must first show that it lives, in a way that waits for no commit and no large body.
+//! kept line must first show that it lives, in a way that waits for no commit and no large body. While a call waits for its
+//! reply, TCP keepalive watches the line, since the kernel answers that however slow the node is.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -33,6 +34,8 @@ pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A kept line that gives no sign of life for so long is taken for forgotten.
 const SILENCE: Duration = Duration::from_secs(3);
+/// Enough to outlast the queue of a slow link.
+const KEEPALIVE_PROBES: u32 = 6;
 pub const SMALL_BYTES: usize = 64 << 10;
 
 type Outcome = Result<Response<Incoming>, TrySendError<Request<Full<Bytes>>>>;
@@ -61,6 +64,9 @@ impl Lines {
         tcp.set_nodelay(true);
         // The kernel, too, is to drop what a closed connection has not sent.
         tcp.set_linger(Some(Duration::ZERO));
+        tcp.set_keepalive(Some(SILENCE));
+        tcp.set_keepalive_interval(Some(SILENCE / 3));
+        tcp.set_keepalive_retries(Some(KEEPALIVE_PROBES));
         tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
         let secure = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http().enable_http1();
         let connector = secure.wrap_connector(tcp);
@@ -250,6 +256,25 @@ mod tests {
         };
         let cases = [100, 1 << 20].map(|bytes| [(4, Duration::ZERO, bytes), (0, SILENCE * 3 / 2, bytes)]);
         join_all(cases.into_iter().flatten().map(try_one)).await;
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn a_call_fails_soon_if_its_line_is_forgotten_before_the_reply() {
+        use socket2::{SockFilter, SockRef};
+        const DROP_EVERY_PACKET: SockFilter = SockFilter::new(6, 0, 0, 0);
+
+        let owner = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}/", owner.local_addr().unwrap()).parse().unwrap();
+        let lines = Lines::new(crate::TlsArgs::default().for_calling().unwrap(), Names::default(), 8);
+        let forget = async {
+            let socket = owner.accept().await.unwrap().0;
+            socket.peek(&mut [0]).await.unwrap();
+            SockRef::from(&socket).attach_filter(&[DROP_EVERY_PACKET]).unwrap();
+            socket
+        };
+        let call = timeout(Duration::from_secs(25), echo_of(&lines, url, Bytes::new(), None));
+        assert!(tokio::join!(call, forget).0.expect("it still waits").is_err());
     }
 
     #[tokio::test]
