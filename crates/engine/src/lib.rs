@@ -66,5 +66,5 @@ pub use node::Node;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
 pub use recover::{GivenUp, Recovered, recover};
-pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, note_next_page};
+pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, is_urgent, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

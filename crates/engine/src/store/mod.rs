@@ -39,7 +39,7 @@ use rootline_protocol::{Code, Error, Result, Role};
 use suspects::Suspects;
 use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
-pub use traffic::{REWRITE_INTERVAL, is_hedge};
+pub use traffic::{REWRITE_INTERVAL, is_hedge, is_urgent};
 pub use witness::{WITNESSED_AFTER, Witness};
 
 use crate::base::fault::{Fault, Outcome};

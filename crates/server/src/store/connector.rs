@@ -16,7 +16,7 @@ use object_store::client::{
     HttpService,
 };
 use object_store::{ClientConfigKey, ClientOptions, PutPayload};
-use rootline_engine::{is_hedge, note_next_page};
+use rootline_engine::{is_hedge, is_urgent, note_next_page};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::dns::Resolver;
@@ -30,6 +30,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 /// The reads in flight and the idle connections that each store gets, however many share them.
 const LEAST_CONNECTIONS_EACH: usize = 32;
+/// Urgent reads have so many more to themselves, so that they wait behind no backlog.
+const URGENT_CONNECTIONS_EACH: usize = 16;
 /// Hyper takes up to 16 pieces of a body at a time, and sends those even if the request is given up.
 const PIECE_BYTES: usize = 8 << 10;
 
@@ -37,6 +39,7 @@ const PIECE_BYTES: usize = 8 << 10;
 pub struct Connector {
     connections: usize,
     reads: Arc<Semaphore>,
+    urgent_reads: Arc<Semaphore>,
     allow_http: bool,
     /// Made at first use, by whether the URL is plain HTTP and by whether its host is local.
     clients: Arc<[[OnceLock<reqwest::Client>; 2]; 2]>,
@@ -46,8 +49,9 @@ impl Connector {
     /// For one of so many `stores`, which share these `reads`.
     pub fn new(reads: usize, stores: usize) -> Self {
         let connections = LEAST_CONNECTIONS_EACH.max(reads / stores);
-        let reads = Arc::new(Semaphore::new(connections));
-        Connector { connections, reads, allow_http: false, clients: Arc::default() }
+        let [reads, urgent_reads] =
+            [connections, URGENT_CONNECTIONS_EACH].map(|most| Semaphore::new(most).into());
+        Connector { connections, reads, urgent_reads, allow_http: false, clients: Arc::default() }
     }
 
     /// Fails now if no such request could ever be sent.
@@ -57,11 +61,16 @@ impl Connector {
 
     /// A copy gets none at a crowded store, which is slow for all its keys. The other stores' reads earn so many
     /// copies that they would multiply its load.
-    async fn place_for_read(&self, is_copy: bool) -> OwnedSemaphorePermit {
+    async fn place_for_read(&self, is_copy: bool, is_urgent: bool) -> OwnedSemaphorePermit {
         if is_copy && self.reads.available_permits() < self.connections * 3 / 4 {
             return std::future::pending().await;
         }
-        self.reads.clone().acquire_owned().await.expect("never closed")
+        let place = tokio::select! {
+            biased;
+            place = self.reads.clone().acquire_owned() => place,
+            place = self.urgent_reads.clone().acquire_owned(), if is_urgent => place,
+        };
+        place.expect("never closed")
     }
 
     fn client(&self, is_plain: bool, is_local: bool) -> reqwest::Result<&reqwest::Client> {
@@ -116,7 +125,7 @@ impl HttpService for Connector {
         if request.method() != Method::GET {
             return client.call(in_pieces(request).await?).await;
         }
-        let place = self.place_for_read(is_hedge()).await;
+        let place = self.place_for_read(is_hedge(), is_urgent()).await;
         let query = request.uri().query().unwrap_or_default();
         if pages::is_listing(query) {
             let send = || client.call(request.clone()).and_then(pages::unless_foreign);
@@ -179,7 +188,7 @@ mod tests {
         };
         let answer_late = async {
             let mut sockets = Vec::new();
-            while sockets.len() < LEAST_CONNECTIONS_EACH {
+            while sockets.len() < LEAST_CONNECTIONS_EACH + URGENT_CONNECTIONS_EACH {
                 let mut socket = store.accept().await.unwrap().0;
                 assert!(socket.read(&mut [0; 1024]).await.unwrap() > 0);
                 socket
@@ -224,9 +233,19 @@ mod tests {
     #[tokio::test]
     async fn copies_go_only_to_a_store_that_is_not_crowded() {
         let connector = Connector::new(crate::Limits::MOST_STORE_READS, 1000);
-        let places =
-            |is_copy| Vec::from_iter((0..99).map_while(|_| connector.place_for_read(is_copy).now_or_never()));
+        let places = |is_copy| {
+            Vec::from_iter((0..99).map_while(|_| connector.place_for_read(is_copy, false).now_or_never()))
+        };
         assert_eq!([true, false].map(|is_copy| places(is_copy).len()), [9, LEAST_CONNECTIONS_EACH]);
+    }
+
+    #[tokio::test]
+    async fn an_urgent_read_waits_behind_no_backlog() {
+        let connector = Connector::new(crate::Limits::MOST_STORE_READS, 1000);
+        let mut backlog = join_all((0..99).map(|_| connector.place_for_read(false, false)));
+        assert!(tokio::task::unconstrained(&mut backlog).now_or_never().is_none());
+        assert!(connector.place_for_read(false, false).now_or_never().is_none());
+        assert!(connector.place_for_read(false, true).now_or_never().is_some());
     }
 
     #[test]

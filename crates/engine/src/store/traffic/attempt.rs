@@ -8,6 +8,7 @@ use object_store::{GetResult, GetResultPayload};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::Class;
 use crate::base::Transfer;
 use crate::base::limits::{STORE_DEADLINE, percent};
 
@@ -23,6 +24,7 @@ tokio::task_local! {
 
 pub struct Progress {
     pub transfer: Transfer,
+    class: Class,
     is_hedge: bool,
     pub has_lost: bool,
     pub has_failed: bool,
@@ -47,6 +49,12 @@ pub fn is_hedge() -> bool {
     PROGRESS.try_with(|progress| progress.lock().is_hedge).unwrap_or(false)
 }
 
+/// Tells a store's client that commits or the failure detector wait for the request which it is sending.
+pub fn is_urgent() -> bool {
+    // Probes are sent with no attempt around them.
+    PROGRESS.try_with(|progress| progress.lock().class <= Class::Record).unwrap_or(true)
+}
+
 /// Reports how the body of this task's `reply` gets on.
 pub fn watched(mut reply: GetResult) -> GetResult {
     reply.payload = match (reply.payload, PROGRESS.try_get()) {
@@ -67,8 +75,15 @@ pub fn note_empty_reply() {
 }
 
 impl Progress {
-    pub fn new(transfer: Transfer, is_hedge: bool) -> Arc<Mutex<Self>> {
-        Arc::new(Mutex::new(Progress { transfer, is_hedge, has_lost: false, has_failed: false, body: None }))
+    pub fn new(transfer: Transfer, class: Class, is_hedge: bool) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Progress {
+            transfer,
+            class,
+            is_hedge,
+            has_lost: false,
+            has_failed: false,
+            body: None,
+        }))
     }
 
     pub async fn watch<T, E>(

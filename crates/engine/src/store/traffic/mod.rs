@@ -18,7 +18,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-pub use attempt::{has_lost_its_race, is_hedge, note_empty_reply, watched};
+pub use attempt::{has_lost_its_race, is_hedge, is_urgent, note_empty_reply, watched};
 use deadline::Deadline;
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryFutureExt};

@@ -183,7 +183,7 @@ impl<'a> Race<'a> {
         if is_write {
             self.traffic.pacer.note_write(path);
         }
-        let progress = Progress::new(transfer, is_hedge);
+        let progress = Progress::new(transfer, self.request.class, is_hedge);
         let watched = Arc::downgrade(&progress);
         let attempt =
             Progress::watch(progress.clone(), (self.send)()).map(move |outcome| (outcome, is_hedge));
