@@ -29,8 +29,8 @@ use crate::format::descriptor::{Descriptor, State};
 use crate::format::names::{self, Folder};
 use crate::format::record::Record;
 use crate::format::roster::Member;
+use crate::ingest::Ingest;
 use crate::ingest::Routed;
-use crate::ingest::{Ingest, confirmed_ancestries};
 use crate::jobs::{Outbox, collect};
 use crate::lsm::Storage;
 use crate::query::across::Chunks;
@@ -493,8 +493,8 @@ impl Node {
     #[boxed]
     async fn answer_owner(&self, request: Request) -> Result<Reply> {
         match request {
-            Request::Ancestries { tree, ids } => match self.0.catalog.opened(tree) {
-                Some(tree) => confirmed_ancestries(&tree, &ids).await,
+            Request::Ancestries { tree, ids, reads } => match self.0.catalog.opened(tree) {
+                Some(tree) => self.0.ingest.parents.answer(&tree, &ids, reads).await,
                 None => Ok(Reply::Ancestries(Bytes::new(), None)),
             },
             Request::ConfirmLog(log) => {

@@ -44,6 +44,8 @@ pub enum Request {
     Ancestries {
         tree: u64,
         ids: Vec<NodeId>,
+        /// It first reads the others from the store.
+        reads: bool,
     },
     /// To a log's writer: does the store have all that you have acknowledged?
     ConfirmLog(LogId),

@@ -37,3 +37,4 @@ pub use messages::{Address, Call, Command, Nudge, RecentHead, Reply, Request, Sl
 use messenger::Messenger;
 pub use messenger::ask_from_outside;
 pub use roster::Roster;
+pub use timing::SILENT_AFTER;

@@ -14,6 +14,7 @@ use crate::format::roster::{Member, MemberId, StoredRoster};
 
 /// Placements that a roster remembers before it starts afresh.
 const REMEMBERED: usize = 4096;
+const FEW_OWNERS: usize = 6;
 
 /// For each part, the position of its member.
 type Placement = Vec<usize>;
@@ -68,6 +69,11 @@ impl Roster {
 
     pub fn count(&self, role: Role) -> usize {
         self.serving().iter().filter(|member| member.role == role).count()
+    }
+
+    /// So many that if each read a failed one's log, they would hold up its takeover.
+    pub fn has_many_owners(&self) -> bool {
+        self.count(Role::Ingest) > FEW_OWNERS
     }
 
     /// The compact node for work that concerns a whole tree.

@@ -38,9 +38,17 @@ const MOST_WITHOUT_A_RING: usize = 20;
 
 /// With the members through which it goes on, the last one first.
 pub type Question = (Vec<MemberId>, Request);
-/// The next member, and whether the answers wait for the store. Such questions must not hold the others up.
-type Line = (MemberId, bool);
+/// Slow questions must not hold the others up, so they have lines of their own to the next member.
+type Line = (MemberId, Waits);
 type Waiting = Vec<(Question, oneshot::Sender<Reply>)>;
+
+/// What an answer waits for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Waits {
+    Nothing,
+    Look,
+    Reads,
+}
 
 pub struct Bundles {
     membership: Arc<Membership>,
@@ -95,8 +103,12 @@ impl Bundles {
     }
 
     async fn send(self: &Arc<Self>, next: MemberId, question: Question) -> Result<Reply> {
-        let (line, (reply, replied)) =
-            ((next, matches!(question.1, Request::ConfirmLog(_))), oneshot::channel());
+        let waits = match question.1 {
+            Request::ConfirmLog(_) => Waits::Look,
+            Request::Ancestries { reads: true, .. } => Waits::Reads,
+            _ => Waits::Nothing,
+        };
+        let (line, (reply, replied)) = ((next, waits), oneshot::channel());
         let open_line = || {
             self.runtime.spawn(self.clone().send_waiting(line));
             Vec::new()
@@ -128,9 +140,14 @@ impl Bundles {
     async fn call(self: Arc<Self>, line: Line, waiting: Waiting) -> Option<()> {
         let ((bundle, askers), roster): ((_, Vec<_>), _) =
             (waiting.into_iter().unzip(), self.membership.roster());
-        let patience = if line.1 { STORE_DEADLINE } else { PATIENCE };
+        let patience = if line.1 == Waits::Nothing { PATIENCE } else { STORE_DEADLINE };
         let asked = self.membership.messenger.ask(roster.member(line.0)?, Request::Bundle(bundle), patience);
-        let Ok(Reply::Bundle(replies)) = asked.await else {
+        let reply = tokio::select! {
+            biased;
+            reply = asked => reply.ok(),
+            () = self.membership.until_out(line.0) => None,
+        };
+        let Some(Reply::Bundle(replies)) = reply else {
             // Those that came meanwhile have waited too, so they fail with it.
             return self.take_waiting(line, false).map(drop);
         };

@@ -43,9 +43,9 @@ use crate::base::{Flights, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::cluster::{Command, Membership, Tail, WantedHead};
 use crate::format::names::PartitionKey;
+use crate::format::slot::EpochKey;
 use crate::jobs::{Nudger, Outbox};
-use crate::lsm::Storage;
-pub use parents::confirmed_ancestries;
+use crate::lsm::{OwnEpoch, Partition, Storage};
 
 /// An answer, and the node that should get the stream's next append.
 pub struct Routed<T> {
@@ -57,16 +57,19 @@ pub struct Routed<T> {
 
 /// A stream's first id, after the owner that has committed its opening. It does not keep that owner's epoch open.
 type Opened = (Weak<Owner>, NodeId);
+type KeptEpoch = (Arc<OwnEpoch>, Weak<Partition>);
 
 pub struct Ingest {
     catalog: Arc<Catalog>,
     storage: Arc<Storage>,
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
-    parents: Arc<Parents>,
+    pub parents: Arc<Parents>,
     pub bundles: Arc<Bundles>,
     pub room: Arc<Room>,
     owners: Mutex<BTreeMap<PartitionKey, Arc<Owner>>>,
+    /// Those of the owners, and of former owners for as long as they have pieces at hand.
+    epochs: Mutex<BTreeMap<EpochKey, KeptEpoch>>,
     takeovers: Flights<PartitionKey, Arc<Owner>>,
     slow_openings: SlowOpenings<Opened>,
     next_partition: AtomicU16,
@@ -86,6 +89,7 @@ impl Ingest {
             parents: Parents::new(membership.clone(), bundles.clone(), storage.settings.memory_bytes),
             bundles,
             owners: Mutex::default(),
+            epochs: Mutex::default(),
             takeovers: Flights::default(),
             slow_openings: SlowOpenings::new(),
             next_partition: AtomicU16::new(storage.runtime.random() as u16),
@@ -164,10 +168,14 @@ impl Ingest {
         Ok(self.slow_openings.run(&self.storage.runtime, id, open.boxed()).await?.1)
     }
 
-    /// Answers [`crate::cluster::Request::Tail`], if this node has been the owner.
+    /// Answers [`crate::cluster::Request::Tail`], if this node is or was the owner.
     pub fn tail(&self, key: PartitionKey, epoch: u64, from: u64, heads: &[WantedHead]) -> Option<Tail> {
-        let owner = self.owners.lock().get(&key).cloned();
-        owner.filter(|owner| owner.is_working())?.tail(epoch, from, heads)
+        let kept = self.epochs.lock().get(&EpochKey { partition: key, id: epoch }).cloned();
+        if let Some((own, _)) = kept {
+            return own.tail(epoch, from, heads);
+        }
+        let tree = self.owners.lock().get(&key)?.tree.clone();
+        tree.partition(key.number).inherited_tail(epoch, from)
     }
 
     pub fn owned(&self) -> Vec<(Arc<Tree>, u16)> {
@@ -180,6 +188,10 @@ impl Ingest {
         self.owners
             .lock()
             .retain(|key, owner| owner.forget_idle_streams() && self.keeps(&owner.tree, key.number));
+        self.epochs.lock().retain(|_, (own, partition)| {
+            let partition = partition.upgrade().inspect(|partition| own.forget_old(partition));
+            partition.is_some() && (own.tenure.is_held() || !own.is_empty() && !own.tenure.writer.has_ended())
+        });
     }
 
     fn keeps(&self, tree: &Tree, partition: u16) -> bool {
@@ -200,6 +212,8 @@ impl Ingest {
             let growth = Growth::new(tree.clone(), ingest.membership.clone());
             let owner =
                 Arc::new(Owner::take_over(tree, number, nudger, growth, ingest.bundles.clone()).await?);
+            let epoch = owner.epoch();
+            ingest.epochs.lock().insert(epoch.0.tenure.key, epoch);
             ingest.owners.lock().insert(key, owner.clone());
             Ok(owner)
         };

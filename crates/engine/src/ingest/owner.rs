@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -31,10 +31,9 @@ use super::stream::{Stream, Turn, Waited};
 use crate::base::fault::broken_links;
 use crate::base::{Caller, Trace, id};
 use crate::catalog::{Tree, note_name, unknown_tree};
-use crate::cluster::{Tail, WantedHead};
 use crate::format::file::Item;
 use crate::jobs::Nudger;
-use crate::lsm::Partition;
+use crate::lsm::{OwnEpoch, Partition};
 use crate::skiptree::PackedBlock;
 
 /// A partition that knows more streams than one for each of these bytes of memory forgets them much sooner.
@@ -117,7 +116,6 @@ impl Owner {
         streams.retain(|_, (stream, used)| used.elapsed() < kept_for || !is_settled(stream));
         drop(streams);
         self.slow_changes.forget_old();
-        self.pieces.epoch.forget_old(&self.partition);
         // An idle epoch keeps its log from being collected, and a reader without its owner has to read all slots since.
         let kept_for = idle_after.max(self.tree.storage.settings.store_deadline);
         let is_in_use = Arc::strong_count(self) > 1 || self.last_used.lock().elapsed() < kept_for;
@@ -214,10 +212,8 @@ impl Owner {
         outcome
     }
 
-    /// The starts of the newest pieces, if this owner has that `epoch`.
-    pub fn tail(&self, epoch: u64, from: u64, heads: &[WantedHead]) -> Option<Tail> {
-        let own = &self.pieces.epoch;
-        (own.tenure.key.id == epoch).then(|| own.tail(from, heads))
+    pub fn epoch(&self) -> (Arc<OwnEpoch>, Weak<Partition>) {
+        (self.pieces.epoch.clone(), Arc::downgrade(&self.partition))
     }
 
     /// Whether an earlier attempt's outcome is also this one's.

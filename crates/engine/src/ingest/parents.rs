@@ -17,6 +17,7 @@ use itertools::Itertools;
 use rootline_protocol::{Batch, NodeId, Result, Role};
 use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 
 use super::bundles::Bundles;
 use crate::base::Trace;
@@ -24,15 +25,15 @@ use crate::base::fault::broken_links;
 use crate::base::id;
 use crate::base::wire::{Reader, Writer};
 use crate::catalog::Tree;
-use crate::cluster::{Membership, Reply, Request};
-use crate::format::roster::MemberId;
+use crate::cluster::{Membership, Reply, Request, SILENT_AFTER};
+use crate::format::roster::{Member, MemberId};
 use crate::format::slot::Mark;
 use crate::format::ties::Tie;
 use crate::lsm::ParentBlock;
 use crate::skiptree::{Ancestry, Levels, PackedBlock};
 
 /// When a partition moves, its blocks stay in the cache of the node that committed them.
-const OWNERS_ASKED: usize = 2;
+const ASKED: [Whom; 3] = [Whom::Owner(0), Whom::Owner(1), Whom::Successor];
 /// Of one batch.
 const STORE_LOOKUPS_IN_FLIGHT: usize = 256;
 /// All batches together get a lookup for each of these bytes. Most only wait for a read that they share.
@@ -40,6 +41,14 @@ const MEMORY_PER_STORE_LOOKUP: u64 = 128 << 10;
 
 /// Enough for most packed ancestries.
 const USUAL_BYTES: usize = 160;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Whom {
+    /// Of the other nodes that have had the partition, from the last on.
+    Owner(usize),
+    /// The owner, if an earlier one has failed. It reads that one's log for all.
+    Successor,
+}
 
 /// Packed, one after another, so that a parent costs no allocation.
 #[derive(Default)]
@@ -178,11 +187,11 @@ fn partitions_of(tree: &Tree, ids: &[NodeId]) -> BTreeSet<u16> {
     banks.filter_map(|&id| tree.known_partition_of(id)).collect()
 }
 
-/// Answers [`Request::Ancestries`]: for each id a field, and the slot and the epoch of its [`Tie`].
-pub async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Reply> {
-    let answers = ancestries_at_hand(tree, ids);
+/// For each id a field, and the slot and the epoch of its [`Tie`].
+async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Reply> {
+    let (answers, given) = ancestries_at_hand(tree, ids);
     let (mut mark, mut unconfirmed) = (None::<Mark>, Vec::new());
-    for partition in partitions_of(tree, ids).into_iter().map(|number| tree.partition(number)) {
+    for partition in partitions_of(tree, &given).into_iter().map(|number| tree.partition(number)) {
         match partition.mark().filter(|new| mark.as_ref().is_none_or(|mark| mark.log == new.log)) {
             None => unconfirmed.push(async move { partition.confirm_view(&Trace::default()).await }),
             later => mark = later,
@@ -210,18 +219,20 @@ fn take_at_hand(tree: &Tree, ids: &mut Vec<NodeId>, pending: &[PackedBlock]) -> 
     (found, taken)
 }
 
-fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> Vec<u8> {
-    let mut at_hand = AtHand::new(tree, &[]);
+/// Also returns the ids that have one.
+fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> (Vec<u8>, Vec<NodeId>) {
+    let (mut at_hand, mut given) = (AtHand::new(tree, &[]), Vec::with_capacity(ids.len()));
     let (mut answers, mut packed) = (Vec::with_capacity(USUAL_BYTES * ids.len()), Vec::new());
     for &id in ids {
         packed.clear();
         at_hand.pack(id, &mut packed);
         answers.field(&packed);
+        given.extend((!packed.is_empty()).then_some(id));
         let tie = at_hand.committed(id);
         answers.number(tie.map_or(0, |tie| tie.slot));
         answers.number(tie.map_or(0, |tie| tie.epoch));
     }
-    answers
+    (answers, given)
 }
 
 impl Parents {
@@ -229,6 +240,14 @@ impl Parents {
         let store_lookups = STORE_LOOKUPS_IN_FLIGHT.max((memory_bytes / MEMORY_PER_STORE_LOOKUP) as usize);
         let store_lookups = Arc::new(Semaphore::new(store_lookups));
         Arc::new(Parents { membership, bundles, store_lookups })
+    }
+
+    /// Answers [`Request::Ancestries`].
+    pub async fn answer(&self, tree: &Tree, ids: &[NodeId], reads: bool) -> Result<Reply> {
+        if reads {
+            Box::pin(self.read_from_store(tree, ids.to_vec(), &mut Ancestries::default())).await?;
+        }
+        confirmed_ancestries(tree, ids).await
     }
 
     /// The whole ancestries of those `ids` that are committed or in `pending` blocks. The others are proven absent.
@@ -298,10 +317,11 @@ impl Parents {
         found: &mut Ancestries,
     ) -> Result<Vec<NodeId>> {
         let (metrics, missing) = (&tree.storage.metrics, ids.len());
-        for nth in 0..OWNERS_ASKED {
-            if ids.is_empty() || !Box::pin(self.ask_owners(tree, nth, &ids, found)).await {
+        for whom in ASKED {
+            if ids.is_empty() {
                 break;
             }
+            Box::pin(self.ask_owners(tree, whom, &ids, found)).await;
             ids.retain(|id| !found.places.contains_key(id));
         }
         metrics.parents_from_owners.inc_by((missing - ids.len()) as u64);
@@ -331,27 +351,33 @@ impl Parents {
         Ok(())
     }
 
-    /// Asks the `nth` last of the other nodes that have had each partition. False if there are none.
-    async fn ask_owners(
-        self: &Arc<Self>,
-        tree: &Tree,
-        nth: usize,
-        ids: &[NodeId],
-        found: &mut Ancestries,
-    ) -> bool {
+    async fn ask_owners(self: &Arc<Self>, tree: &Tree, whom: Whom, ids: &[NodeId], found: &mut Ancestries) {
         let (rosters, mut by_owner) = (self.membership.rosters(), BTreeMap::<MemberId, Vec<NodeId>>::new());
+        let (are_many, reads) = (rosters[0].has_many_owners(), whom == Whom::Successor);
+        let is_other = |owner: &&Member| owner.id != self.membership.me.id && rosters[0].serves(owner.id);
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
             let Some(partition) = tree.known_partition_of(ids[0]) else { continue };
-            let owners = rosters.iter().filter_map(|roster| tree.keeper(roster, Role::Ingest, partition));
-            let mut others = owners
-                .filter(|owner| owner.id != self.membership.me.id && rosters[0].serves(owner.id))
-                .dedup();
-            if let Some(owner) = others.nth(nth) {
+            let mut owners = rosters.iter().filter_map(|roster| tree.keeper(roster, Role::Ingest, partition));
+            let owner = match whom {
+                Whom::Owner(nth) => owners.filter(is_other).dedup().nth(nth),
+                Whom::Successor => owners.next().filter(|last| {
+                    are_many && is_other(last) && owners.any(|earlier| !rosters[0].serves(earlier.id))
+                }),
+            };
+            if let Some(owner) = owner {
                 by_owner.entry(owner.id).or_default().extend(ids);
             }
         }
         let ask = async |(&owner, ids): (_, &Vec<NodeId>)| {
-            self.bundles.ask(owner, || Request::Ancestries { tree: tree.id, ids: ids.clone() }).await
+            let (asked, request) =
+                (Instant::now(), || Request::Ancestries { tree: tree.id, ids: ids.clone(), reads });
+            let reply = self.bundles.ask(owner, request).await;
+            // It may soon have a successor.
+            if reply.is_err() && are_many {
+                let _or_it_stays =
+                    timeout_at(asked + 2 * SILENT_AFTER, self.membership.until_out(owner)).await;
+            }
+            reply
         };
         let replies = join_all(by_owner.iter().map(ask).collect_vec()).await;
         for (ids, reply) in by_owner.values().zip(replies) {
@@ -366,6 +392,5 @@ impl Parents {
             }
             found.sources.marks.extend(mark);
         }
-        !by_owner.is_empty()
     }
 }

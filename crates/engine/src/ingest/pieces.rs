@@ -121,6 +121,13 @@ struct Made {
     held: Vec<(Arc<[PackedBlock]>, Option<Permit>)>,
 }
 
+/// The epoch is kept for longer, for its tail.
+impl Drop for Pieces {
+    fn drop(&mut self) {
+        self.epoch.tenure.writer.close(self.epoch.tenure.key);
+    }
+}
+
 impl Pieces {
     pub fn new(
         partition: Arc<Partition>,

@@ -1,6 +1,6 @@
 //! Rules a rollback of the store out for all logs at once, by asking their writers.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -40,6 +40,9 @@ impl Storage {
     /// Between that time and the call, the store has lost no acknowledged append. `None` if a writer cannot confirm its log.
     #[boxed]
     pub async fn steady_since(self: &Arc<Self>) -> Result<Option<Instant>> {
+        if let Some(membership) = self.membership.get().and_then(Weak::upgrade) {
+            membership.until_takeovers_are_done().await;
+        }
         let poll = |trace: Trace| {
             let storage = self.clone();
             async move {

@@ -23,6 +23,7 @@ const SPARES_SHARE: u64 = 32;
 
 pub struct Storage {
     pub settings: Settings,
+    pub(super) role: Role,
     pub runtime: Runtime,
     pub store: Store,
     pub witness: Arc<Witness>,
@@ -69,6 +70,7 @@ impl Storage {
             indexes: Cache::new(shares.indexes, runtime.clone()),
             bodies: Cache::new(shares.bodies, runtime.clone()),
             settings,
+            role,
             metrics: Metrics::clone(&runtime.metrics),
             runtime,
         })

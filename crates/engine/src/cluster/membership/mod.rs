@@ -47,6 +47,8 @@ pub struct Membership {
     /// That one and the few before it, newest first.
     rosters: Mutex<Arc<[Arc<Roster>]>>,
     roster_changed: Notify,
+    /// When an ingest node last stopped serving.
+    owner_lost: Mutex<Option<Instant>>,
     state: Mutex<State>,
     meter: Mutex<Meter>,
     busy: Mutex<Busy>,
@@ -78,6 +80,7 @@ impl Membership {
             roster,
             rosters: Mutex::default(),
             roster_changed: Notify::new(),
+            owner_lost: Mutex::default(),
             state: Mutex::new(State::new()),
             meter: Mutex::new(Meter::new(runtime.busy_time())),
             busy: Mutex::new(Busy::new(runtime.busy_time())),
@@ -111,6 +114,21 @@ impl Membership {
         let changed = self.roster_changed.notified();
         if Arc::ptr_eq(&self.roster(), seen) {
             changed.await;
+        }
+    }
+
+    /// Ends once this member is given no more work.
+    pub async fn until_out(&self, id: MemberId) {
+        while let Some(roster) = Some(self.roster()).filter(|roster| roster.serves(id)) {
+            self.changed_from(&roster).await;
+        }
+    }
+
+    /// For work that can wait. In a large cluster, it leaves the logs of owners that have just failed to their successors.
+    pub async fn until_takeovers_are_done(&self) {
+        let lost = *self.owner_lost.lock();
+        if let Some(lost) = lost.filter(|_| self.roster().has_many_owners()) {
+            sleep_until(lost + SLOW_WINDOW).await;
         }
     }
 

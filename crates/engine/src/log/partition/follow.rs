@@ -11,14 +11,14 @@ use bytes::Bytes;
 use futures::future::{join, join_all, try_join};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::{Error, Result, Role};
 
 use super::follower::OwnersWord;
 use super::{Partition, Slot, View, unless_closed};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::epoch::{Home, LoggedEpoch};
-use crate::format::file::{Extent, Index, SlotKind};
+use crate::format::file::{Extent, Index, Prelude, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{FileName, Place};
 use crate::format::slot::Entry;
@@ -37,7 +37,7 @@ pub(super) struct Cursor {
     pub slot: u64,
     /// Its writer has released it, and all its pieces lie before this slot.
     pub released: Option<u64>,
-    /// Only the log can show that, so its writer is asked no more.
+    /// Unless it is released, only the log can show where it ends, so its writer is asked no more.
     pub is_being_ended: bool,
     /// What this node has just made, for the next reading only.
     pub fence: Option<End>,
@@ -271,11 +271,12 @@ impl Partition {
 
     #[boxed]
     async fn read_epoch(self: &Arc<Self>, logged: &LoggedEpoch, trace: &Trace) -> Result<(u64, Stop)> {
-        if logged.end.is_none()
-            && let Some(OwnersWord { epoch, end, is_complete: true }) = self.ask_owner(trace).await?
-            && epoch == logged.epoch.id
-        {
-            return Ok((end, Stop::NoMoreYet));
+        match (self.ask_owner(trace).await?, logged.end) {
+            (Some(OwnersWord { epoch, end, is_complete: true }), None) if epoch == logged.epoch.id => {
+                return Ok((end, Stop::NoMoreYet));
+            }
+            (_, Some(end)) if end.piece <= self.known().end() => return Ok((end.piece, Stop::Over)),
+            _ => {}
         }
         let mut fence = None;
         let Cursor { reader, released, .. } = self.cursor(logged, |cursor| fence = cursor.fence.take());
@@ -357,18 +358,18 @@ impl Partition {
         let Some(entry) = directory.piece_of(logged.epoch.id).filter(is_wanted) else { return Ok(None) };
         let (place, len) =
             (logged.log.at(slot), if self.follows_heads() { entry.heads_end } else { entry.index_end });
-        let decode = |start: Bytes| Some((Slot::in_log(&start, place, entry.extent)?, start));
+        let decode = |start: Bytes| Some((self.decode_piece(&start, place, entry.extent)?, start));
         let start = Extent { len, ..entry.extent };
         let (piece, start) = self.storage.logs.read_in_slot(&directory, start, &trace, decode).await?;
         Ok(Some((Arc::new(piece), start)))
     }
-}
 
-impl Slot {
     /// From the `start` of a piece that has this `extent` in its slot.
-    pub(super) fn in_log(start: &[u8], place: Place, extent: Extent) -> Option<Slot> {
+    pub(super) fn decode_piece(&self, start: &[u8], place: Place, extent: Extent) -> Option<Slot> {
         let index = Index::decode(start)?;
         let file = FileName::Piece(index.slot.as_ref()?.number, place);
-        Slot::new(index, start, file, extent)
+        let stored = start.get(..Prelude::decode(start)?.index_end as usize)?;
+        let stored_index = (self.storage.role == Role::Ingest).then(|| Bytes::copy_from_slice(stored));
+        Some(Slot { stored_index, ..Slot::new(index, start, file, extent)? })
     }
 }

@@ -4,7 +4,8 @@
 //! its piece. So whatever notices that the store has gone back also covers all that owners have sent.
 //!
 //! The owner also knows where in its log the next piece may lie, and whether any is on its way. It may have been replaced, which the
-//! manifest then shows.
+//! manifest then shows. It still gives its pieces then, or every node would read them from the store when a partition moves.
+//! If it has failed, its successor gives their indexes.
 
 use std::pin::pin;
 use std::sync::{Arc, Weak};
@@ -19,7 +20,8 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use super::continuity::TRUSTED_FOR;
-use super::{OwnEpoch, Partition, Slot, Storage};
+use super::follow::Cursor;
+use super::{OwnEpoch, Partition, Storage};
 use crate::base::fault::Outcome;
 use crate::base::limits::PROMPT;
 use crate::base::{Flights, Refresher, Trace};
@@ -107,14 +109,16 @@ impl Partition {
             let view = self.known();
             (view.manifest.log.home_of(view.end()), view.end())
         };
-        let open = match home {
-            Home::Log(open @ LoggedEpoch { end: None, .. }) if !self.cursor(&open, |_| {}).is_being_ended => {
-                open
-            }
-            _ => return Ok((None, true)),
-        };
+        let Home::Log(open) = home else { return Ok((None, true)) };
+        let Cursor { released, is_being_ended, .. } = self.cursor(&open, |_| {});
+        let is_over = open.end.is_some() || released.is_some();
+        if is_being_ended && !is_over {
+            return Ok((None, true));
+        }
+        // A recovery may have given up some that it has committed.
+        let fits = |tail: &Tail| open.end.is_none_or(|end| tail.end <= end.piece);
         let Some(Tail { slots, heads, end, cursor, is_complete }) =
-            self.call_owner(&open, from, wanted).await
+            self.call_owner(&open, is_over, from, wanted).await.filter(fits)
         else {
             return Ok((None, true));
         };
@@ -143,7 +147,7 @@ impl Partition {
         }
         // guard tail-is-no-proof: `is_complete` -> `$: true`
         let word = OwnersWord { epoch: open.epoch.id, end, is_complete };
-        Ok((is_current.then_some(word), heads.iter().all(is_in_view)))
+        Ok(((is_current && !is_over).then_some(word), heads.iter().all(is_in_view)))
     }
 
     /// The owner has saved the slots before `cursor`, in which these pieces lie.
@@ -154,7 +158,8 @@ impl Partition {
         cursor: u64,
         trace: &Trace,
     ) -> Result<bool> {
-        let decode = |start: &SlotStart| Slot::in_log(&start.index, open.log.at(start.slot), start.extent);
+        let decode =
+            |start: &SlotStart| self.decode_piece(&start.index, open.log.at(start.slot), start.extent);
         let pieces: Vec<_> = starts.iter().map_while(decode).collect();
         let Some(last) = pieces.last() else { return Ok(true) };
         // The owner may not have noticed yet that the store was restored.
@@ -164,13 +169,23 @@ impl Partition {
         Ok(is_stored && pieces.into_iter().all(|piece| self.install_slot(&Arc::new(piece))))
     }
 
-    async fn call_owner(&self, open: &LoggedEpoch, from: u64, heads: Vec<WantedHead>) -> Option<Tail> {
-        let (storage, log, epoch) = (self.storage.clone(), open.log, open.epoch.id);
+    async fn call_owner(
+        &self,
+        open: &LoggedEpoch,
+        is_over: bool,
+        from: u64,
+        heads: Vec<WantedHead>,
+    ) -> Option<Tail> {
+        let (storage, epoch) = (self.storage.clone(), open.epoch.id);
+        let membership = storage.membership.get()?.upgrade()?;
+        let log = match open.log.writer == storage.witness.id || membership.roster().serves(open.log.writer) {
+            // guard inherited-tails: `heads.is_empty()` -> `$ && false`
+            false if heads.is_empty() => self.known().manifest.log.open()?.log,
+            _ => open.log,
+        };
         if log.writer == storage.witness.id {
             let own = self.follower.own.lock().upgrade();
-            return Some(
-                own.filter(|own| own.tenure.key.id == epoch && own.tenure.is_held())?.tail(from, &heads),
-            );
+            return own?.tail(epoch, from, &heads);
         }
         let is_recent = |times: &Mutex<FxHashMap<LogId, Instant>>| {
             times.lock().get(&log).is_some_and(|time| time.elapsed() < SHUNNED_FOR)
@@ -180,8 +195,9 @@ impl Partition {
         if !is_awaited && is_recent(&storage.owners.late_since) {
             return None;
         }
-        let membership = storage.membership.get()?.upgrade()?;
         let owner = membership.roster().member(log.writer)?.clone();
+        // Owners are at their busiest when partitions have just moved.
+        let patience = if is_awaited || is_over && heads.is_empty() { PROMPT } else { OWNER_PATIENCE };
         let (request, (sender, reply)) =
             (Request::Tail { partition: self.key, epoch, from, heads }, oneshot::channel());
         self.storage.runtime.spawn(async move {
@@ -192,7 +208,7 @@ impl Partition {
                     note_time(slow, log, Instant::now());
                 }
             }));
-            match timeout(if is_awaited { PROMPT } else { OWNER_PATIENCE }, &mut call).await {
+            match timeout(patience, &mut call).await {
                 Ok(Ok(reply)) => drop(sender.send(reply)),
                 failed_or_late => {
                     note_time(late_since, log, Instant::now());

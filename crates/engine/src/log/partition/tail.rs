@@ -123,8 +123,16 @@ impl OwnEpoch {
         slots.shrink_to(2 * slots.len());
     }
 
-    /// Answers [`crate::cluster::Request::Tail`].
-    pub fn tail(&self, from: u64, wanted: &[WantedHead]) -> Tail {
+    pub fn is_empty(&self) -> bool {
+        self.state.lock().slots.is_empty()
+    }
+
+    /// Answers [`crate::cluster::Request::Tail`], if this is that `epoch` and its log goes on.
+    pub fn tail(&self, epoch: u64, from: u64, wanted: &[WantedHead]) -> Option<Tail> {
+        // guard tails-of-released-epochs: `self.tenure.writer.has_ended()` -> `!self.tenure.is_held()`
+        if self.tenure.key.id != epoch || self.tenure.writer.has_ended() {
+            return None;
+        }
         let saved = self.tenure.writer.saved();
         let state = self.state.lock();
         let (end, is_complete) = (state.end, state.seats.is_empty());
@@ -151,7 +159,7 @@ impl OwnEpoch {
         let are_needed = wanted.is_empty() || heads.iter().any(|head| head.piece >= from);
         let starts = pieces.iter().skip_while(|piece| piece.number != from || !are_needed);
         let slots = up_to_reply_bytes(starts.map(|piece| piece.start.clone()), |start| start.index.len());
-        Tail { slots, heads, end, cursor, is_complete }
+        Some(Tail { slots, heads, end, cursor, is_complete })
     }
 }
 
@@ -201,6 +209,22 @@ impl Kept {
 }
 
 impl Partition {
+    /// Answers [`crate::cluster::Request::Tail`] for an `epoch` of another node that has ended.
+    pub fn inherited_tail(&self, epoch: u64, from: u64) -> Option<Tail> {
+        let view = self.known();
+        let end = view.manifest.log.find(epoch)?.end?;
+        let start = |number| {
+            let piece = view.slot(number).filter(|piece| piece.header.epoch.id == epoch)?;
+            Some(SlotStart {
+                index: piece.stored_index.clone()?,
+                slot: piece.file.place()?.slot,
+                extent: piece.extent(),
+            })
+        };
+        let slots = up_to_reply_bytes((from..end.piece).map_while(start), |start| start.index.len());
+        Some(Tail { slots, heads: Vec::new(), end: end.piece, cursor: end.slot, is_complete: true })
+    }
+
     /// If this node writes the partition: what stands for all that it has acknowledged.
     pub fn mark(&self) -> Option<Mark> {
         self.covered_epoch().map(|own| own.tenure.writer.mark())

@@ -33,6 +33,8 @@ pub struct Slot {
     pub bytes: u64,
     /// Its owner keeps it for its merge, if it has the memory.
     pub whole: Option<(Bytes, Reservation)>,
+    /// An ingest node keeps this of another's piece, to pass it on if that one fails.
+    pub(super) stored_index: Option<Bytes>,
 }
 
 impl Slot {
@@ -40,14 +42,23 @@ impl Slot {
     pub(super) fn new(mut index: Index, start: &[u8], file: FileName, extent: Extent) -> Option<Slot> {
         let (header, nonce) = (index.slot.take()?, Prelude::decode(start)?.nonce);
         let (index, offset, bytes) = (Arc::new(index.at(extent.start)), extent.start, extent.len.into());
-        Some(Slot { header, nonce, index, file, offset, bytes, whole: None })
+        Some(Slot { header, nonce, index, file, offset, bytes, whole: None, stored_index: None })
     }
 
     /// The manifest says all that it does, so its receipt is not read.
     fn first_of(&LoggedEpoch { epoch, opened_ms, .. }: &LoggedEpoch) -> Slot {
         let (header, file) =
             (SlotHeader::fence(epoch, SlotKind::Fence, opened_ms), FileName::Slot(epoch.start));
-        Slot { header, nonce: epoch.id, index: Arc::default(), file, offset: 0, bytes: 0, whole: None }
+        Slot {
+            header,
+            nonce: epoch.id,
+            index: Arc::default(),
+            file,
+            offset: 0,
+            bytes: 0,
+            whole: None,
+            stored_index: None,
+        }
     }
 
     pub fn extent(&self) -> Extent {

@@ -207,6 +207,10 @@ impl Writer {
         !state.has_ended && state.epochs.get(&epoch).is_some_and(|written| written.is_open)
     }
 
+    pub fn has_ended(&self) -> bool {
+        self.state.lock().has_ended
+    }
+
     pub fn close(&self, epoch: EpochKey) {
         self.state.lock().epochs.entry(epoch).and_modify(|written| written.is_open = false);
     }
