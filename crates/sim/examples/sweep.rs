@@ -1,20 +1,23 @@
-//! Runs a range of seeds on several threads, or prints the trace of one.
+//! Runs a range of seeds, or prints the trace of one. Each seed has a process of its own, so one that never ends or
+//! that aborts is named like any other failure.
 //!
 //! ```text
-//! cargo run --release -p rootline-sim --example sweep -- --seeds 100000
-//! cargo run --release -p rootline-sim --example sweep -- --trace 4711
+//! cargo run --profile sweep -p rootline-sim --example sweep -- --mixed --first 400000000 --seeds 100000
+//! cargo run --profile sweep -p rootline-sim --example sweep -- --trace 4711
 //! ```
 
-use std::process::ExitCode;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::process::{Command, ExitCode};
 use std::time::Instant;
 
 use clap::Parser;
 use parking_lot::Mutex;
-use rootline_sim::workload::{Tally, run_seed};
+use rlimit::Resource;
+use rootline_sim::workload::{Tally, families, run_seed};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const SEEDS_BETWEEN_COUNTS: usize = 1000;
 
 #[derive(Parser)]
 struct Args {
@@ -22,56 +25,105 @@ struct Args {
     first: u64,
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
-    seeds: u64,
-    /// [default: one for each core]
+    seeds: usize,
+    /// Take the seeds from all families in turn, starting `--first` past the beginning of each.
+    #[arg(long)]
+    mixed: bool,
+    /// How many seeds run at once. [default: one for each core]
     #[arg(long)]
     threads: Option<usize>,
     /// Stop once this many seeds have failed.
     #[arg(long, default_value_t = 20)]
     most_failures: usize,
+    /// A seed that takes more CPU time than this is killed, and has failed.
+    #[arg(long, default_value_t = 120)]
+    cpu_seconds: u64,
     /// Print every event of this one seed, with the engine's log.
-    #[arg(long, value_name = "SEED", conflicts_with_all = ["first", "seeds"])]
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["first", "seeds", "mixed"])]
     trace: Option<u64>,
+    /// Run this one seed, and print its tally or its failure.
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["first", "seeds", "mixed", "trace"])]
+    only: Option<u64>,
+}
+
+#[derive(Default)]
+struct Results {
+    passed: usize,
+    failed: Vec<u64>,
+    total: Tally,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
-    let mut seeds = args.first..args.first.saturating_add(args.seeds);
-    if let Some(seed) = args.trace {
+    if args.trace.is_some() {
         tracing_subscriber::fmt().with_env_filter("debug").without_time().with_ansi(false).init();
-        seeds = seed..seed + 1;
-    } else {
-        // Each failure is printed below, with its seed.
+    } else if args.only.is_some() {
+        // The failure is printed with its seed.
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let threads = args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
-    let (began, passed) = (Instant::now(), AtomicU64::new(0));
-    let (seeds, total, failed) = (Mutex::new(seeds), Mutex::new(Tally::default()), Mutex::new(Vec::new()));
-    let next_seed = || seeds.lock().next().filter(|_| failed.lock().len() < args.most_failures);
+    let has_passed = match args.trace.or(args.only) {
+        Some(seed) => run_here(seed, args.cpu_seconds),
+        None => sweep(&args),
+    };
+    if has_passed { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn run_here(seed: u64, cpu_seconds: u64) -> bool {
+    Resource::CPU.set(cpu_seconds, cpu_seconds).expect("limiting the CPU time");
+    let outcome = run_seed(seed);
+    match &outcome {
+        Ok(ending) => println!("{}", serde_json::to_string(&ending.value).expect("plain numbers")),
+        Err(failure) => println!("{failure}"),
+    }
+    outcome.is_ok()
+}
+
+fn run_in_a_process(seed: u64, cpu_seconds: u64) -> Result<Tally, String> {
+    let output = Command::new(std::env::current_exe().expect("this program's path"))
+        .args(["--only", &seed.to_string(), "--cpu-seconds", &cpu_seconds.to_string()])
+        .output()
+        .expect("starting a seed's process");
+    let printed = String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).trim().to_owned();
+    match output.status.code() {
+        Some(0) => Ok(serde_json::from_slice(&output.stdout).expect("a tally")),
+        Some(1) => Err(printed),
+        _ => Err(format!("seed {seed} used up its CPU time or crashed, with {}. {printed}", output.status)),
+    }
+}
+
+fn sweep(args: &Args) -> bool {
+    let families = if args.mixed { families() } else { vec![0] };
+    let seeds = (args.first..).flat_map(|offset| families.iter().map(move |family| family + offset));
+    let (seeds, results) = (Mutex::new(seeds.take(args.seeds)), Mutex::new(Results::default()));
+    let next_seed = || seeds.lock().next().filter(|_| results.lock().failed.len() < args.most_failures);
+    let began = Instant::now();
     let work = || {
         while let Some(seed) = next_seed() {
-            match run_seed(seed) {
-                Ok(ending) => {
-                    *total.lock() += ending.value;
-                    if (passed.fetch_add(1, Ordering::Relaxed) + 1).is_multiple_of(5000) {
-                        eprintln!("reached seed {seed} after {:.0?}", began.elapsed());
-                    }
+            let outcome = run_in_a_process(seed, args.cpu_seconds);
+            let Results { passed, failed, total } = &mut *results.lock();
+            match outcome {
+                Ok(tally) => {
+                    *passed += 1;
+                    *total += tally;
                 }
                 Err(failure) => {
                     println!("{failure}");
-                    failed.lock().push(seed);
+                    failed.push(seed);
                 }
+            }
+            if (*passed + failed.len()).is_multiple_of(SEEDS_BETWEEN_COUNTS) {
+                println!("{passed} passed and {} failed after {:.0?}", failed.len(), began.elapsed());
             }
         }
     };
+    let threads = args.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     std::thread::scope(|scope| (0..threads).for_each(|_| drop(scope.spawn(work))));
 
-    let mut failed = failed.into_inner();
+    let Results { passed, mut failed, total } = results.into_inner();
     failed.sort_unstable();
-    println!("{} seeds passed in {:.1?}: {:?}", passed.into_inner(), began.elapsed(), total.into_inner());
-    if failed.is_empty() {
-        return ExitCode::SUCCESS;
+    println!("{passed} seeds passed in {:.1?}: {total:?}", began.elapsed());
+    if !failed.is_empty() {
+        println!("{} failed: {failed:?}", failed.len());
     }
-    println!("failed: {failed:?}");
-    ExitCode::FAILURE
+    failed.is_empty()
 }
