@@ -45,7 +45,8 @@ impl Roster {
     }
 
     pub(super) fn is_same(&self, other: &Roster) -> bool {
-        (self.epoch, &self.members, &self.pins) == (other.epoch, &other.members, &other.pins)
+        (self.epoch, self.serving, &self.members, &self.pins)
+            == (other.epoch, other.serving, &other.members, &other.pins)
     }
 
     /// The members that are alive and well, by role and address. A node that restarts has a new id.
@@ -126,6 +127,20 @@ pub(super) fn last_resorts(stored: &StoredRoster) -> impl Iterator<Item = &Membe
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format::roster::Seat;
+
+    /// A node that was told of a suspension may have given it the epoch that the coordinator then gives the return.
+    #[test]
+    fn the_return_of_the_last_compact_node_is_a_change() {
+        let [suspended, serving] = [false, true].map(|is_serving| {
+            let member = Member { id: 1, role: Role::Compact, url: "http://compact".to_owned() };
+            Roster::new(&StoredRoster {
+                seats: vec![Seat { member, is_serving, strikes: 0 }],
+                ..Default::default()
+            })
+        });
+        assert!(!suspended.is_same(&serving));
+    }
 
     #[test]
     fn loads_differ_by_at_most_one() {
