@@ -203,6 +203,13 @@ impl Collector<'_> {
             .last()
             .map_or(0, |&(_, end)| end);
         let deletes = due > self.deleted[0] || self.deleted[0] > self.deleted[KEYS - 1];
+        // guard copies-are-deleted-apart: `self.deleted[0], self.deleted[1]` -> `due.max(self.deleted[0]), due.max(self.deleted[0])`
+        let ends = [due, self.deleted[0], self.deleted[1]];
+        // Before the manifests are read, so that a key which a rollback has brought back is judged by those of the copy.
+        let mut listed = Vec::new();
+        for (copy, end) in ends.into_iter().enumerate() {
+            listed.push(self.list(copy, self.deleted[copy]..end).await?);
+        }
         // A log that rests makes no more garbage, so its open epochs can wait until they end.
         let rests = needed_by_looks.is_some()
             && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written;
@@ -243,12 +250,10 @@ impl Collector<'_> {
             // guard watermarks-before-slots: drop
             self.note_manifests().await?;
             self.storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
-            // guard copies-are-deleted-apart: `self.deleted[0], self.deleted[1]` -> `due.max(self.deleted[0]), due.max(self.deleted[0])`
-            let ends = [due, self.deleted[0], self.deleted[1]];
             for (copy, end) in ends.map(|end| end.min(unneeded)).into_iter().enumerate() {
                 self.storage
                     .runtime
-                    .in_stage(Stage::Collection, self.delete(copy, self.deleted[copy]..end))
+                    .in_stage(Stage::Collection, self.delete(copy, &listed[copy], end))
                     .await?;
                 self.deleted[copy] = self.deleted[copy].max(end);
             }
@@ -314,16 +319,25 @@ impl Collector<'_> {
         Ok(ALL)
     }
 
-    async fn delete(&self, copy: usize, Range { start: mut from, end }: Range<u64>) -> Result<()> {
-        let Storage { logs, store, metrics, .. } = &**self.storage;
+    /// The places in which this key holds a slot.
+    async fn list(&self, copy: usize, Range { start: mut from, end }: Range<u64>) -> Result<Vec<u64>> {
+        let mut slots = Vec::new();
         while from < end {
-            let page = logs.keys.list(self.log, copy, from, PAGE_OBJECTS, &Trace::default()).await?;
+            let page =
+                self.storage.logs.keys.list(self.log, copy, from, PAGE_OBJECTS, &Trace::default()).await?;
             // guard fences-stay: `!listed.is_fence && ` -> ``
-            let dead = page.iter().filter(|listed| !listed.is_fence && listed.slot < end);
-            let dead = dead.map(|listed| self.log.at(listed.slot).path(copy)).collect_vec();
-            store.delete(&dead).await?;
-            metrics.collected_objects.inc_by(dead.len() as u64);
+            let found = page.iter().filter(|listed| !listed.is_fence && listed.slot < end);
+            slots.extend(found.map(|listed| listed.slot));
             from = page.get(PAGE_OBJECTS - 1).map_or(ALL, |last| last.slot + 1);
+        }
+        Ok(slots)
+    }
+
+    async fn delete(&self, copy: usize, slots: &[u64], end: u64) -> Result<()> {
+        for page in slots[..slots.partition_point(|&slot| slot < end)].chunks(PAGE_OBJECTS) {
+            let dead = page.iter().map(|&slot| self.log.at(slot).path(copy)).collect_vec();
+            self.storage.store.delete(&dead).await?;
+            self.storage.metrics.collected_objects.inc_by(dead.len() as u64);
         }
         Ok(())
     }

@@ -206,6 +206,28 @@ fn overtaken_deletes_cost_a_copy_no_node_while_their_collector_lives() {
     }
 }
 
+/// A log may have two collectors, and the other's deletes may be on their way to the slots' other key.
+#[test]
+fn a_collector_spares_the_slots_that_its_listing_finds_in_an_older_copy() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 2).await;
+        let (copy, needed) = (Backup::of(&tree), world.copies_of(&slot_of(&world, 0)));
+        let listing = hold(&world, "ingest-0", |request| request.verb == Verb::List);
+        pen.write_slowly(8).await;
+        cluster.pause("ingest-0");
+        listing.release();
+        let listing = hold(&world, "ingest-0", |request| request.verb == Verb::List);
+        cluster.resume("ingest-0");
+        listing.sprung().await;
+        ["query-0", "compact-0"].iter().for_each(|name| cluster.kill(name));
+        copy.restore_unwitnessed(&tree);
+        listing.release();
+        wait(0.3).await;
+        assert!(needed.iter().all(|key| exists(&world, key)));
+    });
+}
+
 /// Nobody is left to put anything back.
 #[test]
 fn no_delete_harms_a_replica_whose_lag_is_allowed() {
