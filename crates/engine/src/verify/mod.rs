@@ -210,16 +210,14 @@ async fn verify_partition(tree: Arc<Tree>, partition: Arc<Partition>) -> Result<
                 return Err(Code::Corrupt.error(format!("the archive of {folder} lacks slot {archived_to}")));
             }
             view = partition.known();
-            for run in runs {
-                let sources = view.run_sources(&run);
-                let missing = check_files(&tree, sources.iter().cloned(), &mut checked).await?;
-                checked.extend(missing);
-                sources
-                    .iter()
-                    .filter_map(|source| checked.remove(&source.file.name))
-                    .for_each(|file| findings.add(file));
-                archived_to = run.slots.end;
-            }
+            let sources = Vec::from_iter(runs.iter().flat_map(|run| view.run_sources(run)));
+            let missing = check_files(&tree, sources.iter().cloned(), &mut checked).await?;
+            checked.extend(missing);
+            sources
+                .iter()
+                .filter_map(|source| checked.remove(&source.file.name))
+                .for_each(|file| findings.add(file));
+            archived_to = runs[runs.len() - 1].slots.end;
         }
         let missing = check_files(&tree, view.sources(), &mut checked).await?;
         if missing.is_empty() {
