@@ -6,7 +6,7 @@ use std::time::Duration;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 
 use crate::base::fault::Outcome;
@@ -31,6 +31,7 @@ struct State<T> {
     version: u64,
     read: Option<Instant>,
     renewed: Option<Instant>,
+    is_damaged: bool,
 }
 
 impl<T: Versioned + Send + Sync + 'static> Latest<T> {
@@ -51,6 +52,11 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
     /// Whatever is at hand, without a read.
     pub fn known(&self) -> Arc<T> {
         self.state.lock().record.clone()
+    }
+
+    /// As of the last read.
+    pub fn is_damaged(&self) -> bool {
+        self.state.lock().is_damaged
     }
 
     pub fn is_stale(&self) -> bool {
@@ -75,7 +81,7 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
 
     pub fn install(&self, mut record: T) {
         let mut state = self.state.lock();
-        state.read = Some(Instant::now());
+        (state.read, state.is_damaged) = (Some(Instant::now()), false);
         if *record.version() > state.version {
             (state.version, state.record) = (*record.version(), Arc::new(record));
         }
@@ -87,7 +93,8 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
 
     async fn read(self: Arc<Self>, trace: Trace) -> Outcome<()> {
         let seen = self.state.lock().version;
-        let mut record: T = self.store.load(&self.path, &trace).await?;
+        let note_damage = |error: &Error| self.state.lock().is_damaged |= error.code == Code::Corrupt;
+        let mut record: T = self.store.load(&self.path, &trace).await.inspect_err(note_damage)?;
         let mut state = self.state.lock();
         // guard deleted-levels: `state.version == seen` -> `false`
         if *record.version() < seen && state.version == seen {

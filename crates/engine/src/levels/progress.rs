@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use rootline_protocol::{Code, Result};
+use rootline_protocol::Result;
 use tokio::time::timeout;
 
 use super::put_off;
@@ -19,9 +19,10 @@ use crate::lsm::View;
 pub async fn cursor(tree: &Tree, partition: u16) -> u64 {
     // guard merges-do-not-wait-for-levels: `.merge_interval / 4` -> `.query_deadline`
     let patience = tree.storage.settings.merge_interval / 4;
-    match timeout(patience, tree.levels_manifest.recent(&Trace::default())).await {
-        Ok(Err(error)) if error.code == Code::Corrupt => u64::MAX,
-        _ => put_off::as_if_done(&tree.levels_manifest.known()).cursor(partition),
+    let _or_as_last_read = timeout(patience, tree.levels_manifest.recent(&Trace::default())).await;
+    match tree.levels_manifest.is_damaged() {
+        true => u64::MAX,
+        false => put_off::as_if_done(&tree.levels_manifest.known()).cursor(partition),
     }
 }
 

@@ -8,6 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::try_join;
@@ -15,7 +16,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Retention;
 use super::staging::stage;
@@ -32,6 +33,9 @@ use crate::levels;
 use crate::query::{Queries, kinds};
 use crate::triage;
 use crate::verify;
+
+/// A copy whose merges get nowhere for so long is checked for damage.
+const MERGE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// A typo would keep nothing.
 pub async fn refuse_unknown_kinds(queries: &Queries, tree: &Arc<Tree>, keep: &KeptKinds) -> Result<()> {
@@ -131,7 +135,7 @@ impl Leader<'_> {
                     // Their keepers search for the files of attempts that have lost.
                     self.retention.nudge_partitions(&staged);
                     // A spill tells runs apart by their files, so none may be merged during the check.
-                    self.while_leading(self.until_settled(&staged, false)).await?;
+                    self.while_leading(self.until_merged(&staged, sizes)).await?;
                     let ready = try_join(self.check(&staged, sizes), self.until_settled(&staged, true));
                     let ((), bytes_kept) = self.while_leading(ready).await?;
                     return self.switch(staged.id, Sizes { bytes_kept, ..sizes }).await;
@@ -186,6 +190,27 @@ impl Leader<'_> {
         }
         tracing::info!(tree = staged.name, "checked the copy of a pruning");
         Ok(())
+    }
+
+    /// The merges of a damaged copy never end. The check tells, if no run changes under it.
+    #[boxed]
+    async fn until_merged(&self, staged: &Arc<Tree>, sizes: Sizes) -> Result<()> {
+        let runs = async || {
+            let views = staged.prove_all(&Trace::default()).await?;
+            Result::<_>::Ok(views.iter().map(|view| view.manifest.runs.clone()).collect_vec())
+        };
+        loop {
+            let before = runs().await?;
+            if let Ok(settled) = timeout(MERGE_PATIENCE, self.until_settled(staged, false)).await {
+                return settled.map(drop);
+            }
+            if runs().await? == before
+                && let Err(damage) = self.check(staged, sizes).await
+                && runs().await? == before
+            {
+                return Err(damage);
+            }
+        }
     }
 
     /// Waits until no run of the tree will change again, and returns its bytes.

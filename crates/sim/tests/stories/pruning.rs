@@ -12,7 +12,7 @@ use rootline_protocol::{
 };
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent, read_back};
-use rootline_sim::world::{Mishap, Trap, World};
+use rootline_sim::world::{Mishap, SlowKeys, Trap, World};
 use rootline_sim::{Cluster, Tree, persist};
 
 use crate::kit::*;
@@ -146,6 +146,48 @@ fn a_pruning_outlives_the_death_of_all_compact_nodes_at_each_step() {
             assert_intact(&tree).await;
         });
     }
+}
+
+#[test]
+fn a_pruning_whose_copy_has_lost_its_files_fails_and_can_be_asked_for_again() {
+    story(|world| async move {
+        let (cluster, tree) =
+            campaign(&world, Settings { log_bytes: 1024, full_run_bytes: 3000, ..Settings::tiny() }).await;
+        fall_silent(&cluster).await;
+        let (old, staged) = (world.stored(Object::Data), fail_staged_manifests(&world));
+        *cluster.excuses_corrupt.lock() = true;
+        let lose = async {
+            staged.sprung().await;
+            for key in world.stored(Object::Data).iter().filter(|key| !old.contains(key)) {
+                world.store.bucket.lock().delete(key);
+            }
+            staged.release();
+        };
+        let crashes = keep("crash");
+        let (outcome, ()) = tokio::join!(biased; tree.run_pruning(&crashes, false), lose);
+        assert_eq!(outcome.unwrap_err().code, Code::Corrupt);
+        *cluster.excuses_corrupt.lock() = false;
+        tree.prune("crash").await;
+        assert_intact(&tree).await;
+    });
+}
+
+/// Finding the damage takes several reads, which is longer than a merge waits for the levels.
+#[test]
+fn a_damaged_manifest_of_the_levels_on_a_slow_store_holds_no_pruning_up() {
+    story(|world| async move {
+        let (tree, mut pen) =
+            built_trunk(&world, Settings { full_run_bytes: 1 << 30, merge_fan_in: 2, ..Settings::tiny() })
+                .await;
+        let manifest = world.stored(Object::LevelsManifest).remove(0);
+        world.store.bucket.lock().damage(&manifest, |bytes| bytes[9] ^= 1);
+        let slow = SlowKeys { one_in: 1, salt: 0, delay: Settings::tiny().merge_interval / 8 };
+        world.store.faults.lock().slow_keys = Some(slow);
+        pen.write_slowly(8).await;
+        tree.close().await;
+        tree.prune("crash").await;
+        assert_intact(&tree).await;
+    });
 }
 
 #[test]
