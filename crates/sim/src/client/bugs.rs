@@ -20,7 +20,10 @@ impl Tree {
         };
         let Some((began, bugs)) = self.ask(what, &[], ask).await? else { return Ok(Bugs::default()) };
         let mut model = self.model.lock();
-        let [mut least, most] = bounds(&model, began).map(|ids| crashes_by_text(&model, &ids, query));
+        // The crashes that a pruning has removed still count.
+        let removed = Vec::from_iter(model.removed.iter().copied());
+        let [mut least, most] =
+            bounds(&model, began).map(|ids| crashes_by_text(&model, &[&ids[..], &removed].concat(), query));
         assert_eq!(bugs.total, bugs.bugs.iter().map(|bug| bug.count).sum::<u64>(), "{what:?}");
         assert!(bugs.bugs.is_sorted_by_key(|bug| (u64::MAX - bug.count, &bug.text)), "{what:?}: {bugs:?}");
         for bug in &bugs.bugs {
@@ -35,7 +38,10 @@ impl Tree {
                 && [first, newest].iter().all(|id| most.iter().any(|member| member.1 == *id))
                 && bug.first_ms <= bug.newest_ms;
             assert!(is_right, "{what:?} has {bug:?}, which is not from {least:?} to {most:?}");
-            [first, newest, shallowest.1].into_iter().for_each(|id| model.learn_saved(id));
+            [first, newest, shallowest.1]
+                .into_iter()
+                .filter(|id| !removed.contains(id))
+                .for_each(|id| model.learn_saved(id));
         }
         assert!(least.is_empty(), "{what:?} lacks {least:?}");
         Ok(bugs)

@@ -122,7 +122,7 @@ impl Campaign {
 
     /// Whatever the older copy has of the pruning, it has every kept path. Only a delete that was on its way may have
     /// taken a file, since the copy is older than the replica's lag.
-    pub async fn prune_after_going_back(self, deleted: &[String]) {
+    pub async fn prune_after_going_back(self, deleted: &[String]) -> Arc<Tree> {
         let cluster = &self.tree.cluster;
         *cluster.excuses_corrupt.lock() = true;
         let problems = persist(|| cluster.verify(NAME)).await.expect("verifying").problems;
@@ -137,5 +137,6 @@ impl Campaign {
             self.tree.drop_tree().await;
         }
         *cluster.excuses_corrupt.lock() = false;
+        self.tree
     }
 }

@@ -83,8 +83,8 @@ struct Stage {
     trees: Mutex<Vec<Arc<Tree>>>,
     curtain: Instant,
     has_damaged_levels: Mutex<bool>,
-    /// Held while an object is lost.
-    loss: tokio::sync::Mutex<()>,
+    /// Held while an object is lost. It has the lost keys that nodes have written again.
+    loss: tokio::sync::Mutex<Vec<String>>,
     /// Told when the last incident has ended.
     calm: Notify,
 }
@@ -158,12 +158,13 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
         OptionFuture::from((has_pruning && goes_back).then(|| Campaign::closed(&cluster, &plan))).await;
     let stage_for = |tree| Stage::new(&cluster, plan.clone(), vec![tree], Instant::now() + plan.length);
     let mut stage = stage_for(Tree::create(&cluster, "main", plan.partitions).await);
+    let mut ended = None;
     if goes_back {
         let prune = OptionFuture::from(closed.as_ref().map(|closed| closed.prune_before_going_back(&stage)));
         let (deleted, tree) = tokio::join!(biased; prune, going_back::play_and_go_back(&stage));
         let Some(tree) = tree else { return Tally::default() };
         if let Some((closed, deleted)) = closed.zip(deleted) {
-            closed.prune_after_going_back(&deleted).await;
+            ended = Some(closed.prune_after_going_back(&deleted).await);
         }
         stage = stage_for(tree);
         // A builder may have published files that the copy lacks.
@@ -176,6 +177,7 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
     let (incidents, answered_reads) = play(stage.clone()).await;
     *cluster.excuses_corrupt.lock() = false;
 
+    stage.trees.lock().extend(ended);
     let trees = stage.trees.lock().clone();
     let mut repairs = 0;
     if *stage.has_damaged_levels.lock() {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootline_protocol::{BugsQuery, CountsQuery, Result, Rules, Selection};
+use rootline_protocol::{BugsQuery, CountsQuery, EventFilter, Result, Rules, Selection};
 
 use super::{Stage, inputs};
 use crate::Tree;
@@ -27,7 +27,11 @@ pub(super) async fn triage(stage: Arc<Stage>) {
 /// No fault may be in force.
 pub(super) async fn ask_for_all(tree: &Tree) {
     for kinds in KINDS {
-        ask(tree, kinds).await.expect("the bugs");
+        let is_whole =
+            |kind: &str| tree.model.lock().whole_kinds.as_ref().is_none_or(|whole| whole.contains(kind));
+        if kinds.iter().all(|&kind| kind == "crash" || is_whole(kind)) {
+            ask(tree, kinds).await.expect("the bugs");
+        }
     }
 }
 
@@ -36,7 +40,7 @@ async fn ask(tree: &Tree, kinds: &[&str]) -> Result<()> {
     let bugs = tree.bugs(&BugsQuery { kinds, ..BugsQuery::default() }).await?;
     let signature = Some(bugs.bugs.first().map_or(Rules::default().signature(b""), |bug| bug.signature));
     let selection = Selection { signature, under: None, ..inputs::selection(tree.dice(), || 0) };
-    tree.counts(&CountsQuery { filter: inputs::filter(tree.dice()), selection, ..CountsQuery::default() })
-        .await
-        .map(drop)
+    let filter = inputs::filter(tree.dice());
+    let filter = EventFilter { kinds: tree.model.lock().whole_kinds.clone().or(filter.kinds), ..filter };
+    tree.counts(&CountsQuery { filter, selection, ..CountsQuery::default() }).await.map(drop)
 }
