@@ -6,18 +6,31 @@
 //! cargo run --profile sweep -p rootline-sim --example sweep -- --trace 4711
 //! ```
 
+use std::iter::{repeat_n, zip};
 use std::process::{Command, ExitCode};
 use std::time::Instant;
 
 use clap::Parser;
 use parking_lot::Mutex;
 use rlimit::Resource;
-use rootline_sim::workload::{Tally, families, run_seed};
+use rootline_sim::workload::{
+    FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS,
+    SEEDS_WITH_PRUNING, Tally, run_seed,
+};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const SEEDS_BETWEEN_COUNTS: usize = 1000;
+
+const EXTRAS: [u64; 4] = [0, SEEDS_WITH_BUGS, SEEDS_WITH_PRUNING, SEEDS_WITH_BUGS + SEEDS_WITH_PRUNING];
+/// Of 200 mixed seeds, how many have each of those extras. The dearest families get the fewest.
+const MIX: [(u64, [usize; 4]); 4] = [
+    (0, [28, 12, 6, 3]),
+    (FIRST_SEED_WITH_LARGE_EVENTS, [12, 4, 2, 1]),
+    (FIRST_SEED_WITH_LOSSES, [60, 20, 7, 3]),
+    (FIRST_SEED_THAT_GOES_BACK, [32, 8, 1, 1]),
+];
 
 #[derive(Parser)]
 struct Args {
@@ -26,7 +39,7 @@ struct Args {
     /// How many seeds to run.
     #[arg(long, default_value_t = 1000)]
     seeds: usize,
-    /// Take the seeds from all families in turn, starting `--first` past the beginning of each.
+    /// Spread the range over all families, by adding a family's first seed to each number.
     #[arg(long)]
     mixed: bool,
     /// How many seeds run at once. [default: one for each core]
@@ -91,9 +104,16 @@ fn run_in_a_process(seed: u64, cpu_seconds: u64) -> Result<Tally, String> {
     }
 }
 
+fn mixed_families() -> Vec<u64> {
+    let with_extras = |(first, counts): (u64, [usize; 4])| {
+        zip(EXTRAS, counts).flat_map(move |(extra, count)| repeat_n(first + extra, count))
+    };
+    MIX.into_iter().flat_map(with_extras).collect()
+}
+
 fn sweep(args: &Args) -> bool {
-    let families = if args.mixed { families() } else { vec![0] };
-    let seeds = (args.first..).flat_map(|offset| families.iter().map(move |family| family + offset));
+    let families = if args.mixed { mixed_families() } else { vec![0] };
+    let seeds = (args.first..).zip(families.iter().cycle()).map(|(number, family)| family + number);
     let (seeds, results) = (Mutex::new(seeds.take(args.seeds)), Mutex::new(Results::default()));
     let next_seed = || seeds.lock().next().filter(|_| results.lock().failed.len() < args.most_failures);
     let began = Instant::now();

@@ -17,7 +17,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::{OptionFuture, join_all};
-use itertools::iproduct;
 use parking_lot::Mutex;
 use rootline_engine::Settings;
 use serde::{Deserialize, Serialize};
@@ -62,14 +61,6 @@ pub const FIRST_SEED_THAT_GOES_BACK: u64 = 3_000_000_000_000;
 pub const SEEDS_WITH_BUGS: u64 = 500_000_000_000;
 /// So far past 0 or any of the last four, a second tree is pruned or expires while the faults strike.
 pub const SEEDS_WITH_PRUNING: u64 = 250_000_000_000;
-
-/// The first seed of each combination of the above.
-pub fn families() -> Vec<u64> {
-    let sorts = [0, FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_LOSSES, FIRST_SEED_THAT_GOES_BACK];
-    iproduct!(sorts, [0, SEEDS_WITH_BUGS], [0, SEEDS_WITH_PRUNING])
-        .map(|(sort, bugs, pruning)| sort + bugs + pruning)
-        .collect()
-}
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
     simulate(seed, |world| story(world, seed))
