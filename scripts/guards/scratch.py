@@ -15,7 +15,7 @@ SUITES = {
     "simulation": (["stories", "seeds"], ""),
     "races": (["rootline_engine"], "races::"),
     "units": (["rootline_engine"], ""),
-    "formats": (["formats"], "v3::"),
+    "formats": (["formats"], ""),
 }
 # A test that takes this long, or this much more CPU time than with every guard in place, is stuck.
 STUCK_SECONDS = 1800

@@ -14,6 +14,7 @@ import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor  # noqa: F401 (the scripts import it from here)
+from contextlib import suppress
 
 from rig_keys import *
 
@@ -235,6 +236,15 @@ def cpu(c, name):
         return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
     except OSError:
         return float("nan")
+
+
+def wanted_cpu(c, name):
+    """With the seconds that its threads have waited for a core."""
+    waited_ns = 0
+    for path in glob.glob(f"/proc/{c.procs[name]['pid']}/task/*/schedstat"):
+        with suppress(OSError):
+            waited_ns += int(open(path).read().split()[1])
+    return cpu(c, name) + waited_ns / 1e9
 
 
 def metric(c, name, key):

@@ -34,13 +34,13 @@ for _ in range(count):
 time.sleep(2.5)
 c.signal("store0", signal.SIGCONT)
 
-# A slow machine is no defect: only ten seconds with no answer and no work are.
+# A slow machine is no defect: only ten seconds with no answer, no work and no wait for a core are.
 while len(statuses) < count:
-    answered, used = len(statuses), cpu(c, "query0")
+    answered, used = len(statuses), wanted_cpu(c, "query0")
     wait_for(lambda: len(statuses) == count, 10)
-    if len(statuses) == answered and cpu(c, "query0") - used < 0.4:
+    if len(statuses) == answered and wanted_cpu(c, "query0") - used < 0.4:
         break
-stuck = count - len(statuses)
+stuck = count - sum(status in (200, 429) for status in statuses)
 path = call(query, "GET", f"/v1/trees/t/nodes/{leaf}/path", keep=False)
 print(f"answers: {sorted(statuses)}; a path: {path[:2]}; /healthz: {call(query, 'GET', '/healthz')[0]}")
 verdict(stuck, f"{stuck} of {count} counts stand still on an idle node, and a path of 3 MB gets {path[0]}")

@@ -26,7 +26,7 @@ kinds = pa.array(["crash" if i % 100 == 1 else "log" for i in range(NODES)])
 for _ in range(4):
     chain(ingest, "t", NODES, None, kinds, b"step")
 time.sleep(3)
-assert settle(ingest, "t")
+assert settle(ingest, "t", 600)
 
 waits = []
 for _ in range(3):

@@ -168,27 +168,20 @@ impl Copier {
         Ok(())
     }
 
-    /// Copies the names of the streams that `is_wanted` accepts from one tree's folder to another's.
-    pub async fn copy_names<F: Future<Output = Result<bool>>>(
-        &self,
-        (from_tree, to_tree): (u64, u64),
-        is_wanted: impl Fn(StreamName) -> F,
-    ) -> Result<()> {
+    /// Copies the streams' names from one tree's folder to another's. A name whose stream is absent counts as unused.
+    pub async fn copy_names(&self, (from_tree, to_tree): (u64, u64)) -> Result<()> {
         let store = &self.from.storage.store;
-        let decode = |bytes: Bytes| Some((StreamName::decode(&bytes)?, bytes));
+        let decode = |bytes: Bytes| StreamName::decode(&bytes).map(|_| bytes);
         let copy = async |(name, location): (String, Path)| {
-            let (stream, bytes) = match store.examine(&self.from.locate(location), decode).await?.content {
+            let bytes = match store.examine(&self.from.locate(location), decode).await?.content {
                 Ok(sound) => sound,
                 Err(fault) => {
                     let second = names::stream_name_copies(from_tree).join(name.as_str());
                     store.examine(&self.from.locate(second), decode).await?.content.map_err(|_| fault)?
                 }
             };
-            if is_wanted(stream).await? {
-                self.to.write(&names::stream_name(to_tree, &name), bytes.clone()).await?;
-                self.to.write(&names::stream_name_copies(to_tree).join(name), bytes).await?;
-            }
-            Ok(())
+            self.to.write(&names::stream_name(to_tree, &name), bytes.clone()).await?;
+            self.to.write(&names::stream_name_copies(to_tree).join(name), bytes).await.map(drop)
         };
         // A name that is lost or damaged is taken from its copy.
         let mut listed = BTreeMap::new();

@@ -24,8 +24,6 @@ use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, PartitionKey};
 use crate::format::old::log_end::LogEnd;
-use crate::format::rows::Term;
-use crate::format::stream_name::StreamName;
 use crate::format::watermark::Watermark;
 use crate::jobs::nudge_from_outside;
 use crate::lsm::{Storage, View};
@@ -148,7 +146,7 @@ impl Restore {
             write_second_records(&self.target, part, &view).await?;
         }
         copier.copy_findings(tree, super::generations::folder(tree.salt, image.generation)).await?;
-        restore_stream_names(copier, tree).await
+        copier.copy_names((tree.salt, tree.id)).await
     }
 
     /// Another restore may have done so, and its tree may have been dropped again.
@@ -203,21 +201,4 @@ async fn write_second_records(target: &Storage, part: &PartitionImage, view: &Vi
     };
     let (store, log_end, watermark) = (&target.store, view.key.log_end(), view.key.watermark());
     try_join(store.swap(&log_end, end), store.swap(&watermark, mark)).await.map(drop)
-}
-
-/// Leaves out those whose streams were opened after the snapshot, so that these names can be used again.
-async fn restore_stream_names(copier: &Copier, tree: &Tree) -> Result<()> {
-    let trace = &Trace::default();
-    let was_opened = async |name: StreamName| {
-        let Some((first_id, number)) = name.first_id.and_then(|id| Some((id, tree.known_partition_of(id)?)))
-        else {
-            return Ok(false);
-        };
-        let opening = Term::STREAM.row(first_id);
-        // guard restored-stream-names: `!tree.partition(number).rows(&(opening..=opening), 1,
-        //   trace).await?.is_empty()`
-        //   -> `true`
-        Ok(!tree.partition(number).rows(&(opening..=opening), 1, trace).await?.is_empty())
-    };
-    copier.copy_names((tree.salt, tree.id), was_opened).await
 }

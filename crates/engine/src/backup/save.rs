@@ -3,7 +3,6 @@
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
-use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::ObjectStore;
@@ -128,7 +127,7 @@ impl Run {
             };
             copier.copy_findings(&tree, tree.id).await?;
             // A stream is named before it gets nodes, so these are all that the image needs, and perhaps more.
-            copier.copy_names((tree.id, tree.salt), |_| ready(Ok(true))).await.map(|()| whole)
+            copier.copy_names((tree.id, tree.salt)).await.map(|()| whole)
         };
         let copied = copy.await;
         // A dropped tree's objects vanish, also from listings.

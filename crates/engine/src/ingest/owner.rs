@@ -126,9 +126,8 @@ impl Owner {
     pub async fn open_stream(&self, seed: u64) -> Result<NodeId> {
         let (first_id, commit) = self.numbering.open(&self.pieces, seed).await?;
         let stream = Arc::new(Stream::opened(first_id));
-        self.streams.lock().entry(id::stream_start(first_id)).or_insert((stream.clone(), Instant::now()));
-        commit.wait().await?;
-        Ok(*stream.first_id.get_or_init(|| first_id))
+        self.streams.lock().entry(id::stream_start(first_id)).or_insert((stream, Instant::now()));
+        commit.wait().await.map(|()| first_id)
     }
 
     /// Returns the id after the stream's last saved node.

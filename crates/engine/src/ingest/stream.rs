@@ -20,7 +20,7 @@ use crate::skiptree::PackedBlock;
 
 #[derive(Default)]
 pub struct Stream {
-    /// Once this owner has committed its opening. Until then another may open it, with another first id.
+    /// Its opening may be only queued. Every reply that rests on it waits for a later commit.
     pub first_id: OnceLock<NodeId>,
     /// Held by the batch whose turn it is. `None` until it is read.
     progress: Mutex<Option<Progress>>,
@@ -77,8 +77,7 @@ impl Progress {
 impl Stream {
     pub fn opened(first_id: NodeId) -> Self {
         let progress = Progress { next_id: first_id, sealed: false, pending: Vec::new() };
-        // guard committed-opening: `progress: Some(progress)` -> `first_id: first_id.into(), $`
-        Stream { progress: Some(progress).into(), ..Stream::default() }
+        Stream { first_id: first_id.into(), progress: Some(progress).into(), ..Stream::default() }
     }
 
     /// Its ids below this are committed. More may be.

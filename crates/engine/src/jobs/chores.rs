@@ -102,7 +102,7 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
     }
 
     async fn wait_for_turn(&self) {
-        // guard chores-in-turn: `let _turn = self.turn.lock().await;`
+        // guard chores-in-turn (units): `let _turn = self.turn.lock().await;`
         //   -> `if !self.turn.try_lock().is_ok_and(|_| false) { return; }`
         let _turn = self.turn.lock().await;
         sleep(START_GAPS.start).await;
@@ -115,4 +115,18 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
         let mut open = self.open.lock();
         open[chore].count.load(SeqCst) == 0 && open.remove(chore).is_some()
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn chores_that_are_requested_together_start_one_after_another() {
+    use crate::base::{Settings, testing};
+
+    let environment = testing::environment(Arc::new(object_store::memory::InMemory::new()), 1);
+    let storage = crate::lsm::Storage::new(&environment, Settings::tiny(), rootline_protocol::Role::Compact);
+    let chores = Chores::new(storage.store.clone());
+    (0..100).for_each(|chore| chores.request(chore, |_, _| async { Ok(()) }));
+    sleep(10 * START_GAPS.start).await;
+    assert!((90..100).contains(&chores.open().len()));
+    sleep(START_GAPS.end).await;
+    assert!(chores.open().is_empty());
 }

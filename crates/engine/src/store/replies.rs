@@ -57,7 +57,7 @@ pub fn is_full(error: &rootline_protocol::Error) -> bool {
 /// `None` if the store says that the object is absent.
 pub fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
     match &result {
-        // guard absence-is-named: `!is_other_404(error)` -> `$ || true`
+        // guard absence-is-named (units): `!is_other_404(error)` -> `$ || true`
         Err(error @ StoreError::NotFound { .. }) if !is_other_404(error) => Ok(None),
         _ => result.map(Some),
     }
@@ -92,7 +92,34 @@ fn causes<'a>(error: &'a (dyn Error + 'static)) -> impl Iterator<Item = &'a (dyn
 
 #[cfg(test)]
 mod tests {
+    use object_store::ObjectStoreExt;
+    use object_store::aws::AmazonS3Builder;
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
     use super::*;
+
+    #[tokio::test]
+    async fn only_a_404_that_names_the_object_shows_it_absent() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let store = AmazonS3Builder::new()
+            .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
+            .with_allow_http(true)
+            .with_bucket_name("b")
+            .with_access_key_id("test")
+            .with_secret_access_key("test");
+        let (store, key) = (store.build().unwrap(), "key".into());
+        for body in ["<Code>NoSuchKey</Code>", "<Code>NoSuchBucket</Code>", "<h1>Not Found</h1>"] {
+            let reply = async {
+                let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
+                while !request.next_line().await.unwrap().unwrap().is_empty() {}
+                let reply = format!("HTTP/1.1 404 Not Found\r\nConnection: close\r\n\r\n{body}");
+                request.get_mut().write_all(reply.as_bytes()).await.unwrap();
+            };
+            let (read, ()) = tokio::join!(store.get(&key), reply);
+            assert_eq!(matches!(found(read), Ok(None)), body.contains("NoSuchKey"), "{body}");
+        }
+    }
 
     #[test]
     fn a_lost_quorum_of_minio_is_an_outage_and_no_throttling() {

@@ -26,7 +26,7 @@ impl Store {
     where
         F: Future<Output = Result<()>> + Send + 'static,
     {
-        // guard stopped-nodes-write-no-slots: drop
+        // guard stopped-nodes-write-no-slots (units): drop
         self.runtime().unless_stopped()?;
         let attempt = || {
             let offered = body.map_or(Prelude::Fence, |body| Prelude::Slot {
@@ -48,7 +48,6 @@ impl Store {
             }
         };
         let bytes = body.map_or(0, Body::byte_len);
-        // guard commit-lane: `Class::Commit` -> `Class::Lookup`
         self.write(Class::Commit, path, bytes, checking_repeats(before_repeat, attempt)).await
     }
 
@@ -128,4 +127,17 @@ impl Store {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+#[tokio::test]
+async fn a_node_that_has_stopped_offers_nothing_to_a_log() {
+    use crate::base::{Settings, testing};
+
+    let environment = testing::environment(std::sync::Arc::new(object_store::memory::InMemory::new()), 1);
+    let storage = crate::lsm::Storage::new(&environment, Settings::tiny(), rootline_protocol::Role::Ingest);
+    let offer = async |key: &str| storage.store.offer(&key.into(), None, || async { Ok(()) }).await.is_ok();
+    assert!(offer("log/0").await);
+    storage.store.has_lost(&"witness".into());
+    assert!(!offer("log/1").await);
+    assert_eq!(storage.store.list(&"log".into()).await.unwrap().len(), 1);
 }

@@ -201,8 +201,8 @@ impl Witness {
     /// Whether all the stores have gone back to before another node gave this. A witness that is gone shows nothing.
     #[boxed]
     pub async fn refutes(&self, Voucher { witness, count }: Voucher, trace: &Trace) -> Result<bool> {
-        // guard strays-need-a-witness: `1..count` -> `0..count`
-        // guard witnesses-refute-strays: `1..count` -> `count..count`
+        // guard strays-need-a-witness (formats): `1..count` -> `0..count`
+        // guard witnesses-refute-strays (formats): `1..count` -> `count..count`
         Ok(self.counts_of(witness, trace).await?.iter().all(|found| (1..count).contains(&found.count)))
     }
 

@@ -1,6 +1,9 @@
 //! Small trees of format 7 whose logs a crash, a failover or a repair has left in an unusual state.
 
+use std::ops::Range;
+
 use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use rootline_engine::{Node, VerifyOptions, inspect, verify};
 use rootline_protocol::{Code, NodeId, Role, SearchQuery};
 use tokio::time::sleep;
@@ -125,4 +128,50 @@ async fn a_log_that_lacks_any_slot_is_corrupt_until_that_is_put_back() {
         node.open_stream("sealed").await.unwrap();
         assert_eq!(node.describe_tree("sealed").await.unwrap().nodes, 3, "{key}");
     }
+}
+
+async fn slot_of(tree: &str, number: u64) -> Path {
+    let id = Cluster::from_files(BUCKET).await.start(Role::Query).await.incarnation(tree).await.unwrap();
+    format!("trees/{id:016x}/0/log/{number:016x}").into()
+}
+
+/// A witness is deleted a week after its node has ended.
+#[tokio::test(start_paused = true)]
+async fn a_hole_still_shows_when_the_witnesses_are_gone() {
+    let cluster = Cluster::from_files(BUCKET).await;
+    let witnesses = cluster.keys().await.into_iter().filter(|key| key.starts_with("witnesses/"));
+    for key in witnesses.map(Path::from).chain([slot_of("sealed", 3).await]) {
+        cluster.environment().store.delete(&key).await.unwrap();
+    }
+    let found = cluster.start(Role::Query).await.describe_tree("sealed").await;
+    assert_eq!(found.map(|tree| tree.nodes).unwrap_err().code, Code::Corrupt);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_of_another_epoch_does_not_join_the_log() {
+    let cluster = Cluster::from_files(BUCKET).await;
+    let (foreign, last) = (slot_of("sealed", 4).await, slot_of("unrecorded", 4).await);
+    cluster.environment().store.copy(&foreign, &last).await.unwrap();
+    assert_eq!(cluster.start(Role::Query).await.describe_tree("unrecorded").await.unwrap().nodes, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closing_fence_that_has_reached_a_copy_from_before_its_drop_closes_nothing() {
+    const STATE: usize = 7;
+    const RETIRED: Range<usize> = 20..32;
+    let cluster = Cluster::from_files(BUCKET).await;
+    let (store, key) = (cluster.environment().store, "catalog/dropped".into());
+    let mut live = store.get(&key).await.unwrap().bytes().await.unwrap().to_vec();
+    live[STATE] = 1;
+    live.splice(RETIRED, [0]);
+    live.truncate(live.len() - 4);
+    live.extend(crc32c::crc32c(&live).to_le_bytes());
+    assert!(inspect(live.clone().into()).unwrap().contains("state: Live"));
+    store.put(&key, live.into()).await.unwrap();
+
+    let node = cluster.start(Role::Ingest).await;
+    let stream = node.open_named_stream("dropped", "only").await.unwrap().value;
+    let mut model = chain(stream, 3);
+    node.append("dropped", model.add(stream, &[None])).await.unwrap();
+    assert_chain(&cluster, &node, "dropped", &model).await;
 }

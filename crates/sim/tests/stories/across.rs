@@ -240,6 +240,29 @@ fn followers_and_exports_outlast_merges_the_archive_and_a_takeover() {
 }
 
 #[test]
+fn a_follower_gets_only_the_new_nodes_of_an_excerpt() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+        cluster.kill("compact-0");
+        let query = SearchQuery { filter: EventFilter::of_kinds(["crash"]), ..SearchQuery::default() };
+        let (mut pen, mut follower) = (Pen::start(&tree, 1).await, Follower { query, ..Follower::default() });
+        pen.write_alike(1000, None, b"").await;
+        for _ in 0..2 {
+            tree.follow(&mut follower).await.unwrap();
+            let mut crash = Payloads::default();
+            crash.push(None, [Event { kind: "crash", time: None, body: b"" }]);
+            let id = tree.model.lock().add(pen.stream, pen.tip, crash);
+            pen.send(id..id + 1).await;
+        }
+        cluster.restart("compact-0").await;
+        fall_silent(&cluster).await;
+        assert!(world.stored(Object::Data).iter().any(|key| world.inspect(key).contains("excerpt of")));
+        cluster.restart_all().await;
+        tree.follow(&mut follower).await.unwrap();
+    });
+}
+
+#[test]
 fn all_pages_of_children_come_from_the_first_ones_snapshot() {
     for is_merged in [false, true] {
         story(|world| async move {
@@ -279,16 +302,18 @@ fn all_pages_of_children_come_from_the_first_ones_snapshot() {
 fn a_token_is_refused_by_another_tree_of_the_same_name() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
-        Pen::start(&tree, 5).await;
         let search = |since: Option<&str>| {
             let query = SearchQuery { since: since.map(str::to_owned), ..SearchQuery::default() };
             cluster.call("query-0", |node| async move { node.search("main", query).await })
         };
+        // It names no history, by which the next tree could tell it from its own.
+        let first = search(Some(SearchQuery::NOW)).await.unwrap();
+        Pen::start(&tree, 5).await;
         let now = search(Some(SearchQuery::NOW)).await.unwrap();
         assert!(now.rows.is_empty() && search(now.since.as_deref()).await.unwrap().rows.is_empty());
         tree.drop_tree().await;
         Pen::start(&tree.create_again(1).await, 50).await;
-        for token in [now.since.as_deref(), Some("s123"), Some("7")] {
+        for token in [first.since.as_deref(), now.since.as_deref(), Some("s123"), Some("7")] {
             assert_eq!(search(token).await.unwrap_err().code, Code::BadRequest);
         }
     });

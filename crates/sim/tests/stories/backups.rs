@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rootline_engine::{Copied, Settings};
 use rootline_protocol::{Code, Result};
-use rootline_sim::layout::{Object, is_copy_of_slot};
+use rootline_sim::layout::{Object, SlotKey, is_copy_of_slot};
 use rootline_sim::model::Moment;
 use rootline_sim::workload::{fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, Verb, World};
@@ -127,6 +127,36 @@ fn a_child_is_left_out_if_its_parents_log_was_read_before_the_parent_came() {
         };
         let (taken, ()) = futures::join!(back_up(&tree), slow);
         let (backup, acknowledged) = taken.unwrap();
+        assert_restores(&tree, backup, acknowledged).await;
+    });
+}
+
+/// Before each request for the children's log, that gains a child of a node which has only just come.
+#[test]
+fn a_backup_holds_no_child_that_it_has_read_after_its_last_look_at_the_parents() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [2, 1, 1], Settings::for_memory(256 << 20)).await;
+        cluster.kill("compact-0");
+        tree.grow_to(2).await;
+        wait(2.0).await;
+        let mut pens = [pen_in(&tree, 1).await, pen_in(&tree, 0).await];
+        zigzag(&mut pens, 4).await;
+        assert_ne!(pens[0].owner, pens[1].owner);
+        let log = SlotKey::parse(&slot_of(&world, 1)).unwrap().log;
+        let hold_reads = || {
+            let log = log.clone();
+            hold(&world, "backup", move |request| request.key.as_ref().contains(&log))
+        };
+        let mut reads = hold_reads();
+        let fork = async {
+            while !exists(&world, "backups/main/snapshot") {
+                wait(0.2).await;
+                zigzag(&mut pens, 2).await;
+                std::mem::replace(&mut reads, hold_reads()).release();
+            }
+        };
+        let (backup, acknowledged) = futures::join!(back_up(&tree), fork).0.unwrap();
+        reads.release();
         assert_restores(&tree, backup, acknowledged).await;
     });
 }

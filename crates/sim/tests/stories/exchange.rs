@@ -124,13 +124,17 @@ fn shares_take_what_their_parcels_lack_from_the_blocks() {
         // Some nodes are too large for a parcel.
         let (tree, tips, stuck) =
             braid(&world, 2, settings(), |node| if node % 5003 == 0 { 100_000 } else { 64 }).await;
-        let is_lost =
-            |key: &String| tree.dice().chance(0.2) && !world.inspect(key).contains("wait for spans");
+        let mut parcels = 0..;
+        let mut is_lost =
+            |key: &String| !world.inspect(key).contains("wait for spans") && parcels.next().unwrap() % 5 == 0;
         let mut seen = std::collections::BTreeSet::new();
         stuck.release();
         while world.stored(Object::Spans).is_empty() {
             let new = world.stored(Object::Rows).into_iter().filter(|key| seen.insert(key.clone()));
-            new.filter(is_lost).collect_vec().iter().for_each(|key| world.store.bucket.lock().delete(key));
+            new.filter(&mut is_lost)
+                .collect_vec()
+                .iter()
+                .for_each(|key| world.store.bucket.lock().delete(key));
             wait(0.001).await;
         }
         assert!(seen.iter().any(|key| !exists(&world, key)), "no parcel was lost");

@@ -127,6 +127,29 @@ fn a_parent_whose_commit_fails_or_whose_owner_dies_is_still_waited_for() {
 }
 
 #[test]
+fn a_queued_parent_that_goes_with_its_owner_is_pending_until_it_is_sent_again() {
+    story(|world| async move {
+        let (tree, mut parents, mut children) = two_pens(&world, false).await;
+        let ((parent, child), owner) = (hand_over(&mut parents, &mut children), parents.owner.clone());
+        let outage = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Slot));
+        let lose_the_parent = async {
+            let (lost, ()) = tokio::join!(biased; tree.append(&owner, parent.clone()), async {
+                outage.sprung().await;
+                wait(0.5).await;
+                tree.cluster.kill(&owner);
+                outage.release();
+            });
+            lost.unwrap_err();
+            wait(10.0).await;
+            parents.send(parent.clone()).await;
+        };
+        let child = persist(|| append_waiting(&tree, child.clone(), 5.0));
+        tokio::join!(biased; child, lose_the_parent).0.unwrap();
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
 fn a_batch_that_does_not_ask_to_wait_is_not_queued_behind_its_parent() {
     story(|world| async move {
         let (tree, mut parents, mut children) = two_pens(&world, false).await;

@@ -115,6 +115,36 @@ fn a_copy_from_before_a_drop_is_not_closed_by_a_write_that_was_on_its_way() {
     }
 }
 
+/// The store goes back before each of the collector's reads in turn, while none of its writes is on the way.
+#[test]
+fn a_copy_from_before_a_drop_loses_nothing_at_any_step_of_the_collection() {
+    for earlier in 0..16 {
+        stories(0..1, |world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            let open = |node: rootline_engine::Node| async move { node.open_named_stream("main", "a").await };
+            cluster.call("query-0", open).await.unwrap();
+            Pen::start(&tree, 5).await;
+            wait_until_slots_are_collected(&cluster).await;
+            fall_silent(&cluster).await;
+            let stored = || [Object::Data, Object::StreamName].map(|object| world.stored(object));
+            let (copy, kept, reads) = (Backup::of(&tree), stored(), AtomicUsize::new(0));
+            let read = hold(&world, "compact-0", move |request| {
+                matches!(request.verb, Verb::Get | Verb::List)
+                    && request.key.as_ref().starts_with("trees/")
+                    && reads.fetch_add(1, Relaxed) >= earlier
+            });
+            cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
+            wait(3.0).await;
+            assert!(earlier > 0 || read.catches() > 0);
+            copy.restore_unwitnessed(&tree);
+            read.release();
+            wait(20.0).await;
+            assert_eq!(stored(), kept, "after {earlier} reads");
+            assert_intact(&tree).await;
+        });
+    }
+}
+
 /// The model is to go on holding the tree.
 async fn drop_unchecked(tree: &Tree) {
     tree.cluster.call("ingest-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();

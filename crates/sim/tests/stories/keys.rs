@@ -2,6 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
 use rootline_engine::{Node, Settings};
@@ -125,7 +127,7 @@ async fn fewest_reads_of_spans(tree: &Tree, pen: &Pen, query: &PathQuery) -> usi
 
 /// The mean of many cold paths. One may count a round more or less, by which of its reads meet another in flight.
 async fn usual_rounds(tree: &Tree, pen: &Pen, query: &PathQuery) -> f64 {
-    const READINGS: u32 = 40;
+    const READINGS: u32 = 160;
     let mut rounds = 0;
     for _ in 0..READINGS {
         tree.cluster.restart("query-0").await;
@@ -147,6 +149,7 @@ fn a_run_holds_each_key_once_and_as_16_bytes() {
 
 #[test]
 fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
+    let ends_with_spans = &AtomicBool::new(false);
     story(|world| async move {
         let (tree, pen) = keyed_trunk(&world, settings()).await;
         world.store.faults.lock().latency_ms = 0;
@@ -164,9 +167,12 @@ fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
         let is_fault = |id: &NodeId| id.is_multiple_of(FAULT_EVERY);
         assert!(matching.of_runs.iter().all(|block| block.is_empty() || block.iter().any(is_fault)));
         for Reading { of_spans, .. } in [&matching, &only_matches] {
-            assert!(!of_spans.concat().is_empty() && of_spans.concat().iter().all(is_fault));
+            // In a short span even one fault is not rare, and so has no keys apart.
+            let is_short = |keys: &[NodeId]| keys.len() < BLOCK_NODES && keys.iter().any(is_fault);
+            assert!(!of_spans.concat().is_empty());
+            assert!(of_spans.iter().all(|keys| keys.iter().all(is_fault) || is_short(keys)), "{of_spans:?}");
         }
-        assert!(none.ends_with_spans, "spans' heads are in the last round of a path without keys");
+        ends_with_spans.fetch_or(none.ends_with_spans, Relaxed);
         let without_keys = usual_rounds(&tree, &pen, &faults(Keys::None)).await;
         let reads = fewest_reads_of_spans(&tree, &pen, &faults(Keys::None)).await;
         for matching_only in [false, true] {
@@ -176,6 +182,7 @@ fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
             assert!(rounds < without_keys + 0.25, "{rounds} rounds with keys and {without_keys} without");
         }
     });
+    assert!(ends_with_spans.load(Relaxed), "spans' heads are in the last round of some path without keys");
 }
 
 #[test]

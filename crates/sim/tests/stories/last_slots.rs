@@ -113,6 +113,22 @@ async fn tree_with_a_lone_copy(world: &Arc<World>, slots: usize, copy: usize) ->
 }
 
 #[test]
+fn a_half_slot_that_a_reader_has_shown_outlasts_the_loss_of_its_first_copy() {
+    for copy in 0..2 {
+        story(|world| async move {
+            let (tree, key) = tree_with_a_lone_copy(&world, 1, copy).await;
+            for _ in 0..2 {
+                tree.cluster.restart("query-0").await;
+                let found =
+                    tree.cluster.call("query-0", |node| async move { node.describe_tree("main").await });
+                assert_eq!(found.await.unwrap().nodes, 6);
+                world.store.bucket.lock().delete(&key);
+            }
+        });
+    }
+}
+
+#[test]
 fn a_fence_that_replaces_a_half_slot_under_its_reader_is_no_damage() {
     story(|world| async move {
         let (tree, key) = tree_with_a_lone_copy(&world, 1, 1).await;

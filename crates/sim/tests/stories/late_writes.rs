@@ -114,12 +114,18 @@ fn a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected() {
         pen.write_alike(5, None, b"first").await;
         fall_silent(&cluster).await;
         let first = world.store.trap_next(Mishap::SlowRequest, |request| request.writes(Object::Data));
-        let listing = world.store.trap_all(Mishap::SlowReply, |request| {
-            request.verb == Verb::List && request.key.filename() == Some("0")
-        });
+        let hold_listings = || {
+            world.store.trap_all(Mishap::SlowReply, |request| {
+                request.verb == Verb::List && request.key.filename() == Some("0")
+            })
+        };
+        let earlier = hold_listings();
         pen.write_alike(5, None, b"second").await;
         let file = first.sprung().await.key;
         pen.write_slowly(12).await;
+        wait(5.0).await;
+        let listing = hold_listings();
+        earlier.release();
         listing.sprung().await;
         wait(2.0).await;
         assert!(!exists(&world, &file));
@@ -127,6 +133,8 @@ fn a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected() {
         first.release();
         wait(3.0).await;
         listing.release();
+        wait(10.0).await;
+        assert!(!exists(&world, &file), "it waits for other work in the partition");
         fall_silent(&cluster).await;
         assert_no_garbage(&cluster, &[&tree]).await;
     });

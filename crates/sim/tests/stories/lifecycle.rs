@@ -1,5 +1,7 @@
 //! Nodes come and go, and trees grow and are dropped.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use rootline_engine::{Node, Settings};
@@ -273,6 +275,48 @@ fn a_dead_nodes_takeover_that_lands_after_its_log_was_collected_is_no_lag_and_no
         cluster.restart("ingest-0").await;
         pen.send(pen.leaf() - 4..pen.leaf() + 1).await;
         assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn an_epoch_without_a_commit_is_no_lag() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let swaps = AtomicUsize::new(0);
+        // The first swap is the seal, and the second opens the epoch.
+        let opened = world.store.trap_all(Mishap::SlowReply, move |request| {
+            request.writes(Object::Manifest) && swaps.fetch_add(1, Relaxed) > 0
+        });
+        let _unanswered = tokio::join!(biased; tree.open_stream("ingest-0"), async {
+            opened.sprung().await;
+            cluster.kill("ingest-0");
+        });
+        wait(30.0).await;
+        assert_eq!(tree.describe("query-0").await.unwrap().merge_lag_s, 0.0);
+    });
+}
+
+/// The node that drops the tree dies before it has stopped the owner.
+#[test]
+fn an_owner_that_has_read_a_closed_manifest_acknowledges_nothing() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+        let (mut pen, swaps) = (Pen::start(&tree, 1).await, AtomicUsize::new(0));
+        pen.write_slowly(6).await;
+        wait(2.0).await;
+        // The owner goes on trusting the descriptor that this makes it read.
+        tree.describe("ingest-0").await.unwrap();
+        let closed = world.store.trap_all(Mishap::SlowReply, move |request| {
+            request.writes(Object::Manifest) && swaps.fetch_add(1, Relaxed) > 0
+        });
+        tree.expect_drop();
+        let drop_it = cluster.call("query-0", |node| async move { node.drop_tree("main", None).await });
+        let _unanswered = tokio::join!(biased; drop_it, async {
+            closed.sprung().await;
+            wait(0.1).await;
+            cluster.kill("query-0");
+        });
+        pen.attempt("ingest-0", 1).await.unwrap().expect_err("no reader could find it");
     });
 }
 

@@ -706,6 +706,21 @@ fn a_coordinator_that_stood_still_blames_nobody() {
     });
 }
 
+/// It still reaches the store, and so could write them out of the roster.
+#[test]
+fn a_coordinator_that_is_cut_off_suspends_none_of_the_others() {
+    stories(0..12, |world| async move {
+        let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [3, 1, 1]).await;
+        world.store.faults.lock().latency_ms = 60;
+        wait(5.0 + world.dice.roll(0..1500) as f64 / 1000.0).await;
+        for other in cluster.named(|_| true).iter().filter(|&node| node != "ingest-0") {
+            world.network.cut("ingest-0", other);
+            world.network.cut(other, "ingest-0");
+        }
+        assert_eq!(fewest_serving(&cluster, 10).await, 4);
+    });
+}
+
 #[test]
 fn of_two_nodes_that_lose_each_other_the_one_with_clients_goes_on() {
     story(|world| async move {

@@ -225,6 +225,26 @@ fn a_lost_descriptor_is_no_drop() {
     });
 }
 
+/// Then nothing shows that the name was in use.
+#[test]
+fn a_descriptor_that_is_lost_with_the_record_of_its_name_is_no_drop() {
+    story(|world| async move {
+        let (tree, mut pen) = merged(&world).await;
+        let (cluster, data) = (&tree.cluster, world.stored(Object::Data));
+        cluster.excuses_stops.store(true, Relaxed);
+        cluster.kill("compact-0");
+        pen.write(5).await;
+        let unaware = hold(&world, "ingest-0", |request| request.reads(Object::Descriptor));
+        let lost = [Object::Descriptor, Object::UsedName].map(|object| Lost::first(&world, object));
+        cluster.restart("compact-0").await;
+        wait(90.0).await;
+        assert_all_exist(&world, &data);
+        lost.into_iter().for_each(|lost| lost.put_back(&world));
+        unaware.release();
+        assert_intact(&tree).await;
+    });
+}
+
 #[test]
 fn a_descriptor_that_is_lost_under_a_builder_costs_no_streams_name() {
     story(|world| async move {

@@ -37,6 +37,7 @@ mod lifecycle;
 mod liveness;
 mod load;
 mod losses;
+mod lost_fences;
 mod lost_manifests;
 mod lowest_level;
 mod many_trees;
@@ -55,6 +56,7 @@ mod refusals;
 mod repairs;
 mod replica_lag;
 mod requests;
+mod resends;
 mod restores;
 mod rival_restores;
 mod second_records;
@@ -67,7 +69,8 @@ mod tails;
 mod takeovers;
 mod ties;
 mod unfit_owners;
+mod waiting_appends;
+mod zones;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-mod zones;

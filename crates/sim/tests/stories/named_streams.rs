@@ -63,3 +63,15 @@ fn a_name_ends_with_its_tree() {
         assert_eq!(world.stored(Object::StreamName).len(), 1);
     });
 }
+
+#[test]
+fn a_node_that_remembers_a_dropped_tree_gives_none_of_its_streams() {
+    story(|world| async move {
+        let settings = rootline_engine::Settings::for_memory(256 << 20);
+        let (cluster, _tree) = scene_with(&world, [1, 1, 0], settings).await;
+        let old = open(&cluster, "query-0", "a").await.unwrap();
+        assert_eq!(open(&cluster, "query-0", "a").await.unwrap(), old);
+        cluster.call("ingest-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
+        open(&cluster, "query-0", "a").await.unwrap_err();
+    });
+}

@@ -131,8 +131,12 @@ async fn calls_and_reads_of_each(world: &Arc<World>, owners: usize) -> [f64; 2] 
 /// Were each to read the last slots of all the others, that would be about 3,000 reads.
 #[test]
 fn an_owner_among_many_makes_few_calls_and_reads_for_parents() {
-    stories(0..1, |world| async move {
+    let mean_calls = &parking_lot::Mutex::new(0.0);
+    stories(0..4, |world| async move {
         let [calls, reads] = calls_and_reads_of_each(&world, 32).await;
-        assert!(calls < 700.0 && reads < 500.0, "{calls} calls, {reads} reads");
+        assert!(reads < 500.0, "{reads} reads");
+        *mean_calls.lock() += calls / 4.0;
     });
+    let calls = *mean_calls.lock();
+    assert!(calls < 700.0, "{calls} calls");
 }

@@ -182,7 +182,11 @@ fn lookups_take_a_logarithmic_number_of_rounds() {
 #[test]
 fn an_ancestry_is_completed_from_a_head_that_was_cached_before_a_merge() {
     stories(0..8, |world| async move {
-        let settings = Settings { block_topology_bytes: 4096, ..Settings::tiny() };
+        let settings = Settings {
+            block_topology_bytes: 4096,
+            idle_after: std::time::Duration::from_secs(120),
+            ..Settings::tiny()
+        };
         let cluster = Cluster::start(&world, settings, [2, 1, 1]).await;
         wait(2.0).await;
         let tree = Tree::create(&cluster, "main", 2).await;

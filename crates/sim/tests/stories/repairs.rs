@@ -432,6 +432,19 @@ fn verify_beside_busy_builders_finds_nothing() {
 }
 
 #[test]
+fn verify_takes_no_span_for_lost_that_waits_for_its_builder() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let lists = hold(&world, "compact-0", |request| request.reads(Object::Rows));
+        Pen::start(&tree, 600).await;
+        lists.sprung().await;
+        wait(2.0).await;
+        let found = cluster.verify("main").await.unwrap();
+        assert!(found.spans > 0 && found.level_problems.is_empty(), "{found:?}");
+    });
+}
+
+#[test]
 fn a_repair_that_dies_leaves_no_claim_and_no_file() {
     stories(0..2, |world| async move {
         let (tree, mut pen) = built_trunk(&world, Settings::tiny()).await;
@@ -493,6 +506,45 @@ fn two_repairs_leave_each_others_jobs_alone() {
         assert_served_by_levels(&tree, pen.leaf()).await;
         assert_intact(&tree).await;
     });
+}
+
+/// The second begins while a job of the first waits for its upload and for each hedge of that.
+async fn overlapping_repairs(world: &Arc<World>) -> Arc<Tree> {
+    let (tree, pen) = built_trunk(world, Settings::tiny()).await;
+    spoil(world, &in_use(&tree, pen.leaf(), Object::Spans).await[0], true);
+    let first = std::sync::OnceLock::new();
+    let upload = world.store.trap_all(Mishap::SlowRequest, move |request| {
+        request.writes(Object::Spans) && *first.get_or_init(|| request.key.clone()) == request.key
+    });
+    let repair = async || assert_eq!(tree.cluster.repair("main").await.unwrap().level_problems, [""; 0]);
+    let release = async {
+        wait(10.0).await;
+        upload.release();
+    };
+    futures::join!(repair(), async {
+        upload.sprung().await;
+        futures::join!(repair(), release);
+    });
+    fall_silent(&tree.cluster).await;
+    assert!(exists(world, &upload.sprung().await.key), "its job was revoked");
+    assert_served_by_levels(&tree, pen.leaf()).await;
+    tree
+}
+
+#[test]
+fn a_repair_revokes_no_job_that_another_is_running() {
+    stories(0..2, |world| async move {
+        let tree = overlapping_repairs(&world).await;
+        rootline_sim::workload::read_back(&tree).await;
+        rootline_sim::workload::assert_verified(&tree).await;
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "files are live")]
+fn overlapping_repairs_leave_the_count_of_files_right() {
+    stories(0..2, |world| async move { assert_intact(&*overlapping_repairs(&world).await).await });
 }
 
 #[test]

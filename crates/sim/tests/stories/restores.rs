@@ -185,6 +185,24 @@ fn an_owner_whose_log_was_spared_takes_no_parent_that_was_lost() {
 }
 
 #[test]
+fn a_silent_owner_acknowledges_nothing_after_a_restore_that_has_spared_all_its_slots() {
+    story(|world| async move {
+        let (_, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        pen.write_slowly(6).await;
+        let raise = hold(&world, "ingest-0", |request| request.writes(Object::Witness));
+        while raise.catches() == 0 {
+            pen.write(1).await;
+        }
+        let backup = Backup::of(&tree);
+        raise.release();
+        wait(1.0).await;
+        backup.restore(&tree);
+        append_unchecked(&tree, &mut pen).await.expect_err("the store has gone back");
+    });
+}
+
+#[test]
 fn a_node_that_sleeps_through_a_restore_stops_however_far_the_tree_has_come_since() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 2, 1]).await;
@@ -790,7 +808,7 @@ fn a_drop_that_an_outage_has_held_up_closes_no_log_of_the_copy() {
 }
 
 /// The listing shows what a recovery has left in a lost receipt's place, and the manifest that is read after it has merged
-/// the receipt that has replaced that.
+/// the receipt that has replaced that. It is listed as large as a stray commit of an earlier format.
 #[test]
 fn a_search_for_orphans_spares_the_receipt_that_has_replaced_a_stray() {
     story(|world| async move {
@@ -811,10 +829,15 @@ fn a_search_for_orphans_spares_the_receipt_that_has_replaced_a_stray() {
         let listing = world.store.trap_all(Mishap::SlowReply, move |request| {
             request.verb == Verb::List && request.key.as_ref() == folder
         });
+        world.store.bucket.lock().damage(&stray, |bytes| bytes.extend([0; 1000]));
         cluster.add(Role::Compact).await;
         listing.sprung().await;
+        wait(0.1).await;
+        world.store.bucket.lock().damage(&stray, |bytes| bytes.truncate(bytes.len() - 1000));
         pen.write(5).await;
         assert!(world.inspect(&stray).contains("kind: Receipt"));
+        cluster.restart("ingest-0").await;
+        pen.write(5).await;
         while !world.commits().is_empty() {
             wait(0.1).await;
         }

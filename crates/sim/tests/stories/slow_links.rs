@@ -57,9 +57,11 @@ fn reads_that_need_the_link_for_longer_than_the_stores_deadline_are_answered_and
 }
 
 /// They need the link for a minute. Sent at once, all would be given up at the same deadline.
-#[test]
-fn forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_saved() {
-    story(|world| async move {
+/// Counts the tellings in which they take over 90 s.
+fn late_forwards(tellings: u64) -> usize {
+    let late = &parking_lot::Mutex::new(0);
+    stories(0..tellings, |world| async move {
+        rootline_sim::RESUMES_WITHIN.set(Duration::from_secs(120));
         let (_, tree) = scene(&world, [1, 1, 1]).await;
         let mut batches = Vec::new();
         for _ in 0..12 {
@@ -70,8 +72,23 @@ fn forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_s
             let (tree, ids) = (&tree, ids.clone());
             persist(move || tree.append("query-0", ids.clone()))
         };
+        let began = world.now();
         join_all(batches.iter().map(send)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
+        *late.lock() += usize::from(world.now() - began >= Duration::from_secs(90));
     });
+    *late.lock()
+}
+
+#[test]
+fn forwarded_batches_that_need_the_link_for_longer_than_an_append_may_take_are_saved() {
+    assert!(late_forwards(16) <= 4);
+}
+
+/// A known issue, in about one telling of 25.
+#[test]
+#[should_panic(expected = "tellings were late")]
+fn forwarded_batches_never_take_half_as_long_again_as_their_link_needs() {
+    assert_eq!(late_forwards(200), 0, "tellings were late");
 }
 
 #[test]

@@ -113,3 +113,19 @@ fn a_replaced_owners_tail_hides_nothing_that_its_successor_saved() {
         assert_eq!(tree.path("query-0", leaf).await.unwrap().nodes, 260);
     });
 }
+
+#[test]
+fn a_slot_that_one_reader_has_shown_is_not_hidden_by_an_owner_that_awaits_its_reply() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 2, 0], Settings::for_memory(256 << 20)).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let reply = world.store.trap_all(Mishap::SlowReply, |request| request.writes(Object::Slot));
+        let _unacknowledged = pen.attempt("ingest-0", 1);
+        reply.sprung().await;
+        wait(0.1).await;
+        cluster.pause("ingest-0");
+        assert_eq!(tree.describe("query-1").await.unwrap().nodes, 6);
+        cluster.resume("ingest-0");
+        assert_eq!(tree.describe("query-0").await.unwrap().nodes, 6);
+    });
+}

@@ -132,6 +132,18 @@ fn a_small_window_waits_for_more_runs_unless_the_tree_is_quiet() {
 }
 
 #[test]
+fn a_list_with_little_gain_is_taken_once_those_that_wait_for_it_hold_up_all_windows() {
+    let mut model = Model::new(0);
+    let list = |job| Waiting { file: data_file(job, 0), bytes: 0, gain: 1, nodes: 1000, since_ms: None };
+    model.manifest.levels[1].waiting.push(list(1));
+    for job in (2..).take(MOST_WAITING) {
+        assert_eq!(model.schedule(1, false).next(&model.manifest), None);
+        model.manifest.levels[2].waiting.push(list(job));
+    }
+    assert_eq!(model.schedule(1, false).next(&model.manifest).map(|work| work.level()), Some(1));
+}
+
+#[test]
 fn a_backlog_is_taken_in_a_few_windows_of_one_size_however_many_members_there_are() {
     let mut model = Model::new(0);
     (0..100).for_each(|_| model.add_run(0, WINDOW_BYTES as u32 / 4, 0));

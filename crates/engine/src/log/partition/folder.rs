@@ -55,7 +55,7 @@ impl Partition {
                 None => return Ok(None),
             }
         };
-        // guard closing-fence-of-a-live-tree: if $ && false
+        // guard closing-fence-of-a-live-tree (formats): if $ && false
         if let Some(header) = index.slot.as_mut().filter(|header| header.kind == SlotKind::Close)
             && self.is_live(trace).await?
         {

@@ -50,7 +50,7 @@ impl Partition {
                 if slot.header.kind == SlotKind::Receipt {
                     self.unwritten.note_receipt();
                     return Ok(Some(self.lacks_epoch(number)));
-                // guard strays-are-no-holes: `&& !self.is_stray(view, &slot.header, trace).await?` -> ``
+                // guard strays-are-no-holes (formats): `&& !self.is_stray(view, &slot.header, trace).await?` -> ``
                 } else if !is_next
                     && !is_unacknowledged(slot.header.epoch)
                     && !self.is_stray(view, &slot.header, trace).await?

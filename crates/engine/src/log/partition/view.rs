@@ -116,7 +116,7 @@ impl View {
             (Home::Log(logged), FileName::Piece(..)) => logged.epoch == header.epoch,
             _ => false,
         };
-        // guard slots-follow-their-epoch: `&& header.follows() == self.epoch().id` -> ``
+        // guard slots-follow-their-epoch (formats): `&& header.follows() == self.epoch().id` -> ``
         if is_at_home && header.number == self.end() && header.follows() == self.epoch().id {
             self.tail.push(slot.clone());
             self.enter_epochs();

@@ -43,9 +43,9 @@ impl Writer {
             self.end_stage(self.state.lock().sent(place.slot), "encode");
             Ok((directory, self.write_twice(place.slot, body).await?))
         };
+        // guard witness-after-a-silence: `silence > SILENCE` -> `$ && false`
         let witnessed =
             OptionFuture::from((silence > SILENCE).then(|| self.persist(|| keys.confirm_witness(place))));
-        // guard witness-after-a-silence: `Option::transpose` -> `|_: Option<Result<()>>| Ok(())`
         let ((directory, (second, is_prompt)), _) = try_join(write, witnessed.map(Option::transpose)).await?;
         keys.store.metrics().log_slots.inc();
         self.note_second_copy(directory, second, is_prompt);

@@ -61,7 +61,7 @@ impl Hedging {
     pub fn try_spend(&mut self, bytes: usize) -> bool {
         let waited = std::mem::replace(&mut self.credited, Instant::now()).elapsed();
         self.credit = MOST_CREDIT.min(self.credit + CREDIT_A_SECOND * waited.as_secs_f64());
-        // guard copies-budget: `self.credit > 0.0` -> `true`
+        // guard copies-budget (units): `self.credit > 0.0` -> `true`
         let has_credit = self.credit > 0.0;
         if has_credit {
             self.credit -= bytes.max(LEAST_BYTES) as f64;

@@ -285,6 +285,7 @@ impl Traffic {
     }
 
     fn lane(&self, request: Request) -> &Lane {
+        // guard commit-lane: add `if request.class == Class::Commit { return &self.lanes[Class::Lookup as usize][0]; }`
         &self.lanes[request.class as usize][usize::from(request.is_write)]
     }
 

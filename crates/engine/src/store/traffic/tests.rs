@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
@@ -383,6 +383,21 @@ async fn lookups_that_ask_for_more_than_the_link_carries_are_answered_at_its_rat
         let share = *read.lock() as f64 / 100.0 / rate;
         assert!(share > 0.7, "{share} of {rate} bytes a second");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_that_is_slow_for_all_gets_few_hedges() {
+    const READS: usize = 2000;
+    let (node, attempts) = (traffic(false), &Mutex::new(0));
+    let attempt = || {
+        *attempts.lock() += 1;
+        sleep(Duration::from_secs(3)).map(Ok)
+    };
+    for _ in 0..READS / 200 {
+        try_join_all((0..200).map(|_| node.run(READ, attempt))).await.unwrap();
+    }
+    let attempts = *attempts.lock();
+    assert!(attempts < 2 * READS, "{attempts} attempts");
 }
 
 #[tokio::test(start_paused = true)]

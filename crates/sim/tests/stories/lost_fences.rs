@@ -1,0 +1,94 @@
+//! The store loses every copy of the fence that has ended an owner's log, and that owner has not heard of its successor.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rootline_engine::Settings;
+use rootline_protocol::{NodeId, Result};
+use rootline_sim::Tree;
+use rootline_sim::layout::Object;
+use rootline_sim::world::World;
+
+use crate::kit::*;
+
+/// A pen that writes through its owner, which has stopped reading the manifest, and one that writes through the other node.
+async fn rivals(world: &Arc<World>) -> (Arc<Tree>, Pen, Pen) {
+    let (_, tree) = scene_with(world, [2, 1, 1], Settings::for_memory(256 << 20)).await;
+    let (mut old, mut new) = (Pen::start(&tree, 1).await, Pen::start(&tree, 1).await);
+    (old.via, new.via) = (old.owner.clone(), rival_of(&old.owner));
+    old.write_slowly(4).await;
+    (tree, old, new)
+}
+
+fn lose_the_fence(world: &World) {
+    let fence = world.stored(Object::Slot).into_iter().find(|key| world.is_fence(key));
+    world.lose(&fence.expect("the log was fenced"));
+}
+
+/// The old owner may acknowledge a batch once it has taken the partition back.
+async fn assert_kept(mut pen: Pen, ids: Range<NodeId>, appended: Result<String>) {
+    if appended.is_err() {
+        pen.send(ids).await;
+    }
+    assert_intact(&pen.tree).await;
+}
+
+#[test]
+fn a_takeover_whose_fence_is_lost_before_its_seal_fences_the_log_again() {
+    story(|world| async move {
+        let (tree, mut old, mut new) = rivals(&world).await;
+        let fence = hold(&world, &new.via, |request| request.writes(Object::Slot));
+        let seal = hold(&world, &new.via, |request| request.writes(Object::Manifest));
+        tree.cluster.kill("compact-0");
+        let darkness = keep_in_the_dark(&world, &old.via);
+        tokio::join!(biased; new.write(1), async {
+            while fence.catches() == 0 {
+                old.write(1).await;
+            }
+            fence.release();
+            seal.sprung().await;
+            lose_the_fence(&world);
+            seal.release();
+        });
+        let late = old.number(1);
+        let appended = tree.append(&old.via, late.clone()).await;
+        darkness.release();
+        assert_kept(old, late, appended).await;
+    });
+}
+
+#[test]
+fn a_write_that_outlasts_a_takeover_is_not_acknowledged_in_the_fences_place() {
+    story(|world| async move {
+        let (tree, mut old, mut new) = rivals(&world).await;
+        let write = hold(&world, &old.via, |request| request.writes(Object::Slot));
+        tree.cluster.kill("compact-0");
+        let darkness = keep_in_the_dark(&world, &old.via);
+        let late = old.number(1);
+        let (appended, ()) = tokio::join!(biased; tree.append(&old.via, late.clone()), async {
+            write.sprung().await;
+            wait(2.0).await;
+            new.write(1).await;
+            lose_the_fence(&world);
+            write.release();
+        });
+        darkness.release();
+        assert_kept(old, late, appended).await;
+    });
+}
+
+#[test]
+fn an_owner_that_was_idle_during_a_takeover_acknowledges_nothing_in_the_fences_place() {
+    story(|world| async move {
+        let (tree, mut old, mut new) = rivals(&world).await;
+        tree.cluster.kill("compact-0");
+        let darkness = keep_in_the_dark(&world, &old.via);
+        wait(2.0).await;
+        new.write(1).await;
+        lose_the_fence(&world);
+        let late = old.number(1);
+        let appended = tree.append(&old.via, late.clone()).await;
+        darkness.release();
+        assert_kept(old, late, appended).await;
+    });
+}
