@@ -28,6 +28,9 @@ Leaving the simulation out also keeps tokio's `test-util` feature, and its pausa
 Later, with the shared log, the last crate and its link-time optimisation took half of a build's 39 CPU-minutes. One codegen unit for each dependency, two to eight for our crates,
 and three cold crates optimised for size gave 35 CPU-minutes and 96 MB in place of 109. The machine was far busier during the second build, and neither its wall time on 32 cores nor the program's speed was measured. So it was not adopted.
 
+By a5a76a4b, with retention and the larger fault checker, one build on another 32-core machine took 3 min 41 s and 50 CPU-minutes, and gave 125 MB. Some installs ran beside it, and 0.7.0 was not built there.
+So new code has used up much of the gain, and the time has not halved.
+
 Symbols are about a quarter of what is left. They stay, since a panic's backtrace and a profile need them. Arrow's casts, Parquet and destructors are the largest parts of the code.
 
 ## Wrong guesses

@@ -136,3 +136,19 @@ My first profile showed the server as the limit, with 11 ms a query, 60% of it i
 which on the real code gained only a tenth: 2.9 to 2.6 ms.
 
 Without the cache, a read buffer of 64 KiB and parts of 4 MiB on one thread changed nothing that the noise would show. `import rootline` takes 0.3 s longer where pandas is installed, to keep its numbers exact.
+
+## Three quiet rounds for 0.8.0
+
+At a5a76a4b, on twelve cores of an idle 32-core machine, with the peers and Rootline in turns and every answer checked. Cells are the p99 in seconds. The rows without the cache ran only in the first round.
+
+| | faults | all events |
+|---|---|---|
+| ClickHouse, 12 connections; 200 | 3.27, 3.43, 3.13; 4.67, 4.73, 4.76 | 18.6, 18.6, 15.3 |
+| LMDB, 12 connections; 200 | 3.53, 3.51, 3.49; 4.26, 4.18, 4.15 | 4.29, 4.01, 3.93 |
+| 12 processes | 0.19, 0.20, 0.25 | 0.31, 0.41, 0.47 |
+| one process with 12 threads | 0.61, 0.75, 0.79 | 0.73, 0.79, 0.92 |
+| one process with 200 threads | 0.63, 0.67, 0.81 | 0.84, 0.92, 0.98 |
+| the same three without the cache | 0.57; 1.15; 1.34 | 1.92; 5.09; 4.27 |
+
+Twelve processes meet both targets in every round, and one process meets that for all events. For faults one process leads by 3.9 to 5.4 times, around the target of 5. It gets through a query every 3 to 4 ms,
+which is the CPU time that one cost it above, so the interpreter's lock is its limit while the peers use twelve cores. The miss of 200 threads by 2.4 times did not come back on quiet cores.
