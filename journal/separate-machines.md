@@ -23,3 +23,9 @@ Each shape needs the nine machines, two generators, and enough stores for its by
 
 **The question.** Does one tree take 15M nodes a second with a flat lag until it has 30 billion, and is the main job on it then within twice a small tree's p99, warm and cold?
 [A trial](ten-times-the-rate.md) held the rate for 92 s on 30 ingest machines. The tree's 2.7 TB set the number of stores.
+
+With keys, the run would leave too little of the budget for the fleet's faults. So only one node in 10,007 has a key, and 66 stores should hold the 1.2 TB.
+
+## Power loss and partitions
+
+**The question.** Do the promises hold when the stores' and all nodes' machines lose power, and under real partitions? One machine can drop neither unsynced writes nor packets. Twelve small machines are enough.
