@@ -86,3 +86,8 @@ With keys, the run would leave too little of the budget for the fleet's faults. 
 **The question.** Do the promises hold when the stores' and all nodes' machines lose power, and under real partitions? One machine can drop neither unsynced writes nor packets. Twelve small machines are enough.
 
 They held on `d29df9fe`, through 19 faults in 200 s. The checker found nothing wrong in 92,089 calls, and all 363 trees were sound.
+
+## The last run
+
+**The questions.** With the fixes for the collapse, does the fleet hold beside 2,000 queriers, and what do the loss and the return of a third cost? The first run never came to that. It takes the same machines.
+Beside it, does `search` now keep its lag on nine machines, and are four ingest, four query and eight compact machines enough for `islands` and `shuffle`? Without that, the sizing would be a guess.
