@@ -373,7 +373,8 @@ impl Compactor {
             // The collection of the first entry may be past its last listing.
             let entries =
                 descriptor.retired.iter().filter(|old| old.id == key.tree && old.partitions >= partitions);
-            if is_retired && entries.count() < 2 {
+            // A new descriptor in the place of a lost one would hide the name's live tree.
+            if descriptor.version > 0 && is_retired && entries.count() < 2 {
                 descriptor.retired.push(Incarnation { id: key.tree, partitions });
             }
             Ok(())
