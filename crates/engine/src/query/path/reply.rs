@@ -18,7 +18,7 @@ use futures::future::BoxFuture;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use rootline_protocol::{Error, Format, Result, json, reply};
+use rootline_protocol::{Code, Error, Format, Result, json, reply};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -118,6 +118,12 @@ impl SharedTask {
 
 /// For the chunks of parts that may be packed.
 pub fn unpacked(chunks: Chunks, format: Format) -> Chunks {
+    // Only a new request can tell a pruning from a drop.
+    let or_ask_again = |error: Error| match error.code {
+        Code::UnknownTree => Error::unavailable("the tree was pruned or dropped during the reply"),
+        _ => error,
+    };
+    let chunks = chunks.map_err(or_ask_again).boxed();
     match format {
         Format::Json => {
             chunks.map_ok(|chunk| stream::iter(json::unpack(chunk).map(Ok))).try_flatten().boxed()
