@@ -209,7 +209,7 @@ impl Trip {
             }
             _ => effect(world, *mishap == Some(Mishap::CorruptRead)),
         };
-        if straggles && (held || self.caller.strong_count() == 0) && outcome.is_ok() {
+        if straggles && outcome.is_ok() && (held || self.caller.strong_count() == 0 || self.has_twin()) {
             world.store.stragglers.lock().insert(request.key.to_string());
         }
         let status = match &outcome {
@@ -221,6 +221,14 @@ impl Trip {
         world.note(format_args!("{request}: {status}"));
         self.travel(Network::STORE, &request.caller, *mishap == Some(Mishap::SlowReply)).await?;
         if *mishap == Some(Mishap::LostReply) { Err(failure("connection closed")) } else { outcome }
+    }
+
+    /// A hedged upload goes on after its twin has won.
+    fn has_twin(&self) -> bool {
+        let Request { caller, key, .. } = &self.request;
+        let is_same =
+            |other: &&Request| other.verb == Verb::Create && other.key == *key && other.caller == *caller;
+        self.world.store.history.lock().iter().filter(is_same).count() > 1
     }
 
     fn slowness(&self) -> Option<Duration> {
