@@ -15,6 +15,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Pull against push, in the lowest level](pull-against-push.md)
 - [An exchange, so that all compact nodes share a window](exchange.md)
 - [One claim for a job, however many nodes work on it](one-claim.md)
+- [What limits the levels' lag](limits-of-the-lag.md)
 - [Errands: spreading one tree's packing](errands.md)
 - [Sharing the levels among uneven machines](sharing-the-levels.md)
 - [Jobs count decoded bytes](jobs-count-decoded-bytes.md)

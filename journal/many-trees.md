@@ -143,3 +143,22 @@ An interrupted sweep now goes on with the trees that it had not come to.
 | in all | $2,594 |
 
 One tree costs $1,758, so that is 1.48 times. But the run is too short for most trees' first run merge or job in the levels.
+
+## Closed trees, and query nodes that come and go
+
+**Small closed trees got their levels minutes late.** In the fault checker's seed 311, the news of a close died with all the nodes, and the sweep took a second for each of 123 trees. An open tree's next append tells the keeper again, but a closed one has none.
+
+| option | verdict |
+|---|---|
+| A description that shows a lag nudges the keeper | Every test that watches the lag would then cause what it waits for |
+| A faster sweep for all | Each restart would cost as many times more requests a second |
+| **Trees whose descriptors changed in the last five minutes go first, ten a second** | Chosen. The sweep's listings already have the times. A tree that was only created does not count |
+
+An open tree whose writers have stopped still waits for its turn, if its news was lost.
+
+**Each suspension of a query node began a whole sweep.** With 1,000 trees on separate machines, overloaded query nodes were suspended one after another. After the first, the stores' listings rose from 200 to 2,900 a second, and the cluster collapsed 15 s later.
+The first run merges fell into the same seconds, and list too, so the sweep's share is not known. The light trees' first merges were suspected, but owners made 80 a second then, and had made 91 a minute before.
+A query node that leaves or returns now causes no visit to an idle tree.
+
+I first spared idle trees every join of a query or ingest node too. Many seeds failed, since the simulation adds a query node when it wants late writes collected, and so does a story about lost levels. That would save 4 cents
+for 2,000 trees, so I put the rule back and left the tests alone. Another story found a real mistake in it: the last ingest node keeps its work when it dies, so I had taken its death for no change.

@@ -59,7 +59,7 @@ With all the cures, on 3 × 4 cores at 1.5M, one run each:
 **`shuffle` has not gained, and may have lost a few seconds.** It uses nine of the twelve cores before level 10 has begun, and the rest probably idle at the ends of rounds. In a profile, zstd is 47%: half to decompress
 each block of the reach again for each window, and half to compress copies of 64 nodes, parcels and rows. Nothing else is over 10%.
 
-Windows in work together slow one another down, and each reads the whole reach. So the second now waits 14 s in place of 7, and the third 32 s. That is reasoned, and was not compared. It is the first thing to try undoing for `shuffle`.
+Windows in work together slow one another down, and each reads the whole reach. So the second now waits 14 s in place of 7, and the third 32 s. Undoing that [gains nothing](limits-of-the-lag.md).
 
 ## At 15M nodes/s and 30 billion nodes, on paper
 
