@@ -3,7 +3,7 @@
 ## The problem
 
 The lag should be flat and under 30 s. After [the last redesign](one-claim.md) it reached 37 s in `search` at 15M nodes/s on 15 compact machines. At 1.5M nodes/s on three it reached 37 s in `shuffle` and 32 s in `scatter`.
-The cores were partly idle in all three, so I expected one cause in the scheduling. There are three, and none is that.
+The cores were partly idle in all three, so I expected one cause in the scheduling. Each of them has another.
 
 ## `search` on many machines: one hot file
 
@@ -51,6 +51,29 @@ my estimate, and move 150 bytes more for each node. On the separate machines tha
 
 **`scatter` marks all its lineages within a few seconds.** The first wave had 4.2M spans and took 226 CPU-seconds, so twelve cores need 19 s for it, after the 11 s that any run waits. The cores look idle only because a quarter of the run is longer than the wave.
 Later waves should be three times as large, since they have whole stretches of 64 nodes. By that estimate, 30 s would take about 30 cores that idle between the waves. Anchors at uneven distances would spread the waves. That changes what ingest nodes store, and was not built.
+
+## Twelve minutes on separate machines
+
+These runs had keys, 1.5M nodes/s and three compact machines with four cores each, and neither of the two changes above. The figures are cores, on average over the second half of one run. The rest of the twelve were taken by the hosts.
+
+| shape | most lag by quarter, s | merges and archives | level 8 | levels 10 and 14 | outside the process, mostly the network's tunnel | idle |
+|---|---|---|---|---|---|---|
+| `backtracking` | 17, 17, 20, 18 | 1.8 | 0.8 | 0.7 | 1.8 | 6.1 |
+| `chains` | 30, 26, 20, 20 | 1.2 | 2.5 | 0.1 | 1.3 | 6.0 |
+| `search` | 39, 56, 68, 54 | 2.0 | 1.7 | 0.4 | 2.7 | **3.9** |
+| `hubs` | 51, 68, 146, 175 | 1.5 | 2.5 | 0.2 | 2.7 | **3.4** |
+| `rerun` | 37, 67, 88, 81 | 1.9 | 2.7 | 1.9 | 2.6 | 0.6 |
+| `hops` | 53, 83, 99, 121 | 1.4 | 3.0 | 2.4 | 2.6 | 0.7 |
+| `islands` | 50, 90, 141, 204 | 1.9 | 2.9 | 1.9 | 2.6 | 0.3 |
+| `scatter` | 81, 157, 210, 211 | 2.9 | 4.0 | 0.1 | 2.6 | 0.3 |
+| `relay` | 64, 138, 176, 243 | 1.5 | 4.6 | 0.7 | 2.7 | 0.5 |
+| `sleepers` | 57, 124, 187, 261 | 1.8 | 3.2 | 1.2 | 3.0 | 0.5 |
+| `shuffle` | 91, 177, 253, 338 | 3.1 | 3.4 | 0.4 | 2.6 | 0.3 |
+
+In the last seven the machines are full, and the levels get only four or five of the twelve cores. They need more machines. How many was not measured.
+
+**`search` and `hubs` miss the target with idle cores, and I have not found their limit.** In a sample of its log, the windows of `search` took an exchange. They came every 5 s, three at once, and each took 9 to 12 s to write 45 MB.
+Level 8 read 195 bytes for each node, against about 100 at ten times the rate. So I would first look at why a third window began so soon, and at whether the exchange pays there.
 
 ## Wrong guesses
 

@@ -113,6 +113,44 @@ One option would meet that target: no levels for the last few thousand nodes abo
 
 The shape `old-forks`, pruned to crashes and faults, should spill at about a billion nodes. That is the next run to make.
 
+## Copying a pruned tree's paths once
+
+The levels of a pruned search held a kept node nearly three times. A live tree needs that, since its paths come a few seconds at a time. In a pruned tree all paths are known at the start, so the lowest level can make long copies at once, and the others need only list them.
+
+1. A job's shares are ranges of depths, and not of ids. A copy goes on through a fork, along the branch that goes deepest. The higher levels make do with copies that are a quarter as long as usual.
+2. A short span may list as many copies as a usual one, and no kind is stored a second time.
+
+These are single runs of `COMPACT=4 scripts/measure_pruning.sh` with `--writer-changes 400`. The rows of step 1 come from an idle machine and other trees of the same size, whose ratios before were 3.03 and 2.04. The others come from a busy machine, those of step 2 from a debug build.
+The parts of each step were not measured apart.
+
+| tree, and kept kinds | | MB in levels 8, 10 and 14 | ratio | mean rounds and reads of 40 paths: rare kinds; logs; all |
+|---|---|---|---|---|
+| `search`, 206M, few keys: crash | before | 106, 38, 112 | 3.18 | 3.0, 18; 3.2, 43; 2.9, 25 |
+| | step 1 | 116, 1.4, 15 | 2.12 | |
+| | both | 103, 0.1, 0 | **1.84** | 2.9, 8; 3.2, 19; 2.9, 13 |
+| the same: crash, fault | before | 534, 275, 356 | 1.40 | 3.4, 20; 3.6, 55; 3.7, 43 |
+| | both | 513, 0.7, 12 | **1.16** | 3.1, 13; 3.5, 36; 3.4, 29 |
+| `search`, 102M, keyed: crash | before | 88, 45, 52 | 2.04 | 2.8, 22; 2.9, 36; 2.6, 26 |
+| | step 1 | 98, 1.7, 5.2 | 1.47 | |
+| | both | 87, 0.1, 0 | **1.35** | 2.7, 13; 2.8, 18; 2.5, 10 |
+| `search`, 10.7M, 50,000 deep, few keys, two compact nodes: crash | before | 5.4, 1.0, 2.8 | 2.62 | 2.2, 6; 2.8, 16; 2.7, 13 |
+| | both | 5.4, 0, 0 | **1.94** | 2.2, 5; 2.6, 10; 2.7, 10 |
+
+Paths took 0.06 to 0.14 s on average, before and after. I expected more reads and got fewer, probably since all paths now share one copy of the trunk in the cache. The first path for logs does make more: 181 in place of 127 in the first tree, and 233 and a round more in place of 154 in the second.
+A query for one common kind must also be decoded once, where it was sent as stored. That was not timed under load.
+
+The runs and one copy take nearly twice the share by themselves, so without keys there is little margin. The billion nodes were not pruned again.
+
+| not built | why |
+|---|---|
+| No copies in the lowest level | Most kept nodes lie on branches of about a thousand nodes, which only that level holds |
+| Deleting lower copies that higher ones cover | A branch needs them from its fork up to the next node of the higher level |
+
+## Causes that do not fit
+
+A leader with too little memory or time used to store fewer causes or none, and only logged that. The pruning now fails and removes nothing. Each bug gets the time of one query, where all shared that before.
+The benchmark's `search` is refused at 128 and 512 MiB, and pruned at 1 GiB. A field in the result would have told the user only after the loss. No option prunes without the causes, so a tree with more signatures than its compact nodes can count needs rules or more memory first.
+
 ## Wrong guesses
 
 | guess | what happened |
