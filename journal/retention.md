@@ -135,8 +135,12 @@ The parts of each step were not measured apart.
 | | both | 87, 0.1, 0 | **1.35** | 2.7, 13; 2.8, 18; 2.5, 10 |
 | `search`, 10.7M, 50,000 deep, few keys, two compact nodes: crash | before | 5.4, 1.0, 2.8 | 2.62 | 2.2, 6; 2.8, 16; 2.7, 13 |
 | | both | 5.4, 0, 0 | **1.94** | 2.2, 5; 2.6, 10; 2.7, 10 |
+| `shuffle`, 24M, keyed: crash | before | 831, 15, 1,283 | 0.89 | 3.5, 57; 4.1, 89; 4.0, 80 |
+| | both | 863, 0.7, 0.2 | **0.57** | 3.1, 83; 3.4, 96; 3.3, 90 |
+| `old-forks`, 31M, few keys: crash, fault | before | 26, 0.1, 0 | 1.21 | 2.4, 10; 3.1, 18; 3.2, 17 |
+| | both | 16, 0, 0 | **1.18** | the same |
 
-Paths took 0.06 to 0.14 s on average, before and after. I expected more reads and got fewer, probably since all paths now share one copy of the trunk in the cache. The first path for logs does make more: 181 in place of 127 in the first tree, and 233 and a round more in place of 154 in the second.
+Paths took 0.06 to 0.17 s on average, before and after. I expected more reads, as `shuffle` has. `search` has fewer, probably since all paths now share one copy of the trunk in the cache. The first path for logs does make more: 181 in place of 127 in the first tree, and 233 and a round more in place of 154 in the second.
 A query for one common kind must also be decoded once, where it was sent as stored. That was not timed under load.
 
 The runs and one copy take nearly twice the share by themselves, so without keys there is little margin. The billion nodes were not pruned again.
