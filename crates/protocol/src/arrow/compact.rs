@@ -57,17 +57,16 @@ pub(crate) fn write_part(rows: &Rows) -> Vec<u8> {
 }
 
 /// The columns before the keys, for runs of one node each.
-pub(super) fn runs_of_one(rows: &Rows) -> (SchemaRef, Vec<ArrayRef>) {
+pub(super) fn runs_of_one(rows: &Rows) -> Vec<ArrayRef> {
     let next_depths = [0].into_iter().chain(rows.depths.iter().map(|depth| depth.wrapping_add(1)));
     let next_ids = [0].into_iter().chain(rows.ids.iter().map(|id| id.wrapping_add(1)));
     let gaps = rows.depths.iter().zip(next_depths).map(|(depth, next)| depth.wrapping_sub(next));
     let jumps = rows.ids.iter().zip(next_ids).map(|(id, next)| id.wrapping_sub(next) as i64);
-    let columns: Vec<ArrayRef> = vec![
+    vec![
         Arc::new(UInt32Array::from_iter_values(gaps)),
         Arc::new(Int64Array::from_iter_values(jumps)),
         Arc::new(UInt32Array::from_value(1, rows.len())),
-    ];
-    (Arc::new(Schema::new(&SCHEMA.fields()[..columns.len()])), columns)
+    ]
 }
 
 pub(super) fn check_schema(sent: &Schema) -> Result<SchemaRef> {

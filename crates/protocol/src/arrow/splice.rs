@@ -3,7 +3,6 @@
 //! Arrow compresses each buffer by itself, and a message's header says where each one lies. So replies with
 //! different filters can share the same ids and keys, and only need a header of their own.
 
-use std::borrow::Cow;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
@@ -23,9 +22,11 @@ use flatbuffers::FlatBufferBuilder;
 use super::frames::{Frames, PREFIX};
 use super::{compact, progression, schema, write};
 use crate::payloads::put_event;
-use crate::{Format, NodeId, Payloads, Rows, limits};
+use crate::{Format, NodeId, Payloads, Rows, compression, limits};
 
 const ALIGNMENT: usize = 8;
+/// In place of a buffer's length.
+const NOT_COMPRESSED: i64 = -1;
 /// Of all three groups, in the compact format.
 const MOST_BUFFERS: usize = 20;
 
@@ -75,45 +76,32 @@ impl Columns {
     /// # Panics
     /// If the bodies pass 2 GiB.
     pub fn encode(format: Format, group: Group, rows: &Rows) -> Columns {
-        let (schema, arrays) = match group {
+        Columns::compress(&match group {
             Group::Ids if format == Format::Compact => compact::runs_of_one(rows),
-            Group::Ids => (group.schema(), rows.depths_and_ids()),
-            Group::Keys => (group.schema(), vec![write::keys(&rows.payloads)]),
-            Group::Events => (group.schema(), vec![write::events(&rows.payloads)]),
-        };
-        Columns::compress(schema, arrays)
+            Group::Ids => rows.depths_and_ids(),
+            Group::Keys => vec![write::keys(&rows.payloads)],
+            Group::Events => vec![write::events(&rows.payloads)],
+        })
     }
 
-    fn compress(schema: SchemaRef, arrays: Vec<ArrayRef>) -> Columns {
-        let batch = RecordBatch::try_new(schema, arrays).expect("every column has one entry a node");
-        let message = write::compressed_message(&batch).into();
-        let columns = Columns::cut(message, |fields, buffers| Some((0..fields, 0..buffers)));
-        let mut plain = Vec::new();
-        batch.columns().iter().for_each(|column| list_buffers(&column.to_data(), &mut plain));
-        columns.expect("it was just encoded").with_progressions(&plain)
-    }
-
-    /// Replaces each buffer that is smaller as a [`progression`], given all as they were before compression.
-    fn with_progressions(mut self, plain: &[PlainBuffer]) -> Columns {
-        assert_eq!(plain.len(), self.buffers.len(), "a message has every array's buffers");
-        let shorter = |(plain, buffer): (&PlainBuffer, &Buffer)| {
-            let stored = &self.body[buffer.offset() as usize..][..buffer.length() as usize];
-            let length = (plain.len() as u64).to_le_bytes();
-            let other = progression::compress(plain).map(|frame| [&length[..], &frame].concat());
-            other.filter(|other| other.len() < stored.len()).map_or(Cow::Borrowed(stored), Cow::Owned)
+    /// Arrow's own writer cannot be given a [`progression`], and costs more than a short part's compression.
+    fn compress(arrays: &[ArrayRef]) -> Columns {
+        let (mut fields, mut plain, mut body) = (Vec::new(), Vec::new(), Vec::new());
+        arrays.iter().for_each(|array| flatten(&array.to_data(), &mut fields, &mut plain));
+        let append = |plain: &PlainBuffer| {
+            let start = body.len();
+            put_compressed(&mut body, plain);
+            let buffer = Buffer::new(start as i64, (body.len() - start) as i64);
+            body.resize(body.len().next_multiple_of(ALIGNMENT), 0);
+            buffer
         };
-        let all: Vec<Cow<[u8]>> = plain.iter().zip(self.buffers.iter()).map(shorter).collect();
-        if all.iter().any(|bytes| matches!(bytes, Cow::Owned(_))) {
-            let mut body =
-                Vec::with_capacity(all.iter().map(|bytes| bytes.len().next_multiple_of(ALIGNMENT)).sum());
-            for (buffer, bytes) in Arc::make_mut(&mut self.buffers).iter_mut().zip(all) {
-                *buffer = Buffer::new(body.len() as i64, bytes.len() as i64);
-                body.extend_from_slice(&bytes);
-                body.resize(body.len().next_multiple_of(ALIGNMENT), 0);
-            }
-            self.body = body.into();
+        let buffers = plain.iter().map(append).collect();
+        Columns {
+            rows: fields[0].length(),
+            fields: fields.into(),
+            buffers,
+            body: Bytes::copy_from_slice(&body),
         }
-        self
     }
 
     /// Takes a group out of a message in standard Arrow that has all the groups, only ids and keys, or only events.
@@ -209,8 +197,7 @@ impl Columns {
         let [ids, keys, events] = Group::ALL.map(|group| Columns::of(message.clone(), group));
         let (_, own_ids) = ids.as_ref()?.ids()?;
         let parents = [first_parent].into_iter().chain(own_ids.split_last()?.1.iter().copied().map(Some));
-        let schema = Arc::new(Schema::new([schema::FOREST.fields().find("parent")?.1.clone()]));
-        let parents = Columns::compress(schema, vec![Arc::new(UInt64Array::from_iter(parents))]);
+        let parents = Columns::compress(&[Arc::new(UInt64Array::from_iter(parents))]);
         Some(Columns::join(&[&ids?, &parents, &keys?, &events?]))
     }
 
@@ -270,9 +257,25 @@ impl Columns {
     }
 }
 
-/// In the order of a message. An empty one stands for the bits that mark nulls.
-fn list_buffers(array: &ArrayData, all: &mut Vec<PlainBuffer>) {
-    all.push(PlainBuffer::default());
-    all.extend_from_slice(array.buffers());
-    array.child_data().iter().for_each(|child| list_buffers(child, all));
+/// In the order of a message. An array without nulls leaves out the bits that mark them.
+fn flatten(array: &ArrayData, fields: &mut Vec<FieldNode>, buffers: &mut Vec<PlainBuffer>) {
+    assert_eq!(array.offset(), 0, "our own arrays are not sliced");
+    fields.push(FieldNode::new(array.len() as i64, array.null_count() as i64));
+    buffers.push(array.nulls().map(|nulls| nulls.inner().sliced()).unwrap_or_default());
+    buffers.extend_from_slice(array.buffers());
+    array.child_data().iter().for_each(|child| flatten(child, fields, buffers));
+}
+
+/// A buffer that is not empty begins with its length.
+fn put_compressed(body: &mut Vec<u8>, plain: &[u8]) {
+    if !plain.is_empty() {
+        let frame = progression::compress(plain).unwrap_or_else(|| compression::compress(plain));
+        let (length, bytes) = if frame.len() < plain.len() {
+            (plain.len() as i64, &frame[..])
+        } else {
+            (NOT_COMPRESSED, plain)
+        };
+        body.extend(length.to_le_bytes());
+        body.extend_from_slice(bytes);
+    }
 }
