@@ -1,5 +1,6 @@
 //! Numbers, checksummed frames and compression.
 
+use crc_fast::crc32_iscsi as crc32c;
 pub use rootline_protocol::compression::{compress, compress_repeats, decompress, expanded_len};
 use rootline_protocol::varint::{Number, put_number, take_number};
 
@@ -53,7 +54,7 @@ pub fn frame(mut bytes: Vec<u8>) -> Vec<u8> {
 }
 
 pub fn checksum(bytes: &[u8]) -> [u8; 4] {
-    crc32c::crc32c(bytes).to_le_bytes()
+    crc32c(bytes).to_le_bytes()
 }
 
 /// For caching what may be a slice of a much larger buffer. It is copied only if it is.
@@ -64,7 +65,7 @@ pub fn detached(bytes: bytes::Bytes) -> bytes::Bytes {
 /// A frame's contents, if its checksum matches.
 pub fn unframe(frame: &[u8]) -> Option<&[u8]> {
     let (contents, checksum) = frame.split_last_chunk()?;
-    // guard checksums: `crc32c::crc32c(contents) == u32::from_le_bytes(*checksum)`
+    // guard checksums: `crc32c(contents) == u32::from_le_bytes(*checksum)`
     //   -> `u32::from_le_bytes(*checksum) <= u32::MAX`
-    (!contents.is_empty() && crc32c::crc32c(contents) == u32::from_le_bytes(*checksum)).then_some(contents)
+    (!contents.is_empty() && crc32c(contents) == u32::from_le_bytes(*checksum)).then_some(contents)
 }
