@@ -407,7 +407,10 @@ impl Store {
             async move {
                 let traced = trace.clone();
                 let attempt = move |store: Store, path| store.get(path, extent, traced.clone());
-                let bytes = extent.map_or(0, |extent| extent.len as usize);
+                // Only the reply tells the size of a whole object.
+                // guard reads-of-unknown-size: `extent.len < u32::MAX` -> `$ || true`
+                let bytes =
+                    extent.filter(|extent| extent.len < u32::MAX).map_or(0, |extent| extent.len as usize);
                 let fetched = store.transfer(Request::read(class, &path, bytes), attempt).await?;
                 trace.add_rounds(1);
                 Outcome::Ok(fetched)

@@ -8,7 +8,7 @@ use rootline_engine::Settings;
 use rootline_sim::Cluster;
 use rootline_sim::bill::{Bill, Load};
 use rootline_sim::layout::SlotKey;
-use rootline_sim::world::{SlowKeys, World};
+use rootline_sim::world::{Mishap, Request, SlowKeys, World};
 use tokio::time::timeout;
 
 use crate::kit::*;
@@ -60,6 +60,20 @@ fn requests_that_miss_their_deadline_do_not_end_the_log() {
             pen.tree.path("query-0", pen.leaf()).await.unwrap();
         });
     }
+}
+
+#[test]
+fn a_takeover_does_not_wait_long_for_an_unanswered_read_of_a_half_written_slot() {
+    story(|world| async move {
+        let (mut pen, last) = quiet_log(&world).await;
+        pen.tree.cluster.kill("ingest-0");
+        last.keys()[1..].iter().for_each(|key| _ = world.store.bucket.lock().delete(key));
+        let is_whole = |request: &Request| request.range.as_ref().is_some_and(|range| range.end > 1 << 30);
+        let _never = world.store.trap_next(Mishap::SlowRequest, is_whole);
+        pen.tree.cluster.restart("ingest-0").await;
+        timeout(Duration::from_secs(15), pen.write(5)).await.expect("it still waits");
+        assert!(world.store.history.lock().iter().any(is_whole));
+    });
 }
 
 /// The median and the p90 of a busy log's acknowledgements, in milliseconds.
