@@ -36,7 +36,7 @@ pub enum Health {
     /// It does badly, but its peers may do no better with its work.
     Doubtful,
     Slow,
-    /// It gets nothing done, so one peer that reaches the store does better.
+    /// It gets nothing done, so a few peers that reach the store do better.
     WithoutStore,
     Silent,
 }
@@ -209,7 +209,15 @@ impl Watch {
             let is_same_task = stall.store == own.stall.store && stall.bytes >= own.stall.bytes;
             is_same_task && ago + PROMPT < own.wait && took.mul_f64(slowdown) < PROBE_TIME
         };
-        if own.wait > 2 * STUCK_AFTER && peers.iter().any(|peer| does_better(peer)) {
+        // At an overloaded store a few peers are lucky, and each takeover adds to its load.
+        let (better, is_lasting) =
+            (peers.iter().filter(|peer| does_better(peer)).count(), own.wait > STEADY_AFTER);
+        // guard lucky-peers: `peers.len() / 3` -> `0`
+        let least_better = if is_lasting { 1 } else { (peers.len() / 3).max(1) };
+        // guard committing-owners-stay: `own.commits` -> `false`
+        if own.commits && !is_lasting {
+            Health::Doubtful
+        } else if own.wait > 2 * STUCK_AFTER && better >= least_better {
             Health::WithoutStore
         } else if most(peers, does_better) {
             Health::Slow

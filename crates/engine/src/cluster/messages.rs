@@ -219,6 +219,8 @@ pub struct Progress {
     pub passed: Option<(Duration, Duration)>,
     /// The large ones that share its link.
     pub uploads: usize,
+    /// Its log has lately acknowledged a slot promptly.
+    pub commits: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -112,6 +112,16 @@ impl Store {
         })
     }
 
+    pub fn note_commit(&self, took: Duration) {
+        if took < PROMPT {
+            *self.0.traffic.prompt_commit.lock() = Some(Instant::now());
+        }
+    }
+
+    pub fn last_prompt_commit(&self) -> Option<Instant> {
+        *self.0.traffic.prompt_commit.lock()
+    }
+
     pub fn uploads_in_flight(&self) -> usize {
         self.0.traffic.links[1].transfers()
     }

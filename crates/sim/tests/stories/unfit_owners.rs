@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use rootline_engine::{Settings, stripe_of};
 use rootline_protocol::Role;
-use rootline_sim::world::{Mishap, World};
+use rootline_sim::layout::Object;
+use rootline_sim::world::{Mishap, Trap, World};
 use tokio::time::Instant;
 
 use crate::kit::*;
@@ -96,6 +97,41 @@ fn an_owner_that_has_lost_one_of_several_stores_loses_its_partitions() {
         assert_stays_away(&mut pen, victim).await;
         cut.release();
         assert_given_back(&mut pen, victim).await;
+    });
+}
+
+/// Fails these nodes' probes, and other requests that no commit waits for.
+fn fail_probes_of(world: &World, nodes: Vec<String>) -> Trap {
+    world.store.trap_all(Mishap::Error, move |request| {
+        matches!(Object::at(request.key.as_ref()), Some(Object::Probe | Object::Witness))
+            && request.is_write()
+            && nodes.iter().any(|node| request.is_from(node))
+    })
+}
+
+#[test]
+fn an_owner_that_commits_promptly_keeps_its_partitions_while_other_requests_stall_briefly() {
+    for_each_victim(1, |world, mut pen, victim| async move {
+        let _failing = fail_probes_of(&world, vec![victim.into()]);
+        let began = Instant::now();
+        while pen.owner == victim && began.elapsed().as_secs() < 60 {
+            wait(0.1).await;
+            pen.write(1).await;
+        }
+        assert!((20..40).contains(&began.elapsed().as_secs()), "it kept them for {:?}", began.elapsed());
+    });
+}
+
+#[test]
+fn a_lone_peer_that_does_better_gets_the_work_of_many_only_if_that_lasts() {
+    story(|world| async move {
+        let (cluster, _) = scene_with(&world, [9, 1, 1], Settings::for_memory(1 << 30)).await;
+        wait(6.0).await;
+        let _failing = fail_probes_of(&world, cluster.named(|role| role == Role::Ingest).split_off(1));
+        for (seconds, members) in [(18.0, 11), (30.0, 3)] {
+            wait(seconds).await;
+            assert_eq!(world.network.listener("query-0").unwrap().1.cluster_status().members.len(), members);
+        }
     });
 }
 

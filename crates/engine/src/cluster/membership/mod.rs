@@ -279,7 +279,7 @@ impl Membership {
         if self.client_called.swap(false, Ordering::Relaxed) {
             state.last_client = Some(Instant::now());
         }
-        let progress = state.probing.report(self.store.uploads_in_flight());
+        let progress = state.probing.report(&self.store);
         let (report, version) = (Report { progress, plan: state.plan, busy, load }, state.stored.version);
         let coordinator = state.stored.coordinator().filter(|&coordinator| *coordinator != self.me).cloned();
         // One stalled heartbeat must not hold up the next.

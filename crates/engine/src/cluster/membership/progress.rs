@@ -10,7 +10,7 @@ use super::Membership;
 use crate::cluster::detector::{STUCK_AFTER, peers};
 use crate::cluster::messages::Progress;
 use crate::cluster::timing::{HEARTBEAT, SLOW_WINDOW};
-use crate::store::{PROBE_TIME, Stall};
+use crate::store::{PROBE_TIME, Stall, Store};
 
 #[derive(Clone, Copy, Default)]
 pub struct Probing {
@@ -23,12 +23,20 @@ pub struct Probing {
 }
 
 impl Probing {
-    pub fn report(&self, uploads: usize) -> Option<Progress> {
+    pub fn report(&self, store: &Store) -> Option<Progress> {
         let (stall, is_own) = self.task?;
         // After an outage, the first to find the store back is no better than the others.
         let is_steady = self.failed.is_none_or(|failed| failed.elapsed() > 2 * SLOW_WINDOW);
         let passed = self.passed.filter(|_| is_steady).map(|(began, took)| (began.elapsed(), took));
-        Some(Progress { stall, is_own, wait: self.wait(), passed, uploads })
+        let commits = store.last_prompt_commit().is_some_and(|at| at.elapsed() < STUCK_AFTER);
+        Some(Progress {
+            stall,
+            is_own,
+            wait: self.wait(),
+            passed,
+            uploads: store.uploads_in_flight(),
+            commits,
+        })
     }
 
     fn wait(&self) -> Duration {

@@ -350,6 +350,7 @@ impl Writer {
             let mut sent = state.sent.pop_front().expect("it was sent");
             let took = sent.stage_began - sent.cut;
             self.end_stage(&mut sent, "look");
+            self.keys.store.note_commit(sent.cut.elapsed());
             state.pace.note_acknowledgement();
             let _or_nobody_waits =
                 sent.acknowledged.send((sent.directory.expect("it is saved").into(), took));

@@ -146,6 +146,7 @@ pub struct Traffic {
     next_hedge_on_a_full_link: Mutex<Instant>,
     /// When a request last succeeded.
     pub answered: Mutex<Instant>,
+    pub prompt_commit: Mutex<Option<Instant>>,
     share_of_a_slow_store: AtomicUsize,
 }
 
@@ -180,6 +181,7 @@ impl Traffic {
             links: [(); 2].map(|()| Link::new(&HORIZONS, usize::MAX)),
             next_hedge_on_a_full_link: Instant::now().into(),
             answered: Instant::now().into(),
+            prompt_commit: Mutex::default(),
             share_of_a_slow_store: MOST_AT_A_SLOW_STORE.into(),
         }
     }
