@@ -384,6 +384,8 @@ pub struct Totals {
     pub nodes_by_level: Vec<u64>,
     pub partitions: u16,
     pub events_by_kind: BTreeMap<String, u64>,
+    #[serde(default)]
+    pub policy_held: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

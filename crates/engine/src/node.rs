@@ -143,6 +143,8 @@ impl Node {
     pub async fn stopped(&self) -> Error {
         let Storage { runtime, settings, spares, witness, .. } = &*self.0.storage;
         let cause = runtime.stopped().await;
+        // guard stops-end-the-uptime: drop
+        self.0.membership.end_uptime().await;
         // guard log-ends-of-a-node-that-stops: drop
         let _if_the_store_answers =
             tokio::time::timeout(settings.store_deadline, witness.record_log_ends()).await;

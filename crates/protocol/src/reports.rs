@@ -60,6 +60,9 @@ pub struct TreeDescription {
     #[serde(default)]
     pub state: TreeState,
     pub policy: Option<Policy>,
+    /// The policy does nothing until it is set again, since the store may have gone back to an older copy.
+    #[serde(default)]
+    pub policy_held: bool,
     /// The last pruning that has removed nodes.
     pub pruned: Option<PruneStatus>,
     /// Why the last pruning has left the tree as it was.

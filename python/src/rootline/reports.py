@@ -41,6 +41,8 @@ class TreeDescription:
     pruned: dict[str, Any] | None = None
     #: Why the last pruning has left the tree as it was.
     prune_failure: str | None = None
+    #: The policy does nothing until it is set again, since the store may have gone back to an older copy.
+    policy_held: bool = False
 
 
 @dataclass(frozen=True)

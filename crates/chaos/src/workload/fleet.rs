@@ -69,6 +69,10 @@ impl Client {
                 (&created, self.api.insist(self.request(Call::Incarnation)).await)
                 && *first == now
             {
+                let described = self.api.insist(self.request(Call::Describe)).await;
+                if matches!(described, Ok(Reply::Totals(totals)) if totals.policy_held) {
+                    self.api.insist(self.request(Call::Retain { after_s })).await.ok();
+                }
                 tokio::time::sleep(Duration::from_millis(300)).await;
             }
         }

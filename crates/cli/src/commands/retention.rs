@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::ArgGroup;
+use futures::{StreamExt, stream};
 use indicatif::{HumanBytes, HumanCount};
 use rootline_client::Client;
-use rootline_protocol::{Keep, Policy, PruneRequest, PruneResult};
+use rootline_protocol::{Code, Error, Keep, Policy, PruneRequest, PruneResult};
 
-use crate::output::{ReportFormat, note, print, print_json};
+use super::trees::DESCRIPTIONS_AT_ONCE;
+use crate::output::{ReportFormat, note, print, print_json, print_table};
 
 #[derive(clap::Args)]
 pub struct CloseArgs {
@@ -101,11 +103,12 @@ fn report(
 }
 
 #[derive(clap::Args)]
-#[command(group = ArgGroup::new("end").args(["drop", "keep", "sample", "forever"]).required(true).multiple(true))]
+#[command(group = ArgGroup::new("end").args(["drop", "keep", "sample", "forever", "resume"]).required(true).multiple(true))]
 pub struct RetainArgs {
-    tree: String,
+    #[arg(required_unless_present = "all")]
+    tree: Option<String>,
     /// The time without an append, counted from now, such as 36h or 7d
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, required_unless_present = "forever")]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, required_unless_present_any = ["forever", "resume"])]
     after: Option<Duration>,
     /// Drop the tree then
     #[arg(long, conflicts_with_all = ["keep", "sample"])]
@@ -115,6 +118,12 @@ pub struct RetainArgs {
     /// Remove the tree's policy
     #[arg(long, conflicts_with_all = ["after", "drop", "keep", "sample"])]
     forever: bool,
+    /// Set a policy again that is held since a restart of all nodes, a failover or a restore
+    #[arg(long, conflicts_with_all = ["after", "drop", "keep", "sample", "forever"])]
+    resume: bool,
+    /// With --resume: for every tree
+    #[arg(long, conflicts_with_all = ["tree", "after", "drop", "keep", "sample", "forever"])]
+    all: bool,
     /// Do not ask first, as it does on a terminal
     #[arg(short, long)]
     yes: bool,
@@ -122,12 +131,16 @@ pub struct RetainArgs {
 
 pub async fn retain(
     client: Client,
-    RetainArgs { tree, after, drop, kinds, yes, .. }: RetainArgs,
+    RetainArgs { tree, after, drop, kinds, yes, resume, .. }: RetainArgs,
 ) -> Result<()> {
+    let tree = match tree {
+        Some(tree) if !resume => tree,
+        only => return resume_policies(&client, only, yes).await,
+    };
     let incarnation = client.incarnation(&tree).await?;
     let keep = (!drop).then(|| kinds.try_into()).transpose()?;
     let policy = after.map(|after| Policy { after_s: after.as_secs_f64().ceil() as u64, drop, keep });
-    let plan = describe_policy(policy.as_ref());
+    let plan = describe_policy(policy.as_ref(), false);
     if let Some(policy) = &policy {
         policy.validate()?;
         if let Some(Keep { kinds, sample }) = &policy.keep {
@@ -148,7 +161,55 @@ pub async fn retain(
     print(format!("The policy of {tree} is: {plan}."))
 }
 
-pub fn describe_policy(policy: Option<&Policy>) -> String {
+async fn resume_policies(client: &Client, only: Option<String>, yes: bool) -> Result<()> {
+    let held_policy = async |tree: &str| {
+        let find = async {
+            rootline_protocol::Result::Ok((
+                client.incarnation(tree).await?,
+                client.describe_tree(tree).await?,
+            ))
+        };
+        match find.await {
+            Ok((incarnation, found)) => {
+                Ok(found.policy.filter(|_| found.policy_held).map(|policy| (incarnation, policy)))
+            }
+            Err(Error { code: Code::UnknownTree, .. }) if only.is_none() => Ok(None),
+            Err(error) => Err(error.at(tree)),
+        }
+    };
+    let trees = if let Some(tree) = &only { vec![tree.clone()] } else { client.list_trees().await? };
+    let found = stream::iter(&trees).map(async |tree| (tree, held_policy(tree).await));
+    let (mut found, mut held, mut outcome) = (found.buffered(DESCRIPTIONS_AT_ONCE), Vec::new(), Ok(()));
+    while let Some((tree, policy)) = found.next().await {
+        match policy {
+            Ok(policy) => held.extend(policy.map(|policy| (tree, policy))),
+            Err(error) => outcome = Err(error),
+        }
+    }
+    print_table(
+        held.iter().map(|(tree, (_, policy))| [tree.to_string(), describe_policy(Some(policy), false)]),
+    )?;
+    let question = "Let the cluster delete nodes of these trees for good?";
+    ensure!(held.is_empty() || yes || !is_interactive() || is_confirmed(question)?, "no policy was resumed");
+    let mut resumed = 0;
+    for (tree, shown) in held {
+        // Someone may have changed it meanwhile.
+        if held_policy(tree).await?.as_ref() == Some(&shown) {
+            client.retain_incarnation(tree, shown.0, Some(&shown.1)).await?;
+            resumed += 1;
+        }
+    }
+    print(format!("Policies resumed: {resumed}."))?;
+    Ok(outcome?)
+}
+
+pub const WHY_HELD: &str = "warning: a held policy does nothing, since a failover or a restore may have undone a change to it. \
+    If it is still right, run `rootline retain TREE --resume`, or use --all for TREE";
+
+pub fn describe_policy(policy: Option<&Policy>, is_held: bool) -> String {
+    if is_held {
+        return format!("held: {}", describe_policy(policy, false));
+    }
     let Some(Policy { after_s, keep, .. }) = policy else { return "keep".to_owned() };
     let after = humantime::format_duration(Duration::from_secs(*after_s));
     let Some(Keep { kinds, sample }) = keep else { return format!("drop after {after}") };

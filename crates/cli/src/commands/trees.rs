@@ -10,10 +10,10 @@ use rootline_client::Client;
 use rootline_protocol::json::TreeList;
 use rootline_protocol::{Code, Policy, TreeDescription, TreeState};
 
-use super::retention::{describe_policy, is_confirmed, is_interactive};
+use super::retention::{WHY_HELD, describe_policy, is_confirmed, is_interactive};
 use crate::output::{ReportFormat, note, print, print_headed, print_json, print_table, seconds};
 
-const DESCRIPTIONS_AT_ONCE: usize = 16;
+pub const DESCRIPTIONS_AT_ONCE: usize = 16;
 
 #[derive(clap::Args)]
 pub struct ListArgs {
@@ -49,12 +49,22 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
                 last_write_ms,
                 state,
                 policy,
+                policy_held,
                 prune_failure,
                 ..
             }) => {
                 prune_failure
                     .inspect(|cause| note(format!("warning: the pruning of {name} has failed: {cause}")));
-                listed.push(Listed { name, nodes, bytes, created_ms, last_write_ms, state, policy })
+                listed.push(Listed {
+                    name,
+                    nodes,
+                    bytes,
+                    created_ms,
+                    last_write_ms,
+                    state,
+                    policy,
+                    policy_held,
+                })
             }
             Err(error) if error.code == Code::UnknownTree => {}
             Err(error) if error.is_retryable() => return Err(error.at(name).into()),
@@ -73,13 +83,16 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
             time(tree.created_ms),
             time(tree.last_write_ms),
             tree.state.name(),
-            describe_policy(tree.policy.as_ref()),
+            describe_policy(tree.policy.as_ref(), tree.policy_held),
         ]
     };
     let titles = ["tree", "nodes", "size", "created", "last write", "state", "policy"];
     match format {
         ReportFormat::Text => print_headed(titles, listed.iter().map(row))?,
         ReportFormat::Json => print_json(&serde_json::json!({"trees": listed}))?,
+    }
+    if listed.iter().any(|tree| tree.policy_held) {
+        note(WHY_HELD);
     }
     failure.map_or(Ok(()), |error| Err(error.into()))
 }
@@ -98,6 +111,7 @@ struct Listed {
     last_write_ms: Option<u64>,
     state: TreeState,
     policy: Option<Policy>,
+    policy_held: bool,
 }
 
 #[derive(clap::Args)]
@@ -122,7 +136,7 @@ pub async fn describe(client: Client, DescribeArgs { tree, format }: DescribeArg
         ("size", HumanBytes(description.bytes).to_string()),
         ("created", time(description.created_ms)),
         ("state", description.state.name()),
-        ("policy", describe_policy(description.policy.as_ref())),
+        ("policy", describe_policy(description.policy.as_ref(), description.policy_held)),
         ("merge lag", seconds(description.merge_lag_s)),
         ("pack lag", seconds(description.pack_lag_s)),
     ];
@@ -132,6 +146,9 @@ pub async fn describe(client: Client, DescribeArgs { tree, format }: DescribeArg
     kinds.sort_by_key(|&(_, events)| Reverse(events));
     let kinds = kinds.into_iter().map(|(kind, events)| [kind, HumanCount(events).to_string()]);
     print_headed(["kind", "events"], kinds)?;
+    if description.policy_held {
+        note(WHY_HELD);
+    }
     if description.kinds_truncated {
         note("The tree has more kinds than are listed.");
     }

@@ -74,3 +74,24 @@ async fn a_policy_is_listed_can_be_removed_and_drops_an_idle_tree() {
     program.ok(&["retain", "t", "--after", "2s", "--drop"]).await;
     eventually("the tree is dropped", async || http.call("GET", "t").await.status == 404).await;
 }
+
+#[tokio::test]
+async fn a_restart_of_all_nodes_holds_policies_until_they_are_resumed() {
+    let mut world = World::start().await;
+    let (http, program) = (world.http(), world.program());
+    for tree in ["a", "b", "c"] {
+        http.open(tree).await;
+        program.ok(&["retain", tree, "--after", "7d", "--drop"]).await;
+    }
+    for index in 0..world.cluster.processes().len() {
+        world.cluster.kill(index).await.unwrap();
+    }
+    world.cluster.restart_all().await.unwrap();
+    let held = async || program.ok(&["trees", "--long"]).await.matches("held: drop after 7days").count();
+    eventually("all are held", async || held().await == 3).await;
+    program.fails(&["retain", "--all", "--forever"], 2, &["--all"]).await;
+    program.ok(&["retain", "b", "--resume"]).await;
+    assert_eq!(held().await, 2);
+    assert!(program.ok(&["retain", "--all", "--resume"]).await.contains("resumed: 2"));
+    assert_eq!(held().await, 0);
+}

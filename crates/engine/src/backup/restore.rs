@@ -103,7 +103,8 @@ impl Restore {
         let mut descriptor = image.descriptor.clone();
         descriptor.current.id = claim_an_incarnation(&self.target, name, &image).await?;
         descriptor.life.pruning = None;
-        descriptor.life.policy.iter_mut().for_each(|policy| policy.idle = Default::default());
+        // guard restored-policies-are-held: drop
+        descriptor.life.policy_uptime = None;
         descriptor.restores.push(image.partitions.iter().map(PartitionImage::end).collect());
         let tree = Tree::new(self.target.clone(), name, &descriptor);
 

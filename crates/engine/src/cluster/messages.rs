@@ -185,6 +185,10 @@ pub enum Liveness {
     Time,
     /// To an owner, whose link a batch may share with others': may I go on sending?
     Turn(Question),
+    /// From a node that is about to lead: up to which version have you followed the roster without a break?
+    Followed,
+    /// From a member that no longer trusts the store, which ends this uptime.
+    Stopped { up_since_ms: u64 },
 }
 
 /// What a member says of itself.
@@ -241,7 +245,7 @@ pub enum Reply {
     Accepted(Vec<bool>),
     /// To a heartbeat.
     Roster {
-        newer: Option<StoredRoster>,
+        newer: Option<Box<StoredRoster>>,
         /// Its own, and the time since 1970, if it is the coordinator.
         report: Option<Report>,
         time: Option<Duration>,
@@ -268,6 +272,7 @@ pub enum Reply {
     PruningTask(Bytes),
     /// It does, and the node has begun so many logs.
     LogsBegun(u32),
+    Followed(Option<u64>),
 }
 
 impl Record for Call {

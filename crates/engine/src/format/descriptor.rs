@@ -124,7 +124,7 @@ impl Record for Descriptor {
         }
         let (_, rest) = postcard::take_from_bytes::<Descriptor>(fields).ok()?;
         if !is_before(8) {
-            (descriptor.restores, descriptor.life) = postcard::from_bytes(rest).ok()?;
+            (descriptor.restores, descriptor.life) = old::extended(rest, None::<u64>)?;
         } else if !rest.is_empty() {
             descriptor.restores = postcard::from_bytes(rest).ok()?;
         }
@@ -171,6 +171,7 @@ mod tests {
                 pruning: Some(Pruning { keep: keep.clone(), is_dry_run: false, step }),
                 pruned: vec![Pruned { replaced: 10, keep: keep.clone(), sizes, unix_ms: 15 }],
                 is_sized: true,
+                policy_uptime: Some(16),
             };
             let descriptor =
                 Descriptor { version: 3, restores: vec![vec![4]], life, ..Descriptor::default() };
@@ -179,7 +180,7 @@ mod tests {
                 &[3, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 4],
                 &[1, 5, 2, 1, 6, 0, 7, 8, 1, 1, 1, b'a', 9, 0],
                 of_step,
-                &[1, 10, 1, 1, b'a', 9, 11, 12, 13, 14, 15, 1],
+                &[1, 10, 1, 1, b'a', 9, 11, 12, 13, 14, 15, 1, 1, 16],
             ];
             assert_eq!(unframe(&descriptor.encode()).unwrap(), parts.concat());
             assert_eq!(Descriptor::decode(&descriptor.encode()), Some(descriptor));

@@ -19,6 +19,8 @@ pub struct Life {
     pub pruned: Vec<Pruned>,
     /// Whether it was created with a number of partitions.
     pub is_sized: bool,
+    /// The cluster's uptime in which the policy was set. In any other it is held.
+    pub policy_uptime: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -97,8 +99,19 @@ pub struct Pruned {
 
 impl Life {
     /// For the tree's keeper.
-    pub fn has_work(&self) -> bool {
-        self.appends == Appends::Closing || self.running().is_some() || self.policy.is_some()
+    pub fn has_work(&self, up_since_ms: u64) -> bool {
+        self.appends == Appends::Closing
+            || self.running().is_some()
+            || self.active_policy(up_since_ms).is_some()
+    }
+
+    pub fn active_policy(&self, up_since_ms: u64) -> Option<&Policy> {
+        // guard held-policies: `self.policy_uptime ==` -> `true || $`
+        self.policy.as_ref().filter(|_| self.policy_uptime == Some(up_since_ms))
+    }
+
+    pub fn is_policy_held(&self, up_since_ms: u64) -> bool {
+        self.policy.is_some() && self.active_policy(up_since_ms).is_none()
     }
 
     pub fn running(&self) -> Option<&Pruning> {

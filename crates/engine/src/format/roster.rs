@@ -35,6 +35,8 @@ pub struct StoredRoster {
     pub seats: Vec<Seat>,
     /// Partitions that were moved, to even out the load, from the ingest node that their hash names.
     pub pins: BTreeMap<PartitionKey, MemberId>,
+    /// Since then, some member would have noticed a store that went back.
+    pub up_since_ms: u64,
     /// The cluster's time. Only the stored roster has it, after the other fields.
     #[serde(skip)]
     pub written_ms: Option<u64>,
@@ -73,19 +75,16 @@ impl Record for StoredRoster {
     const VERSION: u16 = 8;
 
     fn encode(&self) -> Bytes {
-        self.written_ms.map_or_else(
-            || self.encode_as(Self::VERSION),
-            |ms| framed(Self::MAGIC, Self::VERSION, &(self, ms)),
-        )
+        framed(Self::MAGIC, Self::VERSION, &(self, self.written_ms))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        let record = unframe(bytes)?;
-        let (roster, rest) =
-            postcard::take_from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok()?;
-        Some(StoredRoster {
-            written_ms: if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) },
-            ..roster
+        let padded = [after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, &[0]].concat();
+        Some(match postcard::take_from_bytes::<StoredRoster>(&padded).ok()? {
+            // Earlier rosters end before the uptime, or have their time in its place.
+            (roster, []) => roster,
+            (roster, [0]) => StoredRoster { written_ms: Some(roster.up_since_ms), ..roster },
+            (roster, rest) => StoredRoster { written_ms: postcard::from_bytes(rest).ok()?, ..roster },
         })
     }
 }
@@ -93,5 +92,23 @@ impl Record for StoredRoster {
 impl Versioned for StoredRoster {
     fn version(&mut self) -> &mut u64 {
         &mut self.version
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rosters_with_no_uptime_keep_their_time() {
+        let plain = StoredRoster { version: 3, epoch: 2, ..StoredRoster::default() };
+        let fields = [3u8, 2, 0, 0, 0, 0];
+        assert_eq!(StoredRoster::decode(&framed(StoredRoster::MAGIC, 4, &fields)), Some(plain.clone()));
+        let timed = StoredRoster::decode(&framed(StoredRoster::MAGIC, 8, &(fields, 900u64))).unwrap();
+        assert_eq!(timed.written_ms, Some(900));
+        for written_ms in [None, Some(900)] {
+            let roster = StoredRoster { up_since_ms: 700, written_ms, ..plain.clone() };
+            assert_eq!(StoredRoster::decode(&roster.encode()), Some(roster));
+        }
     }
 }

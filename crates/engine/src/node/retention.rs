@@ -13,8 +13,10 @@ use crate::base::{Settings, Trace};
 use crate::catalog::{Freshness, Tree, unknown_tree};
 use crate::format::descriptor::Descriptor;
 use crate::format::life::{Idle, KeptKinds, Policy, Pruning, Step};
+use crate::format::names;
 use crate::query::describe::prune_status;
 use crate::retention::{refuse_unknown_kinds, request_pruning};
+use crate::store::WITNESSED_AFTER;
 
 impl Node {
     /// Afterwards the tree holds every append that is ever acknowledged.
@@ -76,7 +78,7 @@ impl Node {
         }
     }
 
-    /// Idle time counts from now, unless the tree has this policy already.
+    /// Idle time counts from now, unless the tree has this policy already and it is not held.
     #[boxed]
     pub async fn set_policy(
         &self,
@@ -90,13 +92,21 @@ impl Node {
             keep: policy.keep.as_ref().map(Into::into),
             idle: Idle::default(),
         });
+        let up_since_ms = self.0.membership.settled_up_since_ms().await;
         let set = |Descriptor { life, .. }: &mut Descriptor| {
-            if life.policy.clone().map(|stored| Policy { idle: Idle::default(), ..stored }) != *wanted {
-                life.policy.clone_from(wanted);
+            let stored = life.policy.clone().map(|stored| Policy { idle: Idle::default(), ..stored });
+            if stored != *wanted || life.is_policy_held(up_since_ms) {
+                (life.policy, life.policy_uptime) = (wanted.clone(), Some(up_since_ms));
             }
             Ok(())
         };
-        self.change_tree(tree, only, |tree| async move { tree.change(set).await }).await
+        let change = |tree: Arc<Tree>| async move {
+            tree.change(set).await?;
+            // guard policies-are-read-back: drop
+            self.0.storage.runtime.spawn(read_back_later(tree));
+            Ok(())
+        };
+        self.change_tree(tree, only, change).await
     }
 
     /// A write that has failed may have landed, so the tree's keeper is told in any case.
@@ -117,4 +127,14 @@ impl Node {
         };
         self.0.catalog.with_tree(name, Freshness::Refusals, &Trace::default(), change).await
     }
+}
+
+/// Stops this node if the store goes back so little that neither the roster nor a witness shows it.
+async fn read_back_later(tree: Arc<Tree>) -> Result<()> {
+    let (store, path, written) =
+        (&tree.storage.store, names::descriptor(&tree.name), tree.descriptor().version);
+    tree.storage.witness.note_use();
+    sleep(WITNESSED_AFTER).await;
+    let found: Descriptor = store.load(&path, &Trace::default()).await?;
+    if (1..written).contains(&found.version) { Err(store.has_lost(&path)) } else { Ok(()) }
 }

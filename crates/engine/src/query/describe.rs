@@ -1,6 +1,6 @@
 //! A tree's totals, and the state of its partitions.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use rootline_protocol::{LevelStatus, PartitionStatus, Result, Role, TreeDescription, TreeState, TreeStatus};
 use rootline_protocol::{Policy, PruneResult, PruneStatus};
@@ -23,6 +23,12 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
     let admission = queries.limits.admission(Class::Scan);
     // First, so that the counts of a closed tree are final.
     let life = tree.life();
+    let policy_held = match tree.storage.membership.get().and_then(Weak::upgrade) {
+        Some(membership) if life.policy.is_some() => {
+            life.is_policy_held(membership.settled_up_since_ms().await)
+        }
+        _ => false,
+    };
     let (views, levels) = prove_with_levels(&tree, trace).await?;
     tree.check_ties(&views, &Cut::of(&views), trace).await?;
     let (views, kinds) = kinds::count(&admission, &tree, &views, trace).await?;
@@ -47,6 +53,7 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
             drop: policy.keep.is_none(),
             keep: policy.keep.as_ref().map(Into::into),
         }),
+        policy_held,
         pruned: life.pruned.last().map(|pruned| prune_status(&pruned.keep, false, Some(pruned.sizes))),
         prune_failure: match life.pruning.as_ref().map(|pruning| &pruning.step) {
             Some(Step::Failed { message, .. }) => Some(message.clone()),

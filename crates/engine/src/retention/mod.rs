@@ -54,7 +54,7 @@ pub struct Retention {
     sweeps: Semaphore,
     /// By the tree's name and id.
     chores: Chores<(String, u64)>,
-    /// Each tree with work, and the keeper that this node has told of it.
+    /// Each tree with work and the keeper that this node has told of it, and each held policy that it has logged.
     told: Mutex<BTreeSet<(u64, MemberId)>>,
 }
 
@@ -86,7 +86,14 @@ impl Retention {
     pub fn keep_up(self: &Arc<Self>) {
         let (roster, mut told) = (self.membership.roster(), self.told.lock());
         let told_before = std::mem::take(&mut *told);
-        for tree in self.catalog.all_opened().iter().filter(|tree| tree.life().has_work()) {
+        let (opened, up_since_ms) = (self.catalog.all_opened(), self.membership.up_since_ms());
+        for tree in opened.iter().filter(|tree| tree.life().is_policy_held(up_since_ms) && self.keeps(tree)) {
+            let own = (tree.id, self.membership.me.id);
+            if told.insert(own) && !told_before.contains(&own) {
+                tracing::warn!(tree = tree.name, "a policy is held until `rootline retain --resume`");
+            }
+        }
+        for tree in opened.iter().filter(|tree| tree.life().has_work(up_since_ms)) {
             let keeper = roster.tree_keeper(&tree.name);
             if self.membership.is_me(keeper) {
                 let retention = self.clone();
@@ -117,7 +124,7 @@ impl Retention {
             tree.finish_close().await
         } else if let Some(pruning) = life.running() {
             self.lead(&tree, pruning.clone()).await
-        } else if let Some(policy) = &life.policy {
+        } else if let Some(policy) = life.active_policy(self.membership.up_since_ms()) {
             self.apply(&tree, policy).await
         } else {
             Ok(())

@@ -2,6 +2,10 @@
 //!
 //! Any clock that tells the date can jump ahead, so none is asked. The keeper counts the tree's nodes before and after it
 //! has waited, and adds the wait to the descriptor if they are the same. A restart loses one wait, so errors only delay.
+//!
+//! An older copy of the store may have a policy that was later withdrawn or lengthened, or lack the tree's last appends.
+//! So a policy acts only in the cluster's uptime in which it was set. After that it is **held** until it is set again.
+//! A close, pruning or drop that has begun goes on, since nobody could have withdrawn that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -102,11 +106,12 @@ impl Retention {
         action: &str,
         change: impl Fn(&mut Descriptor),
     ) -> Result<()> {
-        self.storage.runtime.unless_stopped()?;
+        // guard policies-look-first: `confirmed_up_since_ms().await?` -> `up_since_ms()`
+        let up_since_ms = self.membership.confirmed_up_since_ms().await?;
         tracing::info!(target: "audit", action, tree = tree.name, caller = "its policy", "requested");
         let change = |descriptor: &mut Descriptor| {
             // guard withdrawn-policies: if true
-            if descriptor.life.policy.as_ref() == Some(policy) {
+            if descriptor.life.active_policy(up_since_ms) == Some(policy) {
                 change(descriptor);
             }
             Ok(())

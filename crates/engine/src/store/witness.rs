@@ -295,7 +295,7 @@ impl Witness {
         }
     }
 
-    fn note_use(&self) {
+    pub fn note_use(&self) {
         *self.used.lock() = Instant::now();
         self.in_use.notify_one();
     }

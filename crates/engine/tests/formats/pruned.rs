@@ -98,7 +98,8 @@ async fn a_stored_pruned_tree_has_its_kept_paths_its_findings_and_its_policy() {
     let causes = node.causes(TREE, Rules::default().signature(CRASH), Default::default()).await.unwrap();
     assert_eq!((causes.total, causes.sampled), (3, 3));
     let found = node.describe_tree(TREE).await.unwrap();
-    assert_eq!((found.state, found.policy), (TreeState::Pruned, Some(POLICY)));
+    assert_eq!((found.state, found.policy, found.policy_held), (TreeState::Pruned, Some(POLICY), true));
+    node.set_policy(TREE, None, Some(&POLICY)).await.unwrap();
     cluster.start_with(Role::Compact, settings()).await;
     sleep(Duration::from_secs(POLICY.after_s) + UNTIL_SETTLED).await;
     assert_eq!(node.list_trees().await.unwrap(), [""; 0]);

@@ -71,7 +71,7 @@ pub async fn pruning(call: Call) -> Reply<Json<Option<PruneStatus>>> {
 
 /// Has the cluster drop or prune a tree once it has been idle for some time
 ///
-/// Needs the admin right.
+/// Needs the admin right. It also resumes a policy that is held.
 #[utoipa::path(
     put, path = "/v1/trees/{tree}/policy", tag = "trees", params(TreeName, Only), request_body = Policy,
     responses((status = 200, body = Done))

@@ -15,6 +15,8 @@ use crate::world::Verb;
 use crate::{Cluster, Tree, persist};
 
 const NAME: &str = "ended";
+/// Of a policy that is withdrawn before the store goes back, and long before it is due.
+const WITHDRAWN: Duration = Duration::from_secs(120);
 
 pub(super) struct Campaign {
     tree: Arc<Tree>,
@@ -93,6 +95,11 @@ impl Campaign {
     async fn has_expired(&self) -> bool {
         let cluster = &self.tree.cluster;
         match cluster.call(&cluster.any(), |node| async move { node.describe_tree(NAME).await }).await {
+            // All nodes have been down together, or out of one another's reach.
+            Ok(found) if found.policy_held => {
+                self.tree.set_policy(found.policy).await;
+                false
+            }
             Ok(found) => {
                 matches!(found.state, TreeState::Pruning | TreeState::Pruned) || found.prune_failure.is_some()
             }
@@ -104,6 +111,12 @@ impl Campaign {
     pub async fn closed(cluster: &Arc<Cluster>, plan: &Plan) -> Campaign {
         let campaign = Campaign::write(cluster, plan, true).await;
         fall_silent(cluster).await;
+        if cluster.world.dice.chance(0.3) {
+            campaign
+                .tree
+                .set_policy(Some(Policy { after_s: WITHDRAWN.as_secs(), drop: true, keep: None }))
+                .await;
+        }
         campaign
     }
 
@@ -111,6 +124,7 @@ impl Campaign {
     pub async fn prune_before_going_back(&self, stage: &Stage) -> Vec<String> {
         let prune = async {
             sleep(self.tree.dice().delay(stage.plan.length.as_millis() as u64)).await;
+            self.tree.set_policy(None).await;
             let _may_lack_the_kind = self.tree.run_pruning(&self.keep(), false).await;
             std::future::pending().await
         };
@@ -129,6 +143,12 @@ impl Campaign {
         if problems.is_empty() {
             cluster.loses_objects.store(true, Relaxed);
             self.prune().await;
+            let describe = || async {
+                cluster.call(&cluster.any(), |node| async move { node.describe_tree(NAME).await }).await
+            };
+            if persist(describe).await.expect("a description").policy.is_some() {
+                sleep(WITHDRAWN * 3 / 2).await;
+            }
             cluster.loses_objects.store(false, Relaxed);
             read_back(&self.tree).await;
         } else {

@@ -22,6 +22,7 @@ mod fencing;
 mod freshness;
 mod hand_overs;
 mod hang_ups;
+mod held_policies;
 mod histories;
 mod holes;
 mod hot_objects;

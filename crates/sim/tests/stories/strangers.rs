@@ -126,7 +126,7 @@ fn a_repair_of_a_copy_tells_no_node_of_the_original() {
     });
 }
 
-const STRIPES: usize = 3;
+pub const STRIPES: usize = 3;
 
 async fn striped_scene(world: &Arc<World>) -> (Arc<Cluster>, Arc<Tree>) {
     *world.store.stripes.lock() = Some(STRIPES);
@@ -248,7 +248,7 @@ async fn scene_before_a_merge(world: &Arc<World>, partition: u64) -> (Arc<Cluste
 }
 
 /// Spares the roster too.
-fn take_stripe_back(world: &World, stripe: usize, copy: &Bucket) {
+pub fn take_stripe_back(world: &World, stripe: usize, copy: &Bucket) {
     let now = copy_of(world);
     for key in
         now.keys().filter(|key| stripe_of(&(*key).into(), STRIPES) == stripe && *key != "members/roster")

@@ -30,7 +30,7 @@ impl Membership {
                     self.runtime().spawn(self.clone().probe(from));
                 }
                 Ok(Reply::Roster {
-                    newer: (state.stored.version > version).then(|| state.stored.clone()),
+                    newer: (state.stored.version > version).then(|| state.stored.clone().into()),
                     report: state.coordinator.as_ref().map(|_| state.report.clone().unwrap_or_default()),
                     probe,
                     time: state.coordinator.as_ref().map(|_| self.runtime().clock.lead(time)),
@@ -46,6 +46,11 @@ impl Membership {
                 self.install(&mut state, roster);
                 Ok(Reply::Done)
             }
+            Liveness::Stopped { up_since_ms } => {
+                state.ended_uptime = state.ended_uptime.max(Some(up_since_ms));
+                Ok(Reply::Done)
+            }
+            Liveness::Followed => Ok(Reply::Followed(state.followed_roster())),
             Liveness::Probe => Ok(Reply::Member(self.me.clone())),
             Liveness::Turn(sender) => Ok(self.messenger.give_turn(sender)),
             Liveness::Time => Ok(Reply::Time(self.runtime().clock.kept_time())),

@@ -15,7 +15,7 @@ use crate::cluster::detector::{Health, peers};
 use crate::cluster::messages::Liveness;
 use crate::cluster::pulse::Pulse;
 use crate::cluster::roster::last_resorts;
-use crate::cluster::timing::{HEARTBEAT, RENEWAL, SLOW_WINDOW};
+use crate::cluster::timing::{FORGOTTEN_AFTER, HEARTBEAT, RENEWAL, SLOW_WINDOW};
 use crate::format::names::ROSTER;
 use crate::format::roster::{MemberId, StoredRoster};
 
@@ -55,7 +55,8 @@ impl Membership {
 
     /// Writes `next` unless the roster that it was made from has been replaced.
     pub(super) async fn write_roster(&self, next: StoredRoster) -> Result<()> {
-        let next = StoredRoster { written_ms: Some(self.runtime().unix_ms()), ..next };
+        let up_since_ms = self.next_up_since_ms(&next).await;
+        let next = StoredRoster { up_since_ms, written_ms: Some(self.runtime().unix_ms()), ..next };
         let gist = |state: &State| (state.stored.coordinator, state.stored.epoch, state.stored.pins.clone());
         let before = gist(&self.state.lock());
         self.install_from_store(next.version, self.store.replace_roster(next).await?).await?;
@@ -140,6 +141,8 @@ impl Membership {
         state
             .failed
             .retain(|&id, due| stored.version < *due && stored.serving().any(|member| member.id == id));
+        // guard breaks-end-the-uptime: `state.learned.elapsed() < FORGOTTEN_AFTER` -> `true || $`
+        state.was_in_touch = state.learned.elapsed() < FORGOTTEN_AFTER;
         (state.stored, state.learned) = (stored, Instant::now());
         self.publish(&state.expected());
     }

@@ -8,6 +8,7 @@ mod lead;
 mod progress;
 mod state;
 mod twins;
+mod uptime;
 mod waking;
 
 use std::sync::Arc;
@@ -315,7 +316,7 @@ impl Membership {
             state.wanted_probe = probe;
         }
         if let Some(newer) = newer {
-            self.install(&mut state, newer);
+            self.install(&mut state, *newer);
         }
     }
 

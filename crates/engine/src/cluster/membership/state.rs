@@ -21,6 +21,10 @@ pub struct State {
     pub stored: StoredRoster,
     /// When this node learned of `stored`, which is after it was written.
     pub learned: Instant,
+    /// Whether that came soon after the one before.
+    pub was_in_touch: bool,
+    /// The last in which a member has stopped.
+    pub ended_uptime: Option<u64>,
     /// Members whose suspension is announced, each with the version that must have it.
     pub failed: BTreeMap<MemberId, u64>,
     /// Present while `stored` names this node.
@@ -54,6 +58,8 @@ impl State {
         State {
             stored: StoredRoster::default(),
             learned: Instant::now(),
+            was_in_touch: true,
+            ended_uptime: None,
             failed: BTreeMap::new(),
             coordinator: None,
             pulse: Pulse::gone(),
