@@ -115,7 +115,7 @@ impl Client {
             body,
             follows_hint: true,
             retries_gaps,
-            first_id: Some(batch.ids.start),
+            ids: Some(batch.ids.clone()),
             ..request
         };
         let Outcome { result, retries } = self.receipt(to, request, |ids| *ids == batch.ids).await;

@@ -139,6 +139,8 @@ class Senders:
             nonlocal sent_at
             if not isinstance(error, SequenceGap):  # A gap is only the echo of an earlier batch's trouble.
                 self.last_setback, self._sendable = error, 1
+            elif error.next_id is not None and error.next_id < self.durable_until:
+                self._stream.fail_if_lost(error.next_id)
             sent_at = wait_for_turn()
             return not self.has_ended()
 

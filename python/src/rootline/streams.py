@@ -1,9 +1,10 @@
 """Opening a stream, appending to it and sealing it. A 200 counts only with a receipt for what was asked."""
 
 from collections.abc import Callable
+from contextlib import suppress
 
 from rootline.batch import EncodedBatch
-from rootline.errors import RetryableError, Unavailable
+from rootline.errors import Conflict, RetryableError, Unavailable, UnknownNode
 from rootline.transport import ARROW, Reply, Request, Transport
 
 #: Ten times a slow acknowledgement, and short enough to leave a frozen node within 5 s.
@@ -38,6 +39,18 @@ class Stream:
         query = {"wait_for_parents_ms": PARENT_WAIT_MS if self.waits_for_parents else None}
         request = Request("POST", path, query, {"Content-Type": ARROW}, batch.body, SILENCE_S)
         self.transport.call(request, read, route=self._route, try_again=try_again)
+
+    def fail_if_lost(self, acknowledged: int) -> None:
+        """A gap may be stale news, as from a replaced owner. Only a query proves that a node is absent."""
+        request = Request("GET", f"/v1/trees/{self.tree}/common-ancestor", {"ids": acknowledged})
+        try:
+            with suppress(RetryableError):
+                self.transport.call(request, Reply.body, try_again=lambda _: False)
+        except UnknownNode:
+            raise Conflict(
+                f"{self.tree} has lost this writer's nodes from id {acknowledged} on, although some were "
+                "acknowledged: its store has gone back to an older copy. Append them again with a new writer"
+            ) from None
 
 
 def seal(transport: Transport, tree: str, first_id: int) -> int:

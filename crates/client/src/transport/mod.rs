@@ -9,6 +9,7 @@ mod reply;
 mod routing;
 mod window;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,7 +54,7 @@ pub(crate) struct Request {
     /// Unset by a caller that will know better than a timer when a `sequence_gap` has closed.
     pub retries_gaps: bool,
     /// Of a batch.
-    pub first_id: Option<NodeId>,
+    pub ids: Option<Range<NodeId>>,
     /// Of a path: the leaves whose paths the client holds.
     pub held: Vec<NodeId>,
 }
@@ -69,7 +70,7 @@ impl Request {
             body: Bytes::new(),
             follows_hint: false,
             retries_gaps: true,
-            first_id: None,
+            ids: None,
             held: Vec::new(),
         }
     }
@@ -161,7 +162,7 @@ impl Transport {
     {
         let mut started = Instant::now();
         let mut unused_haste = self.may_ask_twice(request).then(|| Haste::new(self.timeout));
-        let (mut retries, place) = (0, request.first_id.map(|first_id| self.window.enter(first_id)));
+        let (mut retries, place) = (0, request.ids.as_ref().map(|ids| self.window.enter(ids.start)));
         let held = || place.as_ref().filter(|place| place.is_held());
         loop {
             while let Some(place) = held() {
@@ -176,15 +177,18 @@ impl Transport {
             let (node, sent) = (self.router.choose(request.follows_hint), Instant::now());
             let (haste, age) =
                 (unused_haste.clone(), (request.is_query && retries > 0).then(|| started.elapsed()));
-            let error = match async { read(Reply { haste, ..self.send(&node, request, age).await? }).await }
-                .await
-            {
-                Err(error) if request.is_retried_after(&error) => error,
-                result => {
-                    place.iter().filter(|_| result.is_ok()).for_each(|_| self.window.widen(sent.elapsed()));
-                    return Outcome { result, retries };
-                }
-            };
+            let error =
+                match async { read(Reply { haste, ..self.send(&node, request, age).await? }).await }.await {
+                    Err(error) if request.is_retried_after(&error) => error,
+                    result => {
+                        let saved = request.ids.iter().filter(|_| result.is_ok());
+                        saved.for_each(|ids| self.window.widen(ids, sent.elapsed()));
+                        return Outcome { result, retries };
+                    }
+                };
+            if let Some(loss) = self.find_loss(request, &error).await {
+                return Outcome { result: Err(loss), retries };
+            }
             // Another node would only forward an append to the same busy owner.
             if error.code == Code::Unavailable || (error.code == Code::Overloaded && !request.follows_hint) {
                 self.router.leave(&node);
@@ -206,6 +210,20 @@ impl Transport {
             }
             retries += 1;
         }
+    }
+
+    /// A gap before an acknowledged node may be stale news, as from a replaced owner. Only a query proves the loss.
+    async fn find_loss(&self, append: &Request, gap: &Error) -> Option<Error> {
+        let id = gap.next_id.filter(|&id| self.window.was_acknowledged(id))?;
+        let (tree, _) = append.target.rsplit_once('/')?;
+        let query = Request::new(Method::GET, format!("{tree}/common-ancestor?ids={id}"));
+        let refusal = Box::pin(self.send(&self.router.choose(false), &query, None)).await.err()?;
+        (refusal.code == Code::UnknownNode).then(|| {
+            Code::Conflict.error(format!(
+                "the tree has lost this writer's nodes from id {id} on, although some were acknowledged: its store has \
+                 gone back to an older copy. Append them again with a new writer"
+            ))
+        })
     }
 
     /// Whether a request that meets `timeout` of silence is sent again, as the probes may reach another node.

@@ -4,7 +4,8 @@
 //! None can be saved before a refused one. Were each to retry by itself, the node would spend its time on their
 //! connections and their bodies, only to refuse them again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use rootline_protocol::NodeId;
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 const SLOW: Duration = Duration::from_millis(600);
 /// The upper half of an id names its stream.
 const SEQUENCE: NodeId = u32::MAX as NodeId;
+const REMEMBERED_STREAMS: usize = 1 << 16;
 
 #[derive(Clone, Default)]
 pub(crate) struct Window(watch::Sender<State>);
@@ -27,6 +29,8 @@ struct State {
     /// `None` while there is no limit.
     size: Option<f64>,
     last_saved: Option<Instant>,
+    /// By stream, the id after its acknowledged nodes.
+    acknowledged: BTreeMap<NodeId, NodeId>,
 }
 
 /// One batch, until it is dropped.
@@ -52,13 +56,22 @@ impl Window {
         self.0.send_modify(|state| state.size = Some(1.0));
     }
 
-    /// For a batch whose last attempt `took` so long.
-    pub fn widen(&self, took: Duration) {
+    /// For a saved batch whose last attempt `took` so long.
+    pub fn widen(&self, ids: &Range<NodeId>, took: Duration) {
         let step = if took < SLOW { 1.0 } else { 0.125 };
         let wider = |size: f64| Some(size + step).filter(|&size| size < STREAM_BATCHES_IN_FLIGHT as f64);
         self.0.send_modify(|state| {
-            (state.size, state.last_saved) = (state.size.and_then(wider), Some(Instant::now()))
+            (state.size, state.last_saved) = (state.size.and_then(wider), Some(Instant::now()));
+            if state.acknowledged.len() > REMEMBERED_STREAMS {
+                state.acknowledged.clear();
+            }
+            let end = state.acknowledged.entry(ids.start & !SEQUENCE).or_default();
+            *end = ids.end.max(*end);
         });
+    }
+
+    pub fn was_acknowledged(&self, id: NodeId) -> bool {
+        self.0.borrow().acknowledged.get(&(id & !SEQUENCE)).is_some_and(|&end| id < end)
     }
 
     pub fn last_saved(&self) -> Option<Instant> {

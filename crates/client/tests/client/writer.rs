@@ -298,3 +298,26 @@ async fn batches_that_fail_together_on_a_narrow_link_go_one_by_one() {
     }
     assert_eq!(writer.close().await, Ok(FIRST + 8));
 }
+
+#[tokio::test]
+async fn a_gap_before_acknowledged_nodes_ends_the_writer_only_if_a_query_proves_their_loss() {
+    for is_lost in [false, true] {
+        let node = Stream::default()
+            .serve(move |stream, seen| async move {
+                match seen.number {
+                    _ if seen.line.contains("common-ancestor") && is_lost => {
+                        refuse(Code::UnknownNode.error("none"))
+                    }
+                    _ if seen.line.contains("common-ancestor") => Response::default(),
+                    number if number == 2 || number > 2 && is_lost => Stream::default().save(&seen),
+                    _ => stream.save(&seen),
+                }
+            })
+            .await;
+        let writer = node.client().writer("t").await.unwrap();
+        writer.durable(writer.append(None, None, &[]).await.unwrap()).await.unwrap();
+        writer.append(Some(FIRST), None, &[]).await.unwrap();
+        let error = writer.close().await.err().map(|error| (error.code, error.message.contains("has lost")));
+        assert_eq!(error, is_lost.then_some((Code::Conflict, true)));
+    }
+}

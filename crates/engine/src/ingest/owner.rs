@@ -52,7 +52,8 @@ pub struct Owner {
 }
 
 pub fn unopened(id: NodeId) -> Error {
-    Code::BadRequest.error(format!("id {id} is not in a stream that was opened in this tree"))
+    Code::BadRequest.error(format!("id {id} is not in a stream that was opened in this tree; if the tree was since created again, restored or \
+         taken back by a failover, open a new stream"))
 }
 
 impl Owner {

@@ -95,7 +95,11 @@ impl Target<'_> {
                 added => return added,
             }
             (turn, first_id) = tokio::try_join!(self.await_turn(&records, patience), open_stream())?;
-            ensure!(turn.number > lost, "the tree {} has lost records of earlier turns", records.tree);
+            ensure!(
+                turn.number > lost,
+                "the tree {} has lost records of earlier turns, as after a failover; run the same command again",
+                records.tree
+            );
             patience = LONGEST_PATIENCE.min(patience * 2);
         }
     }
