@@ -5,22 +5,23 @@
 //! An owner that knows of one also refuses appends, which the recovery might have to give up.
 //!
 //! The search reads every partition. Only a rollback makes orphans, so it is repeated only if one cannot be ruled out.
+//! While it cannot read a partition, those merges wait, and appends get a retryable refusal once their log is full.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Tree;
 use super::ties::LOOKUPS_IN_FLIGHT;
 use crate::base::Trace;
 use crate::format::ties::{Tie, Ties};
-use crate::log::{Partition, Slot, View};
+use crate::log::{Partition, Slot};
 
 #[derive(Default)]
 pub(super) struct Orphans {
@@ -41,35 +42,12 @@ impl Tree {
         if !have_ties(pieces) {
             return Ok(());
         }
-        let check = async {
-            // guard orphans-in-other-partitions: drop
-            self.confirm_no_orphans().await?;
-            // Any other piece may have landed since the last search, long after its writer's end.
-            let acknowledged = partition.acknowledged_by_owner(&Trace::default()).await?;
-            let others = pieces.iter().filter(|piece| !acknowledged.contains(&piece.header.number));
-            self.find_parents(others.flat_map(|piece| piece.header.ties.iter()).collect()).await
-        };
-        // A partition that cannot be read must not stop the others' appends.
-        let settings = &self.storage.settings;
-        let is_half_full = |log: Arc<View>| {
-            2 * log.tail.len() >= settings.backlog_slots || 2 * log.tail_bytes() >= settings.backlog_bytes
-        };
-        let mut check = check.boxed();
-        loop {
-            match timeout(settings.store_deadline, &mut check).await {
-                Err(_) | Ok(Err(Error { code: Code::Unavailable | Code::Overloaded, .. }))
-                    if is_half_full(partition.known()) =>
-                {
-                    break;
-                }
-                Ok(outcome) => return outcome,
-                Err(_) => {}
-            }
-        }
-        // The next merges do not wait for it again.
-        drop(check);
-        *self.orphans.last_search.lock().await = Some((Instant::now(), Ok(())));
-        Ok(())
+        // guard orphans-in-other-partitions: drop
+        self.confirm_no_orphans().await?;
+        // Any other piece may have landed since the last search, long after its writer's end.
+        let acknowledged = partition.acknowledged_by_owner(&Trace::default()).await?;
+        let others = pieces.iter().filter(|piece| !acknowledged.contains(&piece.header.number));
+        self.find_parents(others.flat_map(|piece| piece.header.ties.iter()).collect()).await
     }
 
     /// For a new owner of this `partition`. It does not wait for the search.

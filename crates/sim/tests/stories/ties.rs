@@ -214,7 +214,7 @@ fn takeovers_add_no_ties_for_good_and_a_warm_question_reads_nothing_for_them() {
 }
 
 #[test]
-fn a_merge_waits_for_parents_that_cannot_be_read_only_until_appends_would_wait_too() {
+fn a_merge_waits_for_parents_that_cannot_be_read_even_when_appends_must_be_refused() {
     story(|world| async move {
         let settings = Settings { backlog_slots: 200, ..Settings::tiny() };
         let (tree, mut parents, mut children) = two_logs(&world, [1, 1, 0], settings).await;
@@ -229,13 +229,19 @@ fn a_merge_waits_for_parents_that_cannot_be_read_only_until_appends_would_wait_t
         children.write_slowly(2).await;
         wait(20.0).await;
         assert_eq!(ties_of_the_children(&world), 0);
+        let mut refused = None;
         for _ in 0..250 {
             let ids = children.number(1);
-            tree.append("ingest-0", ids).await.unwrap();
+            if let Err(error) = tree.append("ingest-0", ids.clone()).await {
+                refused = error.is_retryable().then_some(ids);
+                break;
+            }
             wait(0.2).await;
         }
-        assert_eq!(ties_of_the_children(&world), 2);
+        assert_eq!(ties_of_the_children(&world), 0, "a merge has not waited for its parents");
         outage.release();
+        children.send(refused.expect("a retryable refusal")).await;
+        assert_eq!(ties_of_the_children(&world), 1);
         assert_intact(&tree).await;
     });
 }
