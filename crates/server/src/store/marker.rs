@@ -2,9 +2,9 @@
 //! each object in the wrong place, and take what it missed for absent.
 //!
 //! Each store, even a lone one, holds a `stripe` object that names its set and its place in it. Stores
-//! are known by these and not by their URLs, which may change. The first store is marked first, and gets
-//! a copy, `stripe-complete`, last. So a set that is still being marked differs from one that lost a store.
-//! Either of the first store's two stands in for the other, if that is lost or damaged.
+//! are known by these and not by their URLs, which may change. Each also gets a copy, `stripe-complete`. The first
+//! store is marked first, and gets its copy last. So a set that is still being marked differs from one that lost a store.
+//! Either of a store's two stands in for the other, if that is lost or damaged.
 
 use std::time::Duration;
 
@@ -66,8 +66,8 @@ impl Found {
             Found::Nothing => Ok(None),
             Found::Sound(marker) => Ok(Some(marker)),
             Found::Damage => Err(Code::BadRequest.error(format!(
-                "the marker {STRIPE:?} of store {} is damaged: if another client reads the same, delete {COMPLETE:?} \
-                 and every store's {STRIPE:?}, then start a node with the same --endpoint list as before, which \
+                "the marker {STRIPE:?} of store {} is damaged: if another client reads the same, delete every \
+                 store's {COMPLETE:?} and {STRIPE:?}, then start a node with the same --endpoint list as before, which \
                  writes them again",
                 index + 1
             ))),
@@ -84,12 +84,16 @@ pub fn describe_marker(object: &[u8]) -> Option<String> {
 impl Striped {
     /// Checks the stores' markers, and says whether all are there. Errors that may pass are retryable.
     pub async fn check(&self) -> Result<bool> {
+        Ok(self.first_if_complete().await?.is_some())
+    }
+
+    async fn first_if_complete(&self) -> Result<Option<Marker>> {
         // Read in the reverse of the order of writing, so that whatever is seen implies what came before.
         let copy = self.read(0, COMPLETE).await?;
         let (complete, count) = (copy != Found::Nothing, self.stores.len());
-        let read = async |index| self.read(index, STRIPE).await?.unless_damaged(index);
+        let read = async |index| self.marker_of(index, self.read(index, COMPLETE).await?).await;
         let mut markers = try_join_all((1..count).map(read)).await?;
-        markers.insert(0, self.first_marker(copy).await?);
+        markers.insert(0, self.marker_of(0, copy).await?);
         for (index, &marker) in markers.iter().enumerate() {
             let problem = match (marker, markers[0]) {
                 (None, _) if complete => "is empty, but the first store belongs to a finished set".to_owned(),
@@ -105,31 +109,43 @@ impl Striped {
                 index + 1
             )));
         }
-        Ok(complete)
+        Ok(markers[0].filter(|_| complete))
     }
 
     /// Checks the stores' markers, and writes them if the set is new. Any number of nodes may race.
     pub async fn claim(&self) -> Result<()> {
-        if self.check().await? {
-            return Ok(());
+        if let Some(first) = self.first_if_complete().await? {
+            // Earlier releases gave only the first store a copy.
+            return self.mark_further_stores(COMPLETE, first).await;
         }
         let proposal = Marker { set: rand::random(), index: 0, count: self.stores.len() };
         let first = self.create(0, STRIPE, proposal).await?;
-        let create = |index| self.create(index, STRIPE, Marker { index, ..first });
-        try_join_all((1..self.stores.len()).map(create)).await?;
+        self.mark_further_stores(STRIPE, first).await?;
         // Whoever won each race may have been given other stores.
         self.check().await?;
+        self.mark_further_stores(COMPLETE, first).await?;
         self.create(0, COMPLETE, first).await.map(drop)
     }
 
-    async fn first_marker(&self, copy: Found) -> Result<Option<Marker>> {
-        let (marker, sound, other) = match (self.read(0, STRIPE).await?, copy) {
+    async fn mark_further_stores(&self, key: &str, first: Marker) -> Result<()> {
+        let mark = async |index| match self.read(index, key).await? {
+            Found::Nothing => self.create(index, key, Marker { index, ..first }).await.map(drop),
+            _ => Ok(()),
+        };
+        try_join_all((1..self.stores.len()).map(mark)).await.map(drop)
+    }
+
+    async fn marker_of(&self, index: usize, copy: Found) -> Result<Option<Marker>> {
+        let (marker, sound, other) = match (self.read(index, STRIPE).await?, copy) {
             (Found::Nothing | Found::Damage, Found::Sound(marker)) => (marker, COMPLETE, STRIPE),
             (Found::Sound(marker), Found::Damage) => (marker, STRIPE, COMPLETE),
-            (Found::Nothing, Found::Damage) => return copy.unless_damaged(0),
-            (found, _) => return found.unless_damaged(0),
+            (Found::Nothing, Found::Damage) => return copy.unless_damaged(index),
+            (found, _) => return found.unless_damaged(index),
         };
-        tracing::warn!("the first store's object {other:?} is lost or damaged; copy {sound:?} over it");
+        tracing::warn!(
+            "the object {other:?} of store {} is lost or damaged; copy {sound:?} over it",
+            index + 1
+        );
         Ok(Some(marker))
     }
 
@@ -276,7 +292,7 @@ mod tests {
 
     #[tokio::test]
     async fn other_damage_is_no_outage_and_its_remedy_works() {
-        for damaged in [&[(1, STRIPE)][..], &[(0, STRIPE), (0, COMPLETE)]] {
+        for damaged in [&[(1, STRIPE), (1, COMPLETE)], &[(0, STRIPE), (0, COMPLETE)]] {
             let striped = Striped::new(stores::<2>().into());
             striped.claim().await.unwrap();
             for &(index, key) in damaged {
@@ -284,7 +300,7 @@ mod tests {
             }
             let error = striped.claim().await.unwrap_err();
             assert!(!error.is_retryable() && error.message.contains("delete"), "{error}");
-            for (index, key) in [(0, COMPLETE), (0, STRIPE), (1, STRIPE)] {
+            for (index, key) in [(0, COMPLETE), (0, STRIPE), (1, STRIPE), (1, COMPLETE)] {
                 striped.stores[index].delete(&key.into()).await.unwrap();
             }
             striped.claim().await.unwrap();
@@ -305,14 +321,17 @@ mod tests {
         }
     }
 
-    /// A known issue.
     #[tokio::test]
-    #[should_panic(expected = "a damaged marker needs no operator")]
     async fn a_damaged_marker_of_a_further_store_needs_no_operator() {
-        let [a, b] = &stores();
+        let [a, b, x, y] = &stores();
+        claim(&[x, y]).await.unwrap();
+        claim(&[a, b]).await.unwrap();
+        // As an earlier release has left it.
+        b.delete(&COMPLETE.into()).await.unwrap();
         claim(&[a, b]).await.unwrap();
         b.put(&STRIPE.into(), "damage".into()).await.unwrap();
         claim(&[a, b]).await.expect("a damaged marker needs no operator");
+        assert!(!claim(&[x, b]).await.unwrap_err().is_retryable());
     }
 
     #[test]
