@@ -451,8 +451,18 @@ impl Node {
     #[boxed]
     pub async fn describe_tree(&self, tree: &str) -> Result<TreeDescription> {
         let trace = Trace::default();
-        self.query(tree, Freshness::All, &trace, |tree| describe::describe(&self.0.queries, tree, &trace))
-            .await
+        let describe = |tree: Arc<Tree>| async {
+            let tree = tree;
+            let found = describe::describe(&self.0.queries, tree.clone(), &trace).await?;
+            // Nothing else tells the keeper of an idle tree that its levels were deleted.
+            // guard deleted-levels-are-reported: if $ && false
+            if found.pack_lag_s > 0.0 && found.merge_lag_s == 0.0 && tree.levels_manifest.known().version == 0
+            {
+                self.0.outbox.nudge(&tree, Some(0));
+            }
+            Ok(found)
+        };
+        self.query(tree, Freshness::All, &trace, describe).await
     }
 
     #[boxed]

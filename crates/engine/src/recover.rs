@@ -193,7 +193,12 @@ async fn finish(
     {
         tracing::info!(%error, "no compact node could be told; they go on at the next append");
     }
-    let replace = async |number| fences::replace_lost(&tree.partition(number)).await;
+    let replace = async |number| {
+        let partition = &tree.partition(number);
+        Result::<_>::Ok(
+            fences::repair(partition).await?.into_iter().chain(fences::replace_lost(partition).await?),
+        )
+    };
     done.replaced.extend(try_join_all((0..tree.partition_count()).map(replace)).await?.into_iter().flatten());
     let views = endings.iter().map(|ending| ending.view.clone()).collect_vec();
     match tree.check_ties(&views, &Cut::of(&views), &Trace::default()).await {

@@ -18,7 +18,7 @@ use crate::base::{Budget, Settings};
 use crate::catalog::Tree;
 use crate::format::block::Block;
 use crate::format::file::Item;
-use crate::format::manifest::{Manifest, Run};
+use crate::format::manifest::{Manifest, Run, RunFile};
 use crate::format::rows::{Children, Row, sum_row};
 use crate::format::stamps::Stamp;
 use crate::format::tally::Sum;
@@ -26,7 +26,7 @@ use crate::lsm::Storage;
 use crate::lsm::run_writer::{FILES_IN_MEMORY, RunWriter};
 use crate::lsm::scan::{self, BLOCK_OVERHEAD_BYTES, Scan, WINDOW_BYTES, WINDOWS_AHEAD};
 use crate::lsm::table::{Files, Writer};
-use crate::lsm::{Source, View};
+use crate::lsm::{Slot, Source, View};
 
 /// Blocks are joined on other threads, about this many bytes at a time, a few such units at once.
 const UNIT_BYTES: usize = 512 << 10;
@@ -121,7 +121,6 @@ pub async fn merge(
         budgets.runs.reserve(held + output_bytes(run_bytes, &storage.settings)).await
     };
 
-    let from_runs = runs.iter().map(|run| (view.run_sources(run), run.sum, [run.first_ms, run.last_ms]));
     let read_slots = try_join_all(slots.iter().map(|slot| view.whole_slot_source(&storage, slot)));
     let (partition, epochs) = (tree.partition(view.key.number), view.manifest.log.unmerged.iter());
     let begun = epochs.filter(|logged| runs.is_empty() && claimed.contains(&logged.epoch.start));
@@ -129,14 +128,35 @@ pub async fn merge(
     // guard merges-wait-for-ties: `&slots` -> `&slots[..0]`
     let parents = tree.rule_out_orphans(&partition, &slots);
     let (read_slots, ..) = futures::try_join!(read_slots.err_into(), receipts, parents)?;
-    let from_slots = slots.iter().zip(read_slots);
-    let from_slots = from_slots.map(|(slot, read)| (vec![read], slot.index.sum, [slot.header.written_ms; 2]));
-    let (inputs, sums, times): (Vec<_>, Vec<Sum>, Vec<[u64; 2]>) = from_runs.chain(from_slots).collect();
+    let (written, sum) = write_run(tree, view, &runs, (&slots, &read_slots), job, false).await?;
+    storage.metrics.merges.inc();
 
+    let writer = Writer::after(files, job, written.len());
+    let log = if runs.is_empty() { Some(LogSummary::of(tree, view, &slots, &writer).await?) } else { None };
+    let of_runs = runs.iter().flat_map(|run| [run.first_ms, run.last_ms]);
+    let times: Vec<_> = of_runs.chain(slots.iter().map(|slot| slot.header.written_ms)).collect();
+    let (first_ms, last_ms) = (times[0], times[times.len() - 1]);
+    Ok(Merged { run: Run { slots: claimed, first_ms, last_ms, sum, files: written }, log })
+}
+
+/// Writes the files of one run from `runs`, or from `slots` that have been `read`. The same input gives the same bytes.
+pub async fn write_run(
+    tree: &Tree,
+    view: &View,
+    runs: &[&Run],
+    (slots, read): (&[Arc<Slot>], &[Source]),
+    job: u64,
+    is_dry_run: bool,
+) -> Result<(Vec<RunFile>, Sum)> {
+    let (storage, log_bytes) = (tree.storage.clone(), slots.iter().map(|slot| slot.bytes).sum::<u64>());
+    let from_runs = runs.iter().map(|run| (view.run_sources(run), run.sum));
+    let from_slots = slots.iter().zip(read).map(|(slot, read)| (vec![read.clone()], slot.index.sum));
+    let (inputs, sums): (Vec<_>, Vec<Sum>) = from_runs.chain(from_slots).collect();
     let rarity =
         if runs.is_empty() && log_bytes < storage.settings.full_run_bytes { RARER_IN_LOG } else { 1 };
     let share = storage.settings.rare_kinds_share.saturating_mul(rarity);
     let mut writer = RunWriter::new(storage.clone(), view.key, tree.levels(), job, share);
+    writer.is_dry_run = is_dry_run;
     let stamps = runs.iter().map(|run| run.stamp()).chain(slots.iter().map(|slot| slot.header.stamp()));
     let items = inputs.iter().zip(stamps).map(|(files, stamp)| stamped_items(&storage, files, stamp));
     let mut children = merge_items(&storage, items.collect(), runs.is_empty(), &mut writer).await?;
@@ -150,18 +170,9 @@ pub async fn merge(
     let (written, sum) = writer.finish().await?;
     // guard merge-balance: if $ && false
     if sum != sums.into_iter().chain([of_children]).sum() {
-        return Err(Code::Corrupt.error(format!(
-            "the merge of slots {:?} in {} does not balance",
-            claimed,
-            view.key.folder()
-        )));
+        return Err(Code::Corrupt.error(format!("the merge {job} in {} does not balance", view.key.folder())));
     }
-    storage.metrics.merges.inc();
-
-    let writer = Writer::after(files, job, written.len());
-    let log = if runs.is_empty() { Some(LogSummary::of(tree, view, &slots, &writer).await?) } else { None };
-    let (first_ms, last_ms) = (times[0][0], times[times.len() - 1][1]);
-    Ok(Merged { run: Run { slots: claimed, first_ms, last_ms, sum, files: written }, log })
+    Ok((written, sum))
 }
 
 /// Every slot is read whole, and its heads and rows are also held decoded.

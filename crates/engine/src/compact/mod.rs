@@ -25,6 +25,7 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 pub use jobs::is_archived;
 use merge::Budgets;
+pub use merge::write_run;
 use own_logs::OwnLogs;
 use parking_lot::Mutex;
 pub use policy::has_no_jobs;

@@ -23,6 +23,8 @@ pub const FILES_IN_MEMORY: usize = UPLOADS_IN_FLIGHT + 1;
 const FILE_ENTRIES: usize = 4096;
 
 pub struct RunWriter {
+    /// Then it uploads nothing.
+    pub is_dry_run: bool,
     storage: Arc<Storage>,
     partition: PartitionKey,
     levels: Levels,
@@ -47,6 +49,7 @@ impl RunWriter {
     ) -> Self {
         let (file, blocks, page, files, sum, uploads) = Default::default();
         RunWriter {
+            is_dry_run: false,
             storage,
             partition,
             levels,
@@ -113,6 +116,9 @@ impl RunWriter {
         let name = names::data_file(self.job, self.files.len());
         self.files.push(RunFile::of(name, &file));
         self.sum += file.index.sum;
+        if self.is_dry_run {
+            return Ok(());
+        }
         storage.metrics.merged_bytes.inc_by(file.bytes.len() as u64);
         let path = self.partition.data(name).path();
         self.uploads.push(

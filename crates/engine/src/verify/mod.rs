@@ -6,6 +6,7 @@ mod excerpts;
 pub mod fences;
 mod levels;
 mod links;
+mod lost_runs;
 mod records;
 mod tables;
 
@@ -108,7 +109,13 @@ async fn verify_incarnation(
         if options.repair {
             repairs = [records::repair(&tree).await?, repair_logs(&tree).await?].concat();
         }
-        found = Verification { repairs, ..verify_primary(&tree).await? };
+        found = verify_primary(&tree).await?;
+        let remade =
+            if options.repair { lost_runs::repair(&tree, &found.problems).await? } else { Vec::new() };
+        if !remade.is_empty() {
+            found = verify_primary(&tree).await?;
+        }
+        found.repairs = [repairs, remade].concat();
     }
     if found.problems.is_empty() {
         // guard repair-only-when-asked: `options.repair` -> `true`

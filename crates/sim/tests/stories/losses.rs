@@ -304,6 +304,69 @@ fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
 }
 
 #[test]
+fn a_recovery_replaces_the_lost_receipts_of_two_epochs_in_a_row() {
+    for spared in 0..3 {
+        stories(0..2, |world| async move {
+            let (tree, mut pen) = merged(&world).await;
+            for _ in 0..4 {
+                tree.cluster.restart_all().await;
+                pen.write(1).await;
+            }
+            fall_silent(&tree.cluster).await;
+            for receipt in world.stored(Object::FolderSlot).iter().rev().skip(spared).take(2) {
+                world.store.bucket.lock().delete(receipt);
+            }
+            assert!(!tree.cluster.verify("main").await.unwrap().problems.is_empty());
+            assert!(tree.cluster.recover("main").await.unwrap().given_up.is_empty());
+            assert_intact(&tree).await;
+            tree.cluster.back_up("backup", "main").await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_repair_makes_a_lost_run_again_only_from_all_its_slots() {
+    for has_all in [true, false] {
+        story(|world| async move {
+            let settings = Settings {
+                replica_lag: std::time::Duration::from_secs(60),
+                ..Settings::for_memory(256 << 20)
+            };
+            let (cluster, tree) = scene_with(&world, [1, 1, 0], settings).await;
+            let mut pen = Pen::start(&tree, 50).await;
+            cluster.restart("ingest-0").await;
+            pen.write(50).await;
+            let slot = rootline_sim::layout::SlotKey::parse(&slot_of(&world, 0)).unwrap();
+            pen.write(50).await;
+            cluster.add(rootline_protocol::Role::Compact).await;
+            wait(40.0).await;
+            cluster.kill_all();
+            let key = world.stored(Object::Data).remove(0);
+            let read = || world.store.bucket.lock().get(&key).ok().map(|(_, bytes)| bytes);
+            let bytes = read();
+            let lost = slot.keys().into_iter().filter(|_| !has_all).chain([key.clone()]);
+            lost.for_each(|key| world.store.bucket.lock().delete(&key));
+            assert_eq!(cluster.repair("main").await.unwrap().problems.is_empty(), has_all);
+            assert_eq!(read(), bytes.filter(|_| has_all));
+        });
+    }
+}
+
+#[test]
+fn an_idle_tree_gets_its_deleted_levels_back_once_it_has_reported_their_lag() {
+    story(|world| async move {
+        let (tree, pen) = built_trunk(&world, Settings::tiny()).await;
+        Lost::first(&world, Object::LevelsManifest);
+        let describe =
+            || tree.cluster.call("query-0", |node| async move { node.describe_tree("main").await });
+        assert!(describe().await.unwrap().pack_lag_s > 0.0);
+        wait(60.0).await;
+        assert_eq!(describe().await.unwrap().pack_lag_s, 0.0);
+        assert_served_by_levels(&tree, pen.leaf()).await;
+    });
+}
+
+#[test]
 fn a_descriptor_that_is_lost_just_as_a_bank_is_added_is_no_unknown_tree() {
     story(|world| async move {
         let settings = Settings { bank_streams: 2, ..Settings::tiny() };

@@ -194,7 +194,7 @@ fn a_busy_owner_acknowledges_nothing_into_an_emptied_store() {
 /// The store of a merge's file goes back to just before the upload, and that of the manifest does not. The owner has
 /// the parent in its cache, whether the child is of the same partition or of another. It may be acknowledged.
 #[test]
-fn a_childs_path_is_corrupt_once_one_store_has_lost_the_merge_of_its_parent() {
+fn a_childs_path_is_corrupt_until_a_repair_once_one_store_has_lost_the_merge_of_its_parent() {
     for partition in [1, 0] {
         stories(0..8, |world| async move {
             let (cluster, tree, mut pen) = scene_before_a_merge(&world, partition).await;
@@ -218,6 +218,12 @@ fn a_childs_path_is_corrupt_once_one_store_has_lost_the_merge_of_its_parent() {
                 let path = rootline_sim::persist(|| tree.path("query-0", pen.leaf())).await;
                 assert_eq!(path.unwrap_err().code, rootline_protocol::Code::Corrupt);
             }
+            // The compact node may have seen the loss, and stopped.
+            cluster.restart_all().await;
+            let repaired = cluster.repair("main").await.unwrap();
+            assert!(repaired.repairs.iter().any(|repair| repair.contains("made again")), "{repaired:?}");
+            tree.seal_all().await;
+            assert_intact(&tree).await;
         });
     }
 }

@@ -365,7 +365,7 @@ impl Partition {
     }
 
     /// From the `start` of a piece that has this `extent` in its slot.
-    pub(super) fn decode_piece(&self, start: &[u8], place: Place, extent: Extent) -> Option<Slot> {
+    pub fn decode_piece(&self, start: &[u8], place: Place, extent: Extent) -> Option<Slot> {
         let index = Index::decode(start)?;
         let file = FileName::Piece(index.slot.as_ref()?.number, place);
         let stored = start.get(..Prelude::decode(start)?.index_end as usize)?;
