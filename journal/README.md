@@ -66,6 +66,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Counting bugs at a cost that does not grow](bug-table.md)
 - [Which faults does a bug need?](causes.md)
 - [Letting campaigns end: close, prune and retain](retention.md)
+- [Holding retention policies when the store may have gone back](held-policies.md)
 - [Triage from the clients](triage-clients.md)
 - [The page as a tool for triage](web-triage.md)
 - [Showing a 400,000-node path in a browser](web-path-list.md)

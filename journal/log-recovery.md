@@ -78,7 +78,7 @@ A rollback that loses an acknowledged parent fails its writer's look, or that wr
 that search still holds. This costs a merge with ties one call and a few reads for each ingest node, and one read of the witness for each store. Merges that come together share them.
 
 A new owner that inherits pieces with ties starts the same search, and refuses appends once that has found an orphan. It does not wait for it, so a takeover depends on no other partition, and its first append may still be given up.
-A merge in doubt now waits, until its log is half full. Only then can an orphan be merged, which takes a rollback and an unreadable partition together.
+A merge in doubt waits. At first it did so only until its log was half full.
 
 ## The last slots
 
@@ -117,3 +117,21 @@ A report that this node said `corrupt` after a sound `verify` was not reproduced
 
 A node notes each tree in which it has found a loss, and runs the same code as the command. Compact nodes visit every tree after a restart, so no request is needed.
 It is off by default, since a gap may also be an object that could be put back.
+
+## The last known issues about lost writes
+
+| issue | outcome |
+|---|---|
+| A merge in doubt went on once its log was half full | It now waits, and appends get a retryable refusal. A partition that cannot be read thus stops the tree's other partitions in the end, if they have ties. That is the price of never needing a backup for it |
+| A writer retried its gap for ever | A gap before an acknowledged node makes the client ask for that node, and `unknown_node` ends the writer. My first version went by the gap alone. But an owner does not prove a gap, so a replaced one could have ended a sound writer |
+| One of several stores loses a merge's file | `verify --repair` finds the pieces in the logs and repeats the merge, which gives the same bytes. It cannot do so for a merge of runs, whose inputs the manifest no longer describes. A new run in the manifest would cover those, but a command holds no claim that compact nodes respect |
+| The receipts of two epochs in a row are lost | One stand-in bridges both. `recover` now also writes the newest receipt again, which only `verify --repair` did |
+| A damaged marker in a further store | Each store has two |
+| An idle tree reported a lag after its levels' manifest was deleted | The lag was true, and nobody told the keeper. The description now does |
+| The copy of a stream's name outlives the name | That is a lost name. The next opening or `verify --repair` writes it again, and it gives way if its stream was lost |
+
+Three have no fix, and are now in the docs' list of what is not promised:
+
+- **A late delete in a replica that lags by more than `--replica-lag`,** which with a lag of 0 is any replica. [The proof](bugs/delete-overtaken-by-a-failover.md) is that a delete acts alike on every copy that has the key.
+- **`newest` at an owner that reaches no other node.** Only the store can tell it that the time has stepped. It would have to read before it stamps a slot, and the step would have to be written before any other owner uses it. That is a second round trip in every commit.
+- **The last slots of a killed writer,** as argued above.

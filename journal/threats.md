@@ -129,7 +129,7 @@ Recovery says how to put an object back. A roster that fails its checksum while 
 | a stream's name | `verify` names it, and the next call that opens it puts it back from its copy, as it does a damaged one | `a_lost_stream_name_is_reported_and_gives_the_same_stream`, `a_damaged_name_is_backed_up_and_opened_from_its_copy` |
 | the roster | A node that has never lost its witness writes it again, also over one that a starting node has founded meanwhile | `a_lost_roster_is_written_again_and_stops_nobody`, `a_node_that_founds_a_lost_roster_anew_stops_nobody_and_joins_the_others` |
 | a witness | Its node writes it again if the stored roster seats it and continues the one that it knows. A store that is being emptied loses both, so a node stops once it has seen both go. It also stops if it uses several stores, or if its witness stays damaged for 8 s while other objects read well. It serves again once restarted | `lost_witnesses_are_written_again_and_stop_nobody`, `nodes_that_have_seen_both_their_witness_and_the_roster_go_stop`, `a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node`, `a_node_whose_witness_is_damaged_for_good_leaves_its_partitions_to_another` |
-| `stripe` or `stripe-complete` | In the first or only store, each stands in for the other. Without the `stripe` of a further store, no node starts until it is written again | `either_marker_of_the_first_store_stands_in_for_the_other` |
+| `stripe` or `stripe-complete` | In every store, each stands in for the other | `either_marker_of_the_first_store_stands_in_for_the_other` |
 | the levels' manifest | The levels are built afresh | `a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node` |
 | one copy of a slot | Nothing. Readers take the other, and `verify --repair` writes it again | `the_loss_of_one_copy_of_each_slot_costs_nothing_and_a_repair_writes_them_again`, `a_flipped_bit_in_one_copy_of_a_slot_fails_no_query_and_is_repaired`, `a_fence_in_the_place_of_a_lost_copy_costs_no_node` |
 | one of a fence's three keys | Nothing. The other two stop the old owner. If all are lost, its look at the manifest after a stall does | `a_replaced_owner_acknowledges_nothing_although_its_successors_fence_is_lost`, `a_commit_that_lands_in_a_lost_fences_place_adds_no_node_and_hides_none` |
