@@ -97,6 +97,7 @@ impl<'a> Race<'a> {
                     traffic.note_failure(&failure, request);
                     deadline.note_failure();
                 }
+                Ok(None) => return End::Failed("every attempt was dropped".into()),
                 _ => time(true),
             }
             let (now, body) = (Instant::now(), self.keep_leader());
@@ -128,6 +129,8 @@ impl<'a> Race<'a> {
     /// Beside a body that is arriving or a large upload, the other attempts only take the link. So each is dropped unless
     /// it soon proves much faster. Returns the body that goes on.
     fn keep_leader(&mut self) -> Option<Body> {
+        // guard failed-attempts-do-not-lead (units): drop
+        self.runners.retain(Runner::is_running);
         let arriving = self.runners.iter().filter_map(|runner| Some((runner.began, runner.arriving_body()?)));
         let leader =
             arriving.reduce(|leader, next| if next.1.is_much_faster_than(&leader.1) { next } else { leader });

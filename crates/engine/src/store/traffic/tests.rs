@@ -535,3 +535,26 @@ async fn of_uploads_that_are_overdue_at_once_one_goes_on() {
 async fn of_commits_that_are_overdue_at_once_one_goes_on() {
     send_four_overdue_uploads(Class::Commit).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retried_upload_is_not_dropped_for_its_failed_attempt_after_a_pause() {
+    let (node, attempts) = (traffic(false), Mutex::new(0..));
+    let attempt = || {
+        let number = attempts.lock().next();
+        async move {
+            if number == Some(0) {
+                return Err("reset".into());
+            }
+            sleep(Duration::from_secs(6)).await;
+            Ok(number)
+        }
+    };
+    let pause = async {
+        while attempts.lock().start < 2 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        tokio::time::advance(Duration::from_secs(5)).await;
+    };
+    let (saved, ()) = tokio::join!(node.run(Request::write(Class::Commit, &KEY, 1 << 20), attempt), pause);
+    assert_eq!(saved.unwrap(), Some(1));
+}
