@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
@@ -24,6 +25,7 @@ use crate::verify::fences;
 const MEMORY_BYTES: u64 = 1 << 30;
 /// Writers may add children of what was given up, until their nodes notice.
 const MOST_ROUNDS: usize = 16;
+const TREES_AT_ONCE: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
@@ -104,7 +106,7 @@ pub async fn recover(mut environment: Environment, name: &str, dry_run: bool) ->
 /// Recovers each tree in which this node finds a loss.
 pub async fn keep_recovering(storage: Arc<Storage>, environment: Environment) {
     while storage.runtime.unless_stopped().is_ok() {
-        for tree in storage.logs.take_losses() {
+        let recover_one = async |tree: String| {
             let environment = Environment { seed: storage.runtime.random(), ..environment.clone() };
             match recover(environment, &tree, false).await {
                 Ok(Recovered { given_up, problems, .. }) => {
@@ -112,7 +114,10 @@ pub async fn keep_recovering(storage: Arc<Storage>, environment: Environment) {
                 }
                 Err(error) => tracing::warn!(tree, %error, "a recovery has failed"),
             }
-        }
+        };
+        // Each node has its own order, so that they share the work.
+        let trees = storage.logs.take_losses().into_iter().sorted_by_cached_key(|_| storage.runtime.random());
+        stream::iter(trees).for_each_concurrent(TREES_AT_ONCE, recover_one).await;
         sleep(storage.settings.store_deadline).await;
     }
 }

@@ -7,9 +7,9 @@
 //! The search reads every partition. Only a rollback makes orphans, so it is repeated only if one cannot be ruled out.
 //! While it cannot read a partition, those merges wait, and appends get a retryable refusal once their log is full.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -29,6 +29,8 @@ pub(super) struct Orphans {
     last_search: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
     /// Appends then wait for a search.
     pub are_suspected: AtomicBool,
+    /// One search covers them all.
+    has_old_logs: AtomicBool,
 }
 
 fn have_ties(pieces: &[Arc<Slot>]) -> bool {
@@ -50,8 +52,15 @@ impl Tree {
         self.find_parents(others.flat_map(|piece| piece.header.ties.iter()).collect()).await
     }
 
-    /// For a new owner of this `partition`. It does not wait for the search.
+    /// For a new owner of this `partition`. Its appends wait for the search only if its log is from before the cluster's
+    /// uptime, as after a failover. So an ordinary takeover depends on no other partition.
     pub fn seek_inherited_orphans(self: &Arc<Self>, partition: &Partition) {
+        let membership = self.storage.membership.get().and_then(Weak::upgrade);
+        let since_ms = partition.known().unmerged_since_ms().filter(|_| self.partition_count() > 1);
+        // guard restarted-owners-wait-for-the-search: if $ && false
+        if since_ms.zip(membership).is_some_and(|(ms, membership)| ms < membership.up_since_ms()) {
+            self.orphans.are_suspected.fetch_or(!self.orphans.has_old_logs.swap(true, Relaxed), Relaxed);
+        }
         if have_ties(&partition.known().tail) {
             let tree = self.clone();
             self.storage.runtime.spawn(async move { tree.confirm_no_orphans().await });

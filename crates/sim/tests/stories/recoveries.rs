@@ -8,7 +8,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Role, SearchQuery};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::World;
+use rootline_sim::world::{Mishap, World};
 use rootline_sim::{Tree, persist};
 
 use crate::backups::back_up;
@@ -65,6 +65,29 @@ fn an_orphan_is_not_merged_however_long_the_recovery_takes_to_come() {
             assert_recovered(&tree).await;
         });
     }
+}
+
+#[test]
+fn restarted_nodes_acknowledge_no_append_behind_an_orphan() {
+    stories(0..8, |world| async move {
+        let tree = tree_with_an_orphan(&world, true).await;
+        tree.cluster.restart_all().await;
+        let streams = tree.model.lock().streams();
+        let stream = streams.iter().find(|ids| world.partition_of("main", ids.start) == 1).unwrap().start;
+        let mut batch =
+            rootline_protocol::Batch { first_id: stream + 5, parents: vec![None], ..Default::default() };
+        batch.payloads.push(None, []);
+        let slow = world.store.trap_all(Mishap::SlowRequest, |request| request.key.as_ref().contains("/0/"));
+        let append = || {
+            let batch = batch.clone();
+            tree.cluster.call("query-0", |node| async move { node.append("main", batch).await.map(drop) })
+        };
+        let (appended, ()) = tokio::join!(biased; persist(append), async {
+            wait(10.0).await;
+            slow.release();
+        });
+        assert_eq!(appended.unwrap_err().code, Code::Corrupt);
+    });
 }
 
 #[test]
