@@ -6,9 +6,8 @@ The import sends the lost nodes again."""
 import contextlib
 import itertools
 
-from rig_gateway import *
-
 import rootline
+from rig_gateway import *
 
 ROWS = 40_000
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
