@@ -29,8 +29,7 @@ pub(super) struct Orphans {
     last_search: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
     /// Appends then wait for a search.
     pub are_suspected: AtomicBool,
-    /// One search covers them all.
-    has_old_logs: AtomicBool,
+    were_suspected: AtomicBool,
 }
 
 fn have_ties(pieces: &[Arc<Slot>]) -> bool {
@@ -52,14 +51,14 @@ impl Tree {
         self.find_parents(others.flat_map(|piece| piece.header.ties.iter()).collect()).await
     }
 
-    /// For a new owner of this `partition`. Its appends wait for the search only if its log is from before the cluster's
-    /// uptime, as after a failover. So an ordinary takeover depends on no other partition.
+    /// For a new owner of this `partition`. Appends do not wait for the search, except for a node's first in a tree that is
+    /// older than the cluster's uptime, which may have begun with a failover.
     pub fn seek_inherited_orphans(self: &Arc<Self>, partition: &Partition) {
         let membership = self.storage.membership.get().and_then(Weak::upgrade);
-        let since_ms = partition.known().unmerged_since_ms().filter(|_| self.partition_count() > 1);
+        let is_older = self.life().created_ms < membership.map(|membership| membership.up_since_ms());
         // guard restarted-owners-wait-for-the-search: if $ && false
-        if since_ms.zip(membership).is_some_and(|(ms, membership)| ms < membership.up_since_ms()) {
-            self.orphans.are_suspected.fetch_or(!self.orphans.has_old_logs.swap(true, Relaxed), Relaxed);
+        if is_older && self.partition_count() > 1 && !self.orphans.were_suspected.swap(true, Relaxed) {
+            self.orphans.are_suspected.store(true, Relaxed);
         }
         if have_ties(&partition.known().tail) {
             let tree = self.clone();

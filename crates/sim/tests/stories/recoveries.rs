@@ -73,7 +73,8 @@ fn restarted_nodes_acknowledge_no_append_behind_an_orphan() {
         let tree = tree_with_an_orphan(&world, true).await;
         tree.cluster.restart_all().await;
         let streams = tree.model.lock().streams();
-        let stream = streams.iter().find(|ids| world.partition_of("main", ids.start) == 1).unwrap().start;
+        let children = streams.iter().filter(|ids| world.partition_of("main", ids.start) == 1);
+        let stream = children.max_by_key(|ids| ids.end - ids.start).unwrap().start;
         let mut batch =
             rootline_protocol::Batch { first_id: stream + 5, parents: vec![None], ..Default::default() };
         batch.payloads.push(None, []);
@@ -83,7 +84,8 @@ fn restarted_nodes_acknowledge_no_append_behind_an_orphan() {
             tree.cluster.call("query-0", |node| async move { node.append("main", batch).await.map(drop) })
         };
         let (appended, ()) = tokio::join!(biased; persist(append), async {
-            wait(10.0).await;
+            slow.sprung().await;
+            wait(4.0).await;
             slow.release();
         });
         assert_eq!(appended.unwrap_err().code, Code::Corrupt);
