@@ -80,7 +80,8 @@ async fn pieces_of(partition: &Partition, runs: &[Run]) -> Result<BTreeMap<u64, 
                 let is_wanted =
                     entry.extent.len > 0 && runs.iter().any(|run| run.slots.contains(&entry.number));
                 if is_wanted && epoch == Some(entry.epoch.id) {
-                    let decode = |start: bytes::Bytes| Slot::in_log(&start, directory.place, entry.extent);
+                    let decode =
+                        |start: bytes::Bytes| partition.decode_piece(&start, directory.place, entry.extent);
                     let index = Extent { len: entry.index_end, ..entry.extent };
                     let piece = logs.read_in_slot(&directory, index, &Trace::default(), decode).await?;
                     pieces.insert(entry.number, Arc::new(piece));
