@@ -112,7 +112,7 @@ async fn verify_names_a_slot_with_any_wrong_byte_in_its_topology() {
     for position in topology {
         let mut wrong = slot.to_vec();
         wrong[position] ^= 4;
-        let fitting = crc32c::crc32c(&wrong[start..checksum]);
+        let fitting = crc_fast::crc32_iscsi(&wrong[start..checksum]);
         wrong[checksum..checksum + 4].copy_from_slice(&fitting.to_le_bytes());
         cluster.environment().store.put(&key.as_str().into(), wrong.into()).await.unwrap();
         let problems = verify(cluster.environment(), TREE, VerifyOptions::default()).await.unwrap().problems;

@@ -165,7 +165,7 @@ async fn a_closing_fence_that_has_reached_a_copy_from_before_its_drop_closes_not
     live[STATE] = 1;
     live.splice(RETIRED, [0]);
     live.truncate(live.len() - 4);
-    live.extend(crc32c::crc32c(&live).to_le_bytes());
+    live.extend(crc_fast::crc32_iscsi(&live).to_le_bytes());
     assert!(inspect(live.clone().into()).unwrap().contains("state: Live"));
     store.put(&key, live.into()).await.unwrap();
 
