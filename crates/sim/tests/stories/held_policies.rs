@@ -103,12 +103,17 @@ fn nor_does_a_copy_that_was_made_after_an_orderly_stop() {
 
 #[test]
 fn nor_does_a_failover_that_loses_only_the_withdrawal() {
-    story(|world| async move {
+    stories(0..12, |world| async move {
         let (cluster, tree) = scene_with_policy(&world, 60).await;
         wait(15.0).await;
         cluster.kill("compact-0");
-        let copy = world.store.bucket.lock().clone();
+        wait(5.0 + world.dice.delay(1500).as_secs_f64()).await;
+        // The copy has every write but the withdrawal.
+        let key = world.stored(Object::Descriptor).remove(0);
+        let (_, before) = world.store.bucket.lock().get(&key).unwrap();
         tree.set_policy(None).await;
+        let mut copy = world.store.bucket.lock().clone();
+        copy.put(&key.into(), before, &Default::default(), world.unix_ms()).unwrap();
         *world.store.bucket.lock() = copy;
         cluster.restart("compact-0").await;
         restart_each_that_stops(&cluster).await;

@@ -69,6 +69,17 @@ fn an_orphan_is_not_merged_however_long_the_recovery_takes_to_come() {
 
 #[test]
 fn restarted_nodes_acknowledge_no_append_behind_an_orphan() {
+    refuses_appends_behind_an_orphan(4.0);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "an append was acknowledged behind an orphan")]
+fn no_append_is_acknowledged_behind_an_orphan_whose_parents_cannot_be_read() {
+    refuses_appends_behind_an_orphan(30.0);
+}
+
+fn refuses_appends_behind_an_orphan(unreadable_s: f64) {
     stories(0..8, |world| async move {
         let tree = tree_with_an_orphan(&world, true).await;
         tree.cluster.restart_all().await;
@@ -85,10 +96,10 @@ fn restarted_nodes_acknowledge_no_append_behind_an_orphan() {
         };
         let (appended, ()) = tokio::join!(biased; persist(append), async {
             slow.sprung().await;
-            wait(4.0).await;
+            wait(unreadable_s).await;
             slow.release();
         });
-        assert_eq!(appended.unwrap_err().code, Code::Corrupt);
+        assert_eq!(appended.expect_err("an append was acknowledged behind an orphan").code, Code::Corrupt);
     });
 }
 

@@ -540,12 +540,12 @@ async fn of_commits_that_are_overdue_at_once_one_goes_on() {
 async fn a_retried_upload_is_not_dropped_for_its_failed_attempt_after_a_pause() {
     let (node, attempts) = (traffic(false), Mutex::new(0..));
     let attempt = || {
-        let number = attempts.lock().next();
+        let (number, upload) = (attempts.lock().next(), sleep(Duration::from_secs(6)));
         async move {
             if number == Some(0) {
                 return Err("reset".into());
             }
-            sleep(Duration::from_secs(6)).await;
+            upload.await;
             Ok(number)
         }
     };
