@@ -67,7 +67,7 @@ fn a_takeover_does_not_wait_long_for_an_unanswered_read_of_a_half_written_slot()
     story(|world| async move {
         let (mut pen, last) = quiet_log(&world).await;
         pen.tree.cluster.kill("ingest-0");
-        last.keys()[1..].iter().for_each(|key| _ = world.store.bucket.lock().delete(key));
+        last.keys()[1..].iter().for_each(|key| world.store.bucket.lock().delete(key));
         let is_whole = |request: &Request| request.range.as_ref().is_some_and(|range| range.end > 1 << 30);
         let _never = world.store.trap_next(Mishap::SlowRequest, is_whole);
         pen.tree.cluster.restart("ingest-0").await;
