@@ -41,4 +41,7 @@ A close, pruning or drop that the copy shows as begun goes on. Nobody can withdr
 A node that slept for less than a minute, over the copy, the withdrawal and the failover, can vouch for the copy if every other node was killed before it noticed. A shorter limit would hold all policies after brief outages.
 And a drop whose write was already on its way at the withdrawal can land in the copy.
 
+The read after 5 s compares only the descriptor's version, and a keeper that adds idle time meanwhile raises that past the lost one. My first story missed this, since its rollback also lost a witness's write.
+An untried fix is to acknowledge a change of policy only after two more rosters, so that every rollback which loses it loses one of those.
+
 Held policies show in `trees --long`, in descriptions and in their keeper's log. No metric or alert counts them.

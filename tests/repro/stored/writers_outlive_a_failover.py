@@ -25,12 +25,16 @@ def save_one(writer):
     writer.wait_durable(writer.append(None))
 
 
-def ration(method, path, *_):
+def ration(method, path, headers):
     if path == "/v1/trees/i/nodes":
         number = next(batches)
         wait_for(lambda: number < allowed, 600, 0.05)
     # A proven hint would lead the import round this proxy.
-    return (404, b"") if "/proof" in path else None
+    if "/proof" in path:
+        return 404, b""
+    status, body, replied = call(query, method, path, headers.body, dict(headers))
+    whole = {name.lower(): value for name, value in replied.items() if name.lower() != "transfer-encoding"}
+    return status, body, {**whole, "content-length": len(body)}
 
 
 tree, batches, allowed = rootline.Client(query).create_tree("t"), itertools.count(), 0
