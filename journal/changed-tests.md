@@ -411,5 +411,7 @@ A further model, which wrote none of the product, read every changed or deleted 
 | `late_scans_lock_a_node`, `preceded_by_contains_freezes_node` | A wait for a core counts as work, and any status but 200 or 429 fails. A set-up may take longer | As strict. A locked node sleeps |
 | `shares_take_what_their_parcels_lack_…` | It loses every fifth parcel, and not a random fifth | As strict |
 | The stories of a cached head, a late write, a search for orphans and another tree's token | They now reach the guards that they are about | Stricter |
+| The seeds that lose objects | A node may stop once both copies of one slot have been lost in turn | **Weaker.** It was added after seed 2000400001523 had failed. Two losses are beyond the promise, but any later stop in such a seed now passes |
+| The seeds with pruning | They also ask for bugs, and repair and audit the pruned tree after a rollback | Stricter |
 
 The checker changed `rootline chaos` too, as [its entry](the-last-check.md#changes-to-the-checker) lists. No other model has judged those changes.

@@ -1,0 +1,56 @@
+# The last check of 0.8.0
+
+A model that wrote none of the product recorded what clients sent and got back under faults, and checked that against each promise. No person took part.
+
+VERDICT
+
+## What is promised
+
+The checker read the brief and the docs, and compared their promises with [the last list](checking-the-shared-log.md#what-is-promised) and with the code of `rootline chaos`. That list still holds. These promises were missing from it, or were tried too lightly.
+
+| promise | before | now |
+|---|---|---|
+| Pruning keeps every kept path as it was | Only trees of a few thousand nodes | `--pruned`: trees of about 50,000 nodes with levels and up to six partitions, read back whole |
+| A pruned tree's counts and outcomes are exact or `removed`, and its bugs keep their counts | not asked | They must equal those of the whole tree |
+| A withdrawn policy does nothing | not asked | Policies are withdrawn at about the time when they would act |
+| Imports and copies may be killed, repeated or run at once, and save each node once | not run | `--imports`, which also brings in the Rust writer |
+| A Python writer's durable nodes are saved, also across hand-overs | Python only read | `--python` runs three writers |
+| After a rollback, no hand-over is acknowledged on a lost parent | no hand-overs in rollbacks | They have them |
+| The stand-in store survives power loss, and the cluster real partitions | not run | Runs on 12 machines |
+
+**Not checked:** limits, TLS, tokens for some trees, sampled pruning, policies that prune, trends, outlines and turning points. Nor are rollbacks together with pruning, triage, other faults or several stores, which only the simulation has. No run used a real cloud, or had more than a few million nodes.
+
+## The audit of the checker
+
+The last checker's changes were read again. Their new checks are sound, and each has a doctored record that fails it. Three excuses are wider than they need be, and stay:
+
+- Deadlines stretch with any thread's wait for a CPU, also that of a thread with low priority. The report now prints how long each final wait really took.
+- An exit is excused if the roster and a witness were both lost at any earlier time, even if the first was written again.
+- Any retryable error during the load passes. `takeovers` times only single nodes that are offered to every server. In run 331 it held while ordinary batches waited 8.4 s.
+
+### Changes to the checker
+
+| change | effect |
+|---|---|
+| The new loads and checks above | Stricter. After a rollback, a hand-over may get `unknown_parent` with no seal |
+| A removed node's key may give `unknown_node`; the audit of leftovers counts the records of imports | Two of the new checks were wrong, and failed runs 314 and 321. The docs state both behaviours |
+| The proxies find the senders of open connections before a link's fault begins | Slightly milder. With 80,000 sockets on the machine, that search took 0.6 s and delayed calls between healthy nodes too. It may explain the long waits of run 331 |
+| The proxy's own test waits for each arrival | As strict. It had failed once on a busy machine |
+
+## The runs
+
+All but 401 and 402 ran on one shared machine of 32 cores, at a load average of 17 to 270. Each seed ran once.
+
+RUNS
+
+Runs 401 and 402 had two stores, nine nodes and the recorder on 12 virtual machines. Their 19 faults were eight power losses (five of stores, and one of every machine but the recorder's), six partitions (three of them one-way), three pauses and two kills. Afterwards `verify` read every tree.
+
+## What was found
+
+| finding | state |
+|---|---|
+| **A wrong answer** (331). A seal that overlapped a drop got a receipt with the next tree's incarnation and the old tree's ids. The server asked for the two apart, as 0.7.0 did | Fixed |
+| A node that starts behind a gateway's 403 exits (310, 330) | Fixed |
+| A small closed tree got its levels 120 s after the last fault (311). Its news had died with all nodes, and the sweep takes a second for each tree | Fixed for trees that were just closed. An idle open tree can still wait so |
+| With `--auto-recover`, trees gave `corrupt` for 30 s (312). Every node recovered all 17 trees one by one, in the same order | Fixed |
+| A compact node did nothing for 95 s after lost replies, so a pruning and a policy stalled (341). The likely cause was a read of unknown length, which counted as 4 GiB on the link | That cause is fixed |
