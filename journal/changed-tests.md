@@ -413,5 +413,8 @@ A further model, which wrote none of the product, read every changed or deleted 
 | The stories of a cached head, a late write, a search for orphans and another tree's token | They now reach the guards that they are about | Stricter |
 | The seeds that lose objects | A node may stop once both copies of one slot have been lost in turn | **Weaker.** It was added after seed 2000400001523 had failed. Two losses are beyond the promise, but any later stop in such a seed now passes |
 | The seeds with pruning | They also ask for bugs, and repair and audit the pruned tree after a rollback | Stricter |
+| The seeds' audit of garbage | An upload counts as a late write if its node has sent that key more than once | **Weaker.** That covers every retried upload, and not only hedged ones. Such a file need only go in a sweep |
+| `restarted_nodes_acknowledge_no_append_behind_an_orphan`, which is new | The parents' partition is unreadable for 4 s. Its first draft had 10 s | **It fits the fix,** which waits only so long. With 30 s it is an expected failure, and a known issue |
+| Two tests of formats | They take their checksum from the library that the product now uses | As strict. The stored fixtures still pin the checksum |
 
 The checker changed `rootline chaos` too, as [its entry](the-last-check.md#changes-to-the-checker) lists. No other model has judged those changes.
