@@ -2,7 +2,7 @@
 
 A model that wrote none of the product recorded what clients sent and got back under faults, and checked that against each promise. No person took part.
 
-VERDICT
+So far the final code, 12cd90bb, has had 5 runs with 169 faults and 246,313 calls, of which 5 held.
 
 ## What is promised
 
@@ -41,7 +41,36 @@ The last checker's changes were read again. Their new checks are sound, and each
 
 All but 401 and 402 ran on one shared machine of 32 cores, at a load average of 17 to 270. Each seed ran once.
 
-RUNS
+| code | seed and options | faults | calls | result |
+|---|---|---|---|---|
+| 600f7647 | 301, `--faults timed-stops --seconds 180 --writers 6 --readers 3 --trees 16 --relays 4` | 13 | 87,648 | held |
+| 600f7647 | 302, `--faults timed-cuts --seconds 200 --writers 6 --readers 3 --trees 16 --relays 4` | 13 | 89,793 | held |
+| 600f7647, debug | 303, `--faults rollbacks --seconds 160 --writers 10 --readers 3 --trees 16` | 4 | 62,837 | held |
+| 600f7647, debug | 304, `--faults losses --seconds 215 --writers 6 --readers 3 --trees 12 --relays 4` | 10 | 72,715 | held |
+| 600f7647, debug | 305, `--faults long --seconds 180 --writers 6 --readers 3 --trees 20 --relays 4` | 4 | 35,613 | held |
+| 600f7647 | 306, `--overload --overlap 0 --memory 256MiB --ingest 2 --seconds 40` | 0 | 18,999 | held |
+| 600f7647 | 310, `--overlap 3 --stores 3 --lose-copies --backups --tokens --writers 6 --readers 3 --trees 24 --relays 6 --python python` | 41 | 31,789 | **Failed** `no-crashes` |
+| 600f7647 | 311, `--faults kills --overlap 3 --writers 6 --readers 3 --trees 24 --relays 6` | 56 | 58,826 | **Failed** `sound` |
+| 600f7647, debug | 312, `--faults rollbacks --auto-recover --seconds 160 --writers 10 --readers 3 --trees 16` | 4 | 44,687 | **Failed** `errors` |
+| 600f7647, debug | 313, `--faults links --overlap 4 --writers 6 --readers 3 --trees 24 --relays 8 --seconds 150` | 39 | 38,219 | held |
+| 600f7647, debug | 314, `--faults kills --overlap 3 --seconds 100 --writers 3 --readers 2 --trees 4 --pruned 2 --imports --python python` | 54 | 28,434 | **Failed** `prunes`, `sound`: the checker was wrong |
+| 600f7647 | 315, `--faults rollbacks --auto-recover --seconds 160 --writers 6 --readers 3 --trees 6 --relays 8` | 4 | 20,709 | held |
+| 600f7647, debug | 321, `--seconds 100 --writers 3 --readers 2 --trees 8 --pruned 2 --imports --python python --tokens` | 23 | 22,018 | **Failed** `prunes`: the checker was wrong |
+| 128be38c | 330, `--overlap 4 --stores 3 --lose-copies --tokens --seconds 150 --writers 4 --readers 2 --trees 10 --relays 6 --pruned 3 --imports --python python` | 73 | 35,762 | **Failed** `no-crashes` |
+| 128be38c | 331, `--faults timed-cuts --seconds 200 --writers 4 --readers 2 --trees 8 --relays 4 --pruned 1` | 12 | 76,404 | **Failed** `receipts` |
+| 128be38c | 332, `--faults rollbacks --seconds 160 --writers 4 --readers 2 --trees 6 --relays 10` | 4 | 34,283 | held |
+| 128be38c | 333, `--faults losses --stores 3 --seconds 215 --writers 4 --readers 2 --trees 6 --relays 4 --pruned 1` | 10 | 71,192 | held |
+| 128be38c | 334, `--faults links,long --overlap 4 --seconds 160 --writers 4 --readers 2 --trees 10 --relays 6 --pruned 3 --imports --ingest 5 --compact 3` | 22 | 27,240 | held |
+| 128be38c | 335, `--faults basic,groups --overlap 3 --heavy 60 --depth 70000 --large-events --backups --memory 256MiB --writers 3 --readers 3 --trees 4 --pruned 2 --imports` | 47 | 22,324 | held |
+| before f2d19518, debug | 340, `--faults timed-cuts --seconds 170 --writers 4 --readers 2 --trees 8 --relays 4` | 11 | 68,100 | held |
+| before f2d19518, debug | 341, `--faults links,groups --overlap 3 --stores 3 --lose-copies --seconds 130 --writers 4 --readers 6 --trees 10 --relays 6 --pruned 1 --imports` | 45 | 26,459 | **Failed** `resumes` |
+| d29df9fe | 342, `--faults links --overlap 4 --stores 3 --seconds 120 --writers 4 --readers 2 --trees 10 --relays 6 --pruned 2` | 29 | 25,641 | held |
+| d29df9fe | 401, on 12 machines | 19 | 92,089 | held |
+| 12cd90bb | 501, `--overlap 3 --stores 3 --lose-copies --backups --tokens --seconds 150 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports --python python` | 48 | 29,799 | held |
+| 12cd90bb | 502, `--faults rollbacks --seconds 200 --writers 4 --readers 3 --relays 6 --trees 12` | 5 | 84,136 | held |
+| 12cd90bb | 504, `--faults links --overlap 4 --stores 3 --lose-copies --seconds 150 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports` | 41 | 25,650 | held |
+| 12cd90bb | 505, `--faults kills --overlap 3 --writers 4 --readers 3 --relays 6 --trees 24 --pruned 2 --imports --python python` | 64 | 45,499 | held |
+| 12cd90bb | 508, `--faults timed-stops --seconds 150 --writers 4 --readers 3 --relays 6 --trees 12 --pruned 1` | 11 | 61,229 | held |
 
 Runs 401 and 402 had two stores, nine nodes and the recorder on 12 virtual machines. Their 19 faults were eight power losses (five of stores, and one of every machine but the recorder's), six partitions (three of them one-way), three pauses and two kills. Afterwards `verify` read every tree.
 
