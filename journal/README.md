@@ -102,6 +102,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Many nodes, streams and trees on one machine](many-nodes.md)
 - [Scaling out](scaling.md)
 - [Ten times the rate, with the shared log](ten-times-the-rate.md)
+- [A third of the machines lost](a-third-lost.md)
 - [The final design on separate machines](separate-machines.md)
 
 ## Clients

@@ -196,6 +196,16 @@ Single runs of 6 s on 32 cores, with two owners and no queries. The two runs of 
 In so short a run, two slots more or fewer change the rate by 0.02. So the three low figures may be noise, and longer runs must tell.
 With keys no shape at the full rate meets 120 / 250 ms. The roofline above is 121 / 252 before any CPU, since the slower of two writes of 2.5 MB takes about 90 ms.
 
+## The misses, and what explains them
+
+| with keys | target | measured | explained? |
+|---|---|---|---|
+| acknowledgement p50 / p99 | 120 / 250 ms | 142 / 263 | In part. [The roofline](#the-roofline) is 121 / 252 with no CPU. Encoding takes 6 ms more and the look 2. The other 13 ms at the median were not split between parents, HTTP and the stand-in |
+| the same under queries | | 156 / 273 | No roofline explains the further 14 ms. The queries share the machine and the store |
+| the same on eight stores | as on one | 147 / 274, in one run | Nearly met. It was not repeated, nor run in turn with one store |
+| the bill | $2,000 a month | $2,480 to 2,680 | By a trade-off. Slots every 47 ms cost $1,550. Every 70 ms they would cost $510 less, and the roofline's median would be 139 ms |
+| ingest's CPU | 2 µs a node | 2.65, and 0.72 for the merge | No roofline does: a model owner needs 0.54. [The profile](ingest-cpu.md#compact-batches-and-fewer-wake-ups-2-µs-is-still-missed) is flat, and a request's fixed 95 µs make 1 µs a node in batches of 94 |
+
 ## Each change by itself, and the rivals
 
 [A patch](rivals/commit-variants.patch) switches one thing at a time. These are single runs of the simulation, which has S3's latencies and gives the CPU no time: two owners, 1,000 writers,
@@ -270,6 +280,9 @@ from $3.68 to 3.78 an hour to $3.51 to 3.68. By calculation, slots every 47 ms o
 With one key in 50 taking 2 s, one slot in 800 has two slow keys, and its log waits. All slots that are cut meanwhile stay within the reach of the looks, so the wait can recur. In 20 simulated runs of 20 s the p99 was
 under 0.32 s in nine, 1.4 to 1.8 s in five, and 3.7 to 6.5 s in six. Those runs had [a third copy for the looks](rivals/third-copy-for-looks.patch) where both first keys were slow. It gained nothing that showed, and was not kept.
 Only a fourth key would make such stalls much rarer.
+
+It was weighed again, and not built. A slot is saved by two copies, so with two slow keys of three the wait is what property 2 costs. A spare beside the third key would cure only two stalls in three, since a slot's first
+copy must lie in one of the first two keys. A further key of that kind changes the format, the fence, every reader and the model. A store that is slow for single requests, and not for keys, is covered by hedges.
 
 ## Few heavy writers
 

@@ -74,6 +74,6 @@ Queries had a p99 of 0.44 and 0.61 s in the calm quarters, but single ones took 
 The busiest store took 83 MB/s. Compact machines were 40% idle. Ninety seconds do not show whether the lag stays flat.
 
 **The return costs more than the loss.** The returned nodes got their partitions in one step. Six seconds later the detector suspended six of them for having lost the store, and they came back after
-eleven more, so their partitions moved three times. I guess that their pools still held connections from before the cut, which TCP was backing off. That was not traced. Listings rose from 400 to 11,700 a second meanwhile.
+eleven more, so their partitions moved three times. I guessed that their pools still held connections from before the cut. [That was wrong](a-third-lost.md). Listings rose from 400 to 11,700 a second meanwhile.
 
 A history loaded with `--load-rate 15M`, as the run to 30 billion nodes would do it, took 13.2M nodes a second over 36 s, while the first tree's levels were still catching up. Its generators wait for each other at every change of writers.
