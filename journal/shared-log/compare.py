@@ -164,7 +164,7 @@ def measure(stack, folder):
     if probes:
         times = sorted(1000 * took for path in paths for took in path.result()[1:])
         row += f" path {times[len(times) // 2]:.0f}/{times[len(times) * 99 // 100]:.0f} hand-overs {hand_overs.result():.1f}s"
-    slots = metrics(ingest, "log_slots")[""]
+    slots = metrics(ingest, "log_slots").get("")
     stages = sorted(metrics(ingest, "log_slot_microseconds").items())
     print(row, *(f"{stage[0]}{total / slots / 1000:.0f}" for stage, total in stages))
     if args.perf:
