@@ -50,6 +50,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Replies from shared columns, sent oldest first](shared-columns.md)
 - [The read path: fewer bytes, fewer rounds, and heads on demand](read-path.md)
 - [The main job: where 32 cores go, and sending in order](sending-in-order.md)
+- [The last timings of the main job, and what they leave unexplained](last-read-timings.md)
 - [Performance up to 0.7.0](performance-0.7.0.md)
 - [Streaming paths, and admitting queries by cost](streaming-and-admission.md)
 - [One pool and one fair queue for all queries](fair-queue.md)
