@@ -417,4 +417,4 @@ A further model, which wrote none of the product, read every changed or deleted 
 | `restarted_nodes_acknowledge_no_append_behind_an_orphan`, which is new | The parents' partition is unreadable for 4 s. Its first draft had 10 s | **It fits the fix,** which waits only so long. With 30 s it is an expected failure, and a known issue |
 | Two tests of formats | They take their checksum from the library that the product now uses | As strict. The stored fixtures still pin the checksum |
 
-The checker changed `rootline chaos` too, as [its entry](the-last-check.md#changes-to-the-checker) lists. No other model has judged those changes.
+The checker changed `rootline chaos` too, as [its entry](the-last-check.md#changes-to-the-checker) lists, with another model's verdict.
