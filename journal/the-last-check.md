@@ -2,7 +2,13 @@
 
 A model that wrote none of the product recorded what clients sent and got back under faults, and checked that against each promise. No person took part.
 
-So far the final code, 12cd90bb, has had 5 runs with 169 faults and 246,313 calls, of which 5 held.
+**On the final code it found no lost data and no wrong answer.** That code, whose product is that of 12cd90bb, had 13 runs with 316 faults and 727,788 calls, and 13 held. They cover every family of faults, and power loss on separate machines. Earlier code gave one wrong answer, which is fixed.
+
+That verdict has limits:
+
+- Runs 501 to 508 met a load average of 100 to 280, which stretched their deadlines. In 502 and 503, reads were not held to freshness for 50 to 90 s after each rollback, in place of 9 s. Appends were checked in full.
+- Short runs on real processes miss narrow races. On the same code, the simulation's seed 2000900011122, which loses objects, had a dropped tree acknowledge an append. This check did not trace that.
+- No run aimed at the [known issues](../docs/known-issues.md), some of which lose data.
 
 ## What is promised
 
@@ -30,6 +36,8 @@ The last checker's changes were read again. Their new checks are sound, and each
 
 ### Changes to the checker
 
+Another model read the changes to the checks and the proxies. It found them as strict or stricter, but for the hand-overs' refusals after a rollback.
+
 | change | effect |
 |---|---|
 | The new loads and checks above | Stricter. After a rollback, a hand-over may get `unknown_parent` with no seal |
@@ -39,7 +47,7 @@ The last checker's changes were read again. Their new checks are sound, and each
 
 ## The runs
 
-All but 401 and 402 ran on one shared machine of 32 cores, at a load average of 17 to 270. Each seed ran once.
+All but 401 and 402 ran on one shared machine of 32 cores, at a load average of 17 to 280. Each seed ran once.
 
 | code | seed and options | faults | calls | result |
 |---|---|---|---|---|
@@ -66,11 +74,19 @@ All but 401 and 402 ran on one shared machine of 32 cores, at a load average of 
 | before f2d19518, debug | 341, `--faults links,groups --overlap 3 --stores 3 --lose-copies --seconds 130 --writers 4 --readers 6 --trees 10 --relays 6 --pruned 1 --imports` | 45 | 26,459 | **Failed** `resumes` |
 | d29df9fe | 342, `--faults links --overlap 4 --stores 3 --seconds 120 --writers 4 --readers 2 --trees 10 --relays 6 --pruned 2` | 29 | 25,641 | held |
 | d29df9fe | 401, on 12 machines | 19 | 92,089 | held |
-| 12cd90bb | 501, `--overlap 3 --stores 3 --lose-copies --backups --tokens --seconds 150 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports --python python` | 48 | 29,799 | held |
-| 12cd90bb | 502, `--faults rollbacks --seconds 200 --writers 4 --readers 3 --relays 6 --trees 12` | 5 | 84,136 | held |
-| 12cd90bb | 504, `--faults links --overlap 4 --stores 3 --lose-copies --seconds 150 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports` | 41 | 25,650 | held |
-| 12cd90bb | 505, `--faults kills --overlap 3 --writers 4 --readers 3 --relays 6 --trees 24 --pruned 2 --imports --python python` | 64 | 45,499 | held |
-| 12cd90bb | 508, `--faults timed-stops --seconds 150 --writers 4 --readers 3 --relays 6 --trees 12 --pruned 1` | 11 | 61,229 | held |
+| final | 402, on 12 machines | 19 | 94,678 | held |
+| final | 501, `--overlap 3 --stores 3 --lose-copies --backups --tokens --seconds 150 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports --python python` | 48 | 29,799 | held |
+| final | 502, `--faults rollbacks --seconds 200 --writers 4 --readers 3 --relays 6 --trees 12` | 5 | 84,136 | held |
+| final | 503, `--faults rollbacks --auto-recover --seconds 160 --writers 10 --readers 3 --relays 6 --trees 16` | 4 | 103,561 | held |
+| final | 504, `--faults links --overlap 4 --stores 3 --lose-copies --seconds 150 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports` | 41 | 25,650 | held |
+| final | 505, `--faults kills --overlap 3 --writers 4 --readers 3 --relays 6 --trees 24 --pruned 2 --imports --python python` | 64 | 45,499 | held |
+| final | 506, `--faults losses --seconds 215 --writers 4 --readers 3 --relays 6 --trees 8 --pruned 1` | 11 | 65,750 | held |
+| final | 507, `--depth 70000 --trunks 24 --memory 256MiB --query 3 --large-events --branchers 1 --heavy 60 --writers 4 --readers 3 --relays 6 --trees 4 --pruned 1 --python python` | 32 | 25,148 | held |
+| final | 508, `--faults timed-stops --seconds 150 --writers 4 --readers 3 --relays 6 --trees 12 --pruned 1` | 11 | 61,229 | held |
+| final | 509, `--faults timed-cuts --seconds 200 --writers 4 --readers 3 --relays 6 --trees 12 --pruned 1` | 13 | 90,256 | held |
+| final | 510, `--faults long --seconds 160 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports` | 6 | 32,641 | held |
+| final | 511, `--overload --overlap 0 --memory 256MiB --ingest 2 --seconds 60` | 0 | 26,226 | held |
+| final | 512, `--faults basic,groups --overlap 4 --ingest 5 --compact 3 --backups --seconds 150 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports` | 62 | 43,215 | held |
 
 Runs 401 and 402 had two stores, nine nodes and the recorder on 12 virtual machines. Their 19 faults were eight power losses (five of stores, and one of every machine but the recorder's), six partitions (three of them one-way), three pauses and two kills. Afterwards `verify` read every tree.
 
@@ -81,5 +97,6 @@ Runs 401 and 402 had two stores, nine nodes and the recorder on 12 virtual machi
 | **A wrong answer** (331). A seal that overlapped a drop got a receipt with the next tree's incarnation and the old tree's ids. The server asked for the two apart, as 0.7.0 did | Fixed |
 | A node that starts behind a gateway's 403 exits (310, 330) | Fixed |
 | A small closed tree got its levels 120 s after the last fault (311). Its news had died with all nodes, and the sweep takes a second for each tree | Fixed for trees that were just closed. An idle open tree can still wait so |
-| With `--auto-recover`, trees gave `corrupt` for 30 s (312). Every node recovered all 17 trees one by one, in the same order | Fixed |
+| With `--auto-recover`, trees gave `corrupt` for 30 s (312). Every node recovered all 17 trees one by one, in the same order | Fixed. In run 503 it lasted up to 18 s, on a starved machine |
 | A compact node did nothing for 95 s after lost replies, so a pruning and a policy stalled (341). The likely cause was a read of unknown length, which counted as 4 GiB on the link | That cause is fixed |
+| Under overload, query nodes took 305 MiB of a `--memory` of 256, and ingest nodes 276 (511) | Open, and within the quarter that the docs allow |
