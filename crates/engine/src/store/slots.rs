@@ -131,13 +131,14 @@ impl Store {
 
 #[tokio::test]
 async fn a_node_that_has_stopped_offers_nothing_to_a_log() {
-    use crate::base::{Settings, testing};
+    use crate::base::{Runtime, Settings, testing};
 
     let environment = testing::environment(std::sync::Arc::new(object_store::memory::InMemory::new()), 1);
-    let storage = crate::lsm::Storage::new(&environment, Settings::tiny(), rootline_protocol::Role::Ingest);
-    let offer = async |key: &str| storage.store.offer(&key.into(), None, || async { Ok(()) }).await.is_ok();
+    let (runtime, role) = (Runtime::new(&environment), rootline_protocol::Role::Ingest);
+    let store = Store::new(environment.store.clone(), 1, runtime, &Settings::tiny(), role);
+    let offer = async |key: &str| store.offer(&key.into(), None, || async { Ok(()) }).await.is_ok();
     assert!(offer("log/0").await);
-    storage.store.has_lost(&"witness".into());
+    store.has_lost(&"witness".into());
     assert!(!offer("log/1").await);
-    assert_eq!(storage.store.list(&"log".into()).await.unwrap().len(), 1);
+    assert_eq!(store.list(&"log".into()).await.unwrap().len(), 1);
 }
