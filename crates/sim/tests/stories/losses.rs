@@ -225,6 +225,25 @@ fn a_lost_descriptor_is_no_drop() {
     });
 }
 
+#[test]
+fn work_on_a_dropped_tree_writes_no_descriptor_in_the_place_of_its_successors() {
+    story(|world| async move {
+        let (cluster, dropped) = scene(&world, [1, 1, 1]).await;
+        cluster.excuses_stops.store(true, Relaxed);
+        Pen::start(&dropped, 5).await.write_slowly(4).await;
+        let retiring = hold(&world, "compact-0", |request| request.writes(Object::Descriptor));
+        dropped.drop_tree().await;
+        let tree = dropped.create_again(1).await;
+        Pen::start(&tree, 5).await.write_slowly(6).await;
+        let lost = Lost::first(&world, Object::Descriptor);
+        retiring.release();
+        wait(10.0).await;
+        assert!(!exists(&world, &lost.key), "it has been written afresh");
+        lost.put_back(&world);
+        assert_intact(&tree).await;
+    });
+}
+
 /// Then nothing shows that the name was in use.
 #[test]
 fn a_descriptor_that_is_lost_with_the_record_of_its_name_is_no_drop() {

@@ -5,6 +5,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use rootline_engine::Settings;
 use rootline_protocol::{
     BugsQuery, Code, CountsQuery, Event, ExportQuery, Format, Keep, Payloads, Policy, Result, Role,
@@ -181,12 +182,28 @@ fn a_damaged_manifest_of_the_levels_on_a_slow_store_holds_no_pruning_up() {
                 .await;
         let manifest = world.stored(Object::LevelsManifest).remove(0);
         world.store.bucket.lock().damage(&manifest, |bytes| bytes[9] ^= 1);
-        let slow = SlowKeys { one_in: 1, salt: 0, delay: Settings::tiny().merge_interval / 8 };
+        let slow = SlowKeys { one_in: 1, salt: 0, delay: Settings::tiny().merge_interval / 3 };
         world.store.faults.lock().slow_keys = Some(slow);
         pen.write_slowly(8).await;
         tree.close().await;
         tree.prune("crash").await;
         assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_reply_that_a_pruning_overtakes_ends_with_a_retryable_error() {
+    story(|world| async move {
+        let (cluster, tree) = campaign(&world, Settings { most_cache_bytes: 0, ..Settings::tiny() }).await;
+        fall_silent(&cluster).await;
+        let export = cluster.call("query-0", |node| async move {
+            node.export("main", ExportQuery::Whole { under: None }, Format::Arrow).await
+        });
+        let chunks = export.await.unwrap();
+        tree.run_pruning(&keep("crash"), false).await.unwrap();
+        fall_silent(&cluster).await;
+        let error = cluster.call("query-0", |_| chunks.try_collect::<Vec<_>>()).await.map(drop).unwrap_err();
+        assert!(error.is_retryable() && error.message.contains("was pruned"), "{error}");
     });
 }
 
