@@ -81,6 +81,24 @@ Cores and dollars are of the second half. Acknowledgements count from when a bat
 
 With keys, the run would leave too little of the budget for the fleet's faults. So only one node in 10,007 has a key, and 66 stores should hold the 1.2 TB.
 
+    run.py --role bench ... -- --shard I/14 --compress --tree big --keys false --nodes 28.6G --writer-changes 500 --partitions 60 --load-rate 15M --phases load
+    run.py --role bench ... -- --shard I/14 --compress --tree big --phases burst-mixed,mixed --warmup 15 --seconds 20
+
+The build was `d29df9fe`, with `--memory 8GiB`, on 30 ingest, 10 query and 20 compact machines. **It took 30.16 billion nodes at 14.95M a second,** with 7 retries, and the tree's count was exact. The tree was not verified.
+The levels' lag by quarter was 25, 15, 16 and 25 s. Ingest processes used 17 cores, or 1.15 µs a node, and compact processes 11. An ingest node's memory rose to 3.5 GB. A node takes 36 bytes.
+The machines were three quarters idle in the first minutes, so I had sized them too large for a tree without keys. A path changes writer 500 times here, and 4,000 times by default.
+
+The small tree had 20 million nodes and the same depth, and was loaded beside the large one. The query nodes were restarted before each burst.
+
+| | median, p99, s | rounds: median, p99 | reads | queries/s |
+|---|---|---|---|---|
+| large, cold | 0.91, 1.50 | 11, 14 | 100 | |
+| small, cold | 0.42, 0.73 | 6, 8 | 38 | |
+| large, warm | 0.11, 0.62 | 1, 6 | 14 | 1,393 |
+| small, warm | 0.06, 0.47 | 0, 3 | 3.5 | 2,009 |
+
+The cold ratio of 2.05 just misses, and follows the rounds. The small tree's lag rose to 38 s in its 35 s of appends.
+
 ## Power loss and partitions
 
 **The question.** Do the promises hold when the stores' and all nodes' machines lose power, and under real partitions? One machine can drop neither unsynced writes nor packets. Twelve small machines are enough.
@@ -91,3 +109,26 @@ They held on `d29df9fe`, through 19 faults in 200 s. The checker found nothing w
 
 **The questions.** With the fixes for the collapse, does the fleet hold beside 2,000 queriers, and what do the loss and the return of a third cost? The first run never came to that. It takes the same machines.
 Beside it, does `search` now keep its lag on nine machines, and are four ingest, four query and eight compact machines enough for `islands` and `shuffle`? Without that, the sizing would be a guess.
+
+The build was `e684e5b5`. Beside these runs, the check with power loss held again, with 94,678 calls and 368 sound trees.
+
+| shape | ingest, query, compact | nodes/s | lag by quarter, s | acknowledgement median, p99, s | query p99, s |
+|---|---|---|---|---|---|
+| `search` | 3, 3, 3 | 1.50M | 24, 27, 26, 27 | 0.20, 1.3 | 0.53 |
+| `islands` | 4, 4, 8 | 1.50M | 16, 20, 19, 24 | 0.17, 0.46 | 0.53 |
+| `shuffle` | 4, 4, 8 | **1.23M** | **34, 37, 75, 106** | 39, 130 | **1.4** |
+
+`shuffle` had idle cores in every role. Its hosts took up to four of the stores' 28 cores, and its writers wait for one another. I did not find its limit.
+
+**The fleet held once, and collapsed twice.** Before the second and the third start, all its processes were killed and the stores' folders were deleted.
+
+| start | batches a second, queriers | what happened |
+|---|---|---|
+| 1 | 1, 2,000 | 4.98M nodes/s with no retry, for $50,500 a month. The p99 was 0.77 s for acknowledgements, and 1.54 s for 4,870 queries a second. Query machines had half a core idle, at 17 reads a path. The largest tree's lag rose to 195 s |
+| 2 | 1, 200 | Hundreds of takeovers a second from the start. The trees took a minute to create. Appends peaked at 1.25M, and stayed under 65,000 a second from 100 s on, while ingest nodes made 120,000 to 190,000 reads a second. At 366 s the generators gave up, with batches unsaved for 300 s |
+| 3 | 4, 2,000 | The same slow first minute, then 3.1 to 4.6M until 150 s. From 180 s on it took 110,000 a second or less, with about 100,000 reads. It had not finished at 283 s |
+
+A third of the nodes were cut off from 150 to 190 s of the second start. It had collapsed long before, so **the cost of losing a third was not measured.** Neither collapsed run came to its final count of nodes.
+
+The trigger is not traced. The stores' disks may have been slow after the deletion of their files, and hosts took up to half of some ingest machines. In the second start, owners gave up partitions 19,000 times, saying that these had changed hands or that the store did not answer.
+Whatever began it, the cluster did not recover while the load lasted. So the fix in the failure detector did not remove the storm. Takeovers that fail still add load, and nothing bounds that.
