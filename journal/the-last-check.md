@@ -2,12 +2,12 @@
 
 A model that wrote none of the product recorded what clients sent and got back under faults, and checked that against each promise. No person took part.
 
-**On the final code it found no lost data and no wrong answer.** That code, whose product is that of 12cd90bb, had 13 runs with 316 faults and 727,788 calls, and 13 held. They cover every family of faults, and power loss on separate machines. Earlier code gave one wrong answer, which is fixed.
+**On the final code it found no lost data and no wrong answer.** That code, whose product is that of 12cd90bb, had 15 runs with 321 faults and 767,626 calls, and 15 held. They cover every family of faults, and power loss on separate machines. Earlier code gave one wrong answer, which is fixed.
 
 That verdict has limits:
 
-- Runs 501 to 508 met a load average of 100 to 280, which stretched their deadlines. In 502 and 503, reads were not held to freshness for 50 to 90 s after each rollback, in place of 9 s. Appends were checked in full.
-- Short runs on real processes miss narrow races. On the same code, the simulation's seed 2000900011122, which loses objects, had a dropped tree acknowledge an append. This check did not trace that.
+- Runs 501 to 510 met a load average of 100 to 280, which stretched their deadlines. In 502 and 503, reads were not held to freshness for 50 to 90 s after each rollback, in place of 9 s. Appends were checked in full, and in 515 and 516 that time was about 10 s.
+- Short runs on real processes miss narrow races. **The simulation did find a wrong answer in the same code,** which is open: in seed 2000900011122 a dropped tree acknowledged an append, with its manifest lost and its owner cut off.
 - No run aimed at the [known issues](../docs/known-issues.md), some of which lose data.
 
 ## What is promised
@@ -87,6 +87,8 @@ All but 401 and 402 ran on one shared machine of 32 cores, at a load average of 
 | final | 510, `--faults long --seconds 160 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports` | 6 | 32,641 | held |
 | final | 511, `--overload --overlap 0 --memory 256MiB --ingest 2 --seconds 60` | 0 | 26,226 | held |
 | final | 512, `--faults basic,groups --overlap 4 --ingest 5 --compact 3 --backups --seconds 150 --writers 4 --readers 3 --relays 6 --trees 16 --pruned 2 --imports` | 62 | 43,215 | held |
+| final | 515, `--faults rollbacks --auto-recover --seconds 80 --writers 4 --readers 2 --relays 4 --trees 16` | 2 | 20,348 | held |
+| final | 516, `--faults rollbacks --seconds 80 --writers 4 --readers 2 --relays 4 --trees 8` | 3 | 19,490 | held |
 
 Runs 401 and 402 had two stores, nine nodes and the recorder on 12 virtual machines. Their 19 faults were eight power losses (five of stores, and one of every machine but the recorder's), six partitions (three of them one-way), three pauses and two kills. Afterwards `verify` read every tree.
 
