@@ -54,3 +54,7 @@ Acknowledgements in `search` took 153 / 307 ms against 272 / 505. Time ran out b
 An earlier build answered 2,000 queriers in 1,000 small trees on one machine with a p99 of 0.85 s, and stored 1.2 bytes for a byte of body in `search` and about 3 in the other three shapes.
 
 An overloaded query node still takes owners for late after a fixed 80 ms and reads the store, which adds to its load. That patience should follow the store's hedging delay. This was not built.
+
+## Against the first version
+
+`bench --program` with a build of f795450 was still starting its cluster at its limit of 45 s, in three tries of three. The cause was not traced, so the two versions have not run the same work. [The baseline](baseline.md) has the first version's own figures.
