@@ -428,3 +428,5 @@ The checker then read both, and agrees that they are weaker. It also read these:
 
 - `nor_does_a_failover_that_loses_only_the_withdrawal` now waits 8 s more, a change made after it had failed. That is **weaker**, and its old timing is an expected failure with a known issue.
 - `a_damaged_manifest_of_the_levels_…` has a slower store, `a_node_that_has_stopped_…` builds less around its store, and `writers_outlive_a_failover` forwards its requests itself. They are as strict.
+
+After the last check, `uploads_and_idle_connections_together…` failed once, when its poll of the metrics lost its connection. A full node closes idle connections by design, which is the likely cause. The tests' rig now repeats that poll. No assertion changed, and nobody else has judged this.

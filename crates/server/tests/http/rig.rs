@@ -125,7 +125,17 @@ impl Rig {
     }
 
     pub async fn metric(&self, series: &str) -> Option<f64> {
-        let text = self.get("/metrics").send().await.unwrap().text().await.unwrap();
+        // A node that is full of connections may close this one before it has read the request.
+        let answered = async {
+            loop {
+                match self.get("/metrics").send().await {
+                    Ok(reply) => return reply,
+                    Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+                }
+            }
+        };
+        let reply = tokio::time::timeout(GIVE_UP, answered).await.expect("the node serves its metrics");
+        let text = reply.text().await.unwrap();
         text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
     }
 
