@@ -1,6 +1,6 @@
 """The connections to one node."""
 
-import io
+import math
 import struct
 from collections import deque
 from collections.abc import Callable, Mapping
@@ -11,16 +11,16 @@ from typing import Any, TypeVar
 from urllib.parse import quote, urlsplit
 
 from rootline import forks
+from rootline.errors import RootlineError
 from rootline.host import http, socket, ssl, time
+from rootline.responses import IsFrozen, Response
 
 T = TypeVar("T")
 
 IDLE_CONNECTIONS = 64
-#: A thread gives up Python's lock at every read of a socket, and must win it back from the others.
-READ_BUFFER_BYTES = 1 << 20
+#: A firewall may forget a connection that rests for longer, and then drops what is sent on it.
+IDLE_S = 20.0
 ANSWER_BYTES = 1024
-#: The least silence after which a reply's node is suspected, and the least that it gets to answer a probe.
-BRIEF_S = 0.1
 #: What an exchange raises when the node or the network fails.
 FAILURES = (OSError, http.HTTPException)
 
@@ -37,55 +37,21 @@ class Proof:
     answer: str
 
 
-class _Watched(io.RawIOBase):
-    """Reads a socket, and asks in each silence whether its node is frozen. An older reply waits longer."""
-
-    def __init__(self, sock: socket.socket, file: Any, is_frozen: Callable[[float], bool]) -> None:
-        self._sock, self._file, self._is_frozen = sock, file, is_frozen
-        self._silence_s, self._began = sock.gettimeout() or 0.0, time.monotonic()
-
-    def readable(self) -> bool:
-        return True
-
-    def readinto(self, buffer: Any) -> int:
-        give_up_at = time.monotonic() + self._silence_s
-        while True:
-            now = time.monotonic()
-            patience_s = max(BRIEF_S, (now - self._began) / 4)
-            self._sock.settimeout(max(0.001, min(patience_s, give_up_at - now)))
-            try:
-                return self._sock.recv_into(buffer)
-            except TimeoutError:
-                if time.monotonic() >= give_up_at:
-                    raise
-            if self._is_frozen(patience_s):
-                give_up_at = now  # After one more look, since the reply may have come meanwhile.
-
-    def close(self) -> None:
-        self._file.close()
-        super().close()
-
-
-class _Response(http.HTTPResponse):
-    def __init__(self, sock: socket.socket, is_frozen: Callable[[float], bool] | None, **named: Any) -> None:
-        super().__init__(sock, **named)
-        file = self.fp.detach()
-        self.fp = io.BufferedReader(_Watched(sock, file, is_frozen) if is_frozen else file, READ_BUFFER_BYTES)
-
-
 class Pool:
-    """Takes no lock, which an interrupt could leave held. A connection that fails is never used again.
+    """Takes no lock, which an interrupt could leave held. Only a whole exchange frees a connection.
 
     Given a `proof`, each new connection must answer it before it carries anything else.
     """
 
     def __init__(self, url: str, tls: Callable[[], ssl.SSLContext], proof: Proof | None = None) -> None:
-        self._idle: deque[http.HTTPConnection] = deque()
+        #: Each with the time of its last use.
+        self._idle: deque[tuple[http.HTTPConnection, float]] = deque()
+        self._failed_at = -math.inf
         self._url, self._tls, self._proof = urlsplit(url), tls, proof
         self._prefix = quote(self._url.path, safe="/%")
 
     def __del__(self) -> None:
-        for connection in self._idle:
+        for connection, _ in self._idle:
             connection.close()
 
     def exchange(
@@ -95,38 +61,45 @@ class Pool:
         headers: Mapping[str, str],
         body: bytes | None,
         silence_s: float,
-        read: Callable[[http.HTTPResponse], T],
-        is_frozen: Callable[[float], bool] | None = None,
+        read: Callable[[Response], T],
+        is_frozen: IsFrozen | None = None,
     ) -> T:
-        """While the node is silent, `is_frozen` is given so many seconds to say whether to give up early."""
         connection: Any = self._take_idle(silence_s) or self._connect(silence_s)
-        connection.response_class, response = partial(_Response, is_frozen=is_frozen), None
+        connection.response_class, response = partial(Response, is_frozen=is_frozen), None
+        is_sent = is_in_step = False
         try:
             # A proxy may refuse a body and hang up before all of it is sent. Its reply says why.
             with suppress(BrokenPipeError, ConnectionResetError, ssl.SSLEOFError):
                 connection.request(method, self._prefix + target, body, headers)
+                is_sent = True
             response = connection.getresponse()
-            return read(response)
-        except TimeoutError:
-            _reset(connection)
+            answer, is_in_step = read(response), is_sent
+            return answer
+        except RootlineError:
+            is_in_step = is_sent and response is not None and response.status != 200
+            raise
+        except FAILURES as failure:
+            if isinstance(failure, TimeoutError):
+                _reset(connection)
+            self._failed_at = time.monotonic()
             raise
         finally:
-            # A reply closes itself once it is read to its end.
-            is_read = response is not None and response.isclosed() and not response.length
+            is_read = is_in_step and response is not None and response.is_read()
             if is_read and connection.sock and len(self._idle) < IDLE_CONNECTIONS:
-                self._idle.append(connection)
+                self._idle.append((connection, time.monotonic()))
             else:
                 connection.close()
                 if response:
                     response.close()
 
     def _take_idle(self, silence_s: float) -> http.HTTPConnection | None:
+        """What has broken one connection has probably broken those that were idle then."""
         while True:
             try:
-                connection = self._idle.pop()
+                connection, used_at = self._idle.pop()
             except IndexError:
                 return None
-            if _is_quiet(connection.sock):
+            if used_at > max(self._failed_at, time.monotonic() - IDLE_S) and _is_quiet(connection.sock):
                 connection.sock.settimeout(silence_s)
                 return connection
             connection.close()
@@ -147,8 +120,10 @@ class Pool:
                 raise CannotConnect(cause) from None
         if self._proof:
             try:
+                connection.response_class = Response
                 connection.request("GET", f"{self._prefix}/v1/proof/{quote(self._proof.challenge)}")
-                if connection.getresponse().read(ANSWER_BYTES) != self._proof.answer.encode():
+                response = connection.getresponse()
+                if response.read(ANSWER_BYTES) != self._proof.answer.encode() or not response.is_read():
                     raise ConnectionError("this is not the node that was hinted")
             except BaseException:
                 connection.close()

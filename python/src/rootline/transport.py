@@ -13,6 +13,7 @@ from rootline import errors, exits, forks, tokens
 from rootline.connections import FAILURES, CannotConnect, Pool, Proof
 from rootline.hints import Hints
 from rootline.host import http, os, ssl, time
+from rootline.responses import Response
 
 T = TypeVar("T")
 
@@ -71,7 +72,7 @@ class Reply:
     url: str
     #: Their names are in title case.
     headers: Mapping[str, str]
-    response: http.HTTPResponse
+    response: Response
 
     def body(self) -> bytes:
         return self.response.read()
@@ -88,11 +89,13 @@ class Reply:
         try:
             return json.loads(body)
         except ValueError:
+            if not self.response.has_marked_end() and body[:1] in b"{":
+                raise http.IncompleteRead(body) from None
             raise errors.UnexpectedReply(f"{self.url} is not a Rootline node: {body[:80]!r}") from None
 
 
 def _ask_health(pool: Pool, timeout_s: float = CHALLENGE_TIMEOUT_S) -> int:
-    def status(response: http.HTTPResponse) -> int:
+    def status(response: Response) -> int:
         response.read()
         return response.status
 
@@ -257,7 +260,7 @@ class Transport:
         silence_s: float,
         read: Callable[[Reply], T],
     ) -> T:
-        def check_and_read(response: http.HTTPResponse) -> T:
+        def check_and_read(response: Response) -> T:
             reply = Reply(url, {name.title(): value for name, value in response.getheaders()}, response)
             if response.status != 200:
                 raise errors.from_reply(url, response.status, reply.headers, reply.body())
