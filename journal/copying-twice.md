@@ -36,3 +36,5 @@ A record states an intent. It counts only for a node that the target has, with t
 They are still paired by content, since that finds what earlier releases copied, imports, and copies of copies. Merging nodes of equal content, as a trie does, is wrong: a million corpus
 nodes below one parent may all look alike. So pairs are one to one, and as many as both sides have of a history. Among twins the choice goes by the parent's partner, the subtree, and a proposal
 from below. A pair is then recorded, and never changes. Where the shapes cannot agree, [adding nothing twice comes first](bugs/copy-doubles-below-look-alikes.md).
+
+**Later.** That guessing changed the shape of trees, and was [replaced](telling-twins-apart.md).

@@ -139,15 +139,11 @@ pub async fn union(client: Client, args: UnionArgs) -> Result<()> {
     let UnionArgs { tree, leaves, kept_parents, narrowing, output } = args;
     let (path, names) = (narrowing.query(output.format())?, leaves.names()?);
     let path = PathQuery { kept_parents, matching_only: path.matching_only || kept_parents, ..path };
-    let read = async |leaves| {
-        Ok(client.paths_into(&tree, &PathsQuery { leaves, path: path.clone() }, Vec::new).await?)
+    let read = async |ids: &[NodeId]| {
+        let query = PathsQuery { leaves: Leaves::Ids(ids.into()), path: path.clone() };
+        Ok(client.paths_into(&tree, &query, Vec::new).await?)
     };
-    let parts = match leaves.numbers() {
-        Numbers::Keys => read(Leaves::Keys(names)).await?,
-        numbers => {
-            with_ids(&client, &tree, &names, numbers, async |ids| read(Leaves::Ids(ids.into())).await).await?
-        }
-    };
+    let parts = with_ids(&client, &tree, &names, leaves.numbers(), read).await?;
     check_kinds(&client, &tree, &path.filter, &Vec::from_iter(&parts)).await?;
     output.write_nodes(parts, Shape::Forest, true)
 }

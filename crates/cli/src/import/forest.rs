@@ -5,6 +5,7 @@ use std::mem::replace;
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{NodeId, Payloads, limits};
 use tokio::runtime::Handle;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::gathered::{Gathered, NODE_BYTES};
 use super::options::Roots;
@@ -31,6 +32,8 @@ pub struct Nodes {
     pub events: u64,
     /// The bytes of the largest payload.
     pub largest: usize,
+    /// Each one's id in its source. An edge list has none.
+    pub ids: Vec<NodeId>,
     /// They are named by ids of another tree, and not by keys.
     is_export: bool,
     /// From name to payload.
@@ -50,8 +53,17 @@ pub struct Links {
 
 impl Nodes {
     /// Nodes that need no names, since their parents are known by number.
-    pub fn numbered(count: u32, largest: usize, payloads: Records) -> Nodes {
-        Nodes { count, events: 0, largest, is_export: true, payloads, unlisted: None, place: "node" }
+    pub fn numbered(ids: Vec<NodeId>, largest: usize, payloads: Records) -> Nodes {
+        Nodes {
+            count: ids.len() as u32,
+            events: 0,
+            largest,
+            ids,
+            is_export: true,
+            payloads,
+            unlisted: None,
+            place: "node",
+        }
     }
 
     /// Also gives the children: from parent's name and child number to the child's place in the file.
@@ -63,7 +75,7 @@ impl Nodes {
         progress: &Progress,
     ) -> Result<(Nodes, Sorter)> {
         let (mut rows, mut payloads, mut children) = (rows.read()?, Spool::new()?, Sorter::new());
-        let (mut count, mut current) = (0u32, None::<Gathered>);
+        let (mut count, mut ids, mut current) = (0u32, Vec::new(), None::<Gathered>);
         let (mut largest, mut checked_bytes, mut events, mut is_export) = (0, SMALL_NODE_BYTES, 0, false);
         loop {
             let next = rows.take()?.map(|(key, row)| (unnumbered(key), row));
@@ -82,6 +94,7 @@ impl Nodes {
                         &[&node.place.to_be_bytes(), origin.as_bytes()].concat(),
                     )?;
                 }
+                ids.extend(is_export.then(|| id_of(&node.name)));
                 count += 1;
             }
             let Some(((_, number), encoded)) = next else { break };
@@ -98,7 +111,10 @@ impl Nodes {
             progress.step();
         }
         let payloads = payloads.finish()?;
-        Ok((Nodes { count, events, largest, is_export, payloads, unlisted: None, place }, children))
+        if ids.len() < count as usize {
+            ids.clear(); // An edge list was joined to the export.
+        }
+        Ok((Nodes { count, events, largest, ids, is_export, payloads, unlisted: None, place }, children))
     }
 
     /// Each node's parent, in the file or else in the `tree`. A name is taken as written if a node has it, so `1.0` and
@@ -186,6 +202,9 @@ impl Nodes {
                 let mut payload = Payloads::default();
                 payload.push(Some(key.as_str()), []);
                 unlisted.push(&root, payload.bytes_of(0..1))?;
+                if !self.ids.is_empty() {
+                    self.ids.push(id_of(&key));
+                }
                 self.count += 1;
             }
             let Some(((parent, child), written)) = next else { break };
@@ -394,6 +413,12 @@ fn advice_on_missing(parent: &str) -> String {
     format!(
         "add one, or --roots parent={parent:?} if that means no parent, or --roots unlisted if it is a root"
     )
+}
+
+/// Another program may have written any text as an id.
+fn id_of(name: &str) -> NodeId {
+    let number = name.parse().ok().filter(|&id| itoa::Buffer::new().format::<NodeId>(id) == name);
+    number.unwrap_or_else(|| xxh3_64(name.as_bytes()))
 }
 
 /// A sort key: `key`, then `number`. The length in front keeps the records of one key together.

@@ -1,6 +1,7 @@
 //! Imports an edge list or copies paths: [`source`] reads a file's rows, [`Plan`] checks them and orders the nodes, and
 //! [`target`] adds those that the tree lacks. Nothing is sent until all of them are known to be good.
 
+mod blocks;
 mod forest;
 mod gathered;
 mod memory;

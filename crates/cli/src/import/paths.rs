@@ -13,17 +13,14 @@ use tokio::task::block_in_place;
 
 use super::forest::{Links, Nodes};
 use super::order::{self, NONE};
+use super::plan::MEMORY_PER_ID;
 use super::spill::{DAMAGED, Sorter, Spool};
 use super::{Memory, Plan, Progress};
 
-/// A node's ids in both trees, what the target has for it, and its part of the record.
-const MEMORY_PER_NODE: u64 = 64;
-
 pub struct Paths {
     pub plan: Plan,
+    pub(super) tree: String,
     pub(super) source: Incarnation,
-    /// The source's id for each position of the plan.
-    pub(super) ids: Vec<NodeId>,
     /// Their positions, in the order given.
     pub leaves: Vec<u32>,
 }
@@ -45,7 +42,7 @@ impl Paths {
                 }
             }
         }
-        block_in_place(|| plan(source, fetched.into_inner()?, leaves, progress))
+        block_in_place(|| plan(tree, source, fetched.into_inner()?, leaves, progress))
     }
 }
 
@@ -66,7 +63,13 @@ impl Extend<Rows> for Fetched<'_> {
     }
 }
 
-fn plan(source: Incarnation, fetched: Sorter, leaves: &[NodeId], progress: &Progress) -> Result<Paths> {
+fn plan(
+    tree: &str,
+    source: Incarnation,
+    fetched: Sorter,
+    leaves: &[NodeId],
+    progress: &Progress,
+) -> Result<Paths> {
     let (mut fetched, mut payloads) = (fetched.finish()?.read()?, Spool::new()?);
     let (mut ids, mut old_parents, mut largest, memory) = (Vec::new(), Vec::new(), 0, Memory::of_machine());
     while let Some((id, value)) = fetched.take()? {
@@ -74,7 +77,7 @@ fn plan(source: Incarnation, fetched: Sorter, leaves: &[NodeId], progress: &Prog
             (NodeId::from_be_bytes(id.try_into()?), value.split_first_chunk().context(DAMAGED)?);
         if ids.last() != Some(&id) {
             if ids.len().is_power_of_two() {
-                memory.check(MEMORY_PER_NODE * ids.len() as u64, "ordering these paths")?;
+                memory.check(MEMORY_PER_ID * ids.len() as u64, "ordering these paths")?;
             }
             ids.push(id);
             old_parents.push(NodeId::from_be_bytes(*parent));
@@ -82,21 +85,19 @@ fn plan(source: Incarnation, fetched: Sorter, leaves: &[NodeId], progress: &Prog
             payloads.push(&[], payload)?;
         }
     }
-    let count = u32::try_from(ids.len()).context("the paths have more nodes than a stream")?;
+    u32::try_from(ids.len()).context("the paths have more nodes than a stream")?;
     let number =
         |id: NodeId| ids.binary_search(&id).map_err(|_| anyhow!("node {id} is missing from the paths"));
     let parent = |(parent, &id)| Ok(if parent == id { NONE } else { number(parent)? as u32 });
     let parents: Vec<u32> = old_parents.into_iter().zip(&ids).map(parent).collect::<Result<_>>()?;
     let positions = order::positions(&parents, limits::PATH_NODES)
         .map_err(|fault| anyhow!("the paths do not form a tree: {fault:?}"))?;
-    let nodes = Nodes::numbered(count, largest, payloads.finish()?);
     let leaves = leaves.iter().map(|&leaf| Ok(positions[number(leaf)?])).collect::<Result<_>>()?;
-    let mut placed_ids = vec![0; ids.len()];
-    ids.into_iter().zip(&positions).for_each(|(id, &position)| placed_ids[position as usize] = id);
+    let nodes = Nodes::numbered(ids, largest, payloads.finish()?);
     Ok(Paths {
         plan: Plan::of_nodes(&nodes, Links { parents, saved_parents: Vec::new() }, &positions, progress)?,
         source,
-        ids: placed_ids,
+        tree: tree.into(),
         leaves,
     })
 }

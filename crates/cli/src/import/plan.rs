@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, bail};
 use rootline_protocol::{NodeId, Payload, limits};
 
 use super::forest::{Links, Nodes, numbered};
@@ -17,6 +17,8 @@ use crate::output::count;
 
 /// Ordering takes five numbers for each node.
 const MEMORY_PER_NODE: u64 = 20;
+/// A node's ids in both trees, what the target has for it, and its part of the record.
+pub(super) const MEMORY_PER_ID: u64 = 64;
 
 /// Nodes by position, each after its parent.
 pub struct Plan {
@@ -24,6 +26,8 @@ pub struct Plan {
     pub events: u64,
     /// The bytes of its payload.
     pub largest_node: usize,
+    /// The source's id for each position. An edge list has none.
+    pub(super) ids: Vec<NodeId>,
     /// From position and parent to payload.
     placed: Records,
 }
@@ -61,19 +65,19 @@ impl Plan {
             rows.push(&numbered(row.name, row_count), postcard::to_io(&row, &mut encoded)?)
         };
         let place = source::read(file, &progress.bar, &mut Rows::new(options, memory, &mut add))?;
-        ensure!(row_count > 0, "it has no rows");
 
-        let check_memory = |nodes: u32| {
-            let doing = format!("ordering its {}", count(nodes.into(), "node"));
-            memory.check(MEMORY_PER_NODE * u64::from(nodes), &doing)
+        let check_memory = |nodes: &Nodes| {
+            let doing = format!("ordering its {}", count(nodes.count.into(), "node"));
+            let each = if nodes.ids.is_empty() { MEMORY_PER_NODE } else { MEMORY_PER_ID };
+            memory.check(each * u64::from(nodes.count), &doing)
         };
         progress.begin("Gathering", row_count);
         let (mut nodes, children) = Nodes::gather(rows.finish()?, place, options, memory, progress)?;
-        check_memory(nodes.count)?;
+        check_memory(&nodes)?;
         progress.begin("Linking", nodes.count.into());
         let (listed, links) = (nodes.count, nodes.link(children, tree, options, progress)?);
         if nodes.count > listed {
-            check_memory(nodes.count)?;
+            check_memory(&nodes)?;
         }
         match order::positions(&links.parents, limits::PATH_NODES) {
             Ok(positions) => Plan::of_nodes(&nodes, links, &positions, progress),
@@ -104,7 +108,10 @@ impl Plan {
             progress.step();
             placed.push(&link, payload)
         })?;
+        let mut ids = vec![0; nodes.ids.len()];
+        nodes.ids.iter().zip(positions).for_each(|(&id, &position)| ids[position as usize] = id);
         Ok(Plan {
+            ids,
             nodes: nodes.count,
             events: nodes.events,
             largest_node: nodes.largest,

@@ -5,51 +5,51 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::fs::File;
-use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::io::{self, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 
+pub use super::blocks::DAMAGED;
+use super::blocks::{BlockReader, BlockWriter};
+
 /// Sorted at once. One such run fills while another is sorted and written.
 const RUN_BYTES: usize = 32 << 20;
-const BUFFER_BYTES: usize = 64 << 10;
-
-pub const DAMAGED: &str = "a temporary file is damaged";
 
 pub type Record<'a> = (&'a [u8], &'a [u8]);
 
 /// Keeps records in the order given.
 pub struct Spool {
-    file: BufWriter<File>,
-    length: u64,
+    blocks: BlockWriter,
+    runs: Vec<Range<u64>>,
 }
 
 impl Spool {
     pub fn new() -> Result<Spool> {
-        let file = tempfile::tempfile().with_context(no_room)?;
-        Ok(Spool { file: BufWriter::with_capacity(BUFFER_BYTES, file), length: 0 })
+        Ok(Spool { blocks: BlockWriter::new().with_context(no_room)?, runs: Vec::new() })
     }
 
     pub fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
         let lengths = [key.len() as u32, value.len() as u32].map(u32::to_le_bytes);
-        for bytes in [lengths.as_flattened(), key, value] {
-            self.file.write_all(bytes).with_context(no_room)?;
-            self.length += bytes.len() as u64;
-        }
+        [lengths.as_flattened(), key, value]
+            .into_iter()
+            .try_for_each(|bytes| self.blocks.write(bytes))
+            .with_context(no_room)
+    }
+
+    pub fn finish(mut self) -> Result<Records> {
+        self.end_run()?;
+        Ok(Records { file: Arc::new(self.blocks.file), runs: self.runs })
+    }
+
+    fn end_run(&mut self) -> Result<()> {
+        let run =
+            self.runs.last().map_or(0, |last| last.end)..self.blocks.end_block().with_context(no_room)?;
+        self.runs.extend((!run.is_empty()).then_some(run));
         Ok(())
-    }
-
-    pub fn finish(self) -> Result<Records> {
-        let run = 0..self.length;
-        self.into_records(vec![run])
-    }
-
-    fn into_records(self, runs: Vec<Range<u64>>) -> Result<Records> {
-        Ok(Records { file: Arc::new(self.file.into_inner().with_context(no_room)?), runs })
     }
 }
 
@@ -75,13 +75,12 @@ impl Sorter {
     pub fn new() -> Sorter {
         let (full_runs, received) = sync_channel::<Run>(0);
         let writer = thread::spawn(move || {
-            let (mut spool, mut runs) = (Spool::new()?, Vec::new());
+            let mut spool = Spool::new()?;
             for run in received {
-                let start = spool.length;
                 run.write_sorted(&mut spool)?;
-                runs.push(start..spool.length);
+                spool.end_run()?;
             }
-            spool.into_records(runs)
+            spool.finish()
         });
         Sorter { run: Run::default(), full_runs, writer }
     }
@@ -135,9 +134,8 @@ pub struct Records {
 
 impl Records {
     pub fn read(&self) -> io::Result<Cursor> {
-        let piece = |run: &Range<u64>| Piece { file: self.file.clone(), left: run.clone() };
-        let mut runs: Vec<_> =
-            self.runs.iter().map(|run| BufReader::with_capacity(BUFFER_BYTES, piece(run))).collect();
+        let mut runs =
+            Vec::from_iter(self.runs.iter().map(|run| BlockReader::new(self.file.clone(), run.clone())));
         let mut heads = BinaryHeap::new();
         for (run, input) in runs.iter_mut().enumerate() {
             let mut head = Head { run, ..Head::default() };
@@ -151,7 +149,7 @@ impl Records {
 
 /// Merges the runs.
 pub struct Cursor {
-    runs: Vec<BufReader<Piece>>,
+    runs: Vec<BlockReader>,
     heads: BinaryHeap<Reverse<Head>>,
     key: Vec<u8>,
     value: Vec<u8>,
@@ -191,8 +189,8 @@ impl Cursor {
 
 impl Head {
     /// False at the run's end.
-    fn advance(&mut self, input: &mut BufReader<Piece>) -> io::Result<bool> {
-        if input.buffer().is_empty() && input.get_ref().left.is_empty() {
+    fn advance(&mut self, input: &mut BlockReader) -> io::Result<bool> {
+        if input.is_at_end() {
             return Ok(false);
         }
         let mut lengths = [[0; 4]; 2];
@@ -202,21 +200,6 @@ impl Head {
         input.read_exact(&mut self.key)?;
         (self.prefix, self.value_length) = (prefix(&self.key), value_length);
         Ok(true)
-    }
-}
-
-/// A range of a file that others read too.
-struct Piece {
-    file: Arc<File>,
-    left: Range<u64>,
-}
-
-impl Read for Piece {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let wanted = (self.left.end - self.left.start).min(buffer.len() as u64) as usize;
-        let read = self.file.read_at(&mut buffer[..wanted], self.left.start)?;
-        self.left.start += read as u64;
-        Ok(read)
     }
 }
 

@@ -109,17 +109,21 @@ async fn a_killed_copy_is_continued_by_any_other_while_its_batches_land() {
 }
 
 #[tokio::test]
-async fn nothing_is_added_that_the_target_has_below_a_twin() {
+async fn a_node_is_not_taken_for_one_below_its_parents_twin() {
     let world = World::start().await;
     let program = world.program();
     world.write("file", "key,parent_key\nr,\na,r\nb,r\n");
     program.ok(&["import", "t", "file"]).await;
     world.write("file", "depth,id,parent,key\n0,1,,r\n1,2,1,a\n0,3,,r\n1,4,3,b\n");
     program.ok(&["import", "kept", "file"]).await;
-    for leaves in [&["r"][..], &["a"], &["b"], &["a", "b"]] {
-        program.ok(&[&["copy-paths", "t", "kept"], leaves].concat()).await;
-        assert_eq!(size(&world, "kept").await, 4, "{leaves:?}");
+    program.fails(&["copy-paths", "t", "kept", "a", "b"], 1, &["cannot be told apart"]).await;
+    for (leaf, nodes) in [("r", 4), ("b", 4), ("a", 5)] {
+        program.ok(&["copy-paths", "t", "kept", leaf]).await;
+        assert_eq!(size(&world, "kept").await, nodes, "{leaf}");
     }
+    let copies = program.ok(&["copy-paths", "t", "kept", "a", "b"]).await;
+    let paths = join_all(copies.lines().map(|id| path(&world, "kept", id.parse().unwrap()))).await;
+    assert_eq!((paths[0][0], size(&world, "kept").await), (paths[1][0], json!(5)));
 }
 
 #[tokio::test]

@@ -302,7 +302,7 @@ async fn nodes_that_a_stream_has_in_another_order_are_not_saved_again() {
         let child = |node: u64| (Some(node / 3), keys[node as usize].as_str());
         Vec::from_iter([(None, "r")].into_iter().chain((0..MANY).map(child)).chain([(None, last)]))
     };
-    let cases = [(few(2), few(1), "Nothing to add"), (many("s"), many("r"), "Imported 1 node ")];
+    let cases = [(few(2), few(1), None), (many("s"), many("r"), Some("Imported 1 node "))];
     for (number, (saved, other, of_other)) in cases.into_iter().enumerate() {
         let tree = &format!("t{number}");
         client.create_tree(tree, None).await.unwrap();
@@ -313,12 +313,16 @@ async fn nodes_that_a_stream_has_in_another_order_are_not_saved_again() {
             batch.payloads.push(Some(key).filter(|key| !key.is_empty()), []);
         }
         client.append(tree, &batch).await.unwrap();
-        for (nodes, says) in [(saved, "Nothing to add"), (other, of_other)] {
+        for (nodes, says) in [(saved, Some("Nothing to add")), (other, of_other)] {
             let row = |(id, (parent, key)): (usize, (Option<u64>, &str))| {
                 format!("0,{id},{},{key}\n", parent.map(|parent| parent.to_string()).unwrap_or_default())
             };
             let rows = String::from_iter(nodes.into_iter().enumerate().map(row));
             world.write("file", format!("depth,id,parent,key\n{rows}"));
+            let Some(says) = says else {
+                program.fails(&["import", tree, "file"], 1, &["cannot be told apart"]).await;
+                continue;
+            };
             let said = program.ok(&["import", tree, "file"]).await;
             assert!(said.starts_with(says), "{tree}: {said}");
         }

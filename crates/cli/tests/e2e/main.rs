@@ -16,6 +16,7 @@ mod import_growth;
 mod import_losses;
 mod import_parquet;
 mod import_spellings;
+mod import_twins;
 mod limits;
 mod lookups;
 mod outputs;

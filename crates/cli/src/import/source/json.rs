@@ -57,6 +57,9 @@ pub fn read_reply(mut text: Box<dyn BufRead>, rows: &mut Rows<'_>) -> Result<()>
 
 /// From behind a list's `[` to behind its `]`. It may be one line of any length, so it is read item by item.
 fn read_items(text: &mut Box<dyn BufRead>, item: &str, rows: &mut Rows<'_>) -> Result<()> {
+    if skip_while(text, |byte| byte.is_ascii_whitespace()).map_err(unreadable)? == Some(b']') {
+        return take_mark(text).map(drop);
+    }
     let (mut bytes, mut objects) = (Vec::new(), Objects::default());
     for place in 1.. {
         let mut emit = || {

@@ -60,7 +60,7 @@ fn read_stream(input: Input, progress: &ProgressBar, rows: &mut Rows<'_>) -> Res
         (None, _) => bail!("it is empty"),
         _ if head.starts_with(json::REPLY_START) => json::read_reply(text, rows).map(|()| "node"),
         (Some(b'{'), _) => json::read_lines(text, rows).map(|()| "line"),
-        (Some(b'['), Some(b'{')) => json::read_array(text, rows).map(|()| "object"),
+        (Some(b'['), Some(b'{' | b']')) => json::read_array(text, rows).map(|()| "object"),
         _ => match csv::Table::find(&head, rows.options) {
             // JSON Lines under a line of something else, which its reader names.
             Err(_) if head.windows(3).any(|bytes| bytes == b"\n{\"") => {

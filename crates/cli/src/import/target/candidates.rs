@@ -42,6 +42,8 @@ pub struct Candidates {
     pub may_be_saved: Vec<bool>,
     /// Each a [`Candidate`], parents first.
     pub nodes: Records,
+    /// They are all of the tree's nodes.
+    pub is_whole: bool,
 }
 
 pub async fn find(tree: &Lookup, plan: &Plan, progress: &Progress) -> Result<Candidates> {
@@ -49,21 +51,21 @@ pub async fn find(tree: &Lookup, plan: &Plan, progress: &Progress) -> Result<Can
     let ours = u64::from(plan.nodes);
     let has_room = || Memory::of_machine().check(overlap::MEMORY_PER_NODE * (ours + tree.nodes), "").is_ok();
     if (ours / 2..=ours * 2).contains(&tree.nodes) && has_room() {
-        return read_all(tree, plan, None, progress).await;
+        return read_all(tree, plan, None, true, progress).await;
     }
     let mut keys = tree.new_keys();
     block_in_place(|| plan.for_each(|node| node.payload.key().map_or(Ok(()), |key| keys.push(key))))?;
     let matches = match tree.find(keys, progress).await {
-        Err(error) if has_code(&error, Code::TooLarge) => return scan(tree, plan, progress).await,
+        Err(error) if has_code(&error, Code::TooLarge) => return scan(tree, plan, false, progress).await,
         matches => matches?,
     };
     let Some(may_be_saved) = block_in_place(|| known_by_key(plan, &matches))? else {
-        return scan(tree, plan, progress).await;
+        return scan(tree, plan, false, progress).await;
     };
     let ids = matches.into_ids();
     progress.begin("Comparing", ids.len() as u64);
-    let parts = tree.read(&ids, || Part { wanted: None, rows: 0, nodes: Vec::new() });
-    Ok(Candidates { may_be_saved, nodes: sort(parts, progress).await? })
+    let parts = tree.read(&ids, || Part { wanted: None, is_whole: false, rows: 0, nodes: Vec::new() });
+    Ok(Candidates { may_be_saved, nodes: sort(parts, progress).await?, is_whole: false })
 }
 
 /// `None` if a node without a key may be saved, which no lookup shows.
@@ -80,7 +82,8 @@ fn known_by_key(plan: &Plan, matches: &Matches) -> Result<Option<Vec<bool>>> {
     Ok(Some(may_be_saved))
 }
 
-async fn scan(tree: &Lookup, plan: &Plan, progress: &Progress) -> Result<Candidates> {
+/// Goes through the tree. Unless the result `is_whole`, it keeps only the nodes that are like one of the plan's.
+pub async fn scan(tree: &Lookup, plan: &Plan, is_whole: bool, progress: &Progress) -> Result<Candidates> {
     Memory::of_machine()
         .check(MEMORY_PER_NODE * u64::from(plan.nodes), "comparing these nodes with the tree")?;
     let (mut wanted, mut depths) = (HashSet::new(), Vec::with_capacity(plan.nodes as usize));
@@ -94,21 +97,24 @@ async fn scan(tree: &Lookup, plan: &Plan, progress: &Progress) -> Result<Candida
             Ok(())
         })
     })?;
-    read_all(tree, plan, Some(wanted.into()), progress).await
+    read_all(tree, plan, Some(wanted.into()), is_whole, progress).await
 }
 
 async fn read_all(
     tree: &Lookup,
     plan: &Plan,
     wanted: Option<Arc<HashSet<u64>>>,
+    is_whole: bool,
     progress: &Progress,
 ) -> Result<Candidates> {
     let export = tree.client.export(&tree.tree).await?;
     progress.begin("Comparing", export.plan.nodes.unwrap_or(0));
-    let parts = export.parts_into(move || Part { wanted: wanted.clone(), rows: 0, nodes: Vec::new() });
+    let parts =
+        export.parts_into(move || Part { wanted: wanted.clone(), is_whole, rows: 0, nodes: Vec::new() });
     Ok(Candidates {
         may_be_saved: vec![true; plan.nodes as usize],
         nodes: sort(parts.err_into(), progress).await?,
+        is_whole,
     })
 }
 
@@ -136,6 +142,8 @@ async fn sort(parts: impl Stream<Item = Result<Part>>, progress: &Progress) -> R
 struct Part {
     /// All, unless given.
     wanted: Option<Arc<HashSet<u64>>>,
+    /// The others are kept too, but without their keys.
+    is_whole: bool,
     rows: u64,
     nodes: Vec<(u32, Candidate)>,
 }
@@ -146,8 +154,10 @@ impl Extend<Rows> for Part {
             self.rows += rows.len() as u64;
             for (row, payload) in rows.payloads.iter().enumerate() {
                 let (depth, id, parent) = (rows.depths[row], rows.ids[row], rows.parents[row]);
-                if self.wanted.as_ref().is_none_or(|wanted| wanted.contains(&trait_of(depth, payload))) {
-                    let (key, content) = (key_hash(payload), content_hash(payload));
+                let is_wanted =
+                    self.wanted.as_ref().is_none_or(|wanted| wanted.contains(&trait_of(depth, payload)));
+                if is_wanted || self.is_whole {
+                    let (key, content) = (key_hash(payload).filter(|_| is_wanted), content_hash(payload));
                     self.nodes.push((depth, Candidate { id, parent, key, content }));
                 }
             }

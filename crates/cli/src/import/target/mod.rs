@@ -10,10 +10,13 @@
 //! So no node is chosen from a view that lacks an earlier turn's nodes, wherever that turn was stopped.
 
 mod candidates;
+mod fitting;
 mod lookup;
+mod origins;
 mod overlap;
 mod pairing;
 mod records;
+mod side;
 mod upload;
 
 use std::time::Duration;
@@ -25,8 +28,9 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 pub use self::lookup::Lookup;
-use self::overlap::{Clash, Overlap};
-use self::records::{Origins, Record, Records, saved_nodes};
+use self::origins::Origins;
+use self::overlap::{Clash, Overlap, Twins};
+use self::records::{Record, Records, file_source, saved_nodes};
 use super::{Paths, Plan, Progress};
 use crate::exit::has_code;
 
@@ -34,6 +38,7 @@ use crate::exit::has_code;
 /// that slow processes do not stop one another for ever.
 const FIRST_PATIENCE: Duration = Duration::from_secs(4);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(128);
+const TWINS_NAMED: usize = 5;
 const POLL: Duration = Duration::from_millis(200);
 
 pub struct Target<'a> {
@@ -81,20 +86,18 @@ impl Target<'_> {
         let Target { client, tree, .. } = *self;
         Records::tree_of(tree)?;
         client.create_tree(tree, None).await?;
-        let open_stream = async || anyhow::Ok(client.open_stream(tree).await?);
-        let (records, mut first_id, saved) =
-            tokio::try_join!(Records::open(client, tree), open_stream(), Lookup::open(client, tree))?;
+        let (records, saved) = tokio::try_join!(Records::open(client, tree), Lookup::open(client, tree))?;
         // An empty tree has most likely had no turn. If it has, the first record is taken.
         let mut turn =
             if saved.is_none() { Turn::default() } else { self.await_turn(&records, FIRST_PATIENCE).await? };
         let mut patience = FIRST_PATIENCE;
         loop {
             let lost = turn.number;
-            match self.take_turn(source, turn, &records, first_id).await {
+            match self.take_turn(source, turn, &records).await {
                 Err(error) if has_code(&error, Code::Conflict) => {}
                 added => return added,
             }
-            (turn, first_id) = tokio::try_join!(self.await_turn(&records, patience), open_stream())?;
+            turn = self.await_turn(&records, patience).await?;
             ensure!(
                 turn.number > lost,
                 "the tree {} has lost records of earlier turns, as after a failover; run the same command again",
@@ -134,46 +137,80 @@ impl Target<'_> {
     }
 
     /// Fails with a conflict if another process has taken this turn, or has ended it.
-    async fn take_turn(
-        &self,
-        source: Source<'_>,
-        turn: Turn,
-        records: &Records<'_>,
-        first_id: NodeId,
-    ) -> Result<Added> {
-        let (plan, mut copy) = (source.plan(), None);
-        if let Source::Tree(paths) = source {
-            copy = Some((paths, Origins::of(paths.source, records.read(0..turn.number).await?)));
-        }
-        let Overlap { saved, clash } = match turn.saved {
-            Some(tree) => {
-                let candidates = candidates::find(&tree, plan, self.progress).await?;
-                let copied = copy.as_ref().map(|(paths, origins)| (&paths.ids[..], origins));
-                block_in_place(|| overlap::find(plan, candidates, copied))?
-            }
-            None => Overlap::default(),
+    async fn take_turn(&self, source: Source<'_>, turn: Turn, records: &Records<'_>) -> Result<Added> {
+        let (plan, overlap) = (source.plan(), self.compare(source, &turn, records).await?);
+        // Unless it writes a record, it must see that no later turn has been sending while it looked.
+        let check_turn = async || {
+            let taken = Code::Conflict.error("another process has taken this turn");
+            ensure!(records.count().await? == turn.number, taken);
+            Ok(())
         };
-        if let (Source::File(_), Some(clash)) = (source, &clash) {
-            // While a later turn sends, one lookup may miss a parent and the next find its child.
-            ensure!(
-                records.count().await? == turn.number,
-                Code::Conflict.error("another process has taken this turn")
-            );
-            bail!(self.refusal(clash));
+        let refusal = match (&overlap.twins, &overlap.clash, source) {
+            (_, Some(clash), Source::File(_)) => Some(self.refusal(clash)),
+            (Some(twins), ..) => Some(self.doubt(plan, twins)),
+            _ => None,
+        };
+        if let Some(refusal) = refusal {
+            check_turn().await?;
+            bail!(refusal);
         }
 
-        let nodes = plan.nodes - saved.len() as u32;
-        let ids = number(plan.nodes, saved, first_id);
+        let nodes = plan.nodes - overlap.saved.len() as u32;
+        // A closed tree opens no stream.
+        let first_id = if nodes > 0 { self.client.open_stream(self.tree).await? } else { 0 };
+        let ids = number(plan.nodes, overlap.saved, first_id);
         let mut record = Record::new((nodes > 0).then_some((first_id, nodes)));
-        if let Some((paths, origins)) = &copy {
-            let pairs = ids.iter().copied().zip(paths.ids.iter().copied());
-            record.note_origins(paths.source, pairs.filter(|&(id, _)| origins.get(id).is_none()));
-        }
+        let mut skipped = overlap.skip_record.into_iter().peekable();
+        let pairs = (0..).zip(ids.iter().copied().zip(plan.ids.iter().copied()));
+        let pairs = pairs.filter(|(position, _)| skipped.next_if_eq(position).is_none());
+        record.note_origins(overlap.source.unwrap_or(file_source(turn.number)), pairs.map(|(_, pair)| pair));
         if !record.is_empty() {
             records.write(turn.number, &record).await?;
+        } else if !plan.ids.is_empty() {
+            check_turn().await?;
         }
         let events = self.send(plan, &ids, first_id..first_id + u64::from(nodes)).await?;
-        Ok(Added { ids, nodes, events, shared_key: clash.map(|clash| clash.key) })
+        Ok(Added { ids, nodes, events, shared_key: overlap.clash.map(|clash| clash.key) })
+    }
+
+    async fn compare(&self, source: Source<'_>, turn: &Turn, records: &Records<'_>) -> Result<Overlap> {
+        let paths = if let Source::Tree(paths) = source { Some(paths) } else { None };
+        let (plan, copied) = (source.plan(), paths.map(|paths| paths.source));
+        let Some(tree) = &turn.saved else { return Ok(Overlap { source: copied, ..Overlap::default() }) };
+        let mut origins = Origins::default();
+        if !plan.ids.is_empty() {
+            origins =
+                Origins::read(self.client, self.tree, records.read(0..turn.number).await?, paths).await?;
+        }
+        let find = |candidates| block_in_place(|| overlap::find(plan, candidates, &origins, copied));
+        let candidates = candidates::find(tree, plan, self.progress).await?;
+        match (candidates.is_whole, find(candidates)?) {
+            (false, Overlap { twins: Some(_), .. }) => {
+                find(candidates::scan(tree, plan, true, self.progress).await?)
+            }
+            (_, overlap) => Ok(overlap),
+        }
+    }
+
+    fn doubt(&self, plan: &Plan, Twins { positions, ids }: &Twins) -> String {
+        let list = |ids: &[NodeId]| {
+            let named = Vec::from_iter(ids.iter().take(TWINS_NAMED).map(NodeId::to_string)).join(", ");
+            if ids.len() > TWINS_NAMED {
+                format!("{named} and {} more", ids.len() - TWINS_NAMED)
+            } else {
+                named
+            }
+        };
+        let ours =
+            Vec::from_iter(positions.iter().filter_map(|&position| plan.ids.get(position as usize).copied()));
+        format!(
+            "siblings that look alike cannot be told apart: {} in {}, and {} in the source. No record says which is which, \
+             and neither side has all that lies below the other's. Import a whole export of the tree that they came from \
+             first, or use another target",
+            list(ids),
+            self.tree,
+            if ours.is_empty() { "the node with their key".into() } else { list(&ours) },
+        )
     }
 
     fn refusal(&self, Clash { key, id, has_same_events }: &Clash) -> String {

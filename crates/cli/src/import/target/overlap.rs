@@ -1,17 +1,18 @@
 //! Finds the nodes of a plan that the tree has already.
 //!
-//! The tree has a node if it has one with the same **history**: the same key and events, below a parent with the same
-//! history. Where keys are unique, that is the node with its key. Several with one history are [paired](super::pairing).
-//! A node that a copy from this source has recorded stands for the node that it came from, and for no other.
+//! Two nodes can be the same only if they have the same **history**: the same key and events, below a parent with the
+//! same history. Those are paired by their [recorded ids](super::origins), and the rest [by their look](super::pairing).
 
 use anyhow::{Context, Result};
 use rootline_protocol::NodeId;
-use rustc_hash::FxHashMap;
+use rootline_protocol::identity::Incarnation;
+use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::candidates::{Candidate, Candidates, content_hash, key_hash};
-use super::pairing::{Pairs, Side, pair};
-use super::records::Origins;
+use super::origins::{Named, Origins};
+use super::pairing::{Origin, Pairs, pair};
+use super::side::{STRANGE, Side};
 use crate::import::order::NONE;
 use crate::import::plan::Parent;
 use crate::import::spill::DAMAGED;
@@ -24,8 +25,21 @@ pub const MEMORY_PER_NODE: u64 = 100;
 pub struct Overlap {
     /// Positions in order, with their ids in the tree.
     pub saved: Vec<(u32, NodeId)>,
+    /// Those of these positions whose ids are not to be recorded.
+    pub skip_record: Vec<u32>,
+    /// Under which the others are recorded, unless it is a new file's.
+    pub source: Option<Incarnation>,
+    /// If so, no node is paired.
+    pub twins: Option<Twins>,
     /// The first node that the tree lacks, although it has a node with that key which the plan does not have.
     pub clash: Option<Clash>,
+}
+
+/// Siblings that cannot be told apart.
+pub struct Twins {
+    pub positions: Vec<u32>,
+    /// In the tree.
+    pub ids: Vec<NodeId>,
 }
 
 pub struct Clash {
@@ -44,56 +58,97 @@ fn at_top(parent: Option<NodeId>, content: u64) -> (u32, u64) {
     (NONE, parent.map_or(content, |parent| xxh3_64_with_seed(&content.to_be_bytes(), parent)))
 }
 
-/// `copied` has the source's id for each position, and what earlier copies have recorded.
-pub fn find(plan: &Plan, candidates: Candidates, copied: Option<(&[NodeId], &Origins)>) -> Result<Overlap> {
-    let Candidates { may_be_saved, nodes } = candidates;
+/// `copied` is the tree that the plan's nodes are from, if that is known.
+pub fn find(
+    plan: &Plan,
+    candidates: Candidates,
+    origins: &Origins,
+    copied: Option<Incarnation>,
+) -> Result<Overlap> {
+    let Candidates { may_be_saved, nodes, is_whole } = candidates;
     let (memory, our_count) = (Memory::of_machine(), may_be_saved.iter().filter(|&&may_be| may_be).count());
     let check_memory = |their_count: usize| {
         memory
             .check(MEMORY_PER_NODE * (our_count + their_count) as u64, "comparing these nodes with the tree")
     };
     check_memory(0)?;
-    let (ours, positions, histories) = our_side(plan, &may_be_saved, our_count)?;
+    let Ours { side: ours, positions, histories, has_key } = our_side(plan, &may_be_saved, our_count)?;
 
     let (mut candidates, mut theirs, mut ids) = (nodes.read()?, Side::default(), Vec::new());
     let (mut numbers, mut strangers) = (FxHashMap::default(), FxHashMap::default());
+    let mut with_strange_child = FxHashSet::default();
     while let Some((_, node)) = candidates.take()? {
         let node: Candidate = postcard::from_bytes(node).context(DAMAGED)?;
         let parent = node.parent.and_then(|parent| numbers.get(&parent).copied());
-        let name = theirs
-            .history_of(parent)
-            .map_or(at_top(node.parent, node.content), |above| (above, node.content));
-        match (histories.get(&name), node.key) {
-            (Some(&history), _) => {
-                numbers.insert(node.id, theirs.push(parent, history));
-                ids.push(node.id);
-                if ids.len().is_power_of_two() {
-                    check_memory(ids.len())?;
-                }
+        let name =
+            parent.map_or(at_top(node.parent, node.content), |parent| (theirs.history(parent), node.content));
+        if let Some(&history) = histories.get(&name) {
+            numbers.insert(node.id, theirs.push(parent, history));
+        } else {
+            if let Some(key) = node.key {
+                strangers.entry(key).or_insert((node.id, node.content));
             }
-            (None, Some(key)) => _ = strangers.entry(key).or_insert((node.id, node.content)),
-            (None, None) => {}
+            if !with_strange_child.insert(parent) {
+                continue;
+            }
+            theirs.push(parent, STRANGE);
+        }
+        ids.push(node.id);
+        if ids.len().is_power_of_two() {
+            check_memory(ids.len())?;
         }
     }
-    drop((histories, numbers));
+    drop((histories, numbers, with_strange_child));
 
-    let mut given = Pairs::none(&ours, &theirs);
-    if let Some((source_ids, origins)) = copied {
-        let our_ids = positions.iter().map(|&position| source_ids[position as usize]);
-        pair_recorded(&mut given, (&ours, our_ids), (&theirs, &ids), origins);
+    let (mut pairs, mut our_numbers) = (Pairs::none(&ours, &theirs), 0..);
+    let our_numbers = may_be_saved.iter().map(|&may_be| if may_be { our_numbers.next() } else { None });
+    let source = origins.pair(
+        &Named::new(&ours, plan.ids.iter().copied().zip(our_numbers)),
+        &Named::new(&theirs, ids.iter().copied().zip((0..).map(Some))),
+        copied,
+        &mut pairs,
+    );
+    if let Err(doubt) = pair(&ours, &theirs, is_whole, &has_key, &mut pairs) {
+        let twins = Twins {
+            positions: doubt.ours.iter().map(|&node| positions[node as usize]).collect(),
+            ids: doubt.theirs.iter().map(|&other| ids[other as usize]).collect(),
+        };
+        let their_histories = FxHashSet::from_iter((0..theirs.count()).map(|other| theirs.history(other)));
+        let alike = (0..).zip(&positions).filter(|&(node, _)| their_histories.contains(&ours.history(node)));
+        let clash = first_clash(plan, alike.map(|(_, &position)| position), &strangers, None)?;
+        return Ok(Overlap { twins: Some(twins), clash, ..Overlap::default() });
     }
-    let partners = positions.into_iter().zip(pair(&ours, &theirs, &given));
+
+    let paired = positions.iter().zip(&pairs.partners);
     let saved =
-        Vec::from_iter(partners.filter_map(|(position, other)| Some((position, ids[other? as usize]))));
-    Ok(Overlap { clash: first_clash(plan, &saved, &strangers)?, saved })
+        Vec::from_iter(paired.filter_map(|(&position, &other)| Some((position, ids[other? as usize]))));
+    let skipped = positions.iter().zip(&pairs.skips_record).filter(|(_, skips)| **skips);
+    let misplaced = first_misplaced(&ours, &theirs, &has_key, &pairs)
+        .map(|(node, other)| (positions[node as usize], ids[other as usize]));
+    Ok(Overlap {
+        clash: first_clash(plan, saved.iter().map(|&(position, _)| position), &strangers, misplaced)?,
+        saved,
+        skip_record: skipped.map(|(&position, _)| position).collect(),
+        source,
+        twins: None,
+    })
 }
 
-/// The `count` nodes that may be saved, and their positions.
-fn our_side(plan: &Plan, may_be_saved: &[bool], count: usize) -> Result<(Side, Vec<u32>, Histories)> {
+struct Ours {
+    side: Side,
+    /// Of each node.
+    positions: Vec<u32>,
+    histories: Histories,
+    /// Of each history.
+    has_key: Vec<bool>,
+}
+
+/// The `count` nodes that may be saved.
+fn our_side(plan: &Plan, may_be_saved: &[bool], count: usize) -> Result<Ours> {
     let (mut ours, mut positions) = (Side::default(), Vec::with_capacity(count));
     let (mut cursor, mut histories) =
         (plan.read()?, Histories::with_capacity_and_hasher(count, Default::default()));
-    let mut numbers = Vec::new();
+    let (mut numbers, mut has_key) = (Vec::new(), Vec::new());
     while positions.len() < count {
         let node = cursor.take()?.context(DAMAGED)?;
         numbers.push(positions.len() as u32);
@@ -105,48 +160,46 @@ fn our_side(plan: &Plan, may_be_saved: &[bool], count: usize) -> Result<(Side, V
             Parent::None => (None, at_top(None, content)),
             Parent::Saved(id) => (None, at_top(Some(id), content)),
             Parent::Planned(position) => {
-                let parent = Some(numbers[position as usize]);
-                (parent, (ours.history_of(parent).context(DAMAGED)?, content))
+                let parent = numbers[position as usize];
+                (Some(parent), (ours.history(parent), content))
             }
         };
         let next = histories.len() as u32;
         ours.push(parent, *histories.entry(name).or_insert(next));
+        has_key.resize(histories.len(), node.payload.raw_key().is_some());
         positions.push(node.position);
     }
-    Ok((ours, positions, histories))
+    Ok(Ours { side: ours, positions, histories, has_key })
 }
 
-/// A record says what a copy meant to add, so it counts only for a node that is there, and has that history.
-fn pair_recorded(
-    pairs: &mut Pairs,
-    (ours, our_ids): (&Side, impl Iterator<Item = NodeId>),
-    (theirs, their_ids): (&Side, &[NodeId]),
-    origins: &Origins,
-) {
-    let numbers: FxHashMap<NodeId, u32> = our_ids.zip(0..).collect();
-    for (other, origin) in (0..).zip(their_ids).filter_map(|(other, &id)| Some((other, origins.get(id)?))) {
-        pairs.is_taken[other as usize] = true;
-        if let Some(&node) = numbers.get(&origin)
-            && ours.history_of(Some(node)) == theirs.history_of(Some(other))
-        {
-            pairs.partners[node as usize] = Some(other);
-        }
-    }
+/// A new node with a key, and one like it that hangs from a twin of its parent and is not known to be another node.
+fn first_misplaced(ours: &Side, theirs: &Side, has_key: &[bool], pairs: &Pairs) -> Option<(u32, u32)> {
+    let left = (0..theirs.count()).filter(|&other| {
+        pairs.origins[other as usize] != Origin::Taken
+            && has_key.get(theirs.history(other) as usize) == Some(&true)
+    });
+    let left = FxHashMap::from_iter(left.map(|other| (theirs.history(other), other)));
+    let mut new = (0..ours.count()).filter(|&node| pairs.partners[node as usize].is_none());
+    new.find_map(|node| Some((node, *left.get(&ours.history(node))?)))
 }
 
 /// `strangers` leads from a key's hash to the id and the content of a node whose history the plan does not have.
 fn first_clash(
     plan: &Plan,
-    saved: &[(u32, NodeId)],
+    saved: impl Iterator<Item = u32>,
     strangers: &FxHashMap<u64, (NodeId, u64)>,
+    misplaced: Option<(u32, NodeId)>,
 ) -> Result<Option<Clash>> {
-    if strangers.is_empty() {
+    if strangers.is_empty() && misplaced.is_none() {
         return Ok(None);
     }
-    let (mut cursor, mut saved) = (plan.read()?, saved.iter().peekable());
+    let (mut cursor, mut saved) = (plan.read()?, saved.peekable());
     while let Some(node) = cursor.take()? {
-        if saved.next_if(|(position, _)| *position == node.position).is_none()
-            && let Some(&(id, content)) = key_hash(node.payload).and_then(|key| strangers.get(&key))
+        let twin = misplaced
+            .filter(|&(position, _)| position == node.position)
+            .map(|(_, id)| (id, content_hash(node.payload)));
+        if saved.next_if_eq(&node.position).is_none()
+            && let Some((id, content)) = twin.or_else(|| strangers.get(&key_hash(node.payload)?).copied())
         {
             let key = node.payload.key().context(DAMAGED)?.into();
             return Ok(Some(Clash { key, id, has_same_events: content == content_hash(node.payload) }));

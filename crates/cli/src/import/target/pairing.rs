@@ -1,200 +1,260 @@
-//! Pairs nodes that have the same history.
+//! Pairs by their look the nodes that no [record](super::origins) has paired.
 //!
-//! Several nodes may have one history, as two children without keys or events do. Each of ours is then paired with one
-//! of theirs while they last, so none is added that the target has. Among those twins, the choice keeps the forest's
-//! shape where it can.
+//! A node is paired only with a child of its parent's partner that has its history. If either side has several such
+//! **twins**, they are told apart by a key below them, or by one side's subtrees all [fitting](super::fitting) into the
+//! other's. Nothing is ever hung from a twin that was guessed.
 
-use std::cmp::Reverse;
-use std::collections::HashMap;
-use std::hash::Hash;
+use std::cell::OnceCell;
 
-use xxhash_rust::xxh3::xxh3_64;
+use super::fitting::{Fitting, Sorted, Subtrees, TooMany};
+use super::side::{Families, Side};
 
-/// The nodes of the plan or of the target, numbered from 0. A parent has the lower number and the lower history.
-#[derive(Default)]
-pub struct Side {
-    parents: Vec<Option<u32>>,
-    histories: Vec<u32>,
+/// What the records say of a node of the target.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    Unknown,
+    /// It came from another source, which may yet have had the same nodes.
+    Elsewhere,
+    /// It stands for one node of this source, which need not be in the plan.
+    Taken,
 }
 
-impl Side {
-    /// Returns the node's number.
-    pub fn push(&mut self, parent: Option<u32>, history: u32) -> u32 {
-        self.parents.push(parent);
-        self.histories.push(history);
-        self.histories.len() as u32 - 1
-    }
-
-    pub fn history_of(&self, node: Option<u32>) -> Option<u32> {
-        node.map(|node| self.histories[node as usize])
-    }
-
-    /// The node of each of the histories from 0 to `histories`. `None` if it has twins.
-    fn by_history(&self, histories: usize) -> Option<Vec<Option<u32>>> {
-        let mut nodes = vec![None; histories];
-        let is_first = |(node, &history): (u32, &u32)| nodes[history as usize].replace(node).is_none();
-        (0..).zip(&self.histories).all(is_first).then_some(nodes)
-    }
-
-    /// Children before their parents, and those of one history together.
-    fn upwards(&self) -> Vec<u32> {
-        let mut nodes = Vec::from_iter(0..self.histories.len() as u32);
-        nodes.sort_by_key(|&node| Reverse(self.histories[node as usize]));
-        nodes
-    }
-
-    /// A hash of each node's subtree.
-    fn subtrees(&self) -> Vec<u64> {
-        let mut hashes = vec![0u64; self.parents.len()];
-        for (node, parent) in self.parents.iter().enumerate().rev() {
-            hashes[node] = xxh3_64(&hashes[node].wrapping_add(self.histories[node].into()).to_be_bytes());
-            if let Some(parent) = *parent {
-                hashes[parent as usize] = hashes[parent as usize].wrapping_add(hashes[node]);
-            }
-        }
-        hashes
-    }
-}
-
-#[derive(Clone)]
 pub struct Pairs {
     /// For each of our nodes.
     pub partners: Vec<Option<u32>>,
-    /// For each of theirs. It may stand for a node that is not on our side.
-    pub is_taken: Vec<bool>,
+    /// For each of ours. A pair needs no record if it has one, and gets none if a different twin would have done too.
+    pub skips_record: Vec<bool>,
+    /// For each of theirs.
+    pub origins: Vec<Origin>,
 }
 
 impl Pairs {
     pub fn none(ours: &Side, theirs: &Side) -> Pairs {
-        Pairs { partners: vec![None; ours.parents.len()], is_taken: vec![false; theirs.parents.len()] }
+        let (partners, skips_record) =
+            (vec![None; ours.count() as usize], vec![false; ours.count() as usize]);
+        Pairs { partners, skips_record, origins: vec![Origin::Unknown; theirs.count() as usize] }
     }
 
-    fn are_free(&self, node: u32, other: u32) -> bool {
-        self.partners[node as usize].is_none() && !self.is_taken[other as usize]
+    fn join(&mut self, (node, other): (u32, u32), is_guess: bool) {
+        (self.partners[node as usize], self.origins[other as usize]) = (Some(other), Origin::Taken);
+        self.skips_record[node as usize] = is_guess;
     }
 
-    fn join(&mut self, node: u32, other: u32) {
-        (self.partners[node as usize], self.is_taken[other as usize]) = (Some(other), true);
-    }
-
-    /// Pairs the free `nodes` with free `others` that have the same key.
-    fn join_by<Key: Hash + Eq>(
-        &mut self,
-        (nodes, our_key): (&[u32], impl Fn(&Pairs, usize) -> Option<Key>),
-        (others, their_key): (&[u32], impl Fn(u32) -> Key),
-    ) {
-        let mut free = HashMap::<Key, Vec<u32>>::new();
-        for &other in others.iter().rev().filter(|&&other| !self.is_taken[other as usize]) {
-            free.entry(their_key(other)).or_default().push(other);
-        }
-        for &node in nodes {
-            if self.partners[node as usize].is_none()
-                && let Some(other) = our_key(self, node as usize).and_then(|key| free.get_mut(&key)?.pop())
-            {
-                self.join(node, other);
-            }
-        }
+    fn free(&self, nodes: &[u32], others: &[u32]) -> (Vec<u32>, Vec<u32>) {
+        (
+            nodes.iter().copied().filter(|&node| self.partners[node as usize].is_none()).collect(),
+            others.iter().copied().filter(|&other| self.origins[other as usize] != Origin::Taken).collect(),
+        )
     }
 }
 
-/// For each of our nodes, one of theirs with the same history. The `given` pairs stay.
-pub fn pair(ours: &Side, theirs: &Side, given: &Pairs) -> Vec<Option<u32>> {
-    let histories = ours.histories.iter().chain(&theirs.histories).max().map_or(0, |&last| last as usize + 1);
-    if let Some(others) = ours.by_history(histories).and(theirs.by_history(histories)) {
-        let free = |history: u32| others[history as usize].filter(|&other| !given.is_taken[other as usize]);
-        return ours
-            .histories
-            .iter()
-            .zip(&given.partners)
-            .map(|(&history, given)| given.or(free(history)))
-            .collect();
-    }
-    let (mut pairs, proposed) = (given.clone(), propose(ours, theirs, given.clone()));
-    let (our_subtrees, their_subtrees, mut all_others) =
-        (ours.subtrees(), theirs.subtrees(), theirs.upwards());
-    // `None` if the parent has no partner.
-    let above = |pairs: &Pairs, node: usize| match ours.parents[node] {
-        Some(parent) => pairs.partners[parent as usize].map(Some),
-        None => Some(None),
-    };
-    let parent = |other: u32| theirs.parents[other as usize];
-    for nodes in ours.upwards().chunk_by(|&a, &b| ours.history_of(Some(a)) == ours.history_of(Some(b))).rev()
-    {
-        let has_history =
-            |other: &mut u32| theirs.history_of(Some(*other)) == ours.history_of(Some(nodes[0]));
-        let others = &Vec::from_iter(std::iter::from_fn(|| all_others.pop_if(has_history)))[..];
-        // Below the parent's partner: the same subtree, else the one proposed, else any. Then anywhere.
-        pairs.join_by(
-            (nodes, |pairs, node| above(pairs, node).zip(Some(our_subtrees[node]))),
-            (others, |other| (parent(other), their_subtrees[other as usize])),
-        );
-        pairs.join_by(
-            (nodes, |pairs, node| above(pairs, node).zip(proposed[node])),
-            (others, |other| (parent(other), other)),
-        );
-        pairs.join_by((nodes, above), (others, parent));
-        pairs.join_by((nodes, |_, node| proposed[node]), (others, |other| other));
-        pairs.join_by((nodes, |_, _| Some(())), (others, |_| ()));
-    }
-    pairs.partners
+/// Twins that cannot be told apart.
+#[derive(Debug, PartialEq)]
+pub struct Doubt {
+    pub ours: Vec<u32>,
+    pub theirs: Vec<u32>,
 }
 
-/// Pairs from below. Parents follow their children where they can, which tells twins apart by what lies below them.
-fn propose(ours: &Side, theirs: &Side, mut pairs: Pairs) -> Vec<Option<u32>> {
-    let mut others = theirs.upwards().into_iter().peekable();
-    for node in ours.upwards() {
-        let history = ours.histories[node as usize];
-        let history_of = |other: &u32| theirs.histories[*other as usize];
-        if pairs.partners[node as usize].is_some() {
+/// `has_key` goes by history. Subtrees are compared only if `theirs` `is_whole`, and so shows each child that we lack.
+pub fn pair(
+    ours: &Side,
+    theirs: &Side,
+    is_whole: bool,
+    has_key: &[bool],
+    pairs: &mut Pairs,
+) -> Result<(), Doubt> {
+    let families = [ours, theirs].map(Families::of);
+    let (pins, subtrees, mut looks) = (OnceCell::new(), OnceCell::new(), None);
+    let mut is_guessed = vec![false; ours.count() as usize];
+    for parent in [None].into_iter().chain((0..ours.count()).map(Some)) {
+        let partner = parent.and_then(|parent| pairs.partners[parent as usize]);
+        if partner.is_some() != parent.is_some() {
             continue;
         }
-        while others.next_if(|other| history_of(other) > history || pairs.is_taken[*other as usize]).is_some()
-        {
-        }
-        let mut next = Some(node).zip(others.next_if(|other| history_of(other) == history));
-        while let Some((node, other)) = next.filter(|&(node, other)| pairs.are_free(node, other)) {
-            pairs.join(node, other);
-            next = ours.parents[node as usize].zip(theirs.parents[other as usize]);
+        let is_below_guess = parent.is_some_and(|parent| is_guessed[parent as usize]);
+        for (nodes, others) in families[0].twins(parent, &families[1], partner) {
+            let (nodes, others) = pairs.free(nodes, others);
+            if let ([node], [other]) = (&nodes[..], &others[..]) {
+                pairs.join((*node, *other), is_below_guess);
+            } else if !others.is_empty() {
+                for &node in &nodes {
+                    let pinned = pins.get_or_init(|| Pins::of(ours, theirs, has_key)).partner(node);
+                    if let Some(other) = pinned.filter(|other| others.binary_search(other).is_ok()) {
+                        pairs.join((node, other), is_below_guess);
+                    }
+                }
+                let (ours, theirs) = pairs.free(&nodes, &others);
+                if !ours.is_empty() && !theirs.is_empty() {
+                    if !is_whole {
+                        return Err(Doubt { ours, theirs });
+                    }
+                    let subtrees = subtrees.get_or_init(|| families.each_ref().map(Subtrees::of));
+                    looks.get_or_insert_with(|| Looks::new(subtrees)).pair(
+                        &ours,
+                        &theirs,
+                        is_below_guess,
+                        pairs,
+                    )?;
+                }
+            }
+            nodes.iter().for_each(|&node| is_guessed[node as usize] = pairs.skips_record[node as usize]);
         }
     }
-    pairs.partners
+    Ok(())
+}
+
+/// Tells twins apart by their subtrees.
+struct Looks<'a> {
+    subtrees: &'a [Subtrees<'a>; 2],
+    theirs_in_ours: Fitting<'a>,
+    ours_in_theirs: Fitting<'a>,
+}
+
+impl<'a> Looks<'a> {
+    fn new(subtrees @ [ours, theirs]: &'a [Subtrees<'a>; 2]) -> Looks<'a> {
+        Looks {
+            subtrees,
+            theirs_in_ours: Fitting::new(theirs, ours),
+            ours_in_theirs: Fitting::new(ours, theirs),
+        }
+    }
+
+    fn pair(
+        &mut self,
+        ours: &[u32],
+        theirs: &[u32],
+        mut is_guess: bool,
+        pairs: &mut Pairs,
+    ) -> Result<(), Doubt> {
+        let [our_subtrees, their_subtrees] = self.subtrees;
+        let Sorted { mut equal, nodes, others } = our_subtrees.pair_equal(ours, (their_subtrees, theirs));
+        let doubt = |TooMany| Doubt { ours: nodes.clone(), theirs: others.clone() };
+        if let Some(grown) = self.theirs_in_ours.place(&others, &nodes).map_err(doubt)? {
+            equal.extend(grown.into_iter().map(|(other, node)| (node, other)));
+        } else if let Some(saved) = self.ours_in_theirs.place(&nodes, &others).map_err(doubt)? {
+            equal.extend(saved);
+            is_guess |=
+                theirs.iter().any(|&other| their_subtrees.hash(other) != their_subtrees.hash(theirs[0]));
+        } else if others.iter().any(|&other| pairs.origins[other as usize] == Origin::Unknown) {
+            return Err(Doubt { ours: nodes, theirs: others });
+        }
+        equal.into_iter().for_each(|pair| pairs.join(pair, is_guess));
+        Ok(())
+    }
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Seen {
+    Never,
+    Only(u32),
+    Several,
+}
+
+impl Seen {
+    /// Says whether that is news.
+    fn note(&mut self, node: u32) -> bool {
+        let seen =
+            if [Seen::Never, Seen::Only(node)].contains(self) { Seen::Only(node) } else { Seen::Several };
+        std::mem::replace(self, seen) != seen
+    }
+}
+
+/// For the nodes of each side, those of the other that lie above the same key, where each side has that key once.
+struct Pins([Vec<Seen>; 2]);
+
+impl Pins {
+    fn of(ours: &Side, theirs: &Side, has_key: &[bool]) -> Pins {
+        let [our_keys, their_keys] = [ours, theirs].map(|side| {
+            let mut by_history = vec![Seen::Never; has_key.len()];
+            for node in
+                (0..side.count()).filter(|&node| has_key.get(side.history(node) as usize) == Some(&true))
+            {
+                by_history[side.history(node) as usize].note(node);
+            }
+            by_history
+        });
+        let mut pins = [ours, theirs].map(|side| vec![Seen::Never; side.count() as usize]);
+        for keys in our_keys.into_iter().zip(their_keys) {
+            let mut next =
+                if let (Seen::Only(node), Seen::Only(other)) = keys { Some((node, other)) } else { None };
+            while let Some((node, other)) = next
+                && pins[0][node as usize].note(other) | pins[1][other as usize].note(node)
+            {
+                next = ours.parent(node).zip(theirs.parent(other));
+            }
+        }
+        Pins(pins)
+    }
+
+    fn partner(&self, node: u32) -> Option<u32> {
+        let Seen::Only(other) = self.0[0][node as usize] else { return None };
+        (self.0[1][other as usize] == Seen::Only(node)).then_some(other)
+    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::collections::HashSet;
+    use std::collections::{HashMap, HashSet};
 
     use proptest::prelude::*;
+    use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
 
-    type Histories = HashMap<(Option<u32>, u8), u32>;
+    /// Each node's parent and content.
+    type Forest = [(Option<u32>, u8)];
 
-    fn pair(ours: &Side, theirs: &Side) -> Vec<Option<u32>> {
-        super::pair(ours, theirs, &Pairs::none(ours, theirs))
+    fn sides(forests: [&Forest; 2]) -> [Side; 2] {
+        let mut histories = HashMap::new();
+        forests.map(|nodes| {
+            let mut side = Side::default();
+            for &(parent, content) in nodes {
+                let (above, next) = (parent.map(|parent| side.history(parent)), histories.len() as u32);
+                side.push(parent, *histories.entry((above, content)).or_insert(next));
+            }
+            side
+        })
     }
 
-    /// From each node's parent and content.
-    fn side(nodes: &[(Option<u32>, u8)], histories: &mut Histories) -> Side {
-        let mut side = Side::default();
-        for &(parent, content) in nodes {
-            let (above, next) =
-                (parent.map(|parent| side.histories[parent as usize]), histories.len() as u32);
-            side.push(parent, *histories.entry((above, content)).or_insert(next));
+    /// Checks that the pairs are one to one, and keep histories and parents.
+    fn paired(ours: &Forest, theirs: &Forest) -> Result<Pairs, Doubt> {
+        let [ours, theirs] = &sides([ours, theirs]);
+        let (mut pairs, mut taken) = (Pairs::none(ours, theirs), HashSet::new());
+        pair(ours, theirs, true, &[], &mut pairs)?;
+        for (node, other) in (0..).zip(&pairs.partners).filter_map(|(node, other)| Some((node, (*other)?))) {
+            let above = ours.parent(node).map(|parent| pairs.partners[parent as usize].unwrap());
+            assert_eq!((above, ours.history(node)), (theirs.parent(other), theirs.history(other)));
+            assert!(taken.insert(other));
         }
-        side
+        Ok(pairs)
     }
 
     #[test]
     fn twins_are_told_apart_by_their_children() {
-        let histories = &mut Histories::new();
-        let ours = side(&[(None, 0), (Some(0), 1), (Some(1), 2), (Some(0), 1), (Some(3), 3)], histories);
-        let theirs = side(&[(None, 0), (Some(0), 1), (Some(1), 3)], histories);
-        assert_eq!(pair(&ours, &theirs), [Some(0), None, None, Some(1), Some(2)]);
+        let ours = [(None, 0), (Some(0), 1), (Some(1), 2), (Some(0), 1), (Some(3), 3)];
+        let pairs = paired(&ours, &[(None, 0), (Some(0), 1), (Some(1), 3)]).unwrap();
+        assert_eq!(pairs.partners, [Some(0), None, None, Some(1), Some(2)]);
+    }
+
+    #[test]
+    fn a_twin_that_is_guessed_gets_neither_a_child_nor_a_record() {
+        let theirs = [(None, 0), (None, 0), (Some(0), 1), (Some(1), 1), (Some(1), 2)];
+        let doubt = paired(&[(None, 0), (Some(0), 3)], &theirs).err();
+        assert_eq!(doubt, Some(Doubt { ours: vec![0], theirs: vec![1, 0] }));
+        assert_eq!(paired(&[(None, 0), (Some(0), 1)], &theirs).unwrap().skips_record, [true, true]);
+    }
+
+    #[test]
+    fn twins_may_be_deep_or_many() {
+        let chains = |nodes: u32| Vec::from_iter((0..nodes).map(|node| (node.checked_sub(2), 0)));
+        let stars = |nodes: u32| Vec::from_iter((0..nodes).map(|node| (node.checked_sub(100_000), 0)));
+        for (ours, theirs) in [(chains(100_002), chains(100_000)), (stars(200_000), stars(100_000))] {
+            assert_eq!(paired(&ours, &theirs).unwrap().partners.iter().flatten().count(), theirs.len());
+        }
     }
 
     fn forest() -> impl Strategy<Value = Vec<(Option<u32>, u8)>> {
-        prop::collection::vec((any::<u32>(), 0..2u8), 0..60).prop_map(|picks| {
+        prop::collection::vec((any::<u32>(), 0..2u8), 0..200).prop_map(|picks| {
             (0..)
                 .zip(picks)
                 .map(|(node, (pick, content))| ((pick % (node + 1)).checked_sub(1), content))
@@ -202,51 +262,35 @@ mod tests {
         })
     }
 
+    fn reordered(nodes: &Forest, seed: u64) -> Vec<(Option<u32>, u8)> {
+        let mut depths = Vec::new();
+        nodes
+            .iter()
+            .for_each(|(parent, _)| depths.push(parent.map_or(0, |parent| depths[parent as usize] + 1)));
+        let mut order = Vec::from_iter(0..nodes.len());
+        order.sort_by_key(|&node| (depths[node], xxh3_64(&(seed ^ node as u64).to_be_bytes())));
+        let place = |node: u32| order.iter().position(|&other| other == node as usize).unwrap() as u32;
+        order.iter().map(|&node| (nodes[node].0.map(place), nodes[node].1)).collect()
+    }
+
     proptest! {
         #[test]
-        fn each_history_is_paired_one_to_one_as_often_as_both_have_it(ours in forest(), theirs in forest()) {
-            let histories = &mut Histories::new();
-            let (ours, theirs) = (side(&ours, histories), side(&theirs, histories));
-            let partners = pair(&ours, &theirs);
-            for history in 0..histories.len() as u32 {
-                let having = |side: &Side| -> HashSet<u32> {
-                    (0..side.histories.len() as u32).filter(|&node| side.history_of(Some(node)) == Some(history)).collect()
-                };
-                let paired = Vec::from_iter(having(&ours).into_iter().filter_map(|node| partners[node as usize]));
-                prop_assert_eq!(paired.len(), having(&ours).len().min(having(&theirs).len()));
-                prop_assert_eq!(paired.len(), (&HashSet::from_iter(paired.clone()) & &having(&theirs)).len());
+        fn nothing_is_added_below_a_guess(ours in forest(), theirs in forest(), most in 0..20usize) {
+            let ours = &ours[..most.min(ours.len())];
+            if let Ok(Pairs { partners, skips_record, .. }) = paired(ours, &theirs) {
+                for ((parent, _), partner) in ours.iter().zip(partners) {
+                    prop_assert!(partner.is_some() || parent.is_none_or(|parent| !skips_record[parent as usize]));
+                }
             }
         }
 
         #[test]
-        fn a_node_leaves_its_parents_partner_only_if_no_twin_is_left_there(ours in forest(), theirs in forest()) {
-            let histories = &mut Histories::new();
-            let (ours, theirs) = (side(&ours, histories), side(&theirs, histories));
-            let partners = pair(&ours, &theirs);
-            let fits = |node: usize, other: u32| {
-                let above = ours.parents[node].map_or(Some(None), |parent| partners[parent as usize].map(Some));
-                (Some(theirs.parents[other as usize]), theirs.histories[other as usize]) == (above, ours.histories[node])
-            };
-            let in_place = |node: usize| partners[node].filter(|&other| fits(node, other));
-            let kept = HashSet::<u32>::from_iter((0..partners.len()).filter_map(in_place));
-            for node in (0..partners.len()).filter(|&node| in_place(node).is_none()) {
-                prop_assert!((0..theirs.parents.len() as u32).all(|other| kept.contains(&other) || !fits(node, other)));
-            }
-        }
-
-        #[test]
-        fn a_forest_pairs_wholly_with_itself_and_keeps_its_parents_in_any_order(nodes in forest(), seed: u64) {
-            let mut depths = Vec::new();
-            nodes.iter().for_each(|(parent, _)| depths.push(parent.map_or(0, |parent| depths[parent as usize] + 1)));
-            let mut order = Vec::from_iter(0..nodes.len());
-            order.sort_by_key(|&node| (depths[node], xxh3_64(&(seed ^ node as u64).to_be_bytes())));
-            let place = |node: u32| order.iter().position(|&other| other == node as usize).unwrap() as u32;
-            let reordered = Vec::from_iter(order.iter().map(|&node| (nodes[node].0.map(place), nodes[node].1)));
-            let histories = &mut Histories::new();
-            let (ours, theirs) = (side(&nodes, histories), side(&reordered, histories));
-            let partners = Vec::from_iter(pair(&ours, &theirs).into_iter().map(Option::unwrap));
-            for (parent, &other) in ours.parents.iter().zip(&partners) {
-                prop_assert_eq!(parent.map(|parent| partners[parent as usize]), theirs.parents[other as usize]);
+        fn a_forest_pairs_wholly_with_what_it_has_grown_into(grown in forest(), pick: usize, seed: u64) {
+            for size in [pick % (grown.len() + 1), grown.len()] {
+                let young = reordered(&grown[..size], seed);
+                for (ours, theirs) in [(&grown, &young), (&young, &grown)] {
+                    prop_assert_eq!(paired(ours, theirs).unwrap().partners.iter().flatten().count(), size);
+                }
             }
         }
     }

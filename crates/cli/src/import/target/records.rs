@@ -1,4 +1,4 @@
-//! What each import or copy set out to add to a tree, and for a copy, from where.
+//! What each import or copy set out to add to a tree, and which ids those nodes had in their source.
 //!
 //! A node has no room for that beside its key and events, so the records are nodes of a tree beside the target. They
 //! are one named stream: the server takes one content for each id, so each turn has one winner.
@@ -18,11 +18,12 @@ use crate::nodes::exists;
 const KIND: &str = "copy-1";
 /// A longer record begins in its node's ancestors.
 const PIECE_BYTES: usize = 256 << 10;
-const READS_IN_FLIGHT: usize = 16;
+const PIECES_IN_A_BATCH: usize = 8;
+pub const READS_IN_FLIGHT: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 pub struct Record {
-    /// Its origin, since a restored tree has the same nodes under the same ids. 0 for a file.
+    /// A tree's origin, since a restored tree has the same nodes under the same ids, or a [`file_source`].
     source: Incarnation,
     /// The first id and the length of the target's stream that the turn sends. It may have saved only a part.
     pub stream: Option<(NodeId, u32)>,
@@ -32,10 +33,19 @@ pub struct Record {
 
 /// Consecutive ids of the target that stand for consecutive ids of the source.
 #[derive(Serialize, Deserialize)]
-struct Run {
-    target: NodeId,
-    source: NodeId,
-    nodes: u64,
+pub struct Run {
+    pub target: NodeId,
+    pub source: NodeId,
+    pub nodes: u64,
+}
+
+/// Stands for the tree whose export this turn was the first to import. No origin is so small.
+pub fn file_source(turn: u32) -> Incarnation {
+    Incarnation(turn.into())
+}
+
+pub fn is_file(source: Incarnation) -> bool {
+    u32::try_from(source.0).is_ok()
 }
 
 impl Record {
@@ -48,7 +58,10 @@ impl Record {
         self.source = source;
         for (target, source) in pairs {
             match self.runs.last_mut() {
-                Some(run) if (run.target + run.nodes, run.source + run.nodes) == (target, source) => {
+                Some(run)
+                    if (run.target + run.nodes, run.source.checked_add(run.nodes))
+                        == (target, Some(source)) =>
+                {
                     run.nodes += 1
                 }
                 _ => self.runs.push(Run { target, source, nodes: 1 }),
@@ -59,22 +72,19 @@ impl Record {
     pub fn is_empty(&self) -> bool {
         self.stream.is_none() && self.runs.is_empty()
     }
-}
 
-/// Which node of one source each node of the target stands for. In the order of the target's ids.
-pub struct Origins(Vec<Run>);
-
-impl Origins {
-    pub fn of(source: Incarnation, records: Vec<Record>) -> Origins {
-        let of_source = records.into_iter().filter(|record| record.source == source);
-        let mut runs = Vec::from_iter(of_source.flat_map(|record| record.runs));
-        runs.sort_unstable_by_key(|run| run.target);
-        Origins(runs)
-    }
-
-    pub fn get(&self, target: NodeId) -> Option<NodeId> {
-        let run = self.0[..self.0.partition_point(|run| run.target <= target)].last()?;
-        (target - run.target < run.nodes).then(|| run.source + (target - run.target))
+    /// Its source, and its runs without the nodes that the turn did not get to save in `tree`.
+    pub async fn into_saved_runs(mut self, client: &Client, tree: &str) -> Result<(Incarnation, Vec<Run>)> {
+        if let Some((first_id, nodes)) = self.stream.filter(|_| !self.runs.is_empty()) {
+            let end = first_id + u64::from(saved_nodes(client, tree, first_id, nodes).await?);
+            for run in &mut self.runs {
+                if (first_id..first_id + u64::from(nodes)).contains(&run.target) {
+                    run.nodes = run.nodes.min(end.saturating_sub(run.target));
+                }
+            }
+            self.runs.retain(|run| run.nodes > 0);
+        }
+        Ok((self.source, self.runs))
     }
 }
 
@@ -129,20 +139,31 @@ impl<'a> Records<'a> {
         let bytes = zstd::encode_all(&postcard::to_stdvec(record)?[..], 0)?;
         let (ancestors, own) = bytes.split_at(bytes.len().saturating_sub(PIECE_BYTES));
         let mut parent = None;
-        for piece in ancestors.chunks(PIECE_BYTES) {
+        for pieces in ancestors.chunks(PIECES_IN_A_BATCH * PIECE_BYTES) {
             let id = match parent {
                 Some(parent) => parent + 1,
                 None => self.client.open_stream(&self.tree).await?,
             };
-            self.append(id, parent.replace(id), None, piece).await?;
+            parent = self.append(id, parent, None, pieces).await?;
         }
-        self.append(self.first_id + u64::from(turn), parent, Some(&self.name), own).await
+        self.append(self.first_id + u64::from(turn), parent, Some(&self.name), own).await.map(drop)
     }
 
-    async fn append(&self, id: NodeId, parent: Option<NodeId>, key: Option<&str>, body: &[u8]) -> Result<()> {
-        let mut batch = Batch { first_id: id, parents: vec![parent], ..Batch::default() };
-        batch.payloads.push(key, [Event { kind: KIND, time: None, body }]);
-        Ok(self.client.append(&self.tree, &batch).await.map(drop)?)
+    /// Appends a chain of pieces, and returns its last.
+    async fn append(
+        &self,
+        first_id: NodeId,
+        mut parent: Option<NodeId>,
+        key: Option<&str>,
+        pieces: &[u8],
+    ) -> Result<Option<NodeId>> {
+        let mut batch = Batch { first_id, ..Batch::default() };
+        for (id, body) in (first_id..).zip(pieces.chunks(PIECE_BYTES)) {
+            batch.parents.push(parent.replace(id));
+            batch.payloads.push(key, [Event { kind: KIND, time: None, body }]);
+        }
+        self.client.append(&self.tree, &batch).await?;
+        Ok(parent)
     }
 }
 

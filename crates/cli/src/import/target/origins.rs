@@ -1,0 +1,150 @@
+//! Pairs nodes by the ids that earlier imports and copies have recorded.
+//!
+//! A file does not name the tree that it was exported from. Trees draw their ids at random, so a file counts as coming
+//! from a recorded source if the two share an id, and each shared id has the same history and parent in both.
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use rootline_client::Client;
+use rootline_protocol::identity::Incarnation;
+use rootline_protocol::{Code, NodeId, PathQuery};
+
+use super::candidates::content_hash;
+use super::pairing::{Origin, Pairs};
+use super::records::{READS_IN_FLIGHT, Record, Run, is_file};
+use super::side::Side;
+use crate::import::Paths;
+
+/// What is recorded of one source.
+struct Recorded {
+    source: Incarnation,
+    /// They hold each of their nodes' ancestors too, and begin with a root.
+    runs: Vec<Run>,
+    /// Whether it is the plan's source. `None` if only the ids can tell.
+    is_ours: Option<bool>,
+}
+
+/// The plan's own source first, and then the oldest.
+#[derive(Default)]
+pub struct Origins(Vec<Recorded>);
+
+/// A side, and its nodes in the order of their ids. One that surely has no partner has no number.
+pub struct Named<'a>(&'a Side, Vec<(NodeId, Option<u32>)>);
+
+impl<'a> Named<'a> {
+    pub fn new(side: &'a Side, nodes: impl Iterator<Item = (NodeId, Option<u32>)>) -> Named<'a> {
+        let mut nodes = Vec::from_iter(nodes);
+        nodes.sort_unstable();
+        Named(side, nodes)
+    }
+
+    fn among(&self, first: NodeId, count: u64) -> impl Iterator<Item = (NodeId, Option<u32>)> {
+        let rest = &self.1[self.1.partition_point(|&(id, _)| id < first)..];
+        rest.iter().copied().take_while(move |(id, _)| id - first < count)
+    }
+}
+
+impl Origins {
+    /// From the records of turns that have ended. `copied` is absent for a file.
+    pub async fn read(
+        client: &Client,
+        tree: &str,
+        records: Vec<Record>,
+        copied: Option<&Paths>,
+    ) -> Result<Origins> {
+        let saved = stream::iter(records).map(|record| record.into_saved_runs(client, tree));
+        let (mut saved, mut all) = (saved.buffered(READS_IN_FLIGHT), Vec::<Recorded>::new());
+        while let Some((source, runs)) = saved.try_next().await? {
+            match all.iter_mut().find(|recorded| recorded.source == source) {
+                Some(recorded) => recorded.runs.extend(runs),
+                None if runs.is_empty() => {}
+                None => all.push(Recorded { source, runs, is_ours: None }),
+            }
+        }
+        if let Some(paths) = copied {
+            let identify = async |recorded: &mut Recorded| {
+                if is_file(recorded.source) {
+                    // The paths may all lie below other roots than the file had.
+                    let Run { source, target, .. } = recorded.runs[0];
+                    let roots =
+                        tokio::try_join!(root(client, &paths.tree, source), root(client, tree, target))?;
+                    recorded.is_ours = (roots.0.is_some() && roots.0 == roots.1).then_some(true);
+                } else {
+                    recorded.is_ours = Some(recorded.source == paths.source);
+                }
+                anyhow::Ok(())
+            };
+            stream::iter(&mut all).map(Ok).try_for_each_concurrent(READS_IN_FLIGHT, identify).await?;
+            all.sort_by_key(|recorded| recorded.source != paths.source);
+        }
+        Ok(Origins(all))
+    }
+
+    /// Returns the name under which this turn's ids are recorded: the `copied` tree, or else the source that is found.
+    pub fn pair(
+        &self,
+        ours: &Named<'_>,
+        theirs: &Named<'_>,
+        copied: Option<Incarnation>,
+        pairs: &mut Pairs,
+    ) -> Option<Incarnation> {
+        let mut name = copied;
+        for recorded in &self.0 {
+            let links =
+                if recorded.is_ours == Some(false) { Vec::new() } else { recorded.links(ours, theirs) };
+            let mut agreed = Vec::new();
+            for &(node, other) in links.iter().flatten() {
+                let (above, partner) = (ours.0.parent(node), pairs.partners[node as usize]);
+                if ours.0.history(node) == theirs.0.history(other)
+                    && above.map(|parent| pairs.partners[parent as usize]) == theirs.0.parent(other).map(Some)
+                    && partner
+                        .map_or(pairs.origins[other as usize] != Origin::Taken, |partner| partner == other)
+                {
+                    agreed.push((node as usize, pairs.partners[node as usize].replace(other)));
+                }
+            }
+            let origin = if recorded.is_ours.unwrap_or(!agreed.is_empty() && agreed.len() == links.len()) {
+                if *name.get_or_insert(recorded.source) == recorded.source {
+                    agreed.iter().for_each(|&(node, _)| pairs.skips_record[node] = true);
+                }
+                Origin::Taken
+            } else {
+                agreed.iter().rev().for_each(|&(node, former)| pairs.partners[node] = former);
+                // Ids that agree in part were changed or renumbered, and say nothing.
+                if agreed.is_empty() { Origin::Elsewhere } else { Origin::Unknown }
+            };
+            for other in recorded
+                .runs
+                .iter()
+                .flat_map(|run| theirs.among(run.target, run.nodes))
+                .flat_map(|named| named.1)
+            {
+                pairs.origins[other as usize] = origin.max(pairs.origins[other as usize]);
+            }
+        }
+        name
+    }
+}
+
+impl Recorded {
+    /// For each of our ids that is recorded, our node and theirs, parents first. `None` where they are not alike.
+    fn links(&self, ours: &Named<'_>, theirs: &Named<'_>) -> Vec<Option<(u32, u32)>> {
+        let mut links = Vec::new();
+        for run in &self.runs {
+            let other = |id: NodeId| theirs.among(run.target + (id - run.source), 1).next()?.1;
+            links.extend(ours.among(run.source, run.nodes).map(|(id, node)| node.zip(other(id))));
+        }
+        links.sort_unstable();
+        links
+    }
+}
+
+/// The content of the root with this id, if there is one.
+async fn root(client: &Client, tree: &str, id: NodeId) -> Result<Option<u64>> {
+    match client.path(tree, id, &PathQuery { last: Some(1), ..PathQuery::default() }).await {
+        Err(error) if error.code == Code::UnknownNode => Ok(None),
+        path => Ok(Some(path?.rows)
+            .filter(|rows| rows.depths[..] == [0])
+            .map(|rows| content_hash(rows.payloads.get(0)))),
+    }
+}

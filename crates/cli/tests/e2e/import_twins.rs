@@ -1,0 +1,175 @@
+//! Imports and copies keep a tree's shape, however many of its siblings look alike.
+
+use std::collections::{BTreeSet, HashMap};
+
+use futures::future::join_all;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::support::{World, event, node};
+
+/// A tree, with each node's id and its parent's number. All nodes have one of two events, and no key.
+struct Source<'a> {
+    world: &'a World,
+    tree: String,
+    nodes: Vec<(u64, Option<usize>, bool)>,
+}
+
+impl<'a> Source<'a> {
+    fn new(world: &'a World, tree: &str) -> Source<'a> {
+        Source { world, tree: tree.into(), nodes: Vec::new() }
+    }
+
+    async fn add(&mut self, nodes: impl IntoIterator<Item = (Option<usize>, bool)>) {
+        let (http, mut batch) = (self.world.http(), Vec::new());
+        for (id, (parent, look)) in (http.open(&self.tree).await..).zip(nodes) {
+            let events = [event("fault", None, &look.to_string())];
+            batch.push(node(id, parent.map(|parent| self.nodes[parent].0), &events));
+            self.nodes.push((id, parent, look));
+        }
+        http.append(&self.tree, &batch).await.assert_ok();
+    }
+
+    async fn grow(&mut self, random: &mut StdRng) {
+        let pick = |node| ((node > 0).then(|| random.random_range(0..node)), random.random());
+        self.add(Vec::from_iter((self.nodes.len()..).take(60).map(pick))).await;
+    }
+
+    fn ids(&self, nodes: &[usize]) -> Vec<String> {
+        nodes.iter().map(|&node| self.nodes[node].0.to_string()).collect()
+    }
+
+    async fn run(&self, words: &[&str], leaves: &[usize]) {
+        let ids = self.ids(leaves);
+        self.world.program().ok(&[words, &Vec::from_iter(ids.iter().map(String::as_str))].concat()).await;
+    }
+
+    async fn copy(&self, target: &str, leaves: &[usize]) {
+        self.run(&["copy-paths", &self.tree, target, "--ids"], leaves).await;
+    }
+
+    /// Without `leaves`, the whole tree.
+    async fn import(&self, target: &str, leaves: &[usize]) {
+        let file = &format!("{}.jsonl", self.tree);
+        self.run(&[if leaves.is_empty() { "export" } else { "paths" }, &self.tree, "-o", file], leaves).await;
+        self.run(&["import", target, file], &[]).await;
+    }
+
+    /// Of the paths to these leaves.
+    fn shape(&self, leaves: &[usize]) -> String {
+        let path = |&leaf: &usize| std::iter::successors(Some(leaf), |&node| self.nodes[node].1);
+        let upwards = BTreeSet::from_iter(leaves.iter().flat_map(path)).into_iter().rev().map(|node| {
+            let (_, parent, look) = self.nodes[node];
+            (node.to_string(), parent.map(|parent| parent.to_string()), look.to_string())
+        });
+        shape_of(upwards)
+    }
+}
+
+/// A text that is the same for two forests if they differ only in their ids. Children come before their parents.
+fn shape_of(upwards: impl Iterator<Item = (String, Option<String>, String)>) -> String {
+    let mut below = HashMap::<Option<String>, Vec<String>>::new();
+    let join = |children: Option<Vec<String>>| {
+        let mut children = children.unwrap_or_default();
+        children.sort();
+        children.concat()
+    };
+    for (id, parent, look) in upwards {
+        let subtree = format!("{look}({})", join(below.remove(&Some(id))));
+        below.entry(parent).or_default().push(subtree);
+    }
+    join(below.remove(&None))
+}
+
+async fn shape(world: &World, tree: &str) -> String {
+    let mut nodes = world.http().get(&format!("{tree}/export")).await["nodes"].as_array().unwrap().clone();
+    nodes.sort_by_key(|node| node["depth"].as_u64());
+    let text = |value: &serde_json::Value| value.as_str().map(String::from);
+    shape_of(nodes.iter().rev().map(|node| {
+        (text(&node["id"]).unwrap(), text(&node["parent"]), text(&node["events"][0]["body"]).unwrap())
+    }))
+}
+
+#[tokio::test]
+async fn after_any_imports_and_copies_of_a_growing_tree_the_target_is_what_they_named() {
+    let world = &World::start().await;
+    let run = async |seed: u64| {
+        let (mut source, target) = (Source::new(world, &format!("s{seed}")), &format!("t{seed}"));
+        let (random, mut named) = (&mut StdRng::seed_from_u64(seed), Vec::new());
+        for step in [seed % 3, seed / 3, 1, 2, 0] {
+            source.grow(random).await;
+            let all = Vec::from_iter(0..source.nodes.len());
+            let some = Vec::from_iter((0..8).map(|_| *all.choose(random).unwrap()));
+            match step {
+                0 => source.import(target, &[]).await,
+                1 => source.import(target, &some).await,
+                _ => source.copy(target, &some).await,
+            }
+            named.extend(if step == 0 { all } else { some });
+            assert_eq!(shape(world, target).await, source.shape(&named), "seed {seed}");
+        }
+    };
+    join_all((0..9).map(run)).await;
+}
+
+/// As after an import by 0.8.0, which recorded no ids.
+#[tokio::test]
+async fn a_target_without_records_grows_into_the_same_tree() {
+    let world = &World::start().await;
+    let run = async |seed: u64| {
+        let [mut source, mut target] = ["s", "t"].map(|side| Source::new(world, &format!("{side}{seed}")));
+        for (tree, rounds) in [(&mut target, 2), (&mut source, 3 + seed)] {
+            let mut random = StdRng::seed_from_u64(seed);
+            for _ in 0..rounds {
+                tree.grow(&mut random).await;
+            }
+        }
+        source.import(&target.tree, &[]).await;
+        assert_eq!(shape(world, &target.tree).await, shape(world, &source.tree).await, "seed {seed}");
+    };
+    join_all((0..4).map(run)).await;
+}
+
+/// A root with twins, of which each has another leaf.
+const TWINS: [(Option<usize>, bool); 5] =
+    [(None, true), (Some(0), true), (Some(0), true), (Some(1), true), (Some(2), false)];
+
+#[tokio::test]
+async fn twins_that_cannot_be_told_apart_are_named_and_a_whole_export_settles_them() {
+    let world = &World::start().await;
+    let [mut source, mut target] = ["s", "t"].map(|tree| Source::new(world, tree));
+    target.add(TWINS).await;
+    source.add(TWINS.into_iter().chain([(Some(2), true), (Some(5), true)])).await;
+    let (leaf, twins) = (source.ids(&[6]), [target.ids(&[1, 2]), source.ids(&[2])].concat());
+    world.program().fails(&["copy-paths", "s", "t", &leaf[0]], 1, &[&twins[0], &twins[1], &twins[2]]).await;
+    assert_eq!(shape(world, "t").await, source.shape(&[3, 4]));
+    source.import("t", &[]).await;
+    source.copy("t", &[6]).await;
+    assert_eq!(shape(world, "t").await, shape(world, "s").await);
+}
+
+#[tokio::test]
+async fn another_campaigns_twin_is_added_beside_those_that_are_recorded() {
+    let world = &World::start().await;
+    let [mut monday, mut tuesday] = ["monday", "tuesday"].map(|tree| Source::new(world, tree));
+    monday.add(TWINS).await;
+    tuesday.add([None, Some(0), Some(1), Some(2)].map(|parent| (parent, true))).await;
+    monday.copy("t", &[3, 4]).await;
+    monday.add([0, 5, 6].map(|parent| (Some(parent), true))).await;
+    for _ in 0..2 {
+        tuesday.copy("t", &[3]).await;
+        assert_eq!(shape(world, "t").await, shape(world, "monday").await);
+    }
+}
+
+#[tokio::test]
+async fn a_copy_knows_a_new_root_from_an_imported_one() {
+    let world = &World::start().await;
+    let mut source = Source::new(world, "s");
+    source.add([(None, true), (Some(0), true)]).await;
+    source.import("t", &[]).await;
+    source.add([(None, true), (Some(2), false)]).await;
+    source.copy("t", &[3]).await;
+    assert_eq!(shape(world, "t").await, shape(world, "s").await);
+}
