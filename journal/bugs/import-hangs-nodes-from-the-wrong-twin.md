@@ -12,4 +12,4 @@
 
 **Tests.** `import_twins.rs`, and the property tests in `pairing.rs`. The scripts are `grown_export_hangs_nodes_from_the_wrong_twin` and `copy_after_an_import_hangs_nodes_from_the_wrong_twin`.
 
-**On the way.** Two tests demanded the guessing. `nothing_is_added_that_the_target_has_below_a_twin` wanted two siblings found below different roots, and `nodes_that_a_stream_has_in_another_order_are_not_saved_again` wanted a file of another shape to pass with "Nothing to add". Both now demand a refusal.
+**On the way.** Two tests demanded the guessing. `nothing_is_added_that_the_target_has_below_a_twin` wanted two siblings found below different roots, and `nodes_that_a_stream_has_in_another_order_are_not_saved_again` wanted a file of another shape to pass with "Nothing to add". The first now demands that they share a root, and the second a refusal.

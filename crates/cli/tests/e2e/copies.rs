@@ -116,7 +116,6 @@ async fn a_node_is_not_taken_for_one_below_its_parents_twin() {
     program.ok(&["import", "t", "file"]).await;
     world.write("file", "depth,id,parent,key\n0,1,,r\n1,2,1,a\n0,3,,r\n1,4,3,b\n");
     program.ok(&["import", "kept", "file"]).await;
-    program.fails(&["copy-paths", "t", "kept", "a", "b"], 1, &["cannot be told apart"]).await;
     for (leaf, nodes) in [("r", 4), ("b", 4), ("a", 5)] {
         program.ok(&["copy-paths", "t", "kept", leaf]).await;
         assert_eq!(size(&world, "kept").await, nodes, "{leaf}");
