@@ -1,5 +1,7 @@
 # The Python client as a guest in a simulation
 
+The choices for [gevent](python-under-gevent.md), [C's `exit`](python-at-the-exit-of-c.md) and [`os._exit`](bugs/exit-around-a-late-import.md) were later revised.
+
 ## The problem
 The client runs inside programs whose whole point is to control time, chance and the network. Version 0.7.0 shared all three with them.
 

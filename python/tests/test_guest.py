@@ -142,15 +142,14 @@ def test_a_callback_that_logs_can_start_a_worker(tree: Tree, proxy: Proxy) -> No
     assert run(dedent(text), proxy.url, tree.name) == (0, "")
 
 
-def test_the_import_replaces_only_the_names_that_end_a_process() -> None:
+def test_the_import_replaces_no_name() -> None:
     text = """
     import _signal, builtins, os, pandas, posix, random, signal, socket, ssl, sys, threading, time
     modules = _signal, builtins, os, posix, random, signal, socket, ssl, threading, time
     look = lambda: {(each, name): id(it) for each in modules for name, it in vars(each).items()}
-    before, end = look(), (os._exit, hash(os._exit))
+    before = look()
     import rootline
-    assert {name for (_, name), _ in before.items() ^ look().items()} == {"_exit", "execv", "execve"}
-    assert hash(end[0]) == end[1] and end[0].__self__ is posix
+    assert look() == before
     """
     assert run(dedent(text)) == (0, "")
 

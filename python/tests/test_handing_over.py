@@ -4,6 +4,7 @@ import asyncio
 import multiprocessing
 import pickle
 import queue
+from concurrent import futures
 from concurrent.futures import Future, ProcessPoolExecutor
 
 import pytest
@@ -143,3 +144,19 @@ def test_a_parent_that_does_not_come_is_pending_until_its_stream_is_sealed(
         tree.seal(dead.first_id)
         with pytest.raises(rootline.UnknownParent):
             w.close()
+
+
+def test_a_parent_that_another_writer_waits_for_does_not_linger(tree: Tree) -> None:
+    with tree.writer(linger=3600) as w, tree.writer(wait_for_parents=True) as other:
+        other.append(w.append(None))
+    assert tree.describe().nodes == 2
+
+
+def test_no_way_of_waiting_for_a_future_lets_its_node_linger(tree: Tree) -> None:
+    async def wrap(saved: rootline.Durable) -> int:
+        return await asyncio.wait_for(asyncio.wrap_future(saved), 30)
+
+    with tree.writer(linger=3600) as w:
+        assert futures.wait([w.durable(w.append(None))], 30).done
+        assert list(futures.as_completed([w.durable(w.append(None))], 30))
+        assert asyncio.run(wrap(w.durable(w.append(None)))) == w.first_id + 2

@@ -8,6 +8,7 @@ import math
 import random
 import sys
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from types import FrameType
@@ -221,7 +222,9 @@ def test_a_destructor_on_the_writers_own_thread_can_fill_batches(
 def test_a_writer_can_linger_for_ever(tree: Tree) -> None:
     with tree.writer(linger=math.inf) as w:
         node = w.append(None)
-        assert not concurrent.futures.wait([w.durable(node)], 0.3).done
+        saved = w.durable(node)
+        time.sleep(0.3)
+        assert not saved.done()
     assert tree.describe().nodes == 1
 
 

@@ -33,19 +33,75 @@ def has_failed(text: str, url: str, tree: Tree) -> bool:
     return ended.returncode != 0
 
 
+@pytest.mark.parametrize(
+    "leave",
+    [
+        "(lambda end: lambda: end(0))(os._exit)",
+        "lambda end=os._exit: end(0)",
+        "lambda *, end=os._exit: end(0)",
+    ],
+)
+def test_an_exit_that_a_function_took_before_the_import_saves(tree: Tree, proxy: Proxy, leave: str) -> None:
+    assert not has_failed(f"leave = {leave}; work(), leave()", proxy.url, tree)
+    assert tree.describe().nodes == 1
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "os._exit(work() or 0)",
+        "os.execv(sys.executable, work() or ['python', '-c', ''])",
+        "os.execve(sys.executable, work() or ['python', '-c', ''], env={})",
+        "import functools; leave = [functools.partial(os._exit, status=0)]; work(), leave[0]()",
+        "Ends = type('Ends', (), {'now': os._exit}); work(), Ends().now(0)",
+        "end = os._exit; os._exit = lambda status: end(status); os._exit(work() or 0)",
+    ],
+)
+def test_an_exit_that_was_looked_up_before_the_import_saves(tree: Tree, proxy: Proxy, text: str) -> None:
+    assert (has_failed(text, proxy.url, tree), tree.describe().nodes) == (False, 1)
+    refuse_appends(proxy, 409, "conflict")
+    assert has_failed(text, proxy.url, tree)
+
+
+WITHOUT_CTYPES = "sys.modules['_ctypes'] = None; "
+
+
 def test_a_writer_saves_in_a_python_without_ctypes(tree: Tree, proxy: Proxy) -> None:
-    assert not has_failed("sys.modules['_ctypes'] = None; work(), os._exit(0)", proxy.url, tree)
+    assert not has_failed(WITHOUT_CTYPES + "work(), os._exit(0)", proxy.url, tree)
+    assert tree.describe().nodes == 1
+
+
+def test_an_exit_that_was_imported_earlier_saves_in_a_python_without_ctypes(tree: Tree, proxy: Proxy) -> None:
+    assert not has_failed(WITHOUT_CTYPES + "from os import _exit; work(), _exit(0)", proxy.url, tree)
+    assert tree.describe().nodes == 1
+
+
+@pytest.mark.parametrize(
+    "leave",
+    [
+        "(lambda end: lambda: end(0))(os._exit)",
+        "lambda end=os._exit: end(0)",
+        "lambda *, end=os._exit: end(0)",
+        "lambda end=os.execv: end(sys.executable, ['python', '-c', ''])",
+    ],
+)
+def test_an_exit_that_a_function_took_earlier_saves_in_a_python_without_ctypes(
+    tree: Tree, proxy: Proxy, leave: str
+) -> None:
+    assert not has_failed(f"{WITHOUT_CTYPES}leave = {leave}; work(), leave()", proxy.url, tree)
     assert tree.describe().nodes == 1
 
 
 def test_the_functions_that_end_a_process_are_otherwise_as_they_were(tree: Tree, proxy: Proxy) -> None:
     text = """
-    import inspect, pickle
-    look = lambda f: (inspect.signature(f), f.__doc__, pickle.dumps(f), f in os.supports_fd)
-    looks = lambda: list(map(look, [os._exit, os.execv, os.execve]))
-    before = looks()
+    import gc, inspect, pickle, weakref
+    ends = [os._exit, os.execv, os.execve]
+    look = lambda f: (repr(f), inspect.signature(f), f.__doc__, pickle.dumps(f), f in os.supports_fd)
+    looks = lambda: list(map(look, ends))
+    before, reference = looks(), weakref.ref(os._exit)
     import rootline
-    assert looks() == before
+    gc.collect()
+    assert looks() == before and reference() is os._exit
     for _ in range(1000):
         try:
             os.execv("/", ["/"])

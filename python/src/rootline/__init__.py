@@ -7,6 +7,7 @@ with tree.writer() as w:
 print(rootline.events(tree.path(leaf), text=True))
 """
 
+from rootline import warm_up  # noqa: F401
 from rootline.batch import Event, EventLike
 from rootline.causes import Cause, CauseEvent, Causes
 from rootline.client import Client

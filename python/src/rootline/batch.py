@@ -189,16 +189,3 @@ class Batch:
 
 #: The open batch, its number of nodes, and their size.
 Tail = tuple[Batch, int, int]
-
-
-def _warm_up() -> None:
-    """Arrow sets itself up at first use. It imports pandas, under locks that a fork could inherit from a
-    sender's thread, and makes objects that C's `exit` would destroy before `c_exit` has used them."""
-    batch = Batch(0)
-    batch.put(0, (0, None, "key", "kind", None, b""))
-    batch.put(1, (0, 0, None, "kind", 0, b""))
-    batch.cut()
-    batch.encode().halves()
-
-
-_warm_up()

@@ -11,10 +11,10 @@ from urllib.parse import urlsplit
 
 from rootline import tokens
 from rootline.batch import exact_text
+from rootline.bell import sleep
 from rootline.errors import BadRequest, RetryableError, UnknownTree
 from rootline.filters import Kinds, kind_names
 from rootline.held import HeldPaths
-from rootline.host import time
 from rootline.reports import MemberStatus, PruneResult, from_json
 from rootline.transport import Reply, Request, Transport
 from rootline.tree import Tree
@@ -103,7 +103,7 @@ class Client:
         while True:
             begun = self._send("POST", f"{path}/prune", incarnation, request)
             while (status := self._transport.json("GET", f"{path}/prune")) == begun:
-                time.sleep(POLL_S)
+                sleep(POLL_S)
             # Otherwise someone else's request has taken its place.
             if status and {**status, "result": None} == begun:
                 return from_json(PruneResult, status["result"])

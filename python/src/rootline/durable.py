@@ -5,11 +5,12 @@ import itertools
 import math
 from collections.abc import Callable, Generator
 from concurrent.futures import CancelledError, Future
+from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from rootline import exits
+from rootline import exits, greenlets
 from rootline.errors import is_same
-from rootline.host import Thread, thread
+from rootline.host import Thread, os, thread
 from rootline.senders import Senders
 
 if TYPE_CHECKING:
@@ -17,7 +18,10 @@ if TYPE_CHECKING:
 
 
 class Agenda:
-    """A thread that makes each call once its node is saved or is waited for no more, in id order."""
+    """A thread that makes each call once its node is saved or is waited for no more, in id order.
+
+    Under gevent a greenlet makes them in its place, unless the hub stands still.
+    """
 
     def __init__(self, senders: Senders, name: str) -> None:
         self._senders = senders
@@ -25,15 +29,20 @@ class Agenda:
         self._heap: list[tuple[int, int, list[Callable[[], None]]]] = []
         self._asked = itertools.count()
         self._is_calling = self._is_over = False
+        self._doorway: greenlets.Doorway | None = None
+        self._is_in_greenlet, self._pid = False, os.getpid()
         self.thread = Thread(self._run, name)
 
     def add(self, node: int, call: Callable[[], None]) -> None:
         """The caller makes it if it is due already, since the thread may have ended."""
         once = [call]
         if not self.is_due(node):
+            if doorway := greenlets.doorway():
+                self._doorway = doorway
+                doorway.hold(id(once))
             heapq.heappush(self._heap, (node, next(self._asked), once))
         if self.is_due(node):
-            _call_once(once)
+            self._make(once)
 
     def is_due(self, node: int) -> bool:
         senders = self._senders
@@ -43,6 +52,10 @@ class Agenda:
         """A call that was added as the thread ended stays in the heap, though its caller has made it."""
         return self._is_over or not (self._has_due_call() or self._is_calling)
 
+    def is_suspended(self) -> bool:
+        """A call is under way that cannot go on while this thread waits."""
+        return self._is_in_greenlet and greenlets.is_hubs_thread() and not greenlets.may_yield()
+
     def _has_due_call(self) -> bool:
         return any(self.is_due(node) for node, _, _ in self._heap[:1])
 
@@ -50,10 +63,42 @@ class Agenda:
         while not self._is_over:
             self._senders.bell.wait_for(lambda: self._has_due_call() or self._senders.has_ended())
             has_ended, self._is_calling = self._senders.has_ended(), True
-            while self._has_due_call():
-                _call_once(heapq.heappop(self._heap)[2])
-            self._is_over, self._is_calling = has_ended, False
+            if self._doorway and self._has_due_call():
+                self._lend_to_greenlet(self._doorway)
+            else:
+                self._make_due_calls()
+            self._is_over, self._is_calling = has_ended or os.getpid() != self._pid, False
             self._senders.bell.ring()
+
+    def _lend_to_greenlet(self, doorway: greenlets.Doorway) -> None:
+        is_done = False
+
+        def work() -> None:
+            nonlocal is_done
+            self._is_in_greenlet = greenlets.is_hubs_thread()
+            try:
+                self.thread.stand_in(self._make_due_calls)
+            finally:
+                is_done, self._is_in_greenlet = True, False
+                self._senders.bell.ring()
+
+        once: list[Callable[[], None]] = [work]
+        doorway.spawn(partial(_call_once, once))
+        self._senders.bell.wait_for(lambda: is_done or greenlets.is_stalled())
+        _call_once(once)
+        self._senders.bell.wait_for(lambda: is_done)
+
+    def _make_due_calls(self) -> None:
+        """A child inherits this loop if a call forks, or if it runs in a greenlet."""
+        while self._has_due_call() and os.getpid() == self._pid:
+            self._make(heapq.heappop(self._heap)[2])
+
+    def _make(self, once: list[Callable[[], None]]) -> None:
+        try:
+            _call_once(once)
+        finally:
+            if self._doorway:
+                self._doorway.release(id(once))
 
 
 def _call_once(once: list[Callable[[], None]]) -> None:
@@ -71,10 +116,21 @@ class _Lock(thread.RLock):  # type: ignore[misc]
         pass
 
 
+class _Waiters(list[object]):
+    """`concurrent.futures.wait` and `as_completed` call no method of a future, and only add to this."""
+
+    def __init__(self, hurry: Callable[[], None]) -> None:
+        self._hurry = hurry
+
+    def append(self, waiter: object) -> None:
+        super().append(waiter)
+        self._hurry()
+
+
 class Durable(Future[int]):
     """Gives the node's id once it is saved, or the error that ended its writer or its `close`.
 
-    Waiting for it, by `result` or `await`, sends the node's batch at once. A callback lets the batch fill.
+    Waiting for it in any way sends the node's batch at once. A callback lets the batch fill.
     What a callback raises fails the writer's `close`, or else the process.
     """
 
@@ -83,7 +139,7 @@ class Durable(Future[int]):
 
     def __init__(self, outbox: "Outbox", node: int) -> None:
         super().__init__()
-        vars(self)["_condition"] = _Lock()
+        vars(self).update(_condition=_Lock(), _waiters=_Waiters(partial(outbox.hurry, node + 1)))
         self._outbox, self._node = outbox, node
         #: Gets one entry, by `setdefault`: the error, or `None` if the node is saved.
         self._outcome: dict[int, BaseException | None] = {}
@@ -139,14 +195,14 @@ class Durable(Future[int]):
             call()
         else:
             self._outbox.callbacks.add(self._node, call)
+            if getattr(fn, "__module__", None) == "asyncio.futures":  # So `wrap_future` waits.
+                self._outbox.hurry(self._node + 1)
 
     def __await__(self) -> Generator[Any, None, int]:
         import asyncio  # Not earlier, since its import fails if the program has replaced `socket`.
 
         if self._outbox.is_in_callback():  # The callback that wakes the loop would wait behind this one.
             self.exception()
-        if not self.done():
-            self._outbox.hurry(self._node + 1)
         try:
             return (yield from asyncio.wrap_future(self).__await__())
         except Exception as error:

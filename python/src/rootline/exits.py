@@ -4,7 +4,7 @@
 |---------------------------------------------|--------------------------------------------------------|
 | the last line, `sys.exit`, an exception     | `atexit`, which cannot set the status but by `_exit`   |
 | `multiprocessing` closes its queues         | a finalizer, so that callbacks can still hand over     |
-| `os._exit`, as in every forked worker       | a wrapper under the same name; also `os.exec*`         |
+| `os._exit`, as in every forked worker       | a wrapper inside that function; also `os.exec*`        |
 | SIGTERM in a worker of `multiprocessing`    | a handler, since a pool ends them so and tells nobody  |
 | C's `exit`, as in a fuzzer                  | a hook in C                                            |
 
@@ -22,9 +22,10 @@ from contextlib import contextmanager, suppress
 from types import ModuleType
 from typing import Any
 
-from rootline import c_exit, host, lookout, notes, workers
+from rootline import c_exit, greenlets, host, lookout, notes, standstill, workers
 from rootline.errors import BadRequest
 from rootline.host import time
+from rootline.references import replace_references
 
 CALLBACK_THREAD = "rootline-callbacks"
 #: Grows whenever a callback on such a thread returns, or appends while the process ends.
@@ -39,6 +40,8 @@ _reporting = host.thread.RLock()
 _endings: dict[object, float] = {}
 _SIGTERM = object()
 _is_saving_over = False
+#: Whose these all are. A child that C has forked learns of that only by its process id.
+_pid = host.os.getpid()
 #: What a destructor's calls need, kept from the exit hook on.
 _libraries: dict[str, ModuleType] = {}
 
@@ -82,6 +85,7 @@ def will_save_again() -> bool:
 
 def watch(save: Callable[[], None]) -> bool:
     """Says whether it is called even if a pool ends the process."""
+    _forget_parent()
     _savers.add(save)
     c_exit.hook(_at_c_exit)
     if not notes.has_reader():
@@ -145,6 +149,7 @@ def _ending() -> Iterator[None]:
 
 def _save() -> bool:
     """Goes round until the callbacks rest, since they may append to any writer. Says whether one ran."""
+    _forget_parent()
     before, seen = callback_steps, None
     try:
         while seen != callback_steps:
@@ -193,8 +198,10 @@ def _at_exit() -> None:
 
 
 def _at_c_exit() -> None:
+    greenlets.give_up()
     _save_for_good(object())
     _fail_if_lost()
+    standstill.begin()
 
 
 def _at_sigterm() -> None:
@@ -215,17 +222,21 @@ def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
-def _wrap_endings() -> None:
-    """They have no hook, so their names get a wrapper: in `os`, and wherever they were imported from it."""
-    # `vars` would load a lazy module.
-    modules = [each for each in sys.modules.copy().values() if issubclass(type(each), ModuleType)]
-    for name in ("_exit", "execv", "execve"):
-        wrapper = _saving_first(end := getattr(os, name))
-        for names in (object.__getattribute__(module, "__dict__") for module in modules):
-            if names.get(name) is end:
-                names[name] = wrapper
-        if end in os.supports_fd:
-            os.supports_fd.add(wrapper)
+def _save_before(name: str) -> None:
+    end = getattr(os, name)
+    # It is hashed by what it points to.
+    can_take_fd = end in os.supports_fd
+    os.supports_fd.discard(end)
+    built_in = getattr(sys.modules[os.name], name)  # Another library may have wrapped `end` around it.
+    is_redirected = False
+    with suppress(ImportError):  # A Python may be built without `ctypes`.
+        from rootline.redirect import redirect
+
+        is_redirected = redirect(built_in, _saving_first)
+    if not is_redirected:
+        replace_references(end, _saving_first)
+    if can_take_fd:
+        os.supports_fd.add(getattr(os, name))
 
 
 def _before_queues_close() -> None:
@@ -245,14 +256,17 @@ def _add_finalizers(_: object = None) -> None:
 
 
 def _forget_parent() -> None:
-    global _reporting, _is_saving_over
-    _savers.clear()
-    _endings.clear()
-    _losses.clear()
-    _reporting, _is_saving_over = host.thread.RLock(), False
+    global _reporting, _is_saving_over, _pid
+    if _pid != host.os.getpid():
+        _savers.clear()
+        _endings.clear()
+        _losses.clear()
+        _reporting, _is_saving_over, _pid = host.thread.RLock(), False, host.os.getpid()
 
 
-_wrap_endings()
+for _name in ("_exit", "execv", "execve"):
+    _save_before(_name)
+c_exit.hook(_at_c_exit)
 _sigterm = workers.Sigterm(_needs_sigterm, _at_sigterm)
 atexit.register(_at_exit)
 _add_finalizers()

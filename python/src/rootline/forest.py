@@ -142,3 +142,8 @@ def _decode(body: bytes, url: str) -> Iterator[pa.RecordBatch]:
     # pyarrow accepts a stream that is cut between its batches.
     if not body.endswith(END_MARKER) or source.tell() != len(body):
         raise IncompleteReply(f"the reply from {url} is cut short")
+
+
+def warm_up(nodes: pa.Table, query: Parameters) -> None:
+    _flaw(pa.concat_tables([nodes[:1], nodes[1:]]), [], query)
+    _as_root(nodes.to_batches()[0], 0)

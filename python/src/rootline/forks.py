@@ -17,7 +17,7 @@ SETUP_S = 2.0
 #: By thread, since when.
 _setups: dict[int, float] = {}
 _forks: dict[int, float] = {}
-_bell = Bell()
+_bell = Bell(may_yield=False)
 
 
 @contextmanager
@@ -54,7 +54,7 @@ def _forget_parent() -> None:
     global _bell
     _setups.clear()
     _forks.clear()
-    _bell = Bell()
+    _bell = Bell(may_yield=False)
 
 
 if hasattr(os, "register_at_fork"):

@@ -2,7 +2,7 @@
 
 A simulation freezes `time`, seeds `os.urandom`, or swaps `socket` and `threading` for models, before or after
 it imports the client. So the client loads private copies of the modules that it needs, and neither depends
-on the program's nor uses them up. gevent's versions are no models, but the way in which a program waits.
+on the program's nor uses them up.
 """
 
 import builtins
@@ -44,27 +44,21 @@ def _copy_of_python_module(name: str) -> Any:
     return copy
 
 
-def _is_run_by_gevent() -> bool:
-    monkey = sys.modules.get("gevent.monkey")
-    return monkey is not None and all(map(monkey.is_module_patched, ("threading", "socket", "time", "queue")))
-
-
 if TYPE_CHECKING:
-    import os
-else:
-    os = _copy_of_c_module(programs_os.name)
-if TYPE_CHECKING or _is_run_by_gevent():
     import _thread as thread
     import http.client as http
+    import os
     import queue
     import socket
     import ssl
     import time
 else:
-    queue, thread, time = map(_copy_of_c_module, ("_queue", "_thread", "time"))
+    os, queue, thread, time = map(_copy_of_c_module, (programs_os.name, "_queue", "_thread", "time"))
     socket, ssl, http = map(_copy_of_python_module, ("socket", "ssl", "http.client"))
 
 _running: dict[int, "Thread"] = {}
+#: The greenlets that do a thread's work. A frame tells each, since in C's `exit` greenlet cannot.
+_stand_ins: dict[object, "Thread"] = {}
 
 
 class Thread:
@@ -82,6 +76,15 @@ class Thread:
         if self._alive.acquire(timeout=timeout):
             self._alive.release()
 
+    def stand_in(self, run: Callable[[], object]) -> None:
+        """Meanwhile, the current greenlet counts as this thread."""
+        _stand_ins[frame := sys._getframe()] = self
+        try:
+            run()
+        finally:
+            _stand_ins.pop(frame, None)
+            del frame
+
     def _main(self) -> None:
         _running[thread.get_ident()] = self
         try:
@@ -95,7 +98,10 @@ class Thread:
 
 def current_thread() -> Thread | None:
     """`None` on a thread of the program's. In a forked child, the thread that forked is the program's."""
-    return _running.get(thread.get_ident())
+    frame = sys._getframe() if _stand_ins else None
+    while frame and frame not in _stand_ins:
+        frame = frame.f_back
+    return _stand_ins.get(frame) or _running.get(thread.get_ident())
 
 
 def threads() -> list[Thread]:
@@ -104,7 +110,7 @@ def threads() -> list[Thread]:
 
 def _leave_threading() -> None:
     """A callback that logs gives its thread a stand-in there. In Python 3.11 that stays, and fails a fork."""
-    if current_thread():
+    if thread.get_ident() in _running:
         vars(threading)["_active"].pop(thread.get_ident(), None)
 
 
@@ -120,3 +126,4 @@ def _import_multiprocessing() -> None:
 _import_multiprocessing()
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(before=_leave_threading, after_in_child=_running.clear)
+    os.register_at_fork(after_in_child=_stand_ins.clear)

@@ -16,7 +16,7 @@ import sys
 import traceback
 from collections.abc import Callable
 
-from rootline import exits, limits
+from rootline import exits, limits, standstill
 from rootline.batch import Batch, EventFields
 from rootline.durable import Agenda, Durable
 from rootline.errors import BadRequest, CallbackFailed, RetryableError, TooLarge, Unavailable, fresh, is_same
@@ -27,6 +27,9 @@ from rootline.streams import Stream
 
 #: Limited, since an interrupt inside `concurrent.futures.wait` can leave a future's lock held.
 COMPLETION_WAIT_S = 1.0
+
+#: This process's writers whose threads run.
+_open: set["Outbox"] = set()
 
 
 class Outbox:
@@ -62,6 +65,7 @@ class Outbox:
     def start(self) -> None:
         if sys.is_finalizing():  # No thread starts any more, and `add` sends each node itself.
             return
+        _open.add(self)
         for thread in (self.callbacks.thread, self._keeper, self.completions.thread, *self._senders.threads):
             thread.start()
         self._senders.notes.are_needed = not exits.watch(self._save_at_exit)
@@ -75,6 +79,9 @@ class Outbox:
         may_wait = (
             self._stream.waits_for_parents and parent is not None and not self.first_id <= parent < stream_end
         )
+        if may_wait and parent is not None:
+            for other in _open.copy():
+                other._hurry_parent(parent)
         while True:
             batch, slot, used = senders.tail()
             node = batch.first_id + slot
@@ -198,6 +205,11 @@ class Outbox:
         del self._keys.unsure[attempt]
         return is_put
 
+    def _hurry_parent(self, node: int) -> None:
+        """Another writer's node will wait for it on the server."""
+        if os.getpid() == self._pid and self.durable_until <= node < self._senders.end_of_stream():
+            self._senders.hurry(node + 1)
+
     def _make_room(self, full: Batch, end: int) -> None:
         if self._is_on_sender():
             full.cut()
@@ -220,6 +232,8 @@ class Outbox:
 
     def _wait_for_callbacks_or_more_than(self, end: int) -> None:
         """A callback may wait for a node that it has appended, and only a wait for nodes times out."""
+        if self.callbacks.is_suspended():
+            raise Unavailable("a callback is under way, and cannot go on while gevent's hub is held up")
         self.wait_for(lambda: self.callbacks.is_idle() or self._senders.end_of_stream() > end, math.inf)
 
     def _finish_if_abandoned(self) -> None:
@@ -232,7 +246,8 @@ class Outbox:
             self._report_loss(error)
         senders.is_stopped = True
         senders.bell.ring()
-        self.callbacks.thread.join()
+        _open.discard(self)
+        standstill.rest(self.callbacks.thread.join, -1)
         # A `close` may be about to raise the error.
         self.wait_for(
             lambda: self._is_abandoned or not (self._callback_error or self._missed_hand_overs), math.inf

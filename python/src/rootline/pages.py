@@ -10,6 +10,7 @@ from typing import Self
 import pyarrow as pa
 
 from rootline import forest, limits
+from rootline.bell import sleep
 from rootline.errors import IncompleteReply, TooLarge
 from rootline.filters import Parameters, exact_number
 from rootline.host import time
@@ -87,7 +88,7 @@ class Follower:
     def poll(self) -> pa.Table:
         """The next nodes, without waiting for any: the table is empty if nothing is new."""
         if self.cursor is None:
-            time.sleep(max(0, self._searched_at + FOLLOW_PERIOD_S - time.monotonic()))
+            sleep(max(0, self._searched_at + FOLLOW_PERIOD_S - time.monotonic()))
             self._searched_at = time.monotonic()
         page = self._pages.page(limits.SEARCH_PAGE_NODES, self.cursor)
         pages = self._pages if page.cursor else replace(self._pages, since=page.since)

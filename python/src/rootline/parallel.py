@@ -8,24 +8,27 @@ from functools import partial
 from itertools import islice
 from typing import Any, TypeVar
 
-from rootline import host
+from rootline import greenlets, host, standstill
+from rootline.bell import Bell
+from rootline.errors import BadRequest
 
 T = TypeVar("T")
 R = TypeVar("R")
 
 READER_THREAD = "rootline-reader"
-EXIT_WAIT_S = 2.0
 
 
 def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) -> Iterator[R]:
     """At most `at_once` results are being made, waiting, or in the caller's hands."""
     finished: host.queue.SimpleQueue[tuple[int, Any]] = host.queue.SimpleQueue()
+    bell, pid = Bell(), host.os.getpid()
 
     def run(number: int, argument: T) -> None:
         try:
             finished.put((number, call(argument)))
         except BaseException as error:
             finished.put((number, error))
+        bell.ring()
 
     waiting = enumerate(arguments)
     running: dict[int, T] = {}
@@ -38,11 +41,19 @@ def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) ->
             return
         if sys.is_finalizing() and finished.empty():  # No other thread starts or goes on any more.
             run(*next(iter(running.items())))
+        bell.wait_for(lambda: not finished.empty() or host.os.getpid() != pid)
+        if finished.empty():
+            raise BadRequest("the process has forked, and this call goes on only in its parent")
         number, result = finished.get()
         del running[number]
         if isinstance(result, BaseException):
             raise result
         yield result
+
+
+def beside_greenlets(call: Callable[[], R]) -> R:
+    """For a call that blocks its thread."""
+    return next(as_finished(lambda _: call(), [None], 1)) if greenlets.may_yield() else call()
 
 
 def map_on_threads(call: Callable[[T], R], arguments: Iterable[T], threads: int) -> list[R]:
@@ -69,7 +80,7 @@ def map_on_threads(call: Callable[[T], R], arguments: Iterable[T], threads: int)
             waiting.put(None)
     work()
     for helper in helpers:
-        helper.join()
+        standstill.rest(helper.join, -1)
     if errors:
         raise errors[0]
     return [results[number] for number in range(len(results))]
@@ -78,7 +89,7 @@ def map_on_threads(call: Callable[[T], R], arguments: Iterable[T], threads: int)
 @atexit.register
 def _let_readers_finish() -> None:
     """Python aborts if it has to end a thread that is inside Arrow's code."""
-    deadline = host.time.monotonic() + EXIT_WAIT_S
+    deadline = host.time.monotonic() + standstill.EXIT_WAIT_S
     for thread in host.threads():
         if thread.name == READER_THREAD:
             thread.join(max(0, deadline - host.time.monotonic()))

@@ -80,11 +80,11 @@ class PathQuery:
         start = nodes - rows
         bases = (path for path in offered if start > 0 and path.nodes.slice(start, 1) == table[:1])
         base = next(bases, None) if rows else None
-        if flaw := (replace(self, from_depth=start) if base else self)._flaw(table, rows, nodes):
+        if flaw := (replace(self, from_depth=start) if base else self).flaw(table, rows, nodes):
             raise IncompleteReply(f"the path from {reply.url} {flaw}")
         return table, summary, base
 
-    def _flaw(self, table: pa.Table, rows: int, nodes: int) -> str | None:
+    def flaw(self, table: pa.Table, rows: int, nodes: int) -> str | None:
         from_depth, to_depth, last = map(exact_number, (self.from_depth, self.to_depth, self.last))
         end = nodes if to_depth is None else min(nodes, to_depth + 1)
         start = from_depth or 0

@@ -4,6 +4,7 @@ import io
 from collections.abc import Callable
 from typing import Any
 
+from rootline import standstill
 from rootline.host import http, socket, time
 
 #: A thread gives up Python's lock at every read of a socket, and must win it back from the others.
@@ -28,11 +29,11 @@ class _Watched(io.RawIOBase):
         return True
 
     def readinto(self, buffer: Any) -> int:
-        if self.has_ended:
-            return 0
-        return self._watch(buffer, self._is_frozen) if self._is_frozen else self._sock.recv_into(buffer)
+        return 0 if self.has_ended else standstill.rest(self._receive, buffer)
 
-    def _watch(self, buffer: Any, is_frozen: IsFrozen) -> int:
+    def _receive(self, buffer: Any) -> int:
+        if not self._is_frozen:
+            return self._sock.recv_into(buffer)
         give_up_at = time.monotonic() + self._silence_s
         while True:
             now = time.monotonic()
@@ -43,7 +44,7 @@ class _Watched(io.RawIOBase):
             except TimeoutError:
                 if time.monotonic() >= give_up_at:
                     raise
-            if is_frozen(patience_s):
+            if self._is_frozen(patience_s):
                 give_up_at = now  # After one more look, since the reply may have come meanwhile.
 
     def close(self) -> None:

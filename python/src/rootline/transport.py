@@ -10,9 +10,11 @@ from typing import Any, Self, TypeVar
 from urllib.parse import quote, urlencode
 
 from rootline import errors, exits, forks, tokens
+from rootline.bell import sleep
 from rootline.connections import FAILURES, CannotConnect, Pool, Proof
 from rootline.hints import Hints
 from rootline.host import http, os, ssl, time
+from rootline.parallel import beside_greenlets
 from rootline.responses import Response
 
 T = TypeVar("T")
@@ -99,7 +101,7 @@ def _ask_health(pool: Pool, timeout_s: float = CHALLENGE_TIMEOUT_S) -> int:
         response.read()
         return response.status
 
-    return pool.exchange("GET", "/healthz", {}, None, timeout_s, status)
+    return beside_greenlets(partial(pool.exchange, "GET", "/healthz", {}, None, timeout_s, status))
 
 
 def _is_alive(pool: Pool) -> bool:
@@ -198,7 +200,7 @@ class Transport:
                     raise
                 if setbacks is not None:
                     setbacks.append(error)
-                time.sleep(wait)
+                sleep(wait)
                 pause = min(2 * pause, LONGEST_PAUSE_S)
                 if request.is_question:
                     age = {"Rootline-Age-Ms": f"{1000 * (time.monotonic() - began):.0f}"}
@@ -272,10 +274,9 @@ class Transport:
             headers["Authorization"] = f"Bearer {token}"
         may_move = request.is_question and len(self._urls) > 1 and self.retry_for >= silence_s
         is_frozen = partial(self._is_frozen, url, pool) if may_move else None
+        sent = request.method, request.target(), headers, request.body
         try:
-            return pool.exchange(
-                request.method, request.target(), headers, request.body, silence_s, check_and_read, is_frozen
-            )
+            return beside_greenlets(lambda: pool.exchange(*sent, silence_s, check_and_read, is_frozen))
         except CannotConnect as cause:
             raise errors.Unavailable(f"cannot connect to {url}: {cause}") from None
         except FAILURES as cause:

@@ -4,13 +4,15 @@ import multiprocessing
 import multiprocessing.queues
 import multiprocessing.util
 import signal
+import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from rootline.bell import Bell
+from rootline import greenlets
+from rootline.bell import Bell, sleep
 from rootline.host import Thread, current_thread, os, socket, thread, time
 
 #: How long SIGTERM's handler holds the main thread up, and how long that thread has to begin the handler.
@@ -25,6 +27,11 @@ _set_handler, _set_wakeup_fd = _C_SIGNALS.signal, signal.set_wakeup_fd
 
 
 def is_main_thread() -> bool:
+    """Under gevent `threading` speaks of greenlets, and fails once they have ended."""
+    if sys.is_finalizing():
+        return True
+    if greenlets.is_patched():
+        return not current_thread() and greenlets.is_hubs_thread()
     return not current_thread() and threading.current_thread() is threading.main_thread()
 
 
@@ -46,7 +53,7 @@ def flush_queues() -> bool:
         while feeder in threading.enumerate() and is_busy(feeder):
             if time.monotonic() > deadline:
                 return False
-            time.sleep(0.005)
+            sleep(0.005)
     return True
 
 

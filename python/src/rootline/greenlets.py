@@ -1,0 +1,145 @@
+"""Lets a program under gevent go on while the client waits.
+
+The client's threads and sockets are the machine's, since greenlets would live on in a forked child, and
+cannot run in a signal handler, in C's `exit` or while Python shuts down. Only two things go through the main
+thread's hub: a caller's waits, and the callbacks, which may use the program's queues.
+"""
+
+import sys
+from collections import deque
+from collections.abc import Callable
+from typing import Any
+
+from rootline.host import os, queue, thread
+
+_is_given_up = False
+#: The waits of the main thread during which its hub stands still.
+_stalls: set[object] = set()
+
+
+def is_patched() -> bool:
+    is_module_patched = getattr(sys.modules.get("gevent.monkey"), "is_module_patched", None)
+    return bool(is_module_patched and is_module_patched("socket"))
+
+
+def is_hubs_thread() -> bool:
+    return thread.get_ident() == getattr(sys.modules.get("gevent.hub"), "MAIN_THREAD_IDENT", None)
+
+
+def _has_hub() -> bool:
+    return not (_is_given_up or sys.is_finalizing()) and is_hubs_thread() and is_patched()
+
+
+def may_yield() -> bool:
+    """A signal handler or a destructor may run in the hub itself, which cannot."""
+    return _has_hub() and sys.modules["gevent"].getcurrent() is not sys.modules["gevent"].get_hub()
+
+
+def is_stalled() -> bool:
+    return _is_given_up or bool(_stalls)
+
+
+def give_up() -> None:
+    """The process is ending, and its hub may never run again."""
+    global _is_given_up
+    _is_given_up = True
+
+
+class Doorway:
+    """Other threads post calls through it to the hub, which waits for them while anyone `holds` it."""
+
+    def __init__(self, loop: Any) -> None:
+        self.loop, self._watcher = loop, loop.async_(ref=False)
+        self._calls: deque[Callable[[], object]] = deque()
+        self._holders: set[object] = set()
+        self._watcher.start(self._make_calls)
+
+    def hold(self, holder: object) -> None:
+        """On the hub's thread."""
+        self._holders.add(holder)
+        self._watcher.ref = True
+
+    def release(self, holder: object) -> None:
+        self._holders.discard(holder)
+        if not self._holders:
+            self._watcher.send()
+
+    def post(self, call: Callable[[], object]) -> None:
+        self._calls.append(call)
+        self._watcher.send()
+
+    def spawn(self, run: Callable[[], object]) -> None:
+        self.post(lambda: sys.modules["gevent"].spawn(run))
+
+    def close(self) -> None:
+        self._calls.clear()
+        self._watcher.stop()
+
+    def _make_calls(self) -> None:
+        self._watcher.ref = bool(self._holders)
+        while self._calls:
+            self._calls.popleft()()
+
+
+_doorway: Doorway | None = None
+
+
+def doorway() -> Doorway | None:
+    """`None` unless this thread has the hub."""
+    global _doorway
+    if not _has_hub():
+        return None
+    loop = sys.modules["gevent"].get_hub().loop
+    if not _doorway or _doorway.loop is not loop:
+        _doorway = Doorway(loop)
+    return _doorway
+
+
+class Waiter:
+    """Blocks its thread until another wakes it."""
+
+    def __init__(self) -> None:
+        self._wakes: queue.SimpleQueue[None] = queue.SimpleQueue()
+
+    def wake(self) -> None:
+        self._wakes.put(None)
+
+    def wait(self, timeout: float) -> None:
+        try:
+            if is_hubs_thread():
+                _stalls.add(self)
+            self._wakes.get(timeout=timeout)
+        except queue.Empty:
+            pass
+        finally:
+            _stalls.discard(self)
+
+
+class _YieldingWaiter(Waiter):
+    def __init__(self, doorway: Doorway) -> None:
+        from gevent.event import Event  # type: ignore[import-untyped]
+
+        self._doorway, self._woken = doorway, Event()
+
+    def wake(self) -> None:
+        self._doorway.post(self._woken.set)
+
+    def wait(self, timeout: float) -> None:
+        self._woken.wait(timeout)
+
+
+def waiter() -> Waiter:
+    """One that blocks only this greenlet, where that can be."""
+    return _YieldingWaiter(door) if may_yield() and (door := doorway()) else Waiter()
+
+
+def _forget_parent() -> None:
+    global _doorway, _is_given_up
+    if _doorway:
+        _doorway.close()
+    _doorway, _is_given_up = None, False
+    _stalls.clear()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_forget_parent)

@@ -1,0 +1,68 @@
+"""Keeps the client's code from running on other threads while C's `exit` destroys Arrow's objects.
+
+Every call and every thread of the client soon waits, for a socket or a bell. There it is kept.
+"""
+
+import sys
+from collections.abc import Callable
+from types import FrameType
+from typing import TypeVar
+
+from rootline.host import os, thread, time
+
+A = TypeVar("A")
+R = TypeVar("R")
+
+#: How long an ending process waits for threads that may be inside Arrow.
+EXIT_WAIT_S = 2.0
+#: A later hook of C's may wait for such a thread, so it is not kept for good.
+LONGEST_S = 30.0
+LOOK_PERIOD_S = 0.005
+
+_resting: set[int] = set()
+#: The thread that ends the process, and until when the others are kept.
+_ending: tuple[int, float] | None = None
+
+
+def rest(wait: Callable[[A], R], argument: A) -> R:
+    this = thread.get_ident()
+    try:
+        _resting.add(this)
+        return wait(argument)
+    finally:
+        _resting.discard(this)
+        if _ending and _ending[0] == this:  # A later hook uses the client.
+            begin()
+        while _ending and _ending[0] not in {this, *_resting} and time.monotonic() < _ending[1]:
+            _resting.add(this)
+            time.sleep(LOOK_PERIOD_S)
+            _resting.discard(this)
+
+
+def begin() -> None:
+    """Returns once each thread that was inside the client rests. They go on only while this one rests."""
+    global _ending
+    _ending = thread.get_ident(), time.monotonic() + LONGEST_S
+    deadline, users = time.monotonic() + EXIT_WAIT_S, set[int]()
+    while time.monotonic() < deadline:
+        frames = sys._current_frames()
+        users = {other for other, frame in frames.items() if other in users or _is_in_client(frame)}
+        if users <= {_ending[0], *_resting}:
+            return
+        time.sleep(LOOK_PERIOD_S)
+
+
+def _is_in_client(frame: FrameType | None) -> bool:
+    while frame and not frame.f_globals.get("__name__", "").startswith("rootline."):
+        frame = frame.f_back
+    return frame is not None
+
+
+def _forget_parent() -> None:
+    global _ending
+    _ending = None
+    _resting.clear()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_forget_parent)

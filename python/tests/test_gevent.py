@@ -1,0 +1,102 @@
+"""Under gevent a program goes on while the client waits, and it forks and ends as any other does."""
+
+import time
+from textwrap import dedent
+
+import pytest
+from proxy import Answer, Call, Proxy
+from test_exits import refuse_appends
+from test_guest import run
+
+from rootline import Tree
+
+START = """
+import gevent.monkey; gevent.monkey.patch_all()
+import concurrent.futures, ctypes, os, signal, sys, time, rootline
+tree = rootline.Client(sys.argv[1], retry_for=20).tree(sys.argv[2])
+def hand_over():
+    global w
+    w = tree.writer(linger=3600)
+    w.durable(w.append(None)).add_done_callback(lambda saved: w.append(saved.result()))
+def in_the_hub(call):
+    signal.signal(signal.SIGALRM, lambda *_: call())
+    signal.setitimer(signal.ITIMER_REAL, 0.2)
+    time.sleep(50)
+"""
+ENDINGS = {
+    "the last line": "hand_over()",
+    "C's exit": "hand_over(), ctypes.CDLL(None).exit(0)",
+    "C's exit in a greenlet": "hand_over(), gevent.spawn(ctypes.PyDLL(None).exit, 0).join()",
+    "a handler": "hand_over(), in_the_hub(lambda: os._exit(0))",
+    "a writer from the pool of threads": "gevent.get_hub().threadpool.apply(hand_over)",
+    "a destructor": """
+        class Run:
+            def __del__(self):
+                self.w.append(self.w.append(None))
+        run = Run()
+        run.w = tree.writer()
+    """,
+}
+
+
+@pytest.mark.parametrize("ending", ENDINGS)
+def test_an_ending_saves_or_fails(tree: Tree, proxy: Proxy, ending: str) -> None:
+    text = START + dedent(ENDINGS[ending])
+    assert (run(text, proxy.url, tree.name), tree.describe().nodes) == ((0, ""), 2)
+    refuse_appends(proxy, 409, "conflict")
+    status, said = run(text, proxy.url, tree.name)
+    assert (status, "may not be saved" in said) == (1, True), said
+
+
+def test_a_handler_can_close_but_does_not_wait_for_a_callback_that_it_holds_up(
+    tree: Tree, proxy: Proxy
+) -> None:
+    text = """
+    other, has_begun = tree.writer(linger=3600), gevent.event.Event()
+    other.durable(other.append(None)).add_done_callback(lambda _: (has_begun.set(), time.sleep(3600)))
+    other.wait_durable(), has_begun.wait(), hand_over()
+    def stop():
+        w.close()
+        try:
+            other.close()
+        except rootline.Unavailable:
+            ctypes.CDLL(None)._exit(7)
+    in_the_hub(stop)
+    """
+    assert (run(START + dedent(text), proxy.url, tree.name), tree.describe().nodes) == ((7, ""), 3)
+
+
+def test_a_child_runs_nothing_of_its_parents_writer(tree: Tree, proxy: Proxy) -> None:
+    text = """
+    with tree.writer(linger=0.5) as parents:
+        parents.durable(parents.append(None)).add_done_callback(lambda _: os.write(2, b"handed over"))
+        if not (child := os.fork()):
+            time.sleep(2), hand_over(), os._exit(0)
+        assert os.waitpid(child, 0)[1] == 0
+    """
+    assert run(START + dedent(text), proxy.url, tree.name) == (0, "handed over")
+    assert tree.describe().nodes == 3
+
+
+def test_other_greenlets_run_during_each_wait(tree: Tree, proxy: Proxy) -> None:
+    def delay(call: Call) -> Answer:
+        time.sleep(0.3)
+        return call.forward()
+
+    text = """
+    w = tree.writer(linger=3600)
+    w.wait_durable(w.append(None))
+    for wait in (
+        lambda: w.wait_durable(w.append(None)),
+        lambda: concurrent.futures.wait([w.durable(w.append(None))]),
+        lambda: tree.path(w.first_id),
+        tree.export().read_all,
+        w.close,
+    ):
+        other = gevent.spawn(int)
+        wait()
+        assert other.dead
+    gevent.wait()
+    """
+    proxy.rule = delay
+    assert run(START + dedent(text), proxy.url, tree.name) == (0, "")
