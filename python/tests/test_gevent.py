@@ -91,7 +91,7 @@ def test_other_greenlets_run_during_each_wait(tree: Tree, proxy: Proxy) -> None:
         lambda: concurrent.futures.wait([w.durable(w.append(None))]),
         lambda: tree.path(w.first_id),
         tree.export().read_all,
-        w.close,
+        lambda: (w.append(None), w.close()),
     ):
         other = gevent.spawn(int)
         wait()
