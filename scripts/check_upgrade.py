@@ -151,10 +151,12 @@ def check(cluster: Cluster, old: str, new: str, seconds: float) -> list[str]:
     for thread in load.threads:
         thread.start()
     time.sleep(seconds)
-    for process in cluster.of("query"):
-        replace(cluster, [process], new)
-        time.sleep(3)
-    replace(cluster, cluster.of("ingest", "compact"), new)
+    early, *others = cluster.of("query") + cluster.of("ingest", "compact")
+    replace(cluster, [early], new)
+    time.sleep(10)
+    if call(early["url"], "GET", TREE)[0] == "ok":
+        load.failures.append("a new node served beside old ones")
+    replace(cluster, others, new)
     time.sleep(seconds)
     load.end()
     print(f"{len(load.parents)} nodes; the longest append took {load.longest_pause:.1f} s;", load.outcomes)

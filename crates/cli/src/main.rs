@@ -92,7 +92,7 @@ enum Command {
     /// Copy a snapshot of a tree to another bucket while appends go on; only what is new is copied
     Backup(rootline_server::BackupArgs),
     /// Put a tree's backup into a store that has never held that tree
-    Restore(rootline_server::BackupArgs),
+    Restore(rootline_server::RestoreArgs),
     /// Describe one stored object
     Inspect(inspect::Args),
     /// Run the stand-in S3 object store

@@ -52,7 +52,9 @@ mod triage;
 mod verify;
 
 pub use admission::{PATIENCE, Permit, Queue};
-pub use backup::{Copied, Records, back_up, back_up_with_records, restore, restore_with_records};
+pub use backup::{
+    Copied, Records, RestoreOptions, back_up, back_up_with_records, restore, restore_with_records,
+};
 pub use backup::{back_up_project, list_backups, list_trees, restore_project};
 pub use base::{
     Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
@@ -65,6 +67,7 @@ pub use ingest::Routed;
 pub use node::Node;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
-pub use recover::{GivenUp, Recovered, recover};
+pub use recover::{GivenUp, RECOVERIES_AT_ONCE, Recovered, recover};
+pub use store::refuse_beside_earlier_release;
 pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, is_urgent, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

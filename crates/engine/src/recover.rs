@@ -25,7 +25,7 @@ use crate::verify::fences;
 const MEMORY_BYTES: u64 = 1 << 30;
 /// Writers may add children of what was given up, until their nodes notice.
 const MOST_ROUNDS: usize = 16;
-const TREES_AT_ONCE: usize = 8;
+pub const RECOVERIES_AT_ONCE: usize = 8;
 
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
@@ -117,7 +117,7 @@ pub async fn keep_recovering(storage: Arc<Storage>, environment: Environment) {
         };
         // Each node has its own order, so that they share the work.
         let trees = storage.logs.take_losses().into_iter().sorted_by_cached_key(|_| storage.runtime.random());
-        stream::iter(trees).for_each_concurrent(TREES_AT_ONCE, recover_one).await;
+        stream::iter(trees).for_each_concurrent(RECOVERIES_AT_ONCE, recover_one).await;
         sleep(storage.settings.store_deadline).await;
     }
 }

@@ -1,18 +1,20 @@
 //! `rootline backup` and `rootline restore`: copy one tree between its store and another bucket.
 
-use std::io::{Write, stderr, stdout};
+use std::num::NonZeroUsize;
 use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
+use futures::FutureExt;
 use reqwest::Url;
 use rootline_engine::{
-    Copied, Records, back_up_project, back_up_with_records, list_backups, list_trees, restore_project,
+    Copied, Records, RestoreOptions, back_up_project, back_up_with_records, list_backups, list_trees,
     restore_with_records,
 };
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, copies_target, copies_tree};
+use rootline_protocol::{copies_target, copies_tree};
 
 use crate::StoreArgs;
+use crate::each_tree::{say, unless_gone, with_each};
 use crate::store::{Bucket, Credentials};
 use crate::transport::parse_http_url;
 
@@ -40,6 +42,17 @@ pub struct BackupArgs {
     store: StoreArgs,
 }
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct RestoreArgs {
+    /// Take the last snapshot from before the tree was pruned, or from before its Nth pruning
+    #[arg(long, value_name = "N", num_args = 0..=1, require_equals = true, default_missing_value = "1")]
+    #[arg(conflicts_with = "all")]
+    before_pruning: Option<NonZeroUsize>,
+
+    #[command(flatten)]
+    places: BackupArgs,
+}
+
 impl BackupArgs {
     fn backups(&self) -> StoreArgs {
         let shared =
@@ -59,21 +72,27 @@ pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
     match &args.tree {
         Some(tree) => back_up(&args, tree).await,
         None => match list_trees(args.store.environment().await?).await {
-            Ok(trees) => with_each(&trees, "backed up", |tree| back_up(&args, tree)).await,
+            Ok(trees) => {
+                let trees = without_records(trees, "backed up")?;
+                with_each(&trees, 1, "backed up", |tree| back_up(&args, tree).map(unless_gone)).await
+            }
             Err(failure) => Err(args.store.explain(failure).await),
         },
     }
 }
 
 #[boxed]
-pub async fn run_restore(args: BackupArgs) -> anyhow::Result<()> {
+pub async fn run_restore(RestoreArgs { before_pruning, places: args }: RestoreArgs) -> anyhow::Result<()> {
+    let options = RestoreOptions { before_pruning: before_pruning.map(usize::from), may_be_done: args.all };
+    let (backups, environment) = (args.backups().open().await?, args.store.environment_for(true).await?);
     if let Some(tree) = &args.tree {
-        return restore(&args, tree).await;
+        return restore(&args, tree, options).await;
     }
-    let backups = args.backups().open().await?;
-    args.store.claim().await?;
-    match list_backups(args.store.environment().await?, backups).await {
-        Ok(trees) => with_each(&trees, "restored", |tree| restore(&args, tree)).await,
+    match list_backups(environment, backups).await {
+        Ok(trees) => {
+            let trees = without_records(trees, "restored")?;
+            with_each(&trees, 1, "restored", |tree| restore(&args, tree, options).map(unless_gone)).await
+        }
         Err(failure) => Err(args.backups().explain(failure).await),
     }
 }
@@ -86,65 +105,40 @@ async fn back_up(args: &BackupArgs, tree: &str) -> anyhow::Result<()> {
     };
     match back_up.await {
         Ok((copied, records)) => report_both("backed up", tree, Some(copied), records),
-        Err(failure) => Err(args.backups().explain(failure).await),
+        Err(failure) => return Err(args.backups().explain(failure).await),
     }
+    Ok(())
 }
 
-async fn restore(args: &BackupArgs, tree: &str) -> anyhow::Result<()> {
+async fn restore(args: &BackupArgs, tree: &str, options: RestoreOptions) -> anyhow::Result<()> {
     let backups = args.backups().open().await?;
     args.store.claim().await?;
-    let environment = args.store.environment().await?;
-    let restore = async {
-        // First, since a restore that has published its tree cannot be run again.
-        restore_project(environment.clone(), backups.clone(), tree).await?;
-        restore_with_records(environment, backups, tree).await
-    };
-    match restore.await {
+    match restore_with_records(args.store.environment().await?, backups, tree, options).await {
         Ok((copied, records)) => report_both("restored", tree, copied, records),
-        Err(failure) => Err(args.store.explain(failure).await),
+        Err(failure) => return Err(args.store.explain(failure).await),
     }
+    Ok(())
 }
 
-async fn with_each<'a, F: Future<Output = anyhow::Result<()>>>(
-    trees: &'a [String],
-    done: &str,
-    copy: impl Fn(&'a str) -> F,
-) -> anyhow::Result<()> {
-    // Records of copies go with their trees.
-    let trees = Vec::from_iter(trees.iter().filter(|tree| copies_target(tree).is_none()));
+/// Records of copies go with their trees.
+fn without_records(mut trees: Vec<String>, done: &str) -> anyhow::Result<Vec<String>> {
+    trees.retain(|tree| copies_target(tree).is_none());
     ensure!(!trees.is_empty(), "there are no trees to be {done}; check --store and --backups");
-    let (code, mut failures) =
-        (|error: &anyhow::Error| error.downcast_ref::<Error>().map(|error| error.code), Vec::new());
-    for tree in &trees {
-        match copy(tree).await {
-            Ok(()) => {}
-            // It has been dropped meanwhile, or its first backup was never finished.
-            Err(error) if code(&error) == Some(Code::UnknownTree) => writeln!(stderr(), "left out: {error}")?,
-            Err(error) => {
-                writeln!(stderr(), "{tree} was not {done}: {:?}", format!("{error:#}"))?;
-                failures.push(error);
-            }
-        }
-    }
-    // The exit code says "try again" only if that may cure them all.
-    let summary = format!("{} of {} trees were not {done}", failures.len(), trees.len());
-    let worst = failures.into_iter().min_by_key(|error| code(error).is_some_and(Code::is_retryable));
-    worst.map_or(Ok(()), |error| Err(error.context(summary)))
+    Ok(trees)
 }
 
-fn report_both(done: &str, tree: &str, copied: Option<Copied>, records: Records) -> anyhow::Result<()> {
-    copied.map_or(Ok(()), |copied| report(done, tree, copied))?;
+fn report_both(done: &str, tree: &str, copied: Option<Copied>, records: Records) {
+    copied.inspect(|&copied| report(done, tree, copied));
     let name = copies_tree(tree).unwrap_or_else(|| tree.to_owned());
     match records {
-        Records::None => Ok(()),
+        Records::None => {}
         Records::Copied(copied) => report(done, &name, copied),
-        Records::Kept => Ok(writeln!(stdout(), "kept {name}, which this store has already")?),
+        Records::Kept => say(format!("kept {name}, which this store has already")),
     }
 }
 
-fn report(done: &str, tree: &str, Copied { nodes, unix_ms, files, bytes }: Copied) -> anyhow::Result<()> {
+fn report(done: &str, tree: &str, Copied { nodes, unix_ms, files, bytes }: Copied) {
     let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
     let age = taken.elapsed().unwrap_or_default().as_secs();
-    let line = format!("{done} {tree}: {nodes} nodes as of {age} s ago; copied {files} files, {bytes} bytes");
-    Ok(writeln!(stdout(), "{line}")?)
+    say(format!("{done} {tree}: {nodes} nodes as of {age} s ago; copied {files} files, {bytes} bytes"));
 }

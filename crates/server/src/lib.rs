@@ -6,6 +6,7 @@
 
 mod admission;
 mod backup;
+mod each_tree;
 mod health;
 mod host;
 mod memory;
@@ -23,7 +24,7 @@ mod verify;
 mod wake_ups;
 
 pub use admission::Limits;
-pub use backup::{BackupArgs, run_backup, run_restore};
+pub use backup::{BackupArgs, RestoreArgs, run_backup, run_restore};
 pub use memory::cgroup_memory_limit;
 pub use recover::{RecoverArgs, run_recover};
 pub use serve::{Args, run};

@@ -1,14 +1,15 @@
 //! `rootline recover`: gives up the appends that the store has lost for good, so that their trees serve again.
 
-use std::io::Write;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
-use rootline_engine::{GivenUp, Recovered};
+use futures::FutureExt;
+use rootline_engine::{Environment, GivenUp, RECOVERIES_AT_ONCE, Recovered};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, validate_tree_name};
 
 use crate::StoreArgs;
+use crate::each_tree::{say, unless_gone, with_each};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RecoverArgs {
@@ -26,26 +27,30 @@ pub struct RecoverArgs {
 #[boxed]
 pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs) -> anyhow::Result<()> {
     trees.iter().try_for_each(|tree| validate_tree_name(tree))?;
-    let environment = store.environment().await?;
-    if trees.is_empty() {
+    let (environment, are_named) = (store.environment_for(!dry_run).await?, !trees.is_empty());
+    if !are_named {
         trees = rootline_engine::list_trees(environment.clone()).await?;
     }
-    let mut damaged = Vec::new();
-    for tree in trees {
-        let done = match rootline_engine::recover(environment.clone(), &tree, dry_run).await {
-            Err(error) if error.code == Code::Corrupt => {
-                Recovered { problems: vec![error.message], ..Recovered::default() }
-            }
-            done => done?,
-        };
-        // A closed pipe must not leave the other trees as they are.
-        let _unprinted = std::io::stdout().write_all(report(&tree, &done, dry_run).as_bytes());
-        damaged.extend((!done.problems.is_empty()).then_some(tree));
+    if trees.is_empty() {
+        ensure!(store.is_marked().await?, "no cluster has used that place; check --store and --endpoint");
+        say("the store has no trees".to_owned());
     }
-    let damaged = damaged.join(", ");
+    let excuse = |outcome| if are_named { outcome } else { unless_gone(outcome) };
+    let recover = |tree| recover(environment.clone(), tree, dry_run).map(excuse);
+    with_each(&trees, RECOVERIES_AT_ONCE, "recovered", recover).await
+}
+
+async fn recover(environment: Environment, tree: &str, dry_run: bool) -> anyhow::Result<()> {
+    let done = match rootline_engine::recover(environment, tree, dry_run).await {
+        Err(error) if error.code == Code::Corrupt => {
+            Recovered { problems: vec![error.message], ..Recovered::default() }
+        }
+        done => done?,
+    };
+    say(report(tree, &done, dry_run).trim_end().to_owned());
     ensure!(
-        damaged.is_empty(),
-        "still damaged: {damaged}; put back the objects named above, or restore from a backup"
+        done.problems.is_empty(),
+        "still damaged: {tree}; run `rootline verify --repair`, put back the objects named above, or restore from a backup"
     );
     Ok(())
 }

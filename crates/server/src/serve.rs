@@ -70,7 +70,7 @@ pub struct Args {
     replica_lag: u64,
 
     /// Run `rootline recover` on any tree that has lost appends. That also gives up those which could have been put back
-    #[arg(long, env = "ROOTLINE_AUTO_RECOVER")]
+    #[arg(long, env = "ROOTLINE_AUTO_RECOVER", value_parser = clap::builder::BoolishValueParser::new())]
     auto_recover: bool,
 
     #[command(flatten, next_help_heading = "Access")]

@@ -30,7 +30,7 @@ pub struct VerifyArgs {
 pub async fn run_verify(VerifyArgs { tree, repair, levels_only, store }: VerifyArgs) -> anyhow::Result<()> {
     validate_tree_name(&tree)?;
     let options = VerifyOptions { repair, levels_only, ..VerifyOptions::default() };
-    let found = rootline_engine::verify(store.environment().await?, &tree, options).await?;
+    let found = rootline_engine::verify(store.environment_for(repair).await?, &tree, options).await?;
     // A closed pipe must not hide the exit code.
     let printed = std::io::stdout().write_all(report(&tree, &found, levels_only).as_bytes());
     let advice =

@@ -231,7 +231,8 @@ impl Cluster {
         .await
     }
 
-    async fn command<T, F>(&self, name: &str, run: impl FnOnce(Environment) -> F) -> Result<T>
+    /// Runs any command as a process of this name.
+    pub async fn command<T, F>(&self, name: &str, run: impl FnOnce(Environment) -> F) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,

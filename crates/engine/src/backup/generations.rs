@@ -81,7 +81,8 @@ pub async fn delete_left_folders(backup: &Arc<Storage>, image: &Image, version: 
         after = first.location;
         let Some(id) = id else { continue };
         let generation = id.wrapping_sub(image.descriptor.salt);
-        if generation <= version && generation != image.generation {
+        let is_kept = image.before_prunings.iter().any(|kept| kept.generation == generation);
+        if generation <= version && generation != image.generation && !is_kept {
             empty(backup, id).await?;
         }
         after = after.max(names::tree_folder(id).join("z"));

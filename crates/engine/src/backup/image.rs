@@ -15,6 +15,7 @@ use crate::format::backup::BackupRecord;
 use crate::format::descriptor::Descriptor;
 use crate::format::epoch::{Epoch, Epochs};
 use crate::format::file::Extent;
+use crate::format::life::Appends;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, PartitionKey, Place};
 use crate::format::record::Record;
@@ -31,6 +32,7 @@ pub struct Image {
     /// As in [`BackupRecord`].
     pub displaced: BTreeMap<String, String>,
     pub generation: u64,
+    pub before_prunings: Vec<BackupRecord>,
 }
 
 #[derive(Clone)]
@@ -128,11 +130,16 @@ impl Image {
     pub async fn take(tree: &Tree) -> Outcome<Option<Image>> {
         let (storage, trace) = (&tree.storage, &Trace::default());
         let (unix_ms, banks) = (storage.runtime.unix_ms(), tree.bank_count());
+        let was_closed = tree.life().appends == Appends::Closed;
         // The snapshot holds all of these, whereas its own manifests may have merged slots that it leaves out.
         let whole = async |number| tree.partition(number).prove(trace).await;
         let earlier = try_join_all((0..tree.partition_count()).map(whole).collect_vec()).await?;
         let Snapshot { cut, nodes, views } = tree.snapshot(trace).await?;
-        let descriptor: Descriptor = storage.store.load(&names::descriptor(&tree.name), trace).await?;
+        let mut descriptor: Descriptor = storage.store.load(&names::descriptor(&tree.name), trace).await?;
+        // Otherwise it may have taken appends that the snapshot lacks.
+        if !was_closed {
+            descriptor.life.appends = Appends::Open;
+        }
         if !tree.is_still_live().await? {
             return Err(unknown_tree(&tree.name).into());
         }
@@ -152,6 +159,7 @@ impl Image {
             lists_fences,
             displaced,
             generation: 0,
+            before_prunings: Vec::new(),
         }))
     }
 
@@ -184,6 +192,23 @@ impl Image {
         Ok((record.version, Some(image)))
     }
 
+    /// What the backup keeps beside the snapshot that replaces this one. After a pruning, that includes this one.
+    pub fn kept_beside(&self, next: &Image) -> Vec<BackupRecord> {
+        let was_pruned = next.prunings() > self.prunings();
+        self.before_prunings.iter().cloned().chain(was_pruned.then(|| self.record(0))).collect()
+    }
+
+    /// The last snapshot from before the tree's pruning with this number, which counts from 1.
+    pub fn before_pruning(self, number: usize) -> Option<Image> {
+        let earlier = self.before_prunings.iter().filter_map(Image::decode).collect_vec();
+        earlier.into_iter().chain([self]).rfind(|image| image.prunings() < number)
+    }
+
+    fn prunings(&self) -> usize {
+        self.descriptor.life.pruned.len()
+    }
+
+    /// Of this snapshot alone.
     pub fn record(&self, version: u64) -> BackupRecord {
         let encode = |partition: &PartitionImage| (partition.manifest.encode(), partition.nonces.clone());
         BackupRecord {
@@ -196,6 +221,7 @@ impl Image {
             fences: self.partitions.iter().map(|partition| partition.fences.clone()).collect(),
             displaced: self.displaced.clone(),
             generation: self.generation,
+            before_prunings: Vec::new(),
         }
     }
 
@@ -226,6 +252,7 @@ impl Image {
             lists_fences,
             displaced,
             generation,
+            before_prunings: record.before_prunings.clone(),
         })
     }
 }

@@ -12,6 +12,7 @@
 //!   copied, a later snapshot is taken, for which only what is new has to be copied.
 //! - The record is swapped once all that it names is there, and only then is anything sound deleted or replaced.
 //!   So a backup that dies, or loses a race, leaves the committed one whole.
+//! - A snapshot of a pruned tree replaces none that has the removed nodes. That one stays in the record, with its folder.
 //! - A restored tree appears with its descriptor, which is written last.
 
 mod claim;
@@ -25,6 +26,7 @@ mod records;
 mod restore;
 mod save;
 mod shelf;
+mod unfinished;
 
 use std::sync::Arc;
 
@@ -34,7 +36,7 @@ use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 pub use project::{back_up_project, restore_project};
 pub use records::{Records, back_up_with_records, restore_with_records};
-pub use restore::restore;
+pub use restore::{RestoreOptions, restore};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role, validate_tree_name};
 pub use save::back_up;

@@ -11,15 +11,16 @@ use std::time::Duration;
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, Result, copies_target, copies_tree};
+use rootline_protocol::{Code, Result, copies_target, copies_tree};
 use tokio::time::sleep;
 
 use super::claim::free_name;
 use super::image::Image;
-use super::restore::{restore, restore_after};
+use super::project::restore_project;
+use super::restore::{RestoreOptions, restore, restore_after, snapshot};
 use super::save::{overtaken, stage};
-use super::{Copied, files, no_backup, storages};
-use crate::base::fault::Fault;
+use super::unfinished::load_unless_lost;
+use super::{Copied, no_backup, storages};
 use crate::base::{Backoff, Environment, Trace};
 use crate::catalog::lifecycle::{begin_drop, finish_drop};
 use crate::catalog::{Tree, load_descriptor, unknown_tree};
@@ -80,20 +81,22 @@ async fn back_up_both(
             Err(error) if error.code == Code::UnknownTree => {}
             Err(error) => return Err(error.at(&name)),
         }
-        // A drop takes the tree first, so the records were its own, or it has none.
-        if !staged.tree.is_still_live().await? {
+        // A drop takes the tree first, so the records were its own, or it has none. A pruning leaves them.
+        let now = load_descriptor(&staged.tree.storage.store, tree, &Trace::default()).await?;
+        if now.state != State::Live || !now.is_or_was(staged.tree.id) {
             return Err(unknown_tree(tree));
         }
     }
     Ok((staged.commit().await?, records))
 }
 
-/// Given the records' own name, it restores no tree.
+/// Also adds the rules and marks of the tree's project. Given the records' own name, it restores no tree.
 #[boxed]
 pub async fn restore_with_records(
     environment: Environment,
     backups: Arc<dyn ObjectStore>,
     tree: &str,
+    options: RestoreOptions,
 ) -> Result<(Option<Copied>, Records)> {
     if let Some(target) = copies_target(tree) {
         let records = restore_records(&environment, &backups, target).await?;
@@ -103,9 +106,9 @@ pub async fn restore_with_records(
     let put_back = || async {
         let done = restore_records(&environment, &backups, tree).await?;
         *records.lock() = done;
-        Ok(())
+        restore_project(environment.clone(), backups.clone(), tree).await
     };
-    let copied = restore_after(&environment, backups.clone(), tree, put_back).await?;
+    let copied = restore_after(&environment, backups.clone(), tree, options, put_back).await?;
     Ok((Some(copied), records.into_inner()))
 }
 
@@ -116,7 +119,7 @@ async fn restore_records(
 ) -> Result<Records> {
     let Some(name) = &copies_tree(tree) else { return Ok(Records::None) };
     let [target, backup] = storages(environment, backups.clone(), name)?;
-    let (_, Some(saved)) = Image::load(&backup).await? else { return Ok(Records::None) };
+    let (_, Some(saved)) = load_unless_lost(&backup, name).await? else { return Ok(Records::None) };
     let put_back = async || restore(environment.clone(), backups.clone(), name).await.map(Records::Copied);
     match put_back().await {
         Err(error) if error.code == Code::Conflict => {}
@@ -138,17 +141,4 @@ async fn restore_records(
     }
     finish_drop(&target, name, &stored).await?;
     put_back().await
-}
-
-async fn snapshot(tree: &Tree) -> Result<Image> {
-    let taken = match Image::take(tree).await {
-        Err(Fault::Missing(_)) => None,
-        taken => taken?,
-    };
-    let mut image =
-        taken.ok_or_else(|| Error::unavailable(format!("{} is changing; restore again", tree.name)))?;
-    for part in &mut image.partitions {
-        part.fences = files::fences(&tree.storage, part).await?;
-    }
-    Ok(image)
 }

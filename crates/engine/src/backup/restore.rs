@@ -8,7 +8,7 @@ use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use object_store::ObjectStore;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Result};
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep_until};
 
 use super::claim::{
@@ -16,11 +16,14 @@ use super::claim::{
 };
 use super::copier::{Copier, Destination, Origin};
 use super::image::{Image, PartitionImage};
+use super::unfinished::load_unless_lost;
 use super::{Copied, MOST_SNAPSHOTS, files, no_backup, outrun, storages};
+use crate::base::fault::Fault;
 use crate::base::{Environment, Peers, Trace};
 use crate::catalog::lifecycle::finish_drop;
 use crate::catalog::{Tree, note_name, unknown_tree};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
+use crate::format::life::Appends;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, PartitionKey};
 use crate::format::old::log_end::LogEnd;
@@ -28,9 +31,17 @@ use crate::format::watermark::Watermark;
 use crate::jobs::nudge_from_outside;
 use crate::lsm::{Storage, View};
 
+#[derive(Clone, Copy, Debug, Default)]
+pub struct RestoreOptions {
+    /// Takes the last snapshot from before the tree's pruning with this number, which counts from 1.
+    pub before_pruning: Option<usize>,
+    /// Succeeds also if the name has a restored copy of this very snapshot, which has not changed since.
+    pub may_be_done: bool,
+}
+
 #[boxed]
 pub async fn restore(environment: Environment, backups: Arc<dyn ObjectStore>, name: &str) -> Result<Copied> {
-    restore_after(&environment, backups, name, || ready(Ok(()))).await
+    restore_after(&environment, backups, name, RestoreOptions::default(), || ready(Ok(()))).await
 }
 
 /// Awaits `prepare` once a snapshot's files are in place, and before the tree appears.
@@ -38,30 +49,33 @@ pub async fn restore_after<F: Future<Output = Result<()>>>(
     environment: &Environment,
     backups: Arc<dyn ObjectStore>,
     name: &str,
+    options: RestoreOptions,
     prepare: impl Fn() -> F,
 ) -> Result<Copied> {
     let [target, backup] = storages(environment, backups, name)?;
-    let absent = || no_backup(name);
-    let (mut version, mut image) = Image::load(&backup).await?;
-    let first = image.as_ref().ok_or_else(absent)?;
+    let (mut version, mut image) = load(&backup, name, options).await?;
     let stored: Descriptor = target.store.load(&names::descriptor(name), &Trace::default()).await?;
-    if let Some(published) = unfinished(&target, &stored).await? {
+    let published = unfinished(&target, &stored).await?;
+    if published.is_some() {
         finish(&Tree::new(target.clone(), name, &stored), &*environment.peers).await?;
-        if published == first.record(0) {
-            return Ok(Copied { nodes: first.nodes, unix_ms: first.unix_ms, ..Copied::default() });
-        }
+    }
+    if published == Some(image.record(0))
+        || options.may_be_done && is_unchanged_copy(&target, name, &stored, &image).await?
+    {
+        prepare().await?;
+        return Ok(Copied { nodes: image.nodes, unix_ms: image.unix_ms, ..Copied::default() });
     }
     finish_drop(&target, name, &stored).await?;
     let vacated = (free_name(&target, name).await?.current, Instant::now());
     let mut restore =
         Restore { target, backup, vacated, archived_to: BTreeMap::new(), copied: Copied::default() };
     for _ in 0..MOST_SNAPSHOTS {
-        let (tried, outcome) = (version, restore.put_back(name, image.ok_or_else(absent)?, &prepare).await);
+        let (tried, outcome) = (version, restore.put_back(name, image, &prepare).await);
         match outcome {
             Ok(tree) => return finish(&tree, &*environment.peers).await.map(|()| restore.copied),
             // A later backup deletes the files that it does not need.
             Err(error) if error.code == Code::Corrupt => {
-                (version, image) = Image::load(&restore.backup).await?;
+                (version, image) = load(&restore.backup, name, options).await?;
                 if version == tried {
                     return Err(error);
                 }
@@ -70,6 +84,46 @@ pub async fn restore_after<F: Future<Output = Result<()>>>(
         }
     }
     Err(outrun())
+}
+
+/// The snapshot to be restored, after the version of the backup's record.
+async fn load(backup: &Storage, name: &str, options: RestoreOptions) -> Result<(u64, Image)> {
+    let (version, last) = load_unless_lost(backup, name).await?;
+    let last = last.ok_or_else(|| no_backup(name))?;
+    let Some(number) = options.before_pruning else { return Ok((version, last)) };
+    let too_late = || Code::BadRequest.error(format!("{name} was not backed up there before that pruning"));
+    Ok((version, last.before_pruning(number).ok_or_else(too_late)?))
+}
+
+async fn is_unchanged_copy(
+    target: &Arc<Storage>,
+    name: &str,
+    stored: &Descriptor,
+    image: &Image,
+) -> Result<bool> {
+    let ends = image.partitions.iter().map(PartitionImage::end).collect_vec();
+    let is_copy = stored.state == State::Live
+        && stored.restores.split_last() == Some((&ends, &image.descriptor.restores))
+        && stored.life.pruned.len() == image.descriptor.life.pruned.len();
+    if !is_copy {
+        return Ok(false);
+    }
+    let found = snapshot(&Tree::new(target.clone(), name, stored)).await?;
+    Ok(found.has_appends_of(image) && found.nodes == image.nodes)
+}
+
+/// Of a tree that is in the way of a restore.
+pub async fn snapshot(tree: &Tree) -> Result<Image> {
+    let taken = match Image::take(tree).await {
+        Err(Fault::Missing(_)) => None,
+        taken => taken?,
+    };
+    let mut image =
+        taken.ok_or_else(|| Error::unavailable(format!("{} is changing; restore again", tree.name)))?;
+    for part in &mut image.partitions {
+        part.fences = files::fences(&tree.storage, part).await?;
+    }
+    Ok(image)
 }
 
 /// The note ends the claim. Until then, the next restore does this again.
@@ -101,6 +155,10 @@ impl Restore {
             part.fences = files::fences(&self.backup, part).await?;
         }
         let mut descriptor = image.descriptor.clone();
+        // Format 8 saved this, although more appends could follow.
+        if descriptor.life.appends == Appends::Closing {
+            descriptor.life.appends = Appends::Open;
+        }
         descriptor.current.id = claim_an_incarnation(&self.target, name, &image).await?;
         descriptor.life.pruning = None;
         // guard restored-policies-are-held: drop
@@ -115,6 +173,11 @@ impl Restore {
         let (files, bytes) = (self.copied.files + files, self.copied.bytes + bytes);
         self.copied = Copied { nodes: image.nodes, unix_ms: image.unix_ms, files, bytes };
         outcome?;
+        // The name may have been taken during the copy.
+        let found: Descriptor = self.target.store.load(&names::descriptor(name), &Trace::default()).await?;
+        if found.state != State::Absent && found.current.id != tree.id {
+            return Err(name_is_taken(name));
+        }
         prepare().await?;
         self.publish(name, &image, &descriptor).await?;
         Ok(tree)

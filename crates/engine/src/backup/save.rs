@@ -15,7 +15,7 @@ use super::generations::{can_share_folder, delete_left_folders, folder};
 use super::image::{Image, PartitionImage};
 use super::inventory::replaced_files;
 use super::shelf::Shelf;
-use super::{Copied, MOST_SNAPSHOTS, another_history, outrun, storages};
+use super::{Copied, MOST_SNAPSHOTS, another_history, outrun, storages, unfinished};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Environment, Trace};
 use crate::catalog::{Catalog, Tree, unknown_tree};
@@ -54,6 +54,9 @@ pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tre
 async fn stage_incarnation(tree: Arc<Tree>, backup: Arc<Storage>) -> Result<Staged> {
     backup.store.probe_conditional_writes().await?;
     let (version, previous) = Image::load(&backup).await?;
+    if previous.is_none() {
+        unfinished::mark(&backup).await?;
+    }
     let run = Run { tree, backup, version, previous };
     if let Some(place) = run.usual_place().await? {
         if let Ok(staged) = run.copy_to(place).await? {
@@ -139,6 +142,7 @@ impl Run {
             copied => copied?,
         };
         (image.displaced, image.generation) = (shelf.displaced(), generation);
+        image.before_prunings = previous.as_ref().map_or(Vec::new(), |previous| previous.kept_beside(&image));
         Ok(Ok(Staged { tree, shelf, version, image, replaced, copied: copier.copied() }))
     }
 }
@@ -163,7 +167,11 @@ impl Staged {
 
     pub async fn commit(self) -> Result<Copied> {
         let Staged { shelf, version, image, replaced, copied, .. } = self;
-        let (backup, record, committed) = (&shelf.storage, image.record(version), image.record(version + 1));
+        let record_of = |version| BackupRecord {
+            before_prunings: image.before_prunings.clone(),
+            ..image.record(version)
+        };
+        let (backup, record, committed) = (&shelf.storage, record_of(version), record_of(version + 1));
         let commit = |stored: &mut BackupRecord| {
             // guard one-backup-commits: `stored.version == version` -> `*stored != committed`
             if stored.version == version {
@@ -174,7 +182,8 @@ impl Staged {
             Ok(())
         };
         backup.store.swap(&names::BACKUP_RECORD.into(), commit).await?;
-        shelf.settle(version + 1).await?;
+        unfinished::unmark(backup).await?;
+        shelf.settle(version + 1, &image.before_prunings).await?;
         backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
         delete_left_folders(backup, &image, version + 1).await?;
         Ok(Copied { nodes: image.nodes, unix_ms: image.unix_ms, ..copied })
@@ -212,7 +221,7 @@ async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> 
     if previous.descriptor.salt != tree.salt || !tree.has_history(ends, previous.history, trace).await? {
         return Err(another_history());
     }
-    // A pruned tree has other files, and takes the place of the tree that it was made from.
+    // A pruned tree has other files, and so gets a folder of its own.
     let (pruned, pruned_before) = (&tree.life().pruned, &previous.descriptor.life.pruned);
     if pruned != pruned_before {
         return if pruned.starts_with(pruned_before) { Ok(false) } else { Err(another_history()) };

@@ -126,15 +126,19 @@ impl Shelf {
         Err(Error::unavailable(format!("{path} keeps changing in the backup")))
     }
 
-    /// For after the commit. Also deletes what was displaced for records that can no longer be the current one.
-    pub async fn settle(&self, committed: u64) -> Result<()> {
+    /// For after the commit. Also deletes what was displaced for records that can no longer be the current one,
+    /// unless they are `kept`.
+    pub async fn settle(&self, committed: u64, kept: &[BackupRecord]) -> Result<()> {
         let store = &self.storage.store;
         let copies =
             stream::iter(self.displaced()).map(|(path, aside)| self.take_place(path, aside, committed));
         copies.buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>().await?;
         let listed = store.list(&names::DISPLACED.into()).await?.into_iter().map(|object| object.location);
         let first_kept = names::displaced(self.version, 0);
-        store.delete(&Vec::from_iter(listed.filter(|path| *path < first_kept))).await
+        let is_named = |path: &Path| {
+            kept.iter().flat_map(|record| record.displaced.values()).any(|aside| aside == path.as_ref())
+        };
+        store.delete(&Vec::from_iter(listed.filter(|path| *path < first_kept && !is_named(path)))).await
     }
 
     async fn take_place(&self, path: String, aside: String, committed: u64) -> Result<()> {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::record::{Record, Versioned};
+use super::record::{Record, Versioned, framed};
 use super::{after_header, old};
 use crate::base::wire::unframe;
 
@@ -27,14 +27,27 @@ pub struct BackupRecord {
     pub displaced: BTreeMap<String, String>,
     /// The partitions' files are in the folder of the tree's salt plus this.
     pub generation: u64,
+    /// The last snapshot from before each pruning that has had one, oldest first. They follow the other fields.
+    #[serde(skip)]
+    pub before_prunings: Vec<BackupRecord>,
 }
 
 impl Record for BackupRecord {
     const MAGIC: [u8; 4] = *b"RLBK";
-    const VERSION: u16 = 5;
+    const VERSION: u16 = 9;
+
+    fn encode(&self) -> Bytes {
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.before_prunings))
+    }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        old::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, [0u8; 4])
+        let record = unframe(bytes)?;
+        if let Some(fields) = after_header(record, Self::MAGIC, 5) {
+            return old::extended(fields, [0u8; 4]);
+        }
+        let (last, before_prunings) =
+            postcard::from_bytes(after_header(record, Self::MAGIC, Self::VERSION)?).ok()?;
+        Some(BackupRecord { before_prunings, ..last })
     }
 }
 

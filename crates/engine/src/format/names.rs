@@ -19,6 +19,8 @@ pub const FILES_IN_FLIGHT: usize = 8;
 
 pub const BACKUPS: &str = "backups";
 pub const BACKUP_RECORD: &str = "snapshot";
+/// Beside the files of a first backup until that has its record.
+pub const UNFINISHED_BACKUP: &str = "unfinished";
 pub const DISPLACED: &str = "displaced";
 pub const CATALOG: &str = "catalog";
 pub const USED_NAMES: &str = "used-names";

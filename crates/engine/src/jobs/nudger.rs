@@ -261,6 +261,10 @@ impl Outbox {
 /// It may have no token, or no way to them. Then it raises the roster's epoch, and they look at every tree.
 pub async fn nudge_from_outside(tree: &Tree, peers: &dyn Peers) -> Result<bool> {
     let store = &tree.storage.store;
+    // Its nodes could read neither the message nor the roster. Those that replace them look at every tree.
+    if store.roster_of_earlier_format().await?.is_some() {
+        return Ok(false);
+    }
     let mut stored = store.load_roster().await?;
     let (roster, epoch) = (Roster::new(&stored), stored.epoch);
     let nudge = |number| Nudge { tree: tree.name.clone(), incarnation: tree.id, partition: Some(number) };

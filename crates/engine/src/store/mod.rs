@@ -40,6 +40,7 @@ use suspects::Suspects;
 use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
 pub use traffic::{REWRITE_INTERVAL, is_hedge, is_urgent};
+pub use upgrade::refuse_beside_earlier_release;
 pub use witness::{WITNESSED_AFTER, Witness};
 
 use crate::base::fault::{Fault, Outcome};

@@ -12,4 +12,5 @@ mod v2;
 mod v3;
 mod v7_accidents;
 mod v8_accidents;
+mod v8_release;
 mod write;

@@ -106,6 +106,20 @@ impl StoreArgs {
         Ok(host::environment(self.open_checked().await?, peers))
     }
 
+    /// The same, for a command that `writes` to it or not.
+    pub(crate) async fn environment_for(&self, writes: bool) -> anyhow::Result<Environment> {
+        let environment = self.environment().await?;
+        if writes {
+            rootline_engine::refuse_beside_earlier_release(environment.clone()).await?;
+        }
+        Ok(environment)
+    }
+
+    /// Whether a node or a restore has ever used it.
+    pub(crate) async fn is_marked(&self) -> anyhow::Result<bool> {
+        Ok(self.open_checked().await?.check().await?)
+    }
+
     /// Builds the clients, without a request. They share so many `reads` in flight.
     pub(crate) fn connect(&self, reads: usize) -> anyhow::Result<Vec<Arc<dyn ObjectStore>>> {
         let endpoints = self.endpoints()?;

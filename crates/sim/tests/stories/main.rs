@@ -71,6 +71,7 @@ mod takeovers;
 mod ties;
 mod unfit_owners;
 mod waiting_appends;
+mod whole_backups;
 mod zones;
 
 #[global_allocator]

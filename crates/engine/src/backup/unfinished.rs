@@ -1,0 +1,46 @@
+//! Tells a first backup that never came to its commit from one that has lost its record.
+//!
+//! The first is marked before it gets any file. So files with neither the mark nor a snapshot show a loss.
+
+use rootline_protocol::{Code, Result};
+
+use super::image::Image;
+use crate::format::names::{self, BACKUP_RECORD, UNFINISHED_BACKUP};
+use crate::format::record::{Beat, Record};
+use crate::lsm::Storage;
+
+/// For a backup with no snapshot.
+pub async fn mark(backup: &Storage) -> Result<()> {
+    if !has_files(backup).await? {
+        backup.store.create(&UNFINISHED_BACKUP.into(), Beat(0).encode()).await?;
+    }
+    Ok(())
+}
+
+pub async fn unmark(backup: &Storage) -> Result<()> {
+    if is_marked(backup).await? { backup.store.delete(&[UNFINISHED_BACKUP.into()]).await } else { Ok(()) }
+}
+
+/// As [`Image::load`], but a record that is lost is an error.
+pub async fn load_unless_lost(backup: &Storage, tree: &str) -> Result<(u64, Option<Image>)> {
+    let loaded = Image::load(backup).await?;
+    if loaded.1.is_some() || !has_files(backup).await? || is_marked(backup).await? {
+        return Ok(loaded);
+    }
+    // The first backup may have ended meanwhile.
+    Some(Image::load(backup).await?).filter(|(_, image)| image.is_some()).ok_or_else(|| {
+        Code::Corrupt.error(format!(
+            "the backup of {tree} has files, but has lost {}. Put back the bucket's newest version of that object",
+            names::backup_folder(tree).join(BACKUP_RECORD)
+        ))
+    })
+}
+
+async fn is_marked(backup: &Storage) -> Result<bool> {
+    Ok(backup.store.examine(&UNFINISHED_BACKUP.into(), Some).await?.content.is_ok())
+}
+
+async fn has_files(backup: &Storage) -> Result<bool> {
+    let trees = names::TREES.into();
+    Ok(!backup.store.list_page(&trees, &trees, 1).await?.is_empty())
+}

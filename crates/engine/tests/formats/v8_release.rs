@@ -1,0 +1,96 @@
+//! A project that the program of release 0.8.0 wrote, with its rules, marks, policies and backups. Its nodes were then killed.
+//!
+//! In each tree, node N has the key `nN` and the parent N - 2, or else the root. Every tenth from the seventh on is a crash.
+
+use rootline_engine::{RestoreOptions, VerifyOptions, back_up, inspect, restore_with_records, verify};
+use rootline_protocol::{Event, Role, Rule, SearchQuery, Status, TreeState, Trees};
+use tokio::time::sleep;
+
+use crate::cluster::Cluster;
+use crate::since_v4::UNTIL_SETTLED;
+
+const BUCKET: &str = "v8-release";
+/// Each with its state, its last node, and whether it has only the path to that.
+const TREES: [(&str, TreeState, usize, bool); 4] = [
+    ("raft-closed", TreeState::Closed, 39, false),
+    ("raft-copy", TreeState::Open, 37, true),
+    ("raft-open", TreeState::Open, 59, false),
+    ("raft-pruned", TreeState::Pruned, 37, true),
+];
+
+async fn assert_whole(cluster: &Cluster) {
+    let node = cluster.start(Role::Query).await;
+    for (tree, state, last, is_one_path) in TREES {
+        let numbers = Vec::from_iter((0..=last).filter(|&n| !is_one_path || n == 0 || n % 2 == 1));
+        let rows = node.search(tree, SearchQuery::default()).await.unwrap().rows;
+        assert_eq!(rows.len(), numbers.len(), "{tree}");
+        let id = async |n: usize| node.find_key(tree, &format!("n{n}")).await.unwrap()[0];
+        for &n in &numbers {
+            let (own, parent) = (id(n).await, id(n.saturating_sub(2)).await);
+            let row = rows.ids.iter().position(|&id| id == own).unwrap();
+            let (kind, body) = match n % 10 {
+                7 => ("crash", format!("no quorum for {}", ["bob", "eve"][n / 10 % 2])),
+                _ => ("log", format!("step {n}")),
+            };
+            assert_eq!(rows.parents[row], (n > 0).then_some(parent), "{tree} {n}");
+            assert!(rows.payloads.get(row).events().eq([Event { kind, time: None, body: body.as_bytes() }]));
+        }
+
+        let found = node.describe_tree(tree).await.unwrap();
+        let policy = found.policy.map(|policy| (policy.after_s, policy.drop));
+        let drops = [("raft-open", true), ("raft-closed", false)].into_iter().find(|of| of.0 == tree);
+        assert_eq!((found.state, policy), (state, drops.map(|(_, drops)| (30 * 86_400, drops))), "{tree}");
+        let bugs = node.bugs(tree, Default::default(), &Trees::All).await.unwrap().bugs;
+        let crashes = numbers.iter().filter(|&n| n % 10 == 7).count() as u64;
+        assert_eq!(
+            Vec::from_iter(bugs.iter().map(|bug| (bug.count, bug.status))),
+            [(crashes, Status::Known)]
+        );
+        assert_eq!(node.project(tree, &Trees::All).await.unwrap().rules, [Rule::Mask("bob|eve".into())]);
+        let found = verify(cluster.environment(), tree, VerifyOptions::default()).await.unwrap();
+        assert_eq!(found.problems, [""; 0], "{tree}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn it_is_whole_before_and_after_its_logs_are_merged() {
+    let cluster = Cluster::from_files(BUCKET).await;
+    for (key, bytes) in cluster.objects().await.into_iter().filter(|(key, _)| !key.contains("/pruning/")) {
+        inspect(bytes).expect(&key);
+    }
+    assert_whole(&cluster).await;
+    cluster.start(Role::Ingest).await;
+    cluster.start(Role::Compact).await;
+    sleep(UNTIL_SETTLED).await;
+    assert_whole(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn its_backups_are_restored_and_brought_up_to_date() {
+    let cluster = Cluster::from_files(BUCKET).await;
+    for seed in [70_000, 71_000] {
+        let (copy, backups) = (Cluster::with_seed(seed), || cluster.environment().store);
+        for (tree, ..) in TREES {
+            restore_with_records(copy.environment(), backups(), tree, RestoreOptions::default())
+                .await
+                .unwrap();
+            back_up(cluster.environment(), backups(), tree).await.unwrap();
+        }
+        assert_whole(&copy).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_node_locks_that_release_out() {
+    let cluster = Cluster::from_files(BUCKET).await;
+    let format_of_roster = async || {
+        let (_, roster) =
+            cluster.objects().await.into_iter().find(|(key, _)| key == "members/roster").unwrap();
+        roster[4]
+    };
+    let repair = VerifyOptions { repair: true, ..VerifyOptions::default() };
+    verify(cluster.environment(), "raft-open", repair).await.unwrap();
+    assert_eq!(format_of_roster().await, 8);
+    cluster.start(Role::Query).await;
+    assert!(format_of_roster().await > 8);
+}

@@ -1,0 +1,47 @@
+//! What the commands share that go through many trees.
+
+use std::io::{Write, stderr, stdout};
+
+use futures::{StreamExt, stream};
+use rootline_protocol::{Code, Error};
+
+/// Does the `work` for so many trees `at_once`. One that fails does not stop the others.
+pub async fn with_each<'a, F: Future<Output = anyhow::Result<()>>>(
+    trees: &'a [String],
+    at_once: usize,
+    done: &str,
+    work: impl Fn(&'a str) -> F,
+) -> anyhow::Result<()> {
+    let mut outcomes = stream::iter(Vec::from_iter(trees.iter().map(|tree| work(tree)))).buffered(at_once);
+    let mut failures = Vec::new();
+    for tree in trees {
+        if let Some(Err(error)) = outcomes.next().await {
+            let _unprinted = writeln!(stderr(), "{tree} was not {done}: {:?}", format!("{error:#}"));
+            failures.push(error);
+        }
+    }
+    // The exit code says "try again" only if that may cure them all.
+    let summary = format!("{} of {} trees were not {done}", failures.len(), trees.len());
+    let worst = failures.into_iter().min_by_key(|error| code(error).is_some_and(Code::is_retryable));
+    worst.map_or(Ok(()), |error| Err(error.context(summary)))
+}
+
+/// For a tree that was listed, and not named. It may have been dropped since, or its first backup never finished.
+pub fn unless_gone(outcome: anyhow::Result<()>) -> anyhow::Result<()> {
+    match outcome {
+        Err(error) if code(&error) == Some(Code::UnknownTree) => {
+            let _unprinted = writeln!(stderr(), "left out: {error}");
+            Ok(())
+        }
+        outcome => outcome,
+    }
+}
+
+/// A closed pipe must neither end the work nor decide the exit code.
+pub fn say(line: String) {
+    let _unprinted = writeln!(stdout(), "{line}");
+}
+
+fn code(error: &anyhow::Error) -> Option<Code> {
+    error.downcast_ref::<Error>().map(|error| error.code)
+}
