@@ -2,6 +2,7 @@
 
 use rootline_protocol::{Code, Error, NodeId};
 
+/// The object, a confirmed loss, or unknown. `store/verdict.rs` decides which.
 pub type Outcome<T> = Result<T, Fault>;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -11,6 +12,7 @@ pub enum Fault {
     Missing(String),
     #[error("the stored object {0} is damaged, or in a newer format than this version reads")]
     Damaged(String),
+    /// Unless it is `corrupt`, it says nothing of what is stored.
     #[error(transparent)]
     Other(#[from] Error),
 }

@@ -94,7 +94,7 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
     async fn read(self: Arc<Self>, trace: Trace) -> Outcome<()> {
         let seen = self.state.lock().version;
         let note_damage = |error: &Error| self.state.lock().is_damaged |= error.code == Code::Corrupt;
-        let mut record: T = self.store.load(&self.path, &trace).await.inspect_err(note_damage)?;
+        let mut record: T = self.store.glance(&self.path, &trace).await.inspect_err(note_damage)?;
         let mut state = self.state.lock();
         // guard deleted-levels: `state.version == seen` -> `false`
         if *record.version() < seen && state.version == seen {

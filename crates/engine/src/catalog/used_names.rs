@@ -69,15 +69,15 @@ pub async fn noted_incarnation(store: &Store, name: &str) -> Result<Option<u64>>
 #[boxed]
 pub async fn load_descriptor(store: &Store, name: &str, trace: &Trace) -> Result<Descriptor> {
     let (path, used) = (names::descriptor(name), names::used_name(name));
-    let descriptor: Descriptor = store.load(&path, trace).await?;
+    let descriptor: Descriptor = store.glance(&path, trace).await?;
     if descriptor.version > 0 {
         return Ok(descriptor);
     }
-    let (note, is_listed) = try_join(store.load::<Count>(&used, trace), store.lists(&path)).await?;
+    let (note, is_listed) = try_join(store.glance::<Count>(&used, trace), store.lists(&path)).await?;
     if note.count == 0 && !is_listed {
         return Ok(descriptor);
     }
-    let descriptor: Descriptor = store.load(&path, trace).await?;
+    let descriptor: Descriptor = store.glance(&path, trace).await?;
     if descriptor.version == 0 && is_listed {
         return Err(denied(&path));
     } else if descriptor.version == 0 {

@@ -15,9 +15,7 @@ use tokio::time::Instant;
 use super::Root;
 use super::gate::Gate;
 use super::orphans::unneeded;
-use crate::base::fault::Fault;
 use crate::base::{Stage, Trace};
-use crate::format::file::Extent;
 use crate::format::jobs::Garbage;
 use crate::format::names::{self, FILES_IN_FLIGHT, FileKey, Folder};
 use crate::lsm::Storage;
@@ -144,10 +142,8 @@ async fn delete_series<T: Root>(files: &Files, gate: &Gate<T>, start: u64) -> Re
     let Files { storage, folder, .. } = files;
     let with_size = async |file: FileKey| {
         let size = |read: Fetched| Some(read.meta.size);
-        match storage.store.read(&file.path(), Extent::first(1), &Trace::default(), size).await {
-            Err(Fault::Missing(_)) => Ok(None),
-            size => Result::<_>::Ok(Some((file, size?))),
-        }
+        let size = storage.store.read_start(&file.path(), 1, &Trace::default(), size).await?;
+        Result::<_>::Ok(size.map(|size| (file, size)))
     };
     let mut windows = Vec::new();
     for first in (start..).step_by(FILES_IN_FLIGHT + 1) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use rootline_macros::boxed;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::Result;
 
 use crate::base::Trace;
 use crate::base::fault::Fault;
@@ -25,12 +25,20 @@ impl Keys {
     /// Whether any key holds the slot.
     #[boxed]
     pub async fn has(&self, place: Place, trace: &Trace) -> Result<bool> {
+        let mut absent = Vec::new();
         for copy in 0..KEYS {
-            if self.nonce(place, copy, trace).await?.is_some() {
+            if self.nonce(place, copy, trace, &mut absent).await?.is_some() {
                 return Ok(true);
             }
         }
-        Ok(false)
+        self.confirm_absent(place, absent).await.map(|()| false)
+    }
+
+    /// For those keys of a place that reads have found absent.
+    #[boxed]
+    pub(super) async fn confirm_absent(&self, place: Place, copies: Vec<usize>) -> Result<()> {
+        let paths = Vec::from_iter(copies.into_iter().map(|copy| place.path(copy)));
+        try_join_all(paths.iter().map(|path| self.store.confirm_absent(path))).await.map(drop)
     }
 
     /// Whether the store has one copy of each of the mark's slots, as it was written.
@@ -44,15 +52,16 @@ impl Keys {
     /// Reads them one after the other.
     #[boxed]
     pub(super) async fn has_any(&self, place: Place, replicas: &[Replica]) -> Result<bool> {
+        let mut absent = Vec::new();
         for &Replica { key, nonce } in replicas {
-            let found = self.nonce(place, key.into(), &Trace::default()).await?;
+            let found = self.nonce(place, key.into(), &Trace::default(), &mut absent).await?;
             // guard nonces-of-a-look: `found == Some(nonce)` -> `$ || found.is_some()`
             if found == Some(nonce) {
                 return Ok(true);
             }
             self.confirm_witness(place).await?;
         }
-        Ok(false)
+        self.confirm_absent(place, absent).await.map(|()| false)
     }
 
     /// In the stores that hold this place.
@@ -62,23 +71,23 @@ impl Keys {
         try_join_all(paths.iter().map(|path| self.witness.confirm_store_of(path))).await.map(drop)
     }
 
+    /// `None` for a fence or damage, and for a key that it adds to the `absent` ones.
     #[boxed]
-    async fn nonce(&self, place: Place, copy: usize, trace: &Trace) -> Result<Option<u64>> {
+    async fn nonce(
+        &self,
+        place: Place,
+        copy: usize,
+        trace: &Trace,
+        absent: &mut Vec<usize>,
+    ) -> Result<Option<u64>> {
         let decode = |read: Fetched| Prelude::decode(&read.bytes);
         match self.store.read_start(&place.path(copy), PRELUDE_BYTES, trace, decode).await {
-            Err(Fault::Other(error)) => Err(error),
-            // Garbled reads say nothing of what is stored.
-            Err(_)
-                if self
-                    .store
-                    .examine(&place.path(copy), |bytes| Prelude::decode(&bytes))
-                    .await?
-                    .content
-                    .is_ok() =>
-            {
-                Err(Error::unavailable(format!("the object store garbles the reads of {}", place.path(copy))))
+            Ok(found) => {
+                absent.extend(found.is_none().then_some(copy));
+                Ok(found.and_then(Prelude::nonce))
             }
-            read => Ok(read.ok().flatten().and_then(Prelude::nonce)),
+            Err(Fault::Other(error)) => Err(error),
+            Err(_) => Ok(None),
         }
     }
 }

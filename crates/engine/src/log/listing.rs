@@ -55,8 +55,17 @@ impl Keys {
 
     /// The places of a log in which any key holds a slot.
     pub async fn slots_of(&self, log: LogId) -> Result<BTreeSet<u64>> {
-        let trace = &Trace::default();
-        let listed = try_join_all((0..KEYS).map(|copy| self.list(log, copy, 0, usize::MAX, trace))).await?;
+        self.slots_from(log.at(0), &Trace::default()).await
+    }
+
+    /// The same from a place on.
+    pub(super) async fn slots_from(
+        &self,
+        Place { log, slot }: Place,
+        trace: &Trace,
+    ) -> Result<BTreeSet<u64>> {
+        let listed =
+            try_join_all((0..KEYS).map(|copy| self.list(log, copy, slot, usize::MAX, trace))).await?;
         Ok(listed.iter().flatten().filter(|key| !key.is_fence).map(|key| key.slot).collect())
     }
 

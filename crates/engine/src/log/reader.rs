@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, Shared, select, try_join, try_join_all};
+use futures::future::{BoxFuture, Either, OptionFuture, Shared, select, try_join, try_join_all};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use itertools::Itertools;
@@ -36,7 +36,7 @@ use crate::base::{Refresher, Trace};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, Place};
 use crate::format::slot::{Body, Directory, Prelude, is_sound};
-use crate::store::{Cache, Cached, Fetched, PAGE_OBJECTS};
+use crate::store::{Cache, Cached, Fetched, PAGE_OBJECTS, is_garbled};
 
 /// So many places are probed at first. Mostly the writer has just said where its log ends.
 const FIRST_PROBES: u64 = 2;
@@ -96,6 +96,7 @@ impl Cached for Directory {
 
 impl End {
     /// Whether the log goes on after all, so that this place's slot is lost or collected, or has come since.
+    /// No later search stops short of what has shown that.
     pub async fn is_passed(&self, trace: &Trace) -> Result<bool> {
         trace.count_read();
         let (has_come, is_hole) = try_join(self.third_key.clone(), self.is_hole.clone()).await?;
@@ -129,14 +130,21 @@ impl Reader {
     pub async fn directory(self: &Arc<Self>, slot: u64, trace: &Trace) -> Outcome<Arc<Directory>> {
         let (reader, place) = (self.clone(), self.log.at(slot));
         let load = |trace| async move {
-            let mut fault = Fault::Missing(place.path(0).into());
+            let (mut fault, mut absent, mut unknown) =
+                (Fault::Missing(place.path(0).into()), Vec::new(), Ok(()));
             for copy in 0..KEYS {
-                match reader.read(slot, copy, &trace).await? {
-                    Key::Slot(directory) => return Ok(Arc::unwrap_or_clone(directory)),
-                    Key::Damaged => fault = Fault::Damaged(place.path(copy).into()),
-                    Key::Absent | Key::Fence => {}
+                match reader.read(slot, copy, &trace).await {
+                    Ok(Key::Slot(directory)) => return Ok(Arc::unwrap_or_clone(directory)),
+                    Ok(Key::Damaged) => fault = Fault::Damaged(place.path(copy).into()),
+                    Ok(Key::Absent) => absent.push(copy),
+                    Ok(Key::Fence) => {}
+                    Err(error) if is_garbled(&error) => unknown = Err(error),
+                    Err(outage) => return Err(outage.into()),
                 }
             }
+            unknown?;
+            // guard denied-slots-are-not-lost: drop
+            reader.keys.confirm_absent(place, absent).await?;
             Err(fault)
         };
         self.directories.get_or_load(place, trace, load).await
@@ -277,10 +285,9 @@ impl Reader {
                 listed.iter().all(|page| page.len() < PAGE_OBJECTS) || self.counted.load(SeqCst) == from;
             if is_near && let Some(end) = self.probe(NEAR_SLOTS, patience, trace).await? {
                 // A lost slot is no end, and a fence there would be in the way of putting it back.
-                if end.is_fenced || !self.is_vouched(end.slot, slots).await? {
+                if end.is_fenced || !self.goes_on_after(end.slot, slots).await? {
                     return Ok(end);
                 }
-                self.note_counted(end.slot + 1);
             }
         }
     }
@@ -331,14 +338,14 @@ impl Reader {
                 if matches!(keys, [Key::Absent, Key::Absent]) {
                     return Ok(Verdict::Open);
                 }
-                let damaged = keys.iter().position(|key| matches!(key, Key::Damaged));
-                return match (self.read(slot, KEYS - 1, trace).await?, damaged) {
-                    (Key::Slot(_), _) => Ok(Verdict::Counts),
-                    (Key::Fence, _) => Ok(Verdict::Fenced),
-                    (Key::Damaged, None) if matches!(keys, [Key::Fence, Key::Fence]) => Ok(Verdict::Fenced),
-                    (Key::Absent, None) => Ok(Verdict::Open),
-                    (_, damaged) => Err(Fault::Damaged(place.path(damaged.unwrap_or(KEYS - 1)).into())),
-                };
+                let is_damaged = keys.iter().any(|key| matches!(key, Key::Damaged));
+                return Ok(match self.read(slot, KEYS - 1, trace).await? {
+                    Key::Fence => Verdict::Fenced,
+                    Key::Damaged if matches!(keys, [Key::Fence, Key::Fence]) => Verdict::Fenced,
+                    Key::Absent if !is_damaged => Verdict::Open,
+                    // What is damaged may have been a slot, which its readers will miss.
+                    Key::Slot(_) | Key::Damaged | Key::Absent => Verdict::Counts,
+                });
             };
             let other = 1 - whole;
             match keys[other] {
@@ -398,15 +405,18 @@ impl Reader {
     async fn is_hole(self: Arc<Self>, end: u64, is_fenced: bool) -> Result<bool> {
         let (listed, witnessed) =
             try_join(self.list_near(end), self.keys.witness.end_of(self.log, &Trace::default())).await?;
-        if witnessed > end || first_fence(&listed) > end && !is_fenced {
-            return Ok(true);
-        }
-        let later = slots_among(&listed);
-        let is_listed = !is_fenced && later.first() == Some(&end);
-        // Mostly it has just come. But a store with too few drives lists what it does not give.
-        let is_denied = async { Ok(is_listed && !self.keys.has(self.log.at(end), &Trace::default()).await?) };
-        let (is_denied, is_vouched) = try_join(is_denied, self.is_vouched(end, later)).await?;
-        Ok(is_denied || is_vouched)
+        let vouched = witnessed.max(if is_fenced { 0 } else { first_fence(&listed) });
+        self.note_counted(vouched);
+        let mut later = slots_among(&listed);
+        later.retain(|&slot| slot > end || !is_fenced);
+        Ok(vouched > end || self.goes_on_after(end, later).await?)
+    }
+
+    /// For a place that reads have taken for the end. A store with too few drives lists what it does not give.
+    async fn goes_on_after(self: &Arc<Self>, end: u64, listed: Vec<u64>) -> Result<bool> {
+        let (place, trace) = (self.log.at(end), &Trace::default());
+        let unless_denied = OptionFuture::from(listed.contains(&end).then(|| self.keys.has(place, trace)));
+        Ok(try_join(self.is_vouched(end, listed), unless_denied.map(Option::transpose)).await?.0)
     }
 
     /// The first few that are stored from this one on.
@@ -427,9 +437,10 @@ impl Reader {
     async fn is_vouched(self: &Arc<Self>, slot: u64, mut listed: Vec<u64>) -> Result<bool> {
         loop {
             let later = &listed[listed.partition_point(|&listed| listed <= slot)..];
-            let is_vouched = self.vouched_by(later, &Trace::default()).await? > slot;
-            if is_vouched || listed.len() < NEAR_SLOTS as usize {
-                return Ok(is_vouched);
+            let vouched = self.vouched_by(later, &Trace::default()).await?;
+            self.note_counted(vouched);
+            if vouched > slot || listed.len() < NEAR_SLOTS as usize {
+                return Ok(vouched > slot);
             }
             listed = self.later_slots(listed[listed.len() - 1] + 1).await?;
         }

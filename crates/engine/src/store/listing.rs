@@ -11,7 +11,7 @@ use object_store::ObjectMeta;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::Result;
 
 use super::Store;
 use super::traffic::{Attempt, Class, Request};
@@ -32,13 +32,6 @@ tokio::task_local! {
 /// For a store's client, when it asks for a listing's next page.
 pub fn note_next_page() {
     let _is_no_listing_of_ours = PAGES_TURNED.try_with(|pages| pages.set(pages.get() + 1));
-}
-
-/// For an object that the store lists, and then says is absent.
-pub fn denied(path: &Path) -> Error {
-    Error::unavailable(format!(
-        "the object store lists {path} but does not give it; it may have too few drives"
-    ))
 }
 
 /// A name that sorts before this one, with few others between.
@@ -122,7 +115,7 @@ impl Store {
     }
 
     async fn find_in_listing(&self, path: &Path) -> Result<bool> {
-        let (folder, name) = path.as_ref().rsplit_once('/').expect("every record is in a folder");
+        let (folder, name) = path.as_ref().rsplit_once('/').unwrap_or(("", path.as_ref()));
         let folder = Path::from(folder);
         let mut after =
             Path::parse(format!("{folder}/{}", just_before(name))).unwrap_or_else(|_| folder.clone());

@@ -12,6 +12,7 @@ mod slots;
 mod suspects;
 mod traffic;
 mod upgrade;
+mod verdict;
 mod witness;
 
 use std::collections::BTreeSet;
@@ -24,7 +25,7 @@ use bytes::Bytes;
 pub use cache::{Cache, Cached, Stored};
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-pub use listing::{PAGE_OBJECTS, denied, note_next_page};
+pub use listing::{PAGE_OBJECTS, note_next_page};
 pub use liveness::{PROBE_KEYS, PROBE_TIME, Stall};
 pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
@@ -41,6 +42,8 @@ use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
 pub use traffic::{REWRITE_INTERVAL, is_hedge, is_urgent};
 pub use upgrade::refuse_beside_earlier_release;
+use verdict::READS_BEFORE_DAMAGED;
+pub use verdict::{denied, is_garbled};
 pub use witness::{WITNESSED_AFTER, Witness};
 
 use crate::base::fault::{Fault, Outcome};
@@ -49,11 +52,9 @@ use crate::base::metrics::{Metrics, Verb};
 use crate::base::runtime::Runtime;
 use crate::base::{Refreshers, Settings, Trace};
 use crate::format::file::Extent;
-use crate::format::names::{FileKey, Folder, stripe_of};
+use crate::format::names::{FileKey, Folder, other_copies, stripe_of};
 use crate::format::record::Versioned;
 
-/// An object is damaged once this many reads in a row fail their checksum.
-const READS_BEFORE_DAMAGED: usize = 10;
 /// A swap that loses this many times in a row reports `unavailable`.
 const SWAP_ATTEMPTS: usize = 32;
 const SHORTEST_OUTAGE: Duration = Duration::from_millis(400);
@@ -176,6 +177,13 @@ impl Store {
     #[boxed]
     pub async fn load<T: Versioned>(&self, path: &Path, trace: &Trace) -> Result<T> {
         Ok(self.load_with_mode(Class::Record, path, trace).await?.0)
+    }
+
+    /// The same, but it takes the store's word for an absence. For a caller that only goes slower then, or confirms it.
+    #[boxed]
+    pub async fn glance<T: Versioned>(&self, path: &Path, trace: &Trace) -> Result<T> {
+        let decode = |read: Fetched| T::decode(&read.bytes);
+        Ok(self.read_key(Class::Record, path, None, trace, decode).await?.unwrap_or_default())
     }
 
     /// Applies `change` to a record atomically, and returns the result.
@@ -375,7 +383,8 @@ impl Store {
         }
     }
 
-    async fn read_key<T>(
+    /// Reads any copy of an object.
+    async fn read_in<T>(
         &self,
         class: Class,
         path: &Path,
@@ -383,16 +392,9 @@ impl Store {
         trace: &Trace,
         decode: impl Fn(Fetched) -> Option<T>,
     ) -> Outcome<T> {
-        for reads in 1..=READS_BEFORE_DAMAGED {
-            if reads == READS_BEFORE_DAMAGED {
-                self.rule_out_a_gateway(class, path).await?;
-            }
-            match decode(self.fetch(class, path, extent, trace).await?) {
-                Some(value) => return Ok(value),
-                None => self.metrics().store_damaged_reads.inc(),
-            };
-        }
-        Err(self.judge_unreadable(path))
+        // guard other-copies: `other_copies(path)` -> `$.filter(|_| false)`
+        let keys = Vec::from_iter([path.clone()].into_iter().chain(other_copies(path)));
+        self.read_any(class, &keys, extent, trace, decode).await
     }
 
     #[boxed]
@@ -402,7 +404,7 @@ impl Store {
         path: &Path,
         extent: Option<Extent>,
         trace: &Trace,
-    ) -> Outcome<Fetched> {
+    ) -> Outcome<Option<Fetched>> {
         let read = |trace: Trace| {
             let (store, path) = (self.clone(), path.clone());
             async move {
@@ -423,7 +425,7 @@ impl Store {
             _ => read(trace.clone()).await?,
         };
         tracing::trace!(%path, ?extent, round = trace.rounds(), "read");
-        fetched.ok_or_else(|| Fault::Missing(path.to_string()))
+        Ok(fetched)
     }
 
     async fn write<T, F>(

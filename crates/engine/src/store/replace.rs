@@ -1,13 +1,11 @@
 //! Replaces an object that may be damaged, and only if it is still the one that was judged.
 
 use bytes::Bytes;
-use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Error, Result};
-use xxhash_rust::xxh3::xxh3_64;
+use rootline_protocol::Result;
 
 use super::{Class, Fetched, Request, Store, checking_repeats};
 use crate::base::Trace;
@@ -56,8 +54,7 @@ impl Store {
         self.0.traffic.run_in_turn(request, checking_repeats(before_repeat, attempt)).await
     }
 
-    /// Reads a whole object until `decode` accepts it. It is damaged only if most reads give the same bytes:
-    /// those that are garbled on the way differ, and say nothing of what is stored.
+    /// Reads a whole object until `decode` accepts it.
     pub async fn examine<T>(&self, path: &Path, decode: impl Fn(Bytes) -> Option<T>) -> Result<Examined<T>> {
         self.examine_in(Class::Bulk.outside_jobs(), path, decode).await
     }
@@ -68,20 +65,13 @@ impl Store {
         path: &Path,
         decode: impl Fn(Bytes) -> Option<T>,
     ) -> Result<Examined<T>> {
-        let (last_read, refused) = (Mutex::new(PutMode::Create), Mutex::new(Vec::new()));
+        let last_read = Mutex::new(PutMode::Create);
         let decode = |Fetched { bytes, meta }| {
             *last_read.lock() = PutMode::Update(UpdateVersion { e_tag: meta.e_tag, version: meta.version });
-            let content = decode(bytes.clone());
-            refused.lock().extend(content.is_none().then(|| xxh3_64(&bytes)));
-            content
+            decode(bytes)
         };
-        let most_agree =
-            |reads: &[u64]| reads.iter().counts().into_values().any(|alike| 2 * alike > reads.len());
-        match self.read_key(class, path, None, &Trace::default(), decode).await {
+        match self.read_any(class, std::slice::from_ref(path), None, &Trace::default(), decode).await {
             Err(Fault::Other(error)) => Err(error),
-            Err(Fault::Damaged(_)) if !most_agree(&refused.lock()) => {
-                Err(Error::unavailable(format!("the object store garbles the reads of {path}")))
-            }
             content @ Err(Fault::Missing(_)) => Ok(Examined { content, unchanged: PutMode::Create }),
             content => Ok(Examined { content, unchanged: last_read.into_inner() }),
         }

@@ -8,10 +8,9 @@ use rootline_protocol::Result;
 use super::traffic::{Attempt, Class};
 use super::{Fetched, Store, checking_repeats};
 use crate::base::Trace;
-use crate::base::fault::{Fault, Outcome};
+use crate::base::fault::Outcome;
 use crate::base::metrics::Verb;
 use crate::format::file::{self, Extent, PRELUDE_BYTES};
-use crate::format::names;
 use crate::format::slot::{Body, Prelude};
 
 impl Store {
@@ -68,7 +67,7 @@ impl Store {
         self.write(Class::Commit, path, bytes.len(), attempt).await
     }
 
-    /// Reads the start of this very key, and not of its other copies.
+    /// Reads the start of this very key, and not of its other copies. `None` is only the store's word.
     pub async fn read_start<T>(
         &self,
         path: &Path,
@@ -77,44 +76,13 @@ impl Store {
         decode: impl Fn(Fetched) -> Option<T>,
     ) -> Outcome<Option<T>> {
         let class = if bytes == PRELUDE_BYTES { Class::Record } else { Class::Lookup.outside_jobs() };
-        match self.read_key(class, path, Some(Extent::first(bytes)), trace, decode).await {
-            Err(Fault::Missing(_)) => Ok(None),
-            read => read.map(Some),
-        }
+        self.read_key(class, path, Some(Extent::first(bytes)), trace, decode).await
     }
 
     /// The nonce of a slot in a partition's folder, if it is there.
     pub async fn slot_nonce(&self, path: &Path, trace: &Trace) -> Result<Option<u64>> {
         let decode = |read: Fetched| Some(file::Prelude::decode(&read.bytes)?.nonce);
         Ok(self.read_start(path, PRELUDE_BYTES, trace, decode).await?)
-    }
-
-    /// Reads any copy of an object that has several. If none will do, the fault is the first one's.
-    pub(super) async fn read_in<T>(
-        &self,
-        class: Class,
-        path: &Path,
-        extent: Option<Extent>,
-        trace: &Trace,
-        decode: impl Fn(Fetched) -> Option<T>,
-    ) -> Outcome<T> {
-        let mut others = names::other_copies(path);
-        let (mut other, mut first_fault) = (None, None);
-        loop {
-            let fault = match self
-                .read_key(class, other.as_ref().unwrap_or(path), extent, trace, &decode)
-                .await
-            {
-                Err(fault @ (Fault::Missing(_) | Fault::Damaged(_))) => first_fault.take().unwrap_or(fault),
-                read => return read,
-            };
-            // guard other-copies: `others.next()` -> `$.filter(|_| false)`
-            other = others.next();
-            if other.is_none() {
-                return Err(fault);
-            }
-            first_fault = Some(fault);
-        }
     }
 
     /// One request. False if the key is taken, or if it clashed with another write.

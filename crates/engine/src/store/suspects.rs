@@ -1,7 +1,6 @@
-//! Whether an object that fails its reads is damaged.
+//! Has a builder of the levels doubt damage for a while, since it passes over that for good.
 //!
-//! A builder of the levels passes over damage for good, but it may be only its reads that are garbled. So an object must go on
-//! failing for a while before the builder is told that it is damaged. Until then its jobs fail, and are tried again.
+//! Until then its jobs fail, and are tried again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,14 +9,11 @@ use std::time::Duration;
 
 use object_store::path::Path;
 use parking_lot::Mutex;
-use rootline_macros::boxed;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::Error;
 use tokio::time::Instant;
 
-use super::{Class, Request, Store};
-use crate::base::Trace;
+use super::{Class, Store};
 use crate::base::fault::Fault;
-use crate::format::names;
 
 #[derive(Default)]
 pub(super) struct Suspects {
@@ -30,19 +26,6 @@ pub(super) struct Suspects {
 impl Store {
     pub fn doubt_damage_for(&self, patience: Duration) {
         self.0.suspects.patience.get_or_init(|| patience);
-    }
-
-    /// A gateway that is down may answer with a page of its own, and does so also for a key that nothing writes.
-    #[boxed]
-    pub(super) async fn rule_out_a_gateway(&self, class: Class, path: &Path) -> Result<()> {
-        let absent = names::absent_beside(path, self.0.stripes);
-        let request = Request::read(class, &absent, 0);
-        match self.transfer(request, |store, path| store.get(path, None, Trace::default())).await? {
-            None => Ok(()),
-            Some(_) => {
-                Err(Error::unavailable(format!("something in front of the object store answers for {path}")))
-            }
-        }
     }
 
     /// For an object whose reads have all failed their checksums.

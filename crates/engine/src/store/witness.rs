@@ -9,13 +9,12 @@
 //! A witness or the roster may also be deleted alone. Then the other shows that the store has not gone back, and it is
 //! written again. But a store that is being emptied loses both, one after the other, so a node that has seen both go stops.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -25,11 +24,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Store;
-use crate::base::fault::Fault;
 use crate::base::{Refresher, Trace};
 use crate::format::file::Voucher;
 use crate::format::names::{self, LogId, Place, WITNESSES};
-use crate::format::record::Record;
 use crate::format::roster::StoredRoster;
 use crate::format::witness::StoredWitness;
 
@@ -316,18 +313,10 @@ impl Witness {
         }
     }
 
-    /// Stops the node if the stored bytes themselves are damaged: every read gives the same, while another object reads
-    /// well. The count that they had cannot be known, so to write it again might hide a restore.
+    /// Stops the node if the stored bytes themselves are damaged. The count that they had cannot be known, so to write it
+    /// again might hide a restore.
     async fn stop_if_damaged(&self, path: &Path) -> Result<()> {
-        let reads = Mutex::new(BTreeSet::new());
-        let decode = |bytes: Bytes| {
-            reads.lock().insert(bytes.clone());
-            StoredWitness::decode(&bytes)
-        };
-        self.store.load_roster().await?;
-        let content = self.store.examine(path, decode).await?.content;
-        if matches!(content, Err(Fault::Damaged(_))) && reads.lock().len() == 1 {
-            self.store.load_roster().await?;
+        if self.store.find_broken(path).await?.is_some() {
             self.store.runtime().stop(Error::unavailable(format!(
                 "{path} is damaged, so this node could not tell if the store lost writes. It must be started again"
             )));

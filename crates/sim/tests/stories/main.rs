@@ -70,6 +70,7 @@ mod tails;
 mod takeovers;
 mod ties;
 mod unfit_owners;
+mod unknown_reads;
 mod waiting_appends;
 mod whole_backups;
 mod zones;

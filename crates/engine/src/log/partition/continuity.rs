@@ -21,7 +21,7 @@ use super::{Partition, Slot, View};
 use crate::base::fault::Fault;
 use crate::base::{Refresher, Trace};
 use crate::format::epoch::Epoch;
-use crate::format::file::{SlotHeader, SlotKind};
+use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::names::Place;
 use crate::store::WITNESSED_AFTER;
@@ -56,40 +56,53 @@ impl Partition {
         with_earlier: bool,
         trace: &Trace,
     ) -> Result<bool> {
-        let (view, SlotHeader { number, epoch, .. }) = (self.known(), &piece.header);
-        let anchor = |view: &View| view.manifest.log.find(epoch.id).map(|logged| logged.anchor);
-        let mut lacking = None;
+        let (view, keys, mut lacking) = (self.known(), &self.storage.logs.keys, piece.header.number);
         if let Some(last) = piece.file.place() {
-            let earlier = OptionFuture::from(with_earlier.then(|| self.lacks_before(last, trace.fork())));
-            let (has, earlier) =
-                try_join(self.storage.logs.keys.has(last, &trace.fork()), earlier.map(Option::transpose))
-                    .await?;
-            lacking = if has { earlier.flatten() } else { Some(last.slot) };
-            if lacking.is_none() {
-                return Ok(true);
+            let earlier = OptionFuture::from(with_earlier.then(|| self.has_slots_before(last, trace.fork())));
+            match try_join(keys.has(last, &trace.fork()), earlier.map(Option::transpose)).await? {
+                (false, _) => {}
+                (true, None | Some(true)) => return Ok(true),
+                // That may have held only other partitions' pieces.
+                (true, Some(false)) => match self.last_lacking(&view, trace).await? {
+                    Some(number) => lacking = number,
+                    None => return Ok(true),
+                },
             }
-        } else if self.storage.store.slot_nonce(&view.file_of(piece).path(), trace).await?
-            == Some(piece.nonce)
-        {
-            return Ok(true);
+        } else {
+            let path = view.file_of(piece).path();
+            match self.storage.store.slot_nonce(&path, trace).await? {
+                Some(nonce) if nonce == piece.nonce => return Ok(true),
+                Some(_) => {}
+                None => self.storage.store.confirm_absent(&path).await?,
+            }
         }
         self.reload_manifest(trace).await?;
-        let view = self.known();
-        let is_collected = lacking.zip(anchor(&view)).is_some_and(|(slot, anchor)| slot < anchor);
-        Ok(view.manifest.floor > *number || view.manifest.closed || is_collected)
+        let manifest = &self.known().manifest;
+        Ok(manifest.floor > lacking || manifest.closed)
     }
 
-    /// The last slot that the store lacks, of those that stand for all before this place.
-    async fn lacks_before(&self, Place { log, slot }: Place, trace: Trace) -> Result<Option<u64>> {
+    /// Whether the store has the slots that stand for all before this place.
+    async fn has_slots_before(&self, Place { log, slot }: Place, trace: Trace) -> Result<bool> {
         let logs = &self.storage.logs;
         let directory = match logs.reader(log).directory(slot, &trace).await {
-            Err(Fault::Missing(_)) => return Ok(Some(slot)),
+            Err(Fault::Missing(_)) => return Ok(false),
             directory => directory?,
         };
-        let has =
-            async |slot| logs.keys.has(log.at(slot), &trace.fork()).await.map(|has| (!has).then_some(slot));
-        let lacking = try_join_all((directory.reach..slot).map(has).collect_vec()).await?;
-        Ok(lacking.into_iter().flatten().last())
+        let has = async |slot| logs.keys.has(log.at(slot), &trace.fork()).await;
+        Ok(!try_join_all((directory.reach..slot).map(has).collect_vec()).await?.contains(&false))
+    }
+
+    /// The number of the view's last piece whose slot the store lacks.
+    #[boxed]
+    async fn last_lacking(&self, view: &View, trace: &Trace) -> Result<Option<u64>> {
+        let placed = view.tail.iter().filter_map(|piece| Some((piece.header.number, piece.file.place()?)));
+        for pieces in placed.collect_vec().chunk_by(|a, b| a.1.log == b.1.log).rev().collect_vec() {
+            let stored = self.storage.logs.keys.slots_from(pieces[0].1, trace).await?;
+            if let Some((number, _)) = pieces.iter().rfind(|(_, place)| !stored.contains(&place.slot)) {
+                return Ok(Some(*number));
+            }
+        }
+        Ok(None)
     }
 
     /// Succeeds if the store has kept all of the view. Its last slots may have landed in a copy that lacks earlier ones.

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
+use object_store::path::Path;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
 use super::{Partition, Slot};
 use crate::base::Trace;
-use crate::base::fault::Outcome;
+use crate::base::fault::{Fault, Outcome};
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::epoch::Epoch;
 use crate::format::file::{Extent, Index, Prelude, SlotKind};
@@ -89,6 +90,15 @@ impl Partition {
             window = PROBE_WINDOW.end.min(8 * window);
         }
         (next, Ok(()))
+    }
+
+    /// For an object that is about to be reported as lost.
+    #[boxed]
+    pub(super) async fn rule_out_a_denial(&self, path: &Path, trace: &Trace) -> Result<()> {
+        match self.storage.store.read(path, Extent::first(1), trace, |_| Some(())).await {
+            Err(Fault::Other(unknown)) => Err(unknown),
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn lost(&self, problem: impl ToString) -> Error {

@@ -26,6 +26,7 @@ use crate::log::{End, Reader};
 
 const SLOTS_AT_ONCE: usize = 256;
 /// On a busy log, a slow listing always shows slots past the end. After so many that a reading has then passed, none is made.
+/// No reading stops short of what the first has shown.
 const MOST_OVERTAKEN: usize = 2;
 
 /// How far this node has followed one epoch through its log.
@@ -145,7 +146,12 @@ impl Partition {
         loop {
             let reached = self.follow_log(trace).await?;
             let stop = (reached.end, reached.home, reached.slot());
-            overtaken += usize::from(suspected.is_some_and(|suspected| suspected != stop));
+            overtaken = match suspected {
+                Some(earlier @ (_, home, _)) if home == reached.home => {
+                    overtaken + usize::from(earlier != stop)
+                }
+                _ => 0,
+            };
             let [one, other] = [trace.fork(), trace.fork()];
             let find_loss = self.find_loss(&reached, overtaken < MOST_OVERTAKEN, &other);
             let ((), loss) = try_join(self.reload_manifest(&one), find_loss).await?;
@@ -156,6 +162,10 @@ impl Partition {
                 // Only a reading and a manifest that come after the evidence can fail to explain it.
                 // This node stops if it has seen more.
                 Some(loss) if suspected == Some(stop) => {
+                    if matches!(reached.home, Home::Folder { .. }) {
+                        self.rule_out_a_denial(&self.key.manifest(), trace).await?;
+                        self.rule_out_a_denial(&self.key.slot(reached.end).path(), trace).await?;
+                    }
                     self.tree_name.get().inspect(|name| self.storage.logs.note_loss(name));
                     return self.confirm_view(trace).await.and(Err(loss));
                 }
@@ -312,6 +322,8 @@ impl Partition {
     }
 
     /// From slots that count. Returns the number of the next piece, and what has kept it from reading them all.
+    ///
+    /// A lost slot held nothing of this partition if the next piece has the next number. The anchor's piece is merged.
     #[boxed]
     async fn read_pieces(
         self: &Arc<Self>,
@@ -322,25 +334,31 @@ impl Partition {
         let (Cursor { reader, slot, .. }, view) = (self.cursor(logged, |_| {}), self.known());
         let last = view.tail.last().filter(|last| last.header.epoch == logged.epoch);
         let from = last.and_then(|last| last.file.place()).map_or(logged.anchor, |last| last.slot + 1);
-        let mut next = view.end();
+        let (mut next, mut gap) = (view.end(), None);
+        let stop = |(slot, fault)| Stop::Fault(Some(slot), fault);
         for first in (from.max(slot)..until).step_by(SLOTS_AT_ONCE) {
             let (slots, wanted) = (first..until.min(first + SLOTS_AT_ONCE as u64), next);
             let read = |slot| self.read_piece(&reader, logged, slot, wanted, trace.fork());
             for (slot, read) in slots.clone().zip(join_all(slots.clone().map(read).collect_vec()).await) {
-                let fault = match read {
-                    Ok(None) => continue,
+                gap.take_if(|(lost, _)| *lost == logged.anchor);
+                match read {
+                    Ok(None) => {}
                     Ok(Some((piece, start))) if self.take_slot(&piece, &start) => {
-                        next = next.max(piece.header.number + 1);
-                        continue;
+                        // guard gaps-of-other-trees: `None` -> `gap`
+                        (next, gap) = (next.max(piece.header.number + 1), None);
                     }
-                    Ok(Some(_)) => Fault::Damaged(logged.log.at(slot).path(0).into()),
-                    Err(fault) => fault,
-                };
-                return (next, Some(Stop::Fault(Some(slot), fault)));
+                    Ok(Some(_)) => {
+                        let misfit = (slot, Fault::Damaged(logged.log.at(slot).path(0).into()));
+                        return (next, Some(stop(gap.unwrap_or(misfit))));
+                    }
+                    Err(unknown @ Fault::Other(_)) => return (next, Some(stop((slot, unknown)))),
+                    Err(loss) => _ = gap.get_or_insert((slot, loss)),
+                }
             }
-            self.cursor(logged, |cursor| cursor.slot = cursor.slot.max(slots.end));
+            let read_to = gap.as_ref().map_or(slots.end, |(lost, _)| *lost);
+            self.cursor(logged, |cursor| cursor.slot = cursor.slot.max(read_to));
         }
-        (next, None)
+        (next, gap.map(stop))
     }
 
     /// The epoch's piece in this slot, unless its number is below `wanted`.

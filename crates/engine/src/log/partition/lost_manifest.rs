@@ -48,13 +48,17 @@ async fn load_stored(partition: &Partition, trace: &Trace) -> Outcome<Manifest> 
     let (path, watermark) = (key.manifest(), key.watermark());
     // A watermark lags the manifest by the grace period, so it is not above a version that was seen since.
     if partition.manifest_age() < storage.settings.collection_grace / 2 {
-        return Ok(storage.store.load(&path, trace).await?);
+        let manifest: Manifest = storage.store.glance(&path, trace).await?;
+        // guard lost-manifests-are-no-rollback: if $ || true
+        if manifest.version > 0 || partition.known().manifest.version == 0 {
+            return Ok(manifest);
+        }
     }
     let [one, other] = [trace.fork(), trace.fork()];
     let (mut manifest, Watermark { least, .. }): (Manifest, _) =
-        try_join(storage.store.load(&path, &one), storage.store.load(&watermark, &other)).await?;
+        try_join(storage.store.glance(&path, &one), storage.store.glance(&watermark, &other)).await?;
     partition.unwritten.has_watermark.store(least > 0, SeqCst);
-    if manifest.version < least {
+    if manifest.version < least.max(partition.known().manifest.version.min(1)) {
         manifest = storage.store.load(&path, trace).await?;
     }
     match manifest.version {
@@ -93,7 +97,17 @@ impl Unwritten {
         let (storage, key, began) = (&partition.storage, partition.key, Instant::now());
         if self.listed.lock().is_some_and(|listed| listed.elapsed() < storage.settings.collection_grace) {
             return Ok(Manifest::default());
-        } else if listed(storage, key.folder().path().join("data"), 1, trace).await?.is_empty() {
+        }
+        // Data files come first.
+        let first = listed(storage, key.folder().path(), 1, trace).await?.pop();
+        if first.is_some() {
+            // guard denied-manifests: `.load(` -> `.glance(`
+            let manifest: Manifest = storage.store.load(&key.manifest(), trace).await?;
+            if manifest.version > 0 {
+                return Ok(manifest);
+            }
+        }
+        if first.is_none_or(|first| !first.prefix_matches(&key.folder().path().join("data"))) {
             *self.listed.lock() = Some(began);
             return Ok(Manifest::default());
         }

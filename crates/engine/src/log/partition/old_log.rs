@@ -29,7 +29,7 @@ impl Partition {
         let (path, [own, beside]) = (self.key.log_end(), [trace.fork(), trace.fork()]);
         let list = self.list_slots_from(view.end(), LISTED_SLOTS, &own);
         let (mut listed, record): (_, LogEnd) =
-            try_join(list, self.storage.store.load(&path, &beside)).await?;
+            try_join(list, self.storage.store.glance(&path, &beside)).await?;
         let lost = |number| Ok(Some(self.lost(Fault::Missing(self.key.slot(number).path().into()))));
         let has_departed =
             view.epoch_before(record.end).is_some_and(|id| record.end > 0 && id != record.epoch.id);
@@ -42,8 +42,8 @@ impl Partition {
             |epoch| epoch == record.epoch && epoch != Epoch::default() && record.end <= view.end();
         loop {
             for &number in &listed {
-                // Unless it has been collected since, the store denies an object that it has.
                 let Some(StoredSlot { slot, .. }) = self.read_slot(number, trace).await? else {
+                    self.storage.store.confirm_absent(&self.key.slot(number).path()).await?;
                     return lost(number);
                 };
                 let is_next = number == view.end() && slot.header.follows() == view.epoch().id;
