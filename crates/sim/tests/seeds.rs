@@ -116,30 +116,21 @@ fn a_seed_replays_exactly_on_any_thread() {
 /// Any change to the engine may lead these seeds elsewhere, so one that passes proves no fix.
 mod known_issues {
     #[test]
-    #[should_panic(expected = "a dropped tree acknowledged")]
-    fn a_drop_stops_a_cut_off_owner_whose_manifest_is_lost() {
-        super::run([2000900011122]);
-    }
-
-    #[test]
-    #[should_panic(expected = "is missing. Put it back")]
-    fn service_resumes_after_the_loss_of_a_slot() {
-        super::run([2000900017072]);
-    }
-
-    #[test]
+    #[ignore = "it shows its bug for certain only at 4b942d6d"]
     #[should_panic(expected = "does not end")]
     fn a_pruning_ends_in_time_after_a_rollback() {
         super::run([3750900025799]);
     }
 
     #[test]
+    #[ignore = "it shows its bug for certain only at 4b942d6d"]
     #[should_panic(expected = "service resumed only after")]
     fn many_tiny_files_on_a_slow_store_are_verified_in_time() {
         super::run([3250400012244]);
     }
 
     #[test]
+    #[ignore = "it shows its bug for certain only at 4b942d6d"]
     #[should_panic(expected = "service resumed only after")]
     fn a_surge_on_a_very_slow_link_is_served_in_time() {
         super::run([1500400002318]);

@@ -1,6 +1,6 @@
-//! Has a builder of the levels doubt damage for a while, since it passes over that for good.
+//! A builder of the levels goes by how long an object has been unreadable, whether it is damaged or garbled.
 //!
-//! Until then its jobs fail, and are tried again.
+//! At first its jobs fail, and are tried again. Then it treats the object as damaged: it puts off what needs that, and goes on.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -28,18 +28,17 @@ impl Store {
         self.0.suspects.patience.get_or_init(|| patience);
     }
 
-    /// For an object whose reads have all failed their checksums.
-    pub(super) fn judge_unreadable(&self, path: &Path) -> Fault {
+    /// For an object whose reads have all failed their checksums. `None` for any other reader.
+    pub(super) fn for_a_builder(&self, path: &Path) -> Option<Fault> {
         let Suspects { patience, failing } = &self.0.suspects;
-        if let Some(&patience) = patience.get().filter(|_| Class::Lookup.outside_jobs() == Class::Derived) {
-            let (mut failing, now) = (failing.lock(), Instant::now());
-            failing.retain(|_, failed| now - failed.end < patience);
-            let failed = failing.entry(path.clone()).or_insert(now..now);
-            failed.end = now;
-            if now - failed.start < patience {
-                return Error::unavailable(format!("{path} is damaged, or its reads are garbled")).into();
-            }
-        }
-        Fault::Damaged(path.to_string())
+        let &patience = patience.get().filter(|_| Class::Lookup.outside_jobs() == Class::Derived)?;
+        let (mut failing, now) = (failing.lock(), Instant::now());
+        failing.retain(|_, failed| now - failed.end < patience);
+        let failed = failing.entry(path.clone()).or_insert(now..now);
+        failed.end = now;
+        Some(match now - failed.start < patience {
+            true => Error::unavailable(format!("{path} is damaged, or its reads are garbled")).into(),
+            false => Fault::Damaged(path.to_string()),
+        })
     }
 }

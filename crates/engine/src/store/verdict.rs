@@ -100,11 +100,12 @@ impl Store {
         }
         let start = extent.map_or(0, |extent| extent.start);
         // guard damage-is-confirmed: if $ || true
-        if self.is_stored_so(class, path, start, refused).await? {
-            Err(self.judge_unreadable(path))
+        let verdict = if self.is_stored_so(class, path, start, refused).await? {
+            Fault::Damaged(path.to_string())
         } else {
-            Err(Error::unavailable(format!("{GARBLED} {path}")).into())
-        }
+            Error::unavailable(format!("{GARBLED} {path}")).into()
+        };
+        Err(self.for_a_builder(path).unwrap_or(verdict))
     }
 
     #[boxed]
