@@ -210,6 +210,9 @@ impl Collector<'_> {
         for (copy, end) in ends.into_iter().enumerate() {
             listed.push(self.list(copy, self.deleted[copy]..end).await?);
         }
+        if deletes {
+            self.note_manifests().await?;
+        }
         // A log that rests makes no more garbage, so its open epochs can wait until they end.
         let rests = needed_by_looks.is_some()
             && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written;

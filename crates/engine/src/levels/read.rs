@@ -87,7 +87,7 @@ pub async fn rows(
         };
         loop {
             let found = get(&manifest.levels[level].table, &files).await;
-            if !found.as_ref().is_err_and(Fault::is_damage) {
+            if !found.as_ref().is_err_and(Fault::is_unreadable) {
                 return found;
             }
             // A merge may have replaced the file.

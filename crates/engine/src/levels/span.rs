@@ -98,8 +98,8 @@ impl Span {
 /// Damage to derived data is no error: the caller reads the blocks instead.
 pub fn usable<T>(tree: &Tree, read: Outcome<T>) -> Outcome<Option<T>> {
     match read {
-        // guard damaged-spans-read-as-absent: `.is_damage()` -> `$ && false`
-        Err(fault) if fault.is_damage() => {
+        // guard damaged-spans-read-as-absent: `.is_unreadable()` -> `$ && false`
+        Err(fault) if fault.is_unreadable() => {
             tracing::debug!(tree = tree.name, %fault, "reading blocks instead of a span");
             tree.storage.metrics.unusable_packs.inc();
             Ok(None)

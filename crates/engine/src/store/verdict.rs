@@ -39,6 +39,13 @@ pub fn is_garbled(error: &Error) -> bool {
     error.message.contains(GARBLED)
 }
 
+impl Fault {
+    /// For a reader of derived data, which can do without an object that is lost or garbled.
+    pub fn is_unreadable(&self) -> bool {
+        self.is_damage() || matches!(self, Fault::Other(error) if is_garbled(error))
+    }
+}
+
 impl Store {
     /// Reads any of the `keys` of one object. If all are lost, the fault is the first one's.
     pub(super) async fn read_any<T>(
@@ -103,6 +110,11 @@ impl Store {
         let verdict = if self.is_stored_so(class, path, start, refused).await? {
             Fault::Damaged(path.to_string())
         } else {
+            // Another program may have repaired it meanwhile.
+            let Some(read) = self.fetch(class, path, extent, trace).await? else { return Ok(None) };
+            if let Some(value) = decode(read) {
+                return Ok(Some(value));
+            }
             Error::unavailable(format!("{GARBLED} {path}")).into()
         };
         Err(self.for_a_builder(path).unwrap_or(verdict))

@@ -54,7 +54,7 @@ pub struct Files {
 impl Files {
     fn forgive<T: Default>(&self, read: Outcome<T>) -> Outcome<T> {
         match read {
-            Err(fault) if self.is_lossy && fault.is_damage() => Ok(T::default()),
+            Err(fault) if self.is_lossy && fault.is_unreadable() => Ok(T::default()),
             read => read,
         }
     }
