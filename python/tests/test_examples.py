@@ -61,6 +61,11 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     exec(in_polars, found)
     assert sorted(found["bugs"].rows()) == sorted((bug.body, bug.count) for bug in bugs)
 
+    manual = (REPOSITORY / "docs/cli.md").read_text()
+    examples = re.findall(r"^    (rootline \S+ demo [^|\n]*run-17[^|\n]*)", manual, re.MULTILINE)
+    assert len(examples) > 4
+    subprocess.run(["bash", "-ec", "\n".join(examples)], env=env, check=True, timeout=300)
+
 
 def test_the_tutorials_queries_take_bodies_that_are_not_text(
     cluster: Cluster, tree: rootline.Tree, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

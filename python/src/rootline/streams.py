@@ -32,13 +32,31 @@ class Stream:
         """Returns once the batch is durable."""
 
         def read(reply: Reply) -> None:
-            _receipt(reply, self.tree, lambda *named: named == (self._incarnation, batch.ids))
+            _receipt(
+                reply, self.tree, lambda incarnation, ids: ids == batch.ids and self._is_ours(incarnation)
+            )
             self._route = self.transport.take_hint(self.tree, reply)
 
         path = f"/v1/trees/{self.tree}/nodes"
         query = {"wait_for_parents_ms": PARENT_WAIT_MS if self.waits_for_parents else None}
         request = Request("POST", path, query, {"Content-Type": ARROW}, batch.body, SILENCE_S)
         self.transport.call(request, read, route=self._route, try_again=try_again)
+
+    def _is_ours(self, incarnation: str) -> bool:
+        """Another may be a stray server's. Only the given nodes' word proves that the tree was restored."""
+        if incarnation == self._incarnation:
+            return True
+        with suppress(RetryableError):
+            request = Request("GET", f"/v1/trees/{self.tree}/incarnation")
+            if (
+                self.transport.call(request, Reply.json, try_again=lambda _: False)["incarnation"]
+                == incarnation
+            ):
+                raise Conflict(
+                    f"{self.tree} was restored after this writer was opened. tree.seal({self.first_id}) "
+                    "tells which of its nodes the tree has; append the others with a new writer"
+                )
+        return False
 
     def fail_if_lost(self, acknowledged: int) -> None:
         """A gap may be stale news, as from a replaced owner. Only a query proves that a node is absent."""

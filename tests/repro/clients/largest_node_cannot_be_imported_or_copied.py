@@ -8,8 +8,6 @@ Expected: both commands save the node, as they could in a compact batch.
 --control: the bodies have 900 bytes.
 """
 
-# Open: `import` and `copy-paths` refuse a node of nearly 64 MiB
-
 from rig_clients import *
 
 c, url = small_cluster()

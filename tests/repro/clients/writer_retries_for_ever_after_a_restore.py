@@ -10,8 +10,6 @@ Expected: the writer goes on, or it ends with a final error.
 --control: the writer is opened after the restore.
 """
 
-# Open: after a restore, an old writer retries a saved batch for ever
-
 import rootline
 from rig_clients import *
 

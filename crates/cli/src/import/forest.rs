@@ -7,7 +7,7 @@ use rootline_protocol::{NodeId, Payloads, limits};
 use tokio::runtime::Handle;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::gathered::{Gathered, NODE_BYTES};
+use super::gathered::Gathered;
 use super::options::Roots;
 use super::order::{Fault, NONE};
 use super::source::Row;
@@ -104,7 +104,7 @@ impl Nodes {
             node.add(&row, number, encoded, place, options)
                 .with_context(|| format!("{place} {}", row.place))?;
             if node.event_bytes > checked_bytes {
-                checked_bytes = 2 * node.event_bytes.min(NODE_BYTES / 2);
+                checked_bytes = 2 * node.event_bytes.min(limits::BATCH_BYTES / 2);
                 let fits = memory.check(NODE_COPIES * checked_bytes as u64, "a node of this size");
                 fits.with_context(|| format!("{place} {}", row.place))?;
             }

@@ -8,9 +8,6 @@ use rootline_protocol::{Event, Payloads, limits};
 use super::Options;
 use super::source::Row;
 
-/// A node must fit a batch, in which each event also takes a time and offsets.
-pub const NODE_BYTES: usize = limits::BATCH_BYTES - (2 << 20);
-
 pub struct Gathered {
     pub name: String,
     /// Only where it is not the name, as in an export.
@@ -84,10 +81,13 @@ impl Gathered {
         self.event_bytes += event.kind.len() + event.body.len();
         let limit = limits::NODE_EVENTS;
         ensure!(self.rows.len() <= limit, "the node {key:?} has over {limit} events, which is the limit");
-        ensure!(
-            self.event_bytes <= NODE_BYTES,
-            "the events of {key:?} have over {NODE_BYTES} bytes, which is the limit"
-        );
+        self.check_fits(self.event_bytes)
+    }
+
+    /// A node must fit a batch.
+    fn check_fits(&self, bytes: usize) -> Result<()> {
+        let (key, limit) = (&self.name, limits::BATCH_BYTES);
+        ensure!(bytes <= limit, "the events of {key:?} have over {limit} bytes, which is the limit");
         Ok(())
     }
 
@@ -99,6 +99,7 @@ impl Gathered {
         let mut payloads =
             Payloads::with_capacity(1, self.name.len() + self.event_bytes + 16 * self.rows.len());
         payloads.push(self.key(), events(&self.rows)?);
+        self.check_fits(payloads.byte_len())?;
         Ok(payloads)
     }
 

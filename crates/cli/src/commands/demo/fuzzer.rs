@@ -1,4 +1,5 @@
 //! The demo's search. Workers run on from one another's states, and each run ends in a `crash` or a `pass`.
+//! A run's last step has a key such as `run-17`.
 
 use std::collections::HashMap;
 
@@ -23,6 +24,7 @@ struct Fuzzer {
     workers: Vec<Writer>,
     random: SmallRng,
     states: HashMap<NodeId, Replicas>,
+    runs: usize,
 }
 
 pub async fn fuzz(client: &Client, tree: &str) -> Result<()> {
@@ -30,7 +32,7 @@ pub async fn fuzz(client: &Client, tree: &str) -> Result<()> {
     let root = workers[0].append(None, Some("boot"), &[]).await?;
     workers[0].flush().await?;
     let states = HashMap::from([(root, Replicas::default())]);
-    let mut fuzzer = Fuzzer { workers, random: SmallRng::seed_from_u64(SEED), states };
+    let mut fuzzer = Fuzzer { workers, random: SmallRng::seed_from_u64(SEED), states, runs: 0 };
 
     let mut frontier = vec![root];
     for _ in 0..ROUNDS {
@@ -48,11 +50,14 @@ impl Fuzzer {
         let mut passed = Vec::new();
         'runs: for (mut node, writer) in starts.into_iter().zip(self.workers.iter().cycle()) {
             let mut state = self.states[&node].clone();
-            for _ in 0..RUN_STEPS {
+            self.runs += 1;
+            let name = format!("run-{}", self.runs);
+            for step in 1..=RUN_STEPS {
                 let (seen, time) = (state.step(&mut self.random), Some(state.clock_ms));
                 let events: Vec<_> =
                     seen.iter().map(|(kind, text)| Event { kind, time, body: text.as_bytes() }).collect();
-                node = writer.append(Some(node), None, &events).await?;
+                let key = (state.crashed || step == RUN_STEPS).then_some(&name[..]);
+                node = writer.append(Some(node), key, &events).await?;
                 if state.crashed {
                     continue 'runs;
                 }

@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
-use rootline_protocol::{Batch, NodeId};
+use rootline_client::EncodedBatch;
+use rootline_protocol::{Batch, Format, NodeId};
 
 use super::Target;
 use crate::import::Plan;
@@ -33,10 +34,13 @@ impl Target<'_> {
         loop {
             while appends.len() < at_once && !batches.unsent.is_empty() {
                 let batch = batches.cut()?;
+                batch.validate()?;
+                // In Arrow, the largest nodes would pass the limit.
+                let batch = EncodedBatch::new(Format::Compact, &batch);
                 appends.push_back(async move {
                     let sent = Instant::now();
-                    client.append(tree, &batch).await?;
-                    progress.bar.inc(batch.len() as u64);
+                    client.append_prepared(tree, &batch).await?;
+                    progress.bar.inc(batch.ids.end - batch.ids.start);
                     anyhow::Ok(sent.elapsed())
                 });
             }
