@@ -111,3 +111,21 @@ def test_busy_threads_do_not_crash_the_exit(tree: Tree, arguments: list[str], en
     """
     assert run(START + dedent(text) + EXITS[ending], *arguments) == (3, "")
     assert tree.find_key("last")
+
+
+def test_reading_threads_do_not_abort_the_end_of_python(arguments: list[str]) -> None:
+    text = """
+    w = tree.writer()
+    w.wait_durable(root := w.append(None))
+    for _ in range(20):
+        repeat(lambda: tree.path(root))
+    time.sleep(0.3)
+    """
+    for _ in range(3):
+        assert run(START + dedent(text), *arguments) == (0, "")
+
+
+def test_an_idle_writer_does_not_hold_the_exit_up(arguments: list[str]) -> None:
+    text = "rootline.standstill.EXIT_WAIT_S = 3600; (w := tree.writer()).append(None)\n"
+    for ending in (*EXITS.values(), "sys.exit(3)"):
+        assert run(START + text + ending, *arguments) == (3, "")

@@ -100,3 +100,16 @@ def test_other_greenlets_run_during_each_wait(tree: Tree, proxy: Proxy) -> None:
     """
     proxy.rule = delay
     assert run(START + dedent(text), proxy.url, tree.name) == (0, "")
+
+
+def test_a_query_blocks_where_no_thread_can_start(tree: Tree, proxy: Proxy) -> None:
+    text = """
+    def refuse(*_):
+        raise RuntimeError("can't create new thread at interpreter shutdown")
+    rootline.host.thread.start_new_thread = refuse
+    other = gevent.spawn(int)
+    assert tree.export().read_all().num_rows == 0
+    while not other.dead:
+        tree.describe()
+    """
+    assert run(START + dedent(text), proxy.url, tree.name) == (0, "")

@@ -10,7 +10,7 @@ from functools import partial
 from typing import Any, TypeVar
 from urllib.parse import quote, urlsplit
 
-from rootline import forks
+from rootline import forks, standstill
 from rootline.errors import RootlineError
 from rootline.host import http, socket, ssl, time
 from rootline.responses import IsFrozen, Response
@@ -113,7 +113,7 @@ class Pool:
                 connection = http.HTTPConnection(address, timeout=silence_s)
             connection.auto_open = False  # Such a connection would not be proven.
             try:
-                connection.connect()
+                standstill.rest(connection.connect)
             except (TimeoutError, ssl.SSLError):
                 raise
             except OSError as cause:

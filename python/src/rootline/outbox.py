@@ -247,7 +247,7 @@ class Outbox:
         senders.is_stopped = True
         senders.bell.ring()
         _open.discard(self)
-        standstill.rest(self.callbacks.thread.join, -1)
+        standstill.rest(self.callbacks.thread.join)
         # A `close` may be about to raise the error.
         self.wait_for(
             lambda: self._is_abandoned or not (self._callback_error or self._missed_hand_overs), math.inf

@@ -1,6 +1,5 @@
 """Calls on threads of their own. A `ThreadPoolExecutor` takes no work once the main thread has ended."""
 
-import atexit
 import sys
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import suppress
@@ -9,7 +8,7 @@ from itertools import islice
 from typing import Any, TypeVar
 
 from rootline import greenlets, host, standstill
-from rootline.bell import Bell
+from rootline.bell import Bell, sleep
 from rootline.errors import BadRequest
 
 T = TypeVar("T")
@@ -36,7 +35,7 @@ def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) ->
         for number, argument in islice(waiting, at_once - len(running)):
             running[number] = argument
             if not sys.is_finalizing():
-                host.Thread(partial(run, number, argument), READER_THREAD).start()
+                _start_or_run(partial(run, number, argument))
         if not running:
             return
         if sys.is_finalizing() and finished.empty():  # No other thread starts or goes on any more.
@@ -51,6 +50,14 @@ def as_finished(call: Callable[[T], R], arguments: Iterable[T], at_once: int) ->
         yield result
 
 
+def _start_or_run(run: Callable[[], None]) -> None:
+    try:
+        host.Thread(run, READER_THREAD).start()
+    except RuntimeError:  # Python 3.12 starts no thread in an exit hook.
+        run()
+        sleep(standstill.LOOK_PERIOD_S)  # Or a greenlet that asks in a loop would keep the hub for good.
+
+
 def beside_greenlets(call: Callable[[], R]) -> R:
     """For a call that blocks its thread."""
     return next(as_finished(lambda _: call(), [None], 1)) if greenlets.may_yield() else call()
@@ -62,7 +69,7 @@ def map_on_threads(call: Callable[[T], R], arguments: Iterable[T], threads: int)
     results, errors, helpers = dict[int, R](), list[Exception](), list[host.Thread]()
 
     def work() -> None:
-        for number, argument in iter(waiting.get, None):
+        for number, argument in iter(lambda: standstill.rest(waiting.get), None):
             try:
                 results[number] = call(argument)
             except Exception as error:
@@ -80,16 +87,7 @@ def map_on_threads(call: Callable[[T], R], arguments: Iterable[T], threads: int)
             waiting.put(None)
     work()
     for helper in helpers:
-        standstill.rest(helper.join, -1)
+        standstill.rest(helper.join)
     if errors:
         raise errors[0]
     return [results[number] for number in range(len(results))]
-
-
-@atexit.register
-def _let_readers_finish() -> None:
-    """Python aborts if it has to end a thread that is inside Arrow's code."""
-    deadline = host.time.monotonic() + standstill.EXIT_WAIT_S
-    for thread in host.threads():
-        if thread.name == READER_THREAD:
-            thread.join(max(0, deadline - host.time.monotonic()))

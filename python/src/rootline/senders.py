@@ -10,6 +10,7 @@ import math
 from collections import deque
 from functools import partial
 
+from rootline import standstill
 from rootline.batch import Batch, EncodedBatch, Tail
 from rootline.bell import Bell
 from rootline.errors import Overloaded, RetryableError, SequenceGap, TooLarge, Unavailable
@@ -99,7 +100,8 @@ class Senders:
             self.bell.ring()
 
     def _take_due_batch(self) -> Batch | None:
-        with self._taking:
+        standstill.rest(self._taking.acquire)
+        try:
             batch = self.unsent
 
             def can_go() -> bool:
@@ -114,6 +116,8 @@ class Senders:
             if self.has_ended():
                 return None
             return self._take()
+        finally:
+            self._taking.release()
 
     def _take(self) -> Batch:
         batch = self.unsent

@@ -1,16 +1,18 @@
-"""Keeps the client's code from running on other threads while C's `exit` destroys Arrow's objects.
+"""Keeps the client's code from running on other threads while the process ends.
 
+C's `exit` destroys Arrow's objects, and Python aborts if it has to end a thread that is inside Arrow.
 Every call and every thread of the client soon waits, for a socket or a bell. There it is kept.
 """
 
+import atexit
 import sys
 from collections.abc import Callable
 from types import FrameType
-from typing import TypeVar
+from typing import TypeVar, TypeVarTuple
 
 from rootline.host import os, thread, time
 
-A = TypeVar("A")
+A = TypeVarTuple("A")
 R = TypeVar("R")
 
 #: How long an ending process waits for threads that may be inside Arrow.
@@ -24,14 +26,14 @@ _resting: set[int] = set()
 _ending: tuple[int, float] | None = None
 
 
-def rest(wait: Callable[[A], R], argument: A) -> R:
+def rest(wait: Callable[[*A], R], *arguments: *A) -> R:
     this = thread.get_ident()
     try:
         _resting.add(this)
-        return wait(argument)
+        return wait(*arguments)
     finally:
         _resting.discard(this)
-        if _ending and _ending[0] == this:  # A later hook uses the client.
+        if _ending and _ending[0] == this and not sys.is_finalizing():  # A later hook uses the client.
             begin()
         while _ending and _ending[0] not in {this, *_resting} and time.monotonic() < _ending[1]:
             _resting.add(this)
@@ -58,11 +60,25 @@ def _is_in_client(frame: FrameType | None) -> bool:
     return frame is not None
 
 
+class _AfterExitHooks:
+    """`atexit` drops it once all hooks have run, of which any may still wait for a thread."""
+
+    _has_run = False
+
+    def __call__(self) -> None:
+        self._has_run = True
+
+    def __del__(self) -> None:
+        if self._has_run:
+            begin()
+
+
 def _forget_parent() -> None:
     global _ending
     _ending = None
     _resting.clear()
 
 
+atexit.register(_AfterExitHooks())
 if hasattr(os, "register_at_fork"):
     os.register_at_fork(after_in_child=_forget_parent)

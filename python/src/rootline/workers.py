@@ -11,7 +11,7 @@ from contextlib import suppress
 from functools import partial
 from typing import Any
 
-from rootline import greenlets
+from rootline import greenlets, standstill
 from rootline.bell import Bell, sleep
 from rootline.host import Thread, current_thread, os, socket, thread, time
 
@@ -136,7 +136,7 @@ class Sigterm:
         self._has_gone_on = True
 
     def _stand_by(self, pipe: socket.socket) -> None:
-        while numbers := pipe.recv(4096):
+        while numbers := standstill.rest(pipe.recv, 4096):
             is_ours = self._is_caught() or self._has_let_go
             if _SAVE_NOW in numbers or (signal.SIGTERM in numbers and is_ours):
                 self._save()
