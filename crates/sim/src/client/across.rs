@@ -221,9 +221,13 @@ impl Tree {
             };
             BTreeSet::from_iter(leaves.into_iter().flat_map(|leaf| model.path(leaf, &query.path).ids))
         });
-        let expected = model.forest(&rows.ids, &query.path.filter, &Selection::default());
-        assert_same_rows(&rows, &with_only(query.path.keys, expected), what);
         let (all, mut sent) = (BTreeSet::from_iter(rows.ids.iter().copied()), BTreeSet::new());
+        let mut expected = model.forest(&rows.ids, &query.path.filter, &Selection::default());
+        if query.path.kept_parents {
+            let nearest = |&id: &NodeId| model.ancestors(id).skip(1).find(|above| all.contains(above));
+            expected.parents = rows.ids.iter().map(nearest).collect();
+        }
+        assert_same_rows(&rows, &with_only(query.path.keys, expected), what);
         assert!(
             least.is_subset(&all) && all.is_subset(&most),
             "{what:?} has {all:?}, not from {least:?} to {most:?}"

@@ -38,6 +38,7 @@ const PATHS_IN_FLIGHT: usize = 512;
 const PART_BYTES: usize = 2 << 20;
 const STAY_BYTES: usize = 16 << 10;
 const PIECE_BYTES: usize = 2 * size_of::<Piece>();
+pub(super) const FEWER_PATHS: &str = "ask for fewer paths at once";
 
 pub async fn union(
     queries: &Arc<Queries>,
@@ -59,7 +60,7 @@ pub async fn union(
     let spare_bytes = survey.begin_to_recall().map_or(0, |_| Recall::SPARE_BYTES);
     let selector = Arc::new(Selector::of(&query.path));
     let kept_parents =
-        (query.path.kept_parents && query.path.matching_only).then(Arc::<KeptParents>::default);
+        (query.path.kept_parents && query.path.matching_only).then(|| KeptParents::new(&survey));
     let gathering = Arc::new(Gathering {
         kept_parents: kept_parents.clone(),
         matches: Matches::new(&survey, &selector, survey.admission.most_bytes() + spare_bytes),
@@ -67,10 +68,14 @@ pub async fn union(
         query: query.path.clone(),
         selector: selector.clone(),
         distinct: Mutex::default(),
+        cut_short: Mutex::default(),
     });
     let resolve = |leaf| queries.runtime.spawn_child(gathering.clone().add_path(leaf));
     let resolved = stream::iter(leaves).map(resolve).buffer_unordered(PATHS_IN_FLIGHT);
     let any_leaf = resolved.try_fold(None, async |_, leaf| Ok(Some(leaf))).await?;
+    let cut_short = std::mem::take(&mut *gathering.cut_short.lock());
+    let link = |(highest, leaf)| queries.runtime.spawn_child(gathering.clone().link_upwards(leaf, highest));
+    stream::iter(cut_short).map(link).buffer_unordered(PATHS_IN_FLIGHT).try_collect::<()>().await?;
     let distinct = std::mem::take(&mut *gathering.distinct.lock());
     let (bytes, distinct) = (distinct.bytes, distinct.into_pieces());
     let work = distinct.iter().map(|piece| piece.depths.len()).sum();
@@ -129,6 +134,8 @@ struct Gathering {
     matches: Matches,
     kept_parents: Option<Arc<KeptParents>>,
     distinct: Mutex<Distinct>,
+    /// The highest kept node of each path that `last` has cut short, with its leaf.
+    cut_short: Mutex<BTreeMap<Link, NodeId>>,
 }
 
 #[derive(Default)]
@@ -162,15 +169,22 @@ impl Gathering {
                     }
                     None => {}
                 }
-                let mut bytes = 0;
                 if let Some(kept_parents) = &self.kept_parents {
-                    bytes += kept_parents.add(&self.matches, &piece, &mut highest_kept).await?;
+                    kept_parents.add(&self.matches, &piece, &mut highest_kept).await?;
                 }
-                bytes += self.distinct.lock().add(piece, selector);
-                survey.keep(bytes, "ask for fewer paths at once")?;
+                let bytes = self.distinct.lock().add(piece, selector);
+                survey.keep(bytes, FEWER_PATHS)?;
             }
         }
+        let highest = highest_kept.filter(|_| matches_left == Some(0));
+        self.cut_short.lock().extend(highest.map(|highest| (highest, leaf.link.id)));
         Ok(leaf)
+    }
+
+    async fn link_upwards(self: Arc<Self>, leaf: NodeId, highest: Link) -> Result<()> {
+        let Some(kept_parents) = &self.kept_parents else { return Ok(()) };
+        let leaf = find_for(&self.survey.tree, leaf, Some(&self.selector), &Trace::default()).await?;
+        kept_parents.link_upwards(&leaf, highest, &self.selector).await
     }
 }
 

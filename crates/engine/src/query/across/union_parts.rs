@@ -81,7 +81,7 @@ impl Encoder {
         let mut rows =
             try_join_all(pieces.iter().map(|piece| self.survey.rows_of(piece, &self.selector))).await?;
         if let Some(kept_parents) = &self.kept_parents {
-            rows.iter_mut().for_each(|rows| kept_parents.apply(rows));
+            kept_parents.apply(&mut rows).await;
         }
         Ok(vec![self.survey.encode(rows, self.format).await])
     }
