@@ -117,6 +117,10 @@ pub fn witness_in(stripe: usize, stripes: usize, id: u64) -> Path {
     name_in(stripe, stripes, witness(id))
 }
 
+pub fn node_of_witness(key: &Path) -> Option<u64> {
+    u64::from_str_radix(key.filename()?.split('-').next()?, 16).ok()
+}
+
 /// A key that nothing writes, in the store that holds `key`.
 pub fn absent_beside(key: &Path, stripes: usize) -> Path {
     name_in(stripe_of(key, stripes), stripes, Path::from_iter([PROBES, "absent"]))

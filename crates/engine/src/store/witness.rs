@@ -324,11 +324,26 @@ impl Witness {
         Ok(())
     }
 
-    /// Only the store's own clock is read.
+    /// Each store has its own clock, which may be wrong or leap. So all must agree, and a member is always spared.
     async fn delete_ended(self: Arc<Self>) -> Result<()> {
         let listed = self.store.list(&WITNESSES.into()).await?;
-        let Some(own) = listed.iter().find(|object| object.location == self.paths[0]) else { return Ok(()) };
-        let ended = listed.iter().filter(|object| object.last_modified + ENDED_AFTER < own.last_modified);
-        self.store.delete(&ended.map(|object| object.location.clone()).collect::<Vec<_>>()).await
+        let written =
+            |path: &Path| listed.iter().find(|own| own.location == *path).map(|own| own.last_modified);
+        let now = Vec::from_iter(self.paths.iter().map(written));
+        let (old, recent): (Vec<_>, Vec<_>) = listed.iter().partition(|object| {
+            Some(object.last_modified + ENDED_AFTER) < now[names::stripe_of(&object.location, now.len())]
+        });
+        if old.is_empty() {
+            return Ok(());
+        }
+        let seated = self.store.load_roster().await?.seats.into_iter().map(|seat| seat.member.id);
+        let living: BTreeSet<_> = recent
+            .iter()
+            .filter_map(|object| names::node_of_witness(&object.location))
+            .chain(seated)
+            .collect();
+        let has_ended = |path: &Path| names::node_of_witness(path).is_none_or(|id| !living.contains(&id));
+        let ended = Vec::from_iter(old.iter().map(|object| object.location.clone()).filter(has_ended));
+        self.store.delete(&ended).await
     }
 }
