@@ -21,6 +21,7 @@ mod pace;
 mod partition;
 mod pieces;
 mod reader;
+mod slot_turns;
 mod steady;
 mod storage;
 mod writer;
@@ -33,6 +34,7 @@ pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use partition::{OwnEpoch, Partition, Slot, Tenure, View, last_entry_up_to};
 pub use reader::{End, Reader};
+use slot_turns::SlotTurns;
 use steady::Steadiness;
 pub use storage::Storage;
 pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
@@ -53,6 +55,7 @@ pub struct Logs {
     readers: Mutex<BTreeMap<LogId, Weak<Reader>>>,
     directories: Arc<Cache<Place>>,
     small_slots: Cache<Place>,
+    slot_turns: SlotTurns,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
     steadiness: Steadiness,
     /// The trees in which this node has found appends to be lost.
@@ -72,6 +75,7 @@ impl Logs {
         Logs {
             directories: Arc::new(Cache::new(bytes, witness.store.runtime().clone())),
             small_slots: Cache::new(2 * bytes, witness.store.runtime().clone()),
+            slot_turns: SlotTurns::new(settings),
             keys: Keys { store: witness.store.clone(), witness },
             settings: settings.clone(),
             own: Mutex::default(),

@@ -9,7 +9,7 @@
 //! A witness or the roster may also be deleted alone. Then the other shows that the store has not gone back, and it is
 //! written again. But a store that is being emptied loses both, one after the other, so a node that has seen both go stops.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};

@@ -8,8 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join, join_all, try_join};
-use itertools::Itertools;
+use futures::future::{join, try_join};
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result, Role};
 
@@ -22,9 +21,9 @@ use crate::format::file::{Extent, Index, Prelude, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{FileName, Place};
 use crate::format::slot::Entry;
+use crate::log::slot_turns::SLOTS_AT_ONCE;
 use crate::log::{End, Reader};
 
-const SLOTS_AT_ONCE: usize = 256;
 /// On a busy log, a slow listing always shows slots past the end. After so many that a reading has then passed, none is made.
 /// No reading stops short of what the first has shown.
 const MOST_OVERTAKEN: usize = 2;
@@ -339,7 +338,8 @@ impl Partition {
         for first in (from.max(slot)..until).step_by(SLOTS_AT_ONCE) {
             let (slots, wanted) = (first..until.min(first + SLOTS_AT_ONCE as u64), next);
             let read = |slot| self.read_piece(&reader, logged, slot, wanted, trace.fork());
-            for (slot, read) in slots.clone().zip(join_all(slots.clone().map(read).collect_vec()).await) {
+            let reads = self.storage.logs.slot_turns.read(slots.clone(), read).await;
+            for (slot, read) in slots.clone().zip(reads) {
                 gap.take_if(|(lost, _)| *lost == logged.anchor);
                 match read {
                     Ok(None) => {}
