@@ -125,9 +125,11 @@ fn an_owner_that_commits_promptly_keeps_its_partitions_while_other_requests_stal
 #[test]
 fn a_lone_peer_that_does_better_gets_others_suspended_only_if_that_lasts() {
     story(|world| async move {
-        let (cluster, _) = scene_with(&world, [9, 1, 1], Settings::for_memory(1 << 30)).await;
+        let (cluster, tree) = scene_with(&world, [9, 1, 1], Settings::for_memory(1 << 30)).await;
         wait(6.0).await;
         let _failing = fail_probes_of(&world, cluster.named(|role| role == Role::Ingest).split_off(1));
+        // An idle node writes nothing, and would never meet the fault.
+        tree.describe("ingest-8").await.unwrap();
         let members = || world.network.listener("query-0").unwrap().1.cluster_status().members.len();
         wait(18.0).await;
         assert_eq!(members(), 11);
