@@ -10,39 +10,54 @@ use utoipa::ToSchema;
 use crate::error::{bad_request, quoted};
 use crate::{Error, NodeId, Result, rules};
 
-/// Tells a tree from the earlier and later ones of its name, and from those of other clusters.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(into = "String", try_from = "String")]
-#[schema(value_type = String, example = "9f3c01d27be4a586")]
-pub struct Incarnation(pub u64);
+/// A number that is written as 16 hexadecimal digits.
+macro_rules! hexadecimal {
+    ($(#[$doc:meta])* $name:ident, $noun:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+        #[serde(into = "String", try_from = "String")]
+        #[schema(value_type = String, example = "9f3c01d27be4a586")]
+        pub struct $name(pub u64);
 
-impl fmt::Display for Incarnation {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:016x}", self.0)
-    }
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, "{:016x}", self.0)
+            }
+        }
+
+        impl FromStr for $name {
+            type Err = Error;
+
+            fn from_str(text: &str) -> Result<Self> {
+                let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
+                number.map($name).ok_or_else(|| bad_request(format!("{} is not {}", quoted(text), $noun)))
+            }
+        }
+
+        impl From<$name> for String {
+            fn from(number: $name) -> String {
+                number.to_string()
+            }
+        }
+
+        impl TryFrom<String> for $name {
+            type Error = Error;
+
+            fn try_from(text: String) -> Result<Self> {
+                text.parse()
+            }
+        }
+    };
 }
 
-impl FromStr for Incarnation {
-    type Err = Error;
-
-    fn from_str(text: &str) -> Result<Self> {
-        let number = u64::from_str_radix(text, 16).ok().filter(|_| text.len() == 16);
-        number.map(Incarnation).ok_or_else(|| bad_request(format!("{} is not an incarnation", quoted(text))))
-    }
+hexadecimal! {
+    /// Tells a tree from the earlier and later ones of its name, and from those of other clusters.
+    Incarnation, "an incarnation"
 }
 
-impl From<Incarnation> for String {
-    fn from(incarnation: Incarnation) -> String {
-        incarnation.to_string()
-    }
-}
-
-impl TryFrom<String> for Incarnation {
-    type Error = Error;
-
-    fn try_from(text: String) -> Result<Self> {
-        text.parse()
-    }
+hexadecimal! {
+    /// Stands for the last change by an administrator. A call that names it undoes no later change, and takes effect once.
+    Revision, "a revision"
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -4,6 +4,7 @@ pub mod archive;
 pub mod backup;
 pub mod block;
 pub mod bug_table;
+pub mod changes;
 pub mod contents;
 pub mod descriptor;
 pub mod epoch;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
 use crate::error::{bad_request, quoted};
-use crate::identity::Incarnation;
+use crate::identity::{Incarnation, Revision};
 use crate::{NodeId, Result, limits, rules};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b',');
@@ -97,6 +97,12 @@ pub fn parse_partitions(query: &str) -> Result<Option<u16>> {
 pub fn parse_incarnation(query: &str) -> Result<Option<Incarnation>> {
     let [incarnation] = parameters(query, ["incarnation"])?;
     incarnation.read(str::parse)
+}
+
+/// `revision=X`, which is optional.
+pub fn parse_revision(query: &str) -> Result<Option<Revision>> {
+    let [revision] = parameters(query, ["revision"])?;
+    revision.read(str::parse)
 }
 
 /// `member=URL`
