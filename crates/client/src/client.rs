@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::Method;
-use rootline_protocol::identity::{Incarnation, TreeIncarnation};
+use rootline_protocol::identity::{Incarnation, Seen, TreeIncarnation};
 use rootline_protocol::{ClusterStatus, Code, CommonAncestor, NodeId, Result};
 use rootline_protocol::{TreeDescription, TreeStatus};
 use rootline_protocol::{json, query_string, validate_tree_name};
@@ -106,12 +106,12 @@ impl Client {
 
     /// Drops the tree that has this name now. However late a request arrives, it drops no later one.
     pub async fn drop_tree(&self, tree: &str) -> Result<()> {
-        self.drop_incarnation(tree, self.incarnation(tree).await?).await
+        self.drop_incarnation(tree, self.look_at(tree).await?).await
     }
 
     /// If the name has another incarnation by now, that is left alone and the error is `unknown_tree`.
-    pub async fn drop_incarnation(&self, tree: &str, incarnation: Incarnation) -> Result<()> {
-        let request = on_tree(Method::DELETE, tree, &format!("?incarnation={incarnation}"))?;
+    pub async fn drop_incarnation(&self, tree: &str, seen: impl Into<Seen>) -> Result<()> {
+        let request = self.change(Method::DELETE, tree, "", seen.into()).await?;
         let Outcome { result, retries } = self.bytes(request).await;
         match result {
             // An earlier attempt may have dropped it and lost its reply.

@@ -1,10 +1,12 @@
-//! The calls that end a campaign. Each names the tree's incarnation, so that a late request changes no later tree.
+//! The calls that end a campaign. Each names the tree as it was [`Seen`], so a late or repeated request changes no later
+//! tree and undoes no later change. One that might undo another's change gives `conflict`.
 
 use std::time::Duration;
 
 use http::Method;
-use rootline_protocol::identity::Incarnation;
-use rootline_protocol::{Policy, PruneRequest, PruneResult, PruneStatus, Result};
+use rootline_protocol::identity::{Seen, TreeIncarnation};
+use rootline_protocol::query_string::format_seen;
+use rootline_protocol::{Code, Policy, PruneRequest, PruneResult, PruneStatus, Result};
 use serde::Serialize;
 use serde::de::IgnoredAny;
 
@@ -15,30 +17,38 @@ use crate::transport::Request;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 impl Client {
+    /// For a change that is decided on now and made later.
+    pub async fn look_at(&self, tree: &str) -> Result<Seen> {
+        let TreeIncarnation { incarnation, revision, .. } = self.json(on_tree(Method::GET, tree, "/incarnation")?).await?;
+        Ok(Seen { incarnation, revision })
+    }
+
     /// Ends the tree's appends for good. It keeps all that was acknowledged, and new nodes get `closed`.
     pub async fn close_tree(&self, tree: &str) -> Result<()> {
-        let target = format!("/close?incarnation={}", self.incarnation(tree).await?);
-        self.json::<IgnoredAny>(on_tree(Method::POST, tree, &target)?).await.map(drop)
+        let mut seen = self.look_at(tree).await?;
+        loop {
+            match self.json::<IgnoredAny>(self.change(Method::POST, tree, "/close", seen).await?).await {
+                // It replaces nothing, and its caller still wants it.
+                Err(error) if error.code == Code::Conflict => seen.revision = None,
+                outcome => return outcome.map(drop),
+            }
+        }
     }
 
     /// Reduces a closed tree to some of its paths, and waits for that. The cluster goes on if this call ends early.
     pub async fn prune_tree(&self, tree: &str, request: &PruneRequest) -> Result<PruneResult> {
-        self.prune_incarnation(tree, self.incarnation(tree).await?, request).await
+        self.prune_incarnation(tree, self.look_at(tree).await?, request).await
     }
 
     /// If the name has another tree by now, that is left alone and the error is `unknown_tree`.
-    pub async fn prune_incarnation(
-        &self,
-        tree: &str,
-        incarnation: Incarnation,
-        request: &PruneRequest,
-    ) -> Result<PruneResult> {
-        let target = format!("/prune?incarnation={incarnation}");
+    pub async fn prune_incarnation(&self, tree: &str, seen: impl Into<Seen>, request: &PruneRequest) -> Result<PruneResult> {
+        let mut seen = seen.into();
+        let status = format!("/prune?{}", format_seen(seen.incarnation.into()));
         loop {
             let begun: PruneStatus =
-                self.json(with_json(on_tree(Method::POST, tree, &target)?, request)).await?;
+                self.json(with_json(self.change(Method::POST, tree, "/prune", seen).await?, request)).await?;
             // Someone else's request may take its place.
-            while let Some(status) = self.pruning(tree).await?
+            while let Some(status) = self.json::<Option<PruneStatus>>(on_tree(Method::GET, tree, &status)?).await?
                 && (&status.keep, status.dry_run) == (&begun.keep, begun.dry_run)
             {
                 match status.result {
@@ -46,6 +56,7 @@ impl Client {
                     None => tokio::time::sleep(POLL_INTERVAL).await,
                 }
             }
+            seen.revision = None;
         }
     }
 
@@ -56,21 +67,23 @@ impl Client {
 
     /// Has the cluster drop or prune the tree once it is idle. `None` keeps it for ever.
     pub async fn retain_tree(&self, tree: &str, policy: Option<&Policy>) -> Result<()> {
-        self.retain_incarnation(tree, self.incarnation(tree).await?, policy).await
+        self.retain_incarnation(tree, self.look_at(tree).await?, policy).await
     }
 
-    pub async fn retain_incarnation(
-        &self,
-        tree: &str,
-        incarnation: Incarnation,
-        policy: Option<&Policy>,
-    ) -> Result<()> {
-        let target = format!("/policy?incarnation={incarnation}");
+    pub async fn retain_incarnation(&self, tree: &str, seen: impl Into<Seen>, policy: Option<&Policy>) -> Result<()> {
         let request = match policy {
-            Some(policy) => with_json(on_tree(Method::PUT, tree, &target)?, policy),
-            None => on_tree(Method::DELETE, tree, &target)?,
+            Some(policy) => with_json(self.change(Method::PUT, tree, "/policy", seen.into()).await?, policy),
+            None => self.change(Method::DELETE, tree, "/policy", seen.into()).await?,
         };
         self.json::<IgnoredAny>(request).await.map(drop)
+    }
+
+    /// It names the present revision, unless another was seen.
+    pub(crate) async fn change(&self, method: Method, tree: &str, path: &str, mut seen: Seen) -> Result<Request> {
+        if seen.revision.is_none() {
+            seen.revision = self.look_at(tree).await?.revision;
+        }
+        Ok(on_tree(method, tree, path)?.with_query(&format_seen(seen)))
     }
 }
 

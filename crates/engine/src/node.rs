@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use prometheus_client::registry::Registry;
 use rootline_macros::boxed;
+use rootline_protocol::identity::{Incarnation, Seen, TreeIncarnation};
 use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
@@ -193,14 +194,16 @@ impl Node {
     /// The number that tells this tree from all others that have had its name, or have it elsewhere.
     #[boxed]
     pub async fn incarnation(&self, tree: &str) -> Result<u64> {
-        Ok(self.incarnation_and_origin(tree).await?.0)
+        Ok(self.identify(tree).await?.incarnation.0)
     }
 
-    /// The present incarnation, and the one that the tree was created with, which every restore keeps.
+    /// As of now, so that a change can name what its caller saw.
     #[boxed]
-    pub async fn incarnation_and_origin(&self, tree: &str) -> Result<(u64, u64)> {
+    pub async fn identify(&self, tree: &str) -> Result<TreeIncarnation> {
         validate_tree_name(tree)?;
-        self.0.catalog.reopen(tree, &Trace::default()).await.map(|tree| (tree.id, tree.salt))
+        let tree = self.0.catalog.reopen(tree, &Trace::default()).await?;
+        let (origin, revision) = (Some(Incarnation(tree.salt)), Some(tree.life().changes.revision()));
+        Ok(TreeIncarnation { incarnation: Incarnation(tree.id), origin, revision })
     }
 
     /// The one that a drop has to name, if the tree's descriptor is damaged.
@@ -210,12 +213,13 @@ impl Node {
         incarnation_if_damaged(&self.0.storage.store, tree).await
     }
 
-    /// Drops its records of copies too. With `only`, a tree of another incarnation is left alone, and counts as unknown.
+    /// Drops its records of copies too. A tree of another incarnation than the one `seen` is left alone, and counts as unknown.
     #[boxed]
-    pub async fn drop_tree(&self, tree: &str, only: Option<u64>) -> Result<()> {
+    pub async fn drop_tree(&self, tree: &str, seen: Option<Seen>) -> Result<()> {
         validate_tree_name(tree)?;
+        let only = seen.map(|seen| seen.incarnation.0);
         loop {
-            match self.try_to_drop(tree, only).await {
+            match self.try_to_drop(tree, seen).await {
                 Err(error)
                     if is_full(&error) && collect::make_room_to_drop(&self.0.storage, tree, only).await? => {}
                 outcome => return outcome,
@@ -223,7 +227,7 @@ impl Node {
         }
     }
 
-    async fn try_to_drop(&self, tree: &str, only: Option<u64>) -> Result<()> {
+    async fn try_to_drop(&self, tree: &str, seen: Option<Seen>) -> Result<()> {
         let Parts { storage, outbox, .. } = &*self.0;
         // A write that has failed may have landed, and no client can name that tree any more.
         let leave_to_the_compact_node = |error: &Error| {
@@ -232,7 +236,7 @@ impl Node {
             }
         };
         let dropping =
-            lifecycle::begin_drop(storage, tree, only).await.inspect_err(leave_to_the_compact_node)?;
+            lifecycle::begin_drop(storage, tree, seen).await.inspect_err(leave_to_the_compact_node)?;
         self.finish_drop(tree, &dropping).await?;
         let Some(name) = copies_tree(tree) else { return Ok(()) };
         let finish_records = async {
@@ -560,6 +564,7 @@ impl Node {
                 Ok(Reply::Done)
             }
             Request::PruningTask(task) => self.0.retention.run_task(task).await.map(Reply::PruningTask),
+            Request::Attendance { tree, within } => self.0.retention.attendance(&tree, within).await.map(Reply::Attendance),
             Request::Liveness(message) => self.0.membership.answer(message),
             Request::Reach(member) => self.0.membership.reach(&member).await,
             Request::Relay { url, call } => self.0.membership.messenger.relay(&url, call).await,

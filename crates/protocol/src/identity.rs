@@ -65,6 +65,21 @@ pub struct TreeIncarnation {
     pub incarnation: Incarnation,
     /// The one that it was created with, which every restore keeps. Nodes of 0.4.0 leave it out.
     pub origin: Option<Incarnation>,
+    /// Of its policy, close and prunings. Null if the tree's descriptor is damaged.
+    pub revision: Option<Revision>,
+}
+
+/// The tree as the caller of a close, pruning, policy or drop saw it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Seen {
+    pub incarnation: Incarnation,
+    pub revision: Option<Revision>,
+}
+
+impl From<Incarnation> for Seen {
+    fn from(incarnation: Incarnation) -> Seen {
+        Seen { incarnation, revision: None }
+    }
 }
 
 /// Says that these ids are saved in this tree: a batch, all of a sealed stream, or none yet of a new one.

@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 from rootline import tokens
 from rootline.batch import exact_text
 from rootline.bell import sleep
-from rootline.errors import BadRequest, RetryableError, UnknownTree
+from rootline.errors import BadRequest, Conflict, RetryableError, UnknownTree
 from rootline.filters import Kinds, kind_names
 from rootline.held import HeldPaths
 from rootline.reports import MemberStatus, PruneResult, from_json
@@ -72,9 +72,9 @@ class Client:
 
     def drop_tree(self, name: str) -> None:
         """Deletes the tree that has this name now. However late a request arrives, it drops no later one."""
-        path, incarnation = self._identify(name)
+        path, seen = self._identify(name)
         setbacks: list[RetryableError] = []
-        request = Request("DELETE", path, {"incarnation": incarnation})
+        request = Request("DELETE", path, seen)
         try:
             self._transport.call(request, Reply.json, setbacks=setbacks)
         except UnknownTree:
@@ -83,8 +83,13 @@ class Client:
 
     def close_tree(self, name: str) -> None:
         """Ends the tree's appends for good. It keeps what was acknowledged, and new nodes raise `Closed`."""
-        path, incarnation = self._identify(name)
-        self._transport.json("POST", f"{path}/close", incarnation=incarnation)
+        path, seen = self._identify(name)
+        while True:
+            try:
+                self._transport.call(Request("POST", f"{path}/close", seen), Reply.json)
+                return
+            except Conflict:  # It replaces nothing, and its caller still wants it.
+                seen = self._look_again(name, seen)
 
     def prune_tree(
         self,
@@ -98,15 +103,17 @@ class Client:
 
         `sample={"pass": 0.01}` also keeps one in a hundred of that kind. Other nodes then raise `Removed`.
         """
-        path, incarnation = self._identify(name)
+        path, seen = self._identify(name)
         request = {"keep": _keep(keep, sample), "dry_run": dry_run}
+        poll = Request("GET", f"{path}/prune", {"incarnation": seen["incarnation"]})
         while True:
-            begun = self._send("POST", f"{path}/prune", incarnation, request)
-            while (status := self._transport.json("GET", f"{path}/prune")) == begun:
+            begun = self._send("POST", f"{path}/prune", seen, request)
+            while (status := self._transport.call(poll, Reply.json)) == begun:
                 sleep(POLL_S)
             # Otherwise someone else's request has taken its place.
             if status and {**status, "result": None} == begun:
                 return from_json(PruneResult, status["result"])
+            seen = self._look_again(name, seen)
 
     def retain_tree(
         self,
@@ -117,14 +124,17 @@ class Client:
         keep: Kinds = None,
         sample: Mapping[str, float] | None = None,
     ) -> None:
-        """Has the cluster drop or prune the tree once it has had no append for so long. `None`: never."""
-        path, incarnation = self._identify(name)
+        """Has the cluster drop or prune the tree once it has had no append for so long. `None`: never.
+
+        Raises `Conflict` if someone sets another policy during the call, or the last one prunes the tree then.
+        """
+        path, seen = self._identify(name)
         if after is None:
-            self._transport.json("DELETE", f"{path}/policy", incarnation=incarnation)
+            self._transport.call(Request("DELETE", f"{path}/policy", seen), Reply.json)
             return
         kept = None if keep is None and sample is None else _keep(keep, sample)
         policy = {"after_s": math.ceil(after.total_seconds()), "drop": drop, "keep": kept}
-        self._send("PUT", f"{path}/policy", incarnation, policy)
+        self._send("PUT", f"{path}/policy", seen, policy)
 
     def trees(self) -> list[str]:
         return list(self._transport.json("GET", "/v1/trees")["trees"])
@@ -138,13 +148,17 @@ class Client:
         """Closes idle connections."""
         self._transport.close()
 
-    def _identify(self, name: str) -> tuple[str, str]:
-        """The tree's path, and the incarnation that keeps a late request from a later tree of its name."""
+    def _identify(self, name: str) -> tuple[str, dict[str, Any]]:
+        """The tree's path, and the parameters by which a late request spares later trees and changes."""
         path = f"/v1/trees/{self.tree(name).name}"
-        return path, self._transport.json("GET", f"{path}/incarnation")["incarnation"]
+        found = self._transport.json("GET", f"{path}/incarnation")
+        return path, {key: found[key] for key in ("incarnation", "revision") if found.get(key)}
 
-    def _send(self, method: str, path: str, incarnation: str, body: object) -> Any:
-        request = Request(method, path, {"incarnation": incarnation}, body=json.dumps(body).encode())
+    def _look_again(self, name: str, seen: dict[str, Any]) -> dict[str, Any]:
+        return {**self._identify(name)[1], "incarnation": seen["incarnation"]}
+
+    def _send(self, method: str, path: str, seen: dict[str, Any], body: object) -> Any:
+        request = Request(method, path, seen, body=json.dumps(body).encode())
         return self._transport.call(request, Reply.json)
 
     def __enter__(self) -> Self:

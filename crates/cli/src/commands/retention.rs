@@ -72,9 +72,9 @@ pub struct PruneArgs {
 }
 
 pub async fn prune(client: Client, PruneArgs { tree, kinds, dry_run, yes, format }: PruneArgs) -> Result<()> {
-    let (incarnation, keep) = (client.incarnation(&tree).await?, Keep::try_from(kinds)?);
+    let (seen, keep) = (client.look_at(&tree).await?, Keep::try_from(kinds)?);
     let run = async |dry_run| {
-        client.prune_incarnation(&tree, incarnation, &PruneRequest { keep: keep.clone(), dry_run }).await
+        client.prune_incarnation(&tree, seen, &PruneRequest { keep: keep.clone(), dry_run }).await
     };
     if !yes && !dry_run {
         note(report(run(true).await?, true));
@@ -137,7 +137,7 @@ pub async fn retain(
         Some(tree) if !resume => tree,
         only => return resume_policies(&client, only, yes).await,
     };
-    let incarnation = client.incarnation(&tree).await?;
+    let seen = client.look_at(&tree).await?;
     let keep = (!drop).then(|| kinds.try_into()).transpose()?;
     let policy = after.map(|after| Policy { after_s: after.as_secs_f64().ceil() as u64, drop, keep });
     let plan = describe_policy(policy.as_ref(), false);
@@ -157,7 +157,7 @@ pub async fn retain(
         let question = format!("Let the cluster delete nodes of {tree} for good ({plan})?");
         ensure!(yes || !is_interactive() || is_confirmed(&question)?, "the policy was not set");
     }
-    client.retain_incarnation(&tree, incarnation, policy.as_ref()).await?;
+    client.retain_incarnation(&tree, seen, policy.as_ref()).await?;
     print(format!("The policy of {tree} is: {plan}."))
 }
 
@@ -165,13 +165,13 @@ async fn resume_policies(client: &Client, only: Option<String>, yes: bool) -> Re
     let held_policy = async |tree: &str| {
         let find = async {
             rootline_protocol::Result::Ok((
-                client.incarnation(tree).await?,
+                client.look_at(tree).await?,
                 client.describe_tree(tree).await?,
             ))
         };
         match find.await {
-            Ok((incarnation, found)) => {
-                Ok(found.policy.filter(|_| found.policy_held).map(|policy| (incarnation, policy)))
+            Ok((seen, found)) => {
+                Ok(found.policy.filter(|_| found.policy_held).map(|policy| (seen, policy)))
             }
             Err(Error { code: Code::UnknownTree, .. }) if only.is_none() => Ok(None),
             Err(error) => Err(error.at(tree)),
@@ -192,11 +192,13 @@ async fn resume_policies(client: &Client, only: Option<String>, yes: bool) -> Re
     let question = "Let the cluster delete nodes of these trees for good?";
     ensure!(held.is_empty() || yes || !is_interactive() || is_confirmed(question)?, "no policy was resumed");
     let mut resumed = 0;
-    for (tree, shown) in held {
-        // Someone may have changed it meanwhile.
-        if held_policy(tree).await?.as_ref() == Some(&shown) {
-            client.retain_incarnation(tree, shown.0, Some(&shown.1)).await?;
-            resumed += 1;
+    for (tree, (seen, policy)) in held {
+        match client.retain_incarnation(tree, seen, Some(&policy)).await {
+            Ok(()) => resumed += 1,
+            Err(Error { code: Code::Conflict | Code::UnknownTree, .. }) => {
+                note(format!("{tree} has changed meanwhile, and is left as it is"))
+            }
+            Err(error) => return Err(error.at(tree).into()),
         }
     }
     print(format!("Policies resumed: {resumed}."))?;

@@ -164,10 +164,10 @@ pub struct DropArgs {
 }
 
 pub async fn drop(client: Client, DropArgs { tree, yes }: DropArgs) -> Result<()> {
-    // Learned first, so that the answer cannot drop a tree that was created while the question stood.
-    let incarnation = client.incarnation(&tree).await?;
+    // Learned first, so that the answer cannot drop a tree that was created or changed while the question stood.
+    let seen = client.look_at(&tree).await?;
     let question = format!("Drop {tree} and all its nodes for good?");
     ensure!(yes || !is_interactive() || is_confirmed(&question)?, "{tree} was not dropped");
-    client.drop_incarnation(&tree, incarnation).await?;
+    client.drop_incarnation(&tree, seen).await?;
     print(format!("Dropped {tree}."))
 }

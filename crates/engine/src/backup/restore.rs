@@ -159,10 +159,7 @@ impl Restore {
         if descriptor.life.appends == Appends::Closing {
             descriptor.life.appends = Appends::Open;
         }
-        descriptor.current.id = claim_an_incarnation(&self.target, name, &image).await?;
-        descriptor.life.pruning = None;
-        // guard restored-policies-are-held: drop
-        descriptor.life.policy_uptime = None;
+        descriptor.restore_as(claim_an_incarnation(&self.target, name, &image).await?);
         descriptor.restores.push(image.partitions.iter().map(PartitionImage::end).collect());
         let tree = Tree::new(self.target.clone(), name, &descriptor);
 

@@ -3,6 +3,8 @@
 //! 1. The descriptor says `Closing`. A takeover reads it after it has sealed its manifest, and then gives up.
 //! 2. In each partition the open epoch is ended, and the seal of any takeover that read the descriptor too early is broken.
 //! 3. The descriptor says `Closed`.
+//!
+//! A policy's close gives way to writers. In its step 1 the policy is only `Due`, and a takeover takes that back.
 
 use std::sync::Arc;
 
@@ -13,7 +15,8 @@ use rootline_protocol::{Code, Error, Result};
 
 use super::Tree;
 use crate::base::Trace;
-use crate::format::life::Appends;
+use crate::format::descriptor::Descriptor;
+use crate::format::life::{Appends, Phase};
 
 impl Tree {
     /// Also if that has only begun. It goes by what this node has heard.
@@ -28,14 +31,20 @@ impl Tree {
     /// As [`Self::confirm`], and the tree must take appends.
     pub async fn confirm_open(self: Arc<Self>) -> Result<()> {
         self.clone().confirm().await?;
+        // guard writers-put-a-due-policy-off: if $ && false
+        if self.life().policy_is(Phase::Due) && !self.is_closed() {
+            self.put_policy_off().await?;
+        }
         // guard takeovers-of-closed-trees: if $ && false
         if self.is_closed() { Err(self.closed()) } else { Ok(()) }
     }
 
     #[boxed]
-    pub async fn begin_close(&self) -> Result<()> {
-        self.change(|descriptor| {
-            descriptor.life.appends = descriptor.life.appends.max(Appends::Closing);
+    async fn put_policy_off(&self) -> Result<()> {
+        self.change(|Descriptor { life, .. }| {
+            if let Some(policy) = life.policy.as_mut().filter(|policy| policy.phase == Phase::Due) {
+                *policy = policy.started_anew(self.storage.runtime.random());
+            }
             Ok(())
         })
         .await
@@ -62,19 +71,19 @@ impl Tree {
         .await
     }
 
-    /// Step 2.
+    /// Step 2. It stops early if the policy that was due no longer is.
     pub async fn end_epochs(&self) -> Result<()> {
-        assert!(self.is_closed(), "only then can no epoch follow");
+        let is_ending = || self.is_closed() || self.life().policy_is(Phase::Due);
         let end = async |number| {
             let partition = self.partition(number);
             partition.reload_manifest(&Trace::default()).await?;
             let log = &partition.known().manifest.log.clone();
             // Ending an epoch replaces the seal too.
             // guard seals-of-closed-trees: if $ && false
-            if log.open().is_none() {
+            if log.open().is_none() && is_ending() {
                 partition.break_seal(log.seal).await?;
             }
-            while let Some(open) = partition.known().manifest.log.open().copied() {
+            while let Some(open) = partition.known().manifest.log.open().copied().filter(|_| is_ending()) {
                 partition.end_epoch(open.epoch.id).await?;
             }
             Ok(())

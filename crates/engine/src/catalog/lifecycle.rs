@@ -9,7 +9,8 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{ready, try_join_all};
+use rootline_protocol::identity::Seen;
 use rootline_protocol::{Code, Error, Result, copies_tree, limits};
 
 use super::closing::closed;
@@ -20,8 +21,9 @@ use super::{Tree, note_name, unknown_tree};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::BANKS;
+use crate::format::changes::Change;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
-use crate::format::life::{Appends, Life};
+use crate::format::life::{Appends, Life, Subject};
 use crate::format::names;
 use crate::lsm::Storage;
 
@@ -113,6 +115,15 @@ async fn change_open(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()
 impl Tree {
     /// Swaps the descriptor, if it has this incarnation.
     pub async fn change(&self, change: impl Fn(&mut Descriptor) -> Result<()>) -> Result<()> {
+        self.change_if(change, || ready(Ok(()))).await
+    }
+
+    /// The same, with a `check` between the read and each attempt to write.
+    pub async fn change_if<F: Future<Output = Result<()>> + Send + 'static>(
+        &self,
+        change: impl Fn(&mut Descriptor) -> Result<()>,
+        check: impl Fn() -> F + Sync,
+    ) -> Result<()> {
         let change = |descriptor: &mut Descriptor| {
             if descriptor.version == 0 {
                 return Err(lost_descriptor(&self.name));
@@ -121,14 +132,15 @@ impl Tree {
             }
             change(descriptor)
         };
-        self.learn(&self.storage.store.swap(&names::descriptor(&self.name), change).await?);
+        self.learn(&self.storage.store.swap_if(&names::descriptor(&self.name), change, |_, _| check()).await?);
         Ok(())
     }
 }
 
-/// Step 1. Returns the descriptor for [`finish_drop`]. With `only`, any other incarnation is as good as absent.
-pub async fn begin_drop(storage: &Storage, name: &str, only: Option<u64>) -> Result<Descriptor> {
-    let path = names::descriptor(name);
+/// Step 1. Returns the descriptor for [`finish_drop`]. Any other incarnation than the one `seen` is as good as absent.
+pub async fn begin_drop(storage: &Storage, name: &str, seen: Option<Seen>) -> Result<Descriptor> {
+    let (path, only) = (names::descriptor(name), seen.map(|seen| seen.incarnation.0));
+    let request = Change::new(seen.and_then(|seen| seen.revision), &Subject::Drop, storage.runtime.random());
     let found = match load_descriptor(&storage.store, name, &Trace::default()).await {
         Err(error) if error.code == Code::Corrupt => match give_up_if_damaged(storage, name, only).await? {
             Some(given_up) => return Ok(given_up),
@@ -143,6 +155,7 @@ pub async fn begin_drop(storage: &Storage, name: &str, only: Option<u64>) -> Res
         if descriptor.version == 0 {
             return Err(lost_descriptor(name));
         } else if descriptor.state == State::Live && descriptor.is_or_was(found.current.id) {
+            descriptor.life.changes.admit(request, Subject::Drop, |later| later != Some(&Subject::Expiry))?;
             descriptor.state = State::Dropping;
         }
         Ok(())

@@ -50,6 +50,8 @@ pub struct Tree {
     life: RwLock<(u64, Arc<Life>)>,
     staged: Mutex<Option<Arc<Tree>>>,
     pub(super) closing: tokio::sync::Mutex<()>,
+    /// When a batch last came to this node as an owner, whether or not it was saved.
+    pub last_batch: Mutex<Option<Instant>>,
     pub(super) spread: Spread,
     doubt: Mutex<Doubt>,
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
@@ -98,6 +100,7 @@ impl Tree {
             life: RwLock::new((descriptor.version, descriptor.life.clone().into())),
             staged: Mutex::default(),
             closing: Default::default(),
+            last_batch: Mutex::default(),
             spread: Spread::default(),
             doubt: Mutex::default(),
             partitions: RwLock::default(),
@@ -154,7 +157,10 @@ impl Tree {
             *size = Size::of(descriptor);
         }
         let mut life = self.life.write();
-        if is_live && descriptor.version > life.0 {
+        if is_live && descriptor.version >= life.0 && descriptor.life.changes.lacks(life.1.changes.revision()) {
+            // Other writes have raised an older copy's version past the lost one.
+            self.has_gone_back();
+        } else if is_live && descriptor.version > life.0 {
             *life = (descriptor.version, descriptor.life.clone().into());
         }
         is_live
@@ -191,6 +197,11 @@ impl Tree {
             restores: self.restores.clone(),
             life: Life::clone(&life),
         }
+    }
+
+    /// Of the newest descriptor that this node has read or written.
+    pub fn version(&self) -> u64 {
+        self.life.read().0
     }
 
     /// As of the newest descriptor that this node has seen.

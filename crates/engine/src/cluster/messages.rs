@@ -92,6 +92,18 @@ pub enum Request {
     },
     /// From the leader of a pruning, to a compact node.
     PruningTask(Bytes),
+    /// From the keeper of a policy: read this tree's descriptor, and say how you have served it of late.
+    Attendance {
+        tree: String,
+        within: Duration,
+    },
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Attendance {
+    /// For how much of the time in question the node was on duty.
+    pub on_duty: Duration,
+    pub since_last_batch: Option<Duration>,
 }
 
 /// What an owner has committed lately.
@@ -260,6 +272,7 @@ pub enum Reply {
         agrees: bool,
     },
     Tail(Tail),
+    Attendance(Attendance),
     Turn(Turn),
     /// To a task.
     Task(Bytes),
@@ -272,7 +285,7 @@ pub enum Reply {
     PruningTask(Bytes),
     /// It does, and the node has begun so many logs.
     LogsBegun(u32),
-    Followed(Option<u64>),
+    Followed { version: Option<u64>, is_in_doubt: bool },
 }
 
 impl Record for Call {

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::life::{Life, Pruning};
+use super::life::{Life, Phase, Policy, Pruning};
+use super::old::life::OldLife;
 use super::record::{Record, Versioned, framed};
 use super::{after_header, old};
 use crate::base::id::{self, BANKS};
@@ -83,13 +84,37 @@ impl Banks {
 impl Descriptor {
     /// Whether this is the current incarnation, or one that it was pruned from.
     pub fn is_or_was(&self, id: u64) -> bool {
-        self.current.id == id || self.life.pruned.iter().any(|pruned| pruned.replaced == id)
+        let mut own = self.life.pruned.iter().skip(self.life.inherited_prunings);
+        self.current.id == id || own.any(|pruned| pruned.replaced == id)
     }
 
-    /// An incarnation that is no longer staged is left to the collector.
+    /// Turns a backup's into that of the tree which is restored from it.
+    pub fn restore_as(&mut self, id: u64) {
+        let life = &mut self.life;
+        if std::mem::replace(&mut self.current.id, id) != id {
+            life.inherited_prunings = life.pruned.len();
+        }
+        life.pruning = None;
+        life.policy.iter_mut().for_each(|policy| policy.phase = Phase::Counting);
+        // guard restored-policies-are-held: drop
+        life.policy_uptime = None;
+    }
+
+    /// A pruning that the last one has begun ends.
+    pub fn set_policy(&mut self, policy: Option<Policy>) {
+        if self.life.policy_is(Phase::Pruning) {
+            self.set_pruning(None);
+        }
+        self.life.policy = policy;
+    }
+
+    /// An incarnation that is no longer staged is left to the collector. A policy is spent once its pruning has ended.
     pub fn set_pruning(&mut self, pruning: Option<Pruning>) {
         let staged = self.life.staged();
         self.life.pruning = pruning;
+        if self.life.running().is_none() && self.life.policy_is(Phase::Pruning) {
+            self.life.policy = None;
+        }
         let abandoned = staged.filter(|_| staged != self.life.staged());
         self.retired.extend(abandoned.map(|id| Incarnation { id, ..self.current }));
     }
@@ -104,7 +129,7 @@ impl Descriptor {
 
 impl Record for Descriptor {
     const MAGIC: [u8; 4] = *b"RLTR";
-    const VERSION: u16 = 8;
+    const VERSION: u16 = 9;
 
     fn encode(&self) -> Bytes {
         framed(Self::MAGIC, Self::VERSION, &(self, &self.restores, &self.life))
@@ -123,8 +148,11 @@ impl Record for Descriptor {
             return Some(descriptor);
         }
         let (_, rest) = postcard::take_from_bytes::<Descriptor>(fields).ok()?;
-        if !is_before(8) {
-            (descriptor.restores, descriptor.life) = old::extended(rest, None::<u64>)?;
+        if !is_before(9) {
+            (descriptor.restores, descriptor.life) = postcard::from_bytes(rest).ok()?;
+        } else if !is_before(8) {
+            let (restores, life): (_, OldLife) = old::extended(rest, None::<u64>)?;
+            (descriptor.restores, descriptor.life) = (restores, life.into());
         } else if !rest.is_empty() {
             descriptor.restores = postcard::from_bytes(rest).ok()?;
         }
@@ -141,7 +169,9 @@ impl Versioned for Descriptor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::life::{Appends, Idle, KeptKinds, Policy, Pruned, Sizes, Step};
+    use crate::base::wire::frame;
+use crate::format::changes::Change;
+use crate::format::life::{Appends, Idle, KeptKinds, Pruned, Sizes, Step, Subject};
 
     #[test]
     fn restores_follow_the_fields_of_format_6() {
@@ -153,7 +183,7 @@ mod tests {
     }
 
     #[test]
-    fn the_bytes_of_format_8_stay_as_they_are() {
+    fn the_bytes_of_formats_8_and_9_stay_readable() {
         let keep = KeptKinds([("a".to_owned(), 9)].into());
         let sizes = Sizes { nodes_before: 11, nodes_kept: 12, bytes_before: 13, bytes_kept: 14 };
         let steps: [(Step, &[u8]); 5] = [
@@ -167,13 +197,14 @@ mod tests {
             let life = Life {
                 created_ms: Some(5),
                 appends: Appends::Closed,
-                policy: Some(Policy { after_ms: 6, keep: None, idle: Idle { nodes: 7, ms: 8 } }),
+                policy: Some(Policy { idle: Idle { nodes: 7, ms: 8 }, ..Policy::new(6, None, 0) }),
                 pruning: Some(Pruning { keep: keep.clone(), is_dry_run: false, step }),
                 pruned: vec![Pruned { replaced: 10, keep: keep.clone(), sizes, unix_ms: 15 }],
                 is_sized: true,
                 policy_uptime: Some(16),
+ ..Life::default()
             };
-            let descriptor =
+            let mut descriptor =
                 Descriptor { version: 3, restores: vec![vec![4]], life, ..Descriptor::default() };
             let parts: [&[u8]; 5] = [
                 b"RLTR\x08\0",
@@ -182,6 +213,15 @@ mod tests {
                 of_step,
                 &[1, 10, 1, 1, b'a', 9, 11, 12, 13, 14, 15, 1, 1, 16],
             ];
+            assert_eq!(Descriptor::decode(&frame(parts.concat())).as_ref(), Some(&descriptor));
+
+            let life = &mut descriptor.life;
+            life.policy = life.policy.take().map(|policy| Policy { period: 17, phase: Phase::Pruning, ..policy });
+            life.changes.admit(Change::new(None, &(), 18), Subject::Expiry, |_| false).unwrap();
+            life.inherited_prunings = 1;
+            let [_, start, _, _, end] = parts;
+            let middle = [1, 5, 2, 1, 6, 0, 7, 8, 17, 2, 1, 1, 1, b'a', 9, 0];
+            let parts = [b"RLTR\x09\0", start, &middle, of_step, end, &[1, 18, 4, 1]];
             assert_eq!(unframe(&descriptor.encode()).unwrap(), parts.concat());
             assert_eq!(Descriptor::decode(&descriptor.encode()), Some(descriptor));
         }

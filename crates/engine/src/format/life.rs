@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rootline_protocol::{Keep, NodeId};
 use serde::{Deserialize, Serialize};
 
+use super::changes::Changes;
 use crate::base::id::mix;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +22,20 @@ pub struct Life {
     pub is_sized: bool,
     /// The cluster's uptime in which the policy was set. In any other it is held.
     pub policy_uptime: Option<u64>,
+    pub changes: Changes<Subject>,
+    /// So many of those that are `pruned` befell another tree, from whose backup this one was restored.
+    pub inherited_prunings: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Subject {
+    /// It was set or withdrawn.
+    Policy,
+    Close,
+    Pruning,
+    Drop,
+    /// The policy has removed nodes.
+    Expiry,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,6 +53,18 @@ pub struct Policy {
     /// `None` drops the tree.
     pub keep: Option<KeptKinds>,
     pub idle: Idle,
+    /// Random, and new whenever the time starts anew, so that no keeper goes on with an earlier count.
+    pub period: u64,
+    pub phase: Phase,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Phase {
+    Counting,
+    /// The keeper is ending the epochs, to count the nodes a last time. A takeover must first start the time anew.
+    Due,
+    /// The pruning that is under way is this policy's, and ends with it.
+    Pruning,
 }
 
 /// The tree has had this many nodes for at least so long.
@@ -97,7 +124,26 @@ pub struct Pruned {
     pub unix_ms: u64,
 }
 
+impl Policy {
+    pub fn new(after_ms: u64, keep: Option<KeptKinds>, period: u64) -> Policy {
+        Policy { after_ms, keep, idle: Idle::default(), period, phase: Phase::Counting }
+    }
+
+    pub fn started_anew(&self, period: u64) -> Policy {
+        Policy::new(self.after_ms, self.keep.clone(), period)
+    }
+
+    /// What its owner has asked for.
+    pub fn terms(&self) -> (u64, Option<&KeptKinds>) {
+        (self.after_ms, self.keep.as_ref())
+    }
+}
+
 impl Life {
+    pub fn policy_is(&self, phase: Phase) -> bool {
+        self.policy.as_ref().is_some_and(|policy| policy.phase == phase)
+    }
+
     /// For the tree's keeper.
     pub fn has_work(&self, up_since_ms: u64) -> bool {
         self.appends == Appends::Closing
@@ -118,6 +164,14 @@ impl Life {
         self.pruning
             .as_ref()
             .filter(|pruning| !matches!(pruning.step, Step::Counted(_) | Step::Failed { .. }))
+    }
+
+    /// Leaves out a policy's pruning, which may yet be withdrawn.
+    pub fn is_or_will_be_pruned_to(&self, keep: &KeptKinds) -> bool {
+        match self.running().filter(|running| !running.is_dry_run) {
+            Some(running) => running.keep == *keep && !self.policy_is(Phase::Pruning),
+            None => self.pruned.last().is_some_and(|last| last.keep == *keep),
+        }
     }
 
     pub fn staged(&self) -> Option<u64> {

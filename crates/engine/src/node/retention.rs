@@ -1,18 +1,23 @@
-//! The calls that end a campaign. With `only`, a tree of another incarnation is left alone, and counts as unknown.
+//! The calls that end a campaign. A tree of another incarnation than the one `seen` is left alone, and counts as unknown.
+//!
+//! Each is written even if the tree is as it asks already, so that no earlier request or write can take effect after it.
 
 use std::sync::Arc;
 
 use rootline_macros::boxed;
+use rootline_protocol::identity::Seen;
 use rootline_protocol::{
     self as protocol, Code, Error, PruneRequest, PruneStatus, Result, Role, validate_tree_name,
 };
+use serde::Serialize;
 use tokio::time::sleep;
 
 use super::Node;
 use crate::base::{Settings, Trace};
 use crate::catalog::{Freshness, Tree, unknown_tree};
+use crate::format::changes::Change;
 use crate::format::descriptor::Descriptor;
-use crate::format::life::{Idle, KeptKinds, Policy, Pruning, Step};
+use crate::format::life::{Appends, KeptKinds, Phase, Policy, Pruning, Step, Subject};
 use crate::format::names;
 use crate::query::describe::prune_status;
 use crate::retention::{refuse_unknown_kinds, request_pruning};
@@ -21,14 +26,20 @@ use crate::store::WITNESSED_AFTER;
 impl Node {
     /// Afterwards the tree holds every append that is ever acknowledged.
     #[boxed]
-    pub async fn close_tree(&self, tree: &str, only: Option<u64>) -> Result<()> {
+    pub async fn close_tree(&self, tree: &str, seen: Option<Seen>) -> Result<()> {
+        let change = self.change_of(seen, &Subject::Close);
+        let begin = &|Descriptor { life, .. }: &mut Descriptor| {
+            life.changes.admit(change, Subject::Close, |_| life.appends == Appends::Open)?;
+            life.appends = life.appends.max(Appends::Closing);
+            Ok(())
+        };
         let close = |tree: Arc<Tree>| async move {
-            tree.begin_close().await?;
+            tree.change(begin).await?;
             tree.finish_close().await?;
             (0..tree.partition_count()).for_each(|number| self.0.outbox.nudge(&tree, Some(number)));
             Ok(())
         };
-        self.change_tree(tree, only, close).await
+        self.change_tree(tree, seen, close).await
     }
 
     /// The compact nodes go on with it, and [`Self::pruning`] tells when they are done.
@@ -36,7 +47,7 @@ impl Node {
     pub async fn begin_pruning(
         &self,
         tree: &str,
-        only: Option<u64>,
+        seen: Option<Seen>,
         request: &PruneRequest,
     ) -> Result<PruneStatus> {
         request.keep.validate()?;
@@ -44,19 +55,34 @@ impl Node {
             return Err(Error::unavailable("no compact node is running, and only those prune"));
         }
         let keep = &KeptKinds::from(&request.keep);
+        let change = self.change_of(seen, &(Subject::Pruning, keep));
+        let ask = &|Descriptor { life, .. }: &mut Descriptor| {
+            if !request.dry_run {
+                let would_undo = |later: Option<&Subject>| later != Some(&Subject::Close);
+                let is_no_news = life.is_or_will_be_pruned_to(keep);
+                if !life.changes.admit(change, Subject::Pruning, |later| !is_no_news && would_undo(later))? {
+                    return Ok(());
+                }
+                // It no longer depends on the policy that has begun it.
+                life.policy.take_if(|policy| policy.phase == Phase::Pruning);
+            }
+            request_pruning(life, keep, request.dry_run)
+        };
         let begin = |tree: Arc<Tree>| async move {
             refuse_unknown_kinds(&self.0.queries, &tree, keep).await?;
-            tree.change(|descriptor| request_pruning(&mut descriptor.life, keep, request.dry_run)).await
+            tree.change(ask).await
         };
-        self.change_tree(tree, only, begin).await?;
+        self.change_tree(tree, seen, begin).await?;
         Ok(prune_status(keep, request.dry_run, None))
     }
 
     /// The last one that was asked for. If that has failed, so does this call.
     #[boxed]
-    pub async fn pruning(&self, tree: &str) -> Result<Option<PruneStatus>> {
+    pub async fn pruning(&self, tree: &str, seen: Option<Seen>) -> Result<Option<PruneStatus>> {
         validate_tree_name(tree)?;
-        let life = self.0.catalog.reopen(tree, &Trace::default()).await?.life();
+        let tree = self.0.catalog.reopen(tree, &Trace::default()).await?;
+        refuse_another(&tree, seen)?;
+        let life = tree.life();
         match (&life.pruning, life.pruned.last()) {
             (Some(Pruning { step: Step::Failed { is_damage, message }, .. }), _) => {
                 Err(if *is_damage { Code::Corrupt } else { Code::Conflict }
@@ -78,25 +104,32 @@ impl Node {
         }
     }
 
-    /// Idle time counts from now, unless the tree has this policy already and it is not held.
+    /// Idle time counts from now. A pruning that the last policy has begun ends, and removes nothing.
     #[boxed]
     pub async fn set_policy(
         &self,
         tree: &str,
-        only: Option<u64>,
+        seen: Option<Seen>,
         policy: Option<&protocol::Policy>,
     ) -> Result<()> {
         policy.map(protocol::Policy::validate).transpose()?;
-        let wanted = &policy.map(|policy| Policy {
-            after_ms: 1000 * policy.after_s,
-            keep: policy.keep.as_ref().map(Into::into),
-            idle: Idle::default(),
-        });
+        let period = self.0.storage.runtime.random();
+        let wanted = policy.map(|policy| Policy::new(1000 * policy.after_s, policy.keep.as_ref().map(Into::into), period));
+        let terms = wanted.as_ref().map(Policy::terms);
+        let change = self.change_of(seen, &(Subject::Policy, terms));
         let up_since_ms = self.0.membership.settled_up_since_ms().await;
-        let set = |Descriptor { life, .. }: &mut Descriptor| {
-            let stored = life.policy.clone().map(|stored| Policy { idle: Idle::default(), ..stored });
-            if stored != *wanted || life.is_policy_held(up_since_ms) {
-                (life.policy, life.policy_uptime) = (wanted.clone(), Some(up_since_ms));
+        let set = &|descriptor: &mut Descriptor| {
+            let life = &mut descriptor.life;
+            let is_no_news = life.policy.as_ref().map(Policy::terms) == terms && !life.is_policy_held(up_since_ms);
+            let would_undo = |later: Option<&Subject>| match later {
+                None | Some(Subject::Policy) => !is_no_news,
+                // It comes too late to stop that, and must say so.
+                Some(Subject::Expiry) => true,
+                Some(Subject::Close | Subject::Pruning | Subject::Drop) => false,
+            };
+            if life.changes.admit(change, Subject::Policy, would_undo)? {
+                life.policy_uptime = Some(up_since_ms);
+                descriptor.set_policy(wanted.clone());
             }
             Ok(())
         };
@@ -106,21 +139,23 @@ impl Node {
             self.0.storage.runtime.spawn(read_back_later(tree));
             Ok(())
         };
-        self.change_tree(tree, only, change).await
+        self.change_tree(tree, seen, change).await
+    }
+
+    fn change_of(&self, seen: Option<Seen>, request: &impl Serialize) -> Change {
+        Change::new(seen.and_then(|seen| seen.revision), request, self.0.storage.runtime.random())
     }
 
     /// A write that has failed may have landed, so the tree's keeper is told in any case.
     async fn change_tree<F: Future<Output = Result<()>>>(
         &self,
         name: &str,
-        only: Option<u64>,
+        seen: Option<Seen>,
         change: impl Fn(Arc<Tree>) -> F,
     ) -> Result<()> {
         let change = |tree: Arc<Tree>| async {
             let tree = tree;
-            if only.is_some_and(|id| !tree.descriptor().is_or_was(id)) {
-                return Err(unknown_tree(name));
-            }
+            refuse_another(&tree, seen)?;
             let outcome = change(tree.clone()).await;
             self.0.outbox.nudge(&tree, None);
             outcome
@@ -129,12 +164,18 @@ impl Node {
     }
 }
 
+fn refuse_another(tree: &Tree, seen: Option<Seen>) -> Result<()> {
+    let is_seen = seen.is_none_or(|seen| tree.descriptor().is_or_was(seen.incarnation.0));
+    if is_seen { Ok(()) } else { Err(unknown_tree(&tree.name)) }
+}
+
 /// Stops this node if the store goes back so little that neither the roster nor a witness shows it.
 async fn read_back_later(tree: Arc<Tree>) -> Result<()> {
     let (store, path, written) =
-        (&tree.storage.store, names::descriptor(&tree.name), tree.descriptor().version);
+        (&tree.storage.store, names::descriptor(&tree.name), tree.version());
     tree.storage.witness.note_use();
     sleep(WITNESSED_AFTER).await;
     let found: Descriptor = store.load(&path, &Trace::default()).await?;
+    tree.learn(&found);
     if (1..written).contains(&found.version) { Err(store.has_lost(&path)) } else { Ok(()) }
 }

@@ -11,6 +11,7 @@
 //! The kept nodes are copied into a new incarnation, so the old one stays whole until one swap replaces it. It is then
 //! collected like a dropped tree. All compact nodes share the `tasks`.
 
+mod attendance;
 mod blocks;
 mod marking;
 mod outline;
@@ -26,6 +27,7 @@ mod thinning;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use attendance::Shifts;
 use parking_lot::Mutex;
 pub use pruning::{refuse_unknown_kinds, request_pruning};
 use rootline_protocol::Result;
@@ -34,7 +36,7 @@ use tokio::sync::Semaphore;
 use crate::base::{Budget, Stage, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::cluster::Membership;
-use crate::format::life::Appends;
+use crate::format::life::{Appends, Phase};
 use crate::format::roster::MemberId;
 use crate::jobs::{Chores, Outbox};
 use crate::lsm::Storage;
@@ -56,6 +58,7 @@ pub struct Retention {
     chores: Chores<(String, u64)>,
     /// Each tree with work and the keeper that this node has told of it, and each held policy that it has logged.
     told: Mutex<BTreeSet<(u64, MemberId)>>,
+    shifts: Mutex<Shifts>,
 }
 
 impl Retention {
@@ -78,12 +81,14 @@ impl Retention {
             sweeps,
             chores,
             told: Mutex::default(),
+shifts: Shifts::new().into(),
         })
     }
 
     /// Takes up the work of the trees that this node has open, or tells their keepers. A new keeper would otherwise
     /// learn of it only from its slow sweep of all trees.
     pub fn keep_up(self: &Arc<Self>) {
+        self.note_duty();
         let (roster, mut told) = (self.membership.roster(), self.told.lock());
         let told_before = std::mem::take(&mut *told);
         let (opened, up_since_ms) = (self.catalog.all_opened(), self.membership.up_since_ms());
@@ -117,15 +122,18 @@ impl Retention {
 
     async fn take_step(self: &Arc<Self>, name: &str, id: u64) -> Result<()> {
         let tree = self.catalog.reopen(name, &Trace::default()).await?;
-        let life = tree.life();
+        let (life, up_since_ms) = (tree.life(), self.membership.up_since_ms());
         if tree.id != id || !self.keeps(&tree) {
             Ok(())
         } else if life.appends == Appends::Closing {
             tree.finish_close().await
         } else if let Some(pruning) = life.running() {
             self.lead(&tree, pruning.clone()).await
-        } else if let Some(policy) = life.active_policy(self.membership.up_since_ms()) {
-            self.apply(&tree, policy).await
+        } else if let Some(policy) = life.active_policy(up_since_ms) {
+            match policy.phase {
+                Phase::Due => self.expire(&tree, policy).await,
+                _ => self.count_idle_time(&tree, policy).await,
+            }
         } else {
             Ok(())
         }

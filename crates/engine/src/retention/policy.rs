@@ -1,11 +1,19 @@
 //! Carries a tree's policy out once it has been idle for long enough.
 //!
 //! Any clock that tells the date can jump ahead, so none is asked. The keeper counts the tree's nodes before and after it
-//! has waited, and adds the wait to the descriptor if they are the same. A restart loses one wait, so errors only delay.
+//! has waited. If they are the same, it adds to the descriptor as much of the wait as the `attendance` shows. A restart
+//! loses one wait, so errors only delay.
+//!
+//! ```text
+//! Counting ─ the time is up ─► Due ─ no epoch is open, and no node has come ─► dropped, or closed and Pruning
+//!     ▲─ a takeover, or a node ─┘
+//! ```
+//!
+//! Each arrow is a swap that must find the policy as the keeper left it. So a new setting, a withdrawal or a writer either
+//! comes first and wins, or learns that it is too late.
 //!
 //! An older copy of the store may have a policy that was later withdrawn or lengthened, or lack the tree's last appends.
 //! So a policy acts only in the cluster's uptime in which it was set. After that it is **held** until it is set again.
-//! A close, pruning or drop that has begun goes on, since nobody could have withdrawn that.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,107 +25,127 @@ use tokio::time::{Instant, sleep_until};
 use super::{Retention, request_pruning};
 use crate::base::Trace;
 use crate::catalog::{Tree, lifecycle};
+use crate::cluster::Attendance;
 use crate::format::descriptor::{Descriptor, State};
-use crate::format::life::{Appends, Idle, Policy, Pruning, Step};
+use crate::format::life::{Appends, Idle, Phase, Policy, Pruning, Step};
 use crate::format::tally::Tally;
 
 /// A policy's time is counted in so many waits, each of which costs a write.
 const WAITS: u32 = 64;
-const WAIT: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(3600);
+pub(super) const WAIT: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(3600);
 
 impl Retention {
     #[boxed]
-    pub(super) async fn apply(&self, tree: &Arc<Tree>, policy: &Policy) -> Result<()> {
-        // In this order, so that the count of a closed tree is final.
-        let (is_closed, nodes) = (tree.life().appends == Appends::Closed, count_nodes(tree).await?);
+    pub(super) async fn count_idle_time(&self, tree: &Arc<Tree>, policy: &Policy) -> Result<()> {
+        let (nodes, after) = (count_nodes(tree).await?, Duration::from_millis(policy.after_ms));
         // guard appends-end-idle-time: `policy.idle.nodes == nodes` -> `true`
-        let idle_ms = if policy.idle.nodes == nodes { policy.idle.ms } else { 0 };
-        if idle_ms >= policy.after_ms {
-            return self.expire(tree, policy, is_closed).await;
-        }
-        let [after, left] = [policy.after_ms, policy.after_ms - idle_ms].map(Duration::from_millis);
+        let counted = Duration::from_millis(if policy.idle.nodes == nodes { policy.idle.ms } else { 0 });
         let (began, life) = (Instant::now(), tree.life());
-        let end = began + (after / WAITS).clamp(WAIT.start, WAIT.end).min(left);
-        while Instant::now() < end
+        let wait = (after / WAITS).clamp(WAIT.start, WAIT.end).min(after.saturating_sub(counted));
+        while began.elapsed() < wait
             && tree.life() == life
             && life.policy.as_ref() == Some(policy)
             && life.running().is_none()
             && self.keeps(tree)
         {
-            sleep_until(end.min(Instant::now() + self.storage.settings.housekeeping_interval)).await;
+            sleep_until((began + wait).min(Instant::now() + self.storage.settings.housekeeping_interval)).await;
         }
-        let idle = Idle { nodes, ms: idle_ms + began.elapsed().as_millis() as u64 };
+        let Attendance { on_duty, since_last_batch } = self.attendance_of_owners(tree, began.elapsed().min(wait)).await?;
         if count_nodes(tree).await? != nodes {
             return Ok(());
         }
+        // guard outages-are-no-idle-time: `on_duty` -> `wait.max($)`
+        let idle = (counted + on_duty).min(since_last_batch.unwrap_or(after));
+        let phase = if idle < after { Phase::Counting } else { Phase::Due };
         // Of two nodes that have waited side by side, only the first adds its time.
-        let add = |descriptor: &mut Descriptor| {
-            descriptor
-                .life
-                .policy
-                .iter_mut()
-                .filter(|stored| *stored == policy)
-                .for_each(|stored| stored.idle = idle);
+        replace(tree, policy, Policy { idle: Idle { nodes, ms: idle.as_millis() as u64 }, phase, ..policy.clone() }).await
+    }
+
+    /// For one that is due.
+    #[boxed]
+    pub(super) async fn expire(self: &Arc<Self>, tree: &Arc<Tree>, policy: &Policy) -> Result<()> {
+        tree.end_epochs().await?;
+        // guard last-count-of-a-policy: if $ && false
+        if count_nodes(tree).await? != policy.idle.nodes {
+            return self.start_anew(tree, policy).await;
+        }
+        let (up_since_ms, removal) = (self.membership.up_since_ms(), if policy.keep.is_some() { "prune" } else { "drop" });
+        let actions = Vec::from_iter((!tree.is_closed()).then_some("close").into_iter().chain([removal]));
+        for action in &actions {
+            tracing::info!(target: "audit", action, tree = tree.name, caller = "its policy", "requested");
+        }
+        let expire = |descriptor: &mut Descriptor| {
+            // guard withdrawn-policies: if true
+            if descriptor.life.active_policy(up_since_ms) == Some(policy) && descriptor.life.running().is_none() {
+                begin_removal(descriptor, policy);
+            }
             Ok(())
         };
-        tree.change(add).await
-    }
-
-    /// It first only closes the tree. If that has let a last append in, the time is counted anew.
-    async fn expire(&self, tree: &Arc<Tree>, policy: &Policy, is_closed: bool) -> Result<()> {
-        if !is_closed {
-            let close = |descriptor: &mut Descriptor| {
-                descriptor.life.appends = descriptor.life.appends.max(Appends::Closing)
-            };
-            return self.carry_out(tree, policy, "close", close).await;
-        }
-        let Some(keep) = &policy.keep else { return self.drop_tree(tree, policy).await };
-        let prune = |descriptor: &mut Descriptor| {
-            let life = &mut descriptor.life;
-            if life.running().is_none() {
-                life.policy = None;
-                if let Err(Error { message, .. }) = request_pruning(life, keep, false) {
-                    let step = Step::Failed { is_damage: false, message };
-                    life.pruning = Some(Pruning { keep: keep.clone(), is_dry_run: false, step });
-                }
-            }
-        };
-        self.carry_out(tree, policy, "prune", prune).await
-    }
-
-    async fn drop_tree(&self, tree: &Arc<Tree>, policy: &Policy) -> Result<()> {
-        let begun =
-            self.carry_out(tree, policy, "drop", |descriptor| descriptor.state = State::Dropping).await;
+        let written = tree.change_if(expire, || self.clone().confirm_uptime(tree.clone(), up_since_ms)).await;
         self.outbox.nudge(tree, None);
-        begun?;
-        let (dropping, _) = self.catalog.read(&tree.name, &Trace::default()).await?;
-        lifecycle::finish_drop(&self.storage, &tree.name, &dropping).await?;
+        // A write that has failed may have landed.
+        let (found, _) = self.catalog.read(&tree.name, &Trace::default()).await?;
+        let is_dropped = found.state != State::Live || !found.is_or_was(tree.id);
+        let error = written.as_ref().err().map_or("the tree or its policy has changed", |error| &error.message);
+        for action in actions {
+            match action {
+                "close" if found.life.appends == Appends::Closed => tracing::info!(target: "audit", action, tree = tree.name, "done"),
+                "drop" if is_dropped => tracing::info!(target: "audit", action, tree = tree.name, "done"),
+                // Its leader gives the outcome.
+                "prune" if found.life.policy_is(Phase::Pruning) => {}
+                _ => tracing::info!(target: "audit", action, tree = tree.name, error, "failed"),
+            }
+        }
+        if !is_dropped {
+            self.nudge_partitions(tree);
+            return written;
+        }
+        lifecycle::finish_drop(&self.storage, &tree.name, &found).await?;
         if let Some(records) = copies_tree(&tree.name) {
             self.outbox.nudge(&Tree::new(self.storage.clone(), &records, &Descriptor::default()), None);
         }
         Ok(())
     }
 
-    /// Makes the change only while the descriptor has this policy.
-    async fn carry_out(
-        &self,
-        tree: &Tree,
-        policy: &Policy,
-        action: &str,
-        change: impl Fn(&mut Descriptor),
-    ) -> Result<()> {
-        // guard policies-look-first: `confirmed_up_since_ms().await?` -> `up_since_ms()`
-        let up_since_ms = self.membership.confirmed_up_since_ms().await?;
-        tracing::info!(target: "audit", action, tree = tree.name, caller = "its policy", "requested");
-        let change = |descriptor: &mut Descriptor| {
-            // guard withdrawn-policies: if true
-            if descriptor.life.active_policy(up_since_ms) == Some(policy) {
-                change(descriptor);
-            }
-            Ok(())
-        };
-        tree.change(change).await
+    pub(super) async fn start_anew(&self, tree: &Tree, policy: &Policy) -> Result<()> {
+        replace(tree, policy, policy.started_anew(self.storage.runtime.random())).await
     }
+
+    /// Comes before each write that cannot be undone. Any member may be the only one to know of a withdrawal that the store
+    /// has lost, so all look at the descriptor.
+    #[boxed]
+    pub(super) async fn confirm_uptime(self: Arc<Self>, tree: Arc<Tree>, up_since_ms: u64) -> Result<()> {
+        let roster = self.membership.roster();
+        // guard policies-ask-every-member: drop
+        self.ask_for_attendance(Vec::from_iter(roster.serving()), &tree.name, Duration::ZERO).await?;
+        // guard policies-look-first: `confirmed_up_since_ms().await?` -> `up_since_ms()`
+        let has_lasted = self.membership.confirmed_up_since_ms().await? == up_since_ms;
+        if has_lasted { Ok(()) } else { Err(is_held()) }
+    }
+}
+
+pub(super) fn is_held() -> Error {
+    Error::unavailable("the policy is held")
+}
+
+async fn replace(tree: &Tree, policy: &Policy, next: Policy) -> Result<()> {
+    tree.change(|descriptor| {
+        if descriptor.life.policy.as_ref() == Some(policy) {
+            descriptor.set_policy(Some(next.clone()));
+        }
+        Ok(())
+    })
+    .await
+}
+
+fn begin_removal(Descriptor { state, life, .. }: &mut Descriptor, policy: &Policy) {
+    life.appends = Appends::Closed;
+    let Some(keep) = &policy.keep else { return *state = State::Dropping };
+    if let Err(Error { message, .. }) = request_pruning(life, keep, false) {
+        let step = Step::Failed { is_damage: false, message };
+        life.pruning = Some(Pruning { keep: keep.clone(), is_dry_run: false, step });
+    }
+    life.policy = life.running().map(|_| Policy { phase: Phase::Pruning, ..policy.clone() });
 }
 
 async fn count_nodes(tree: &Arc<Tree>) -> Result<u64> {

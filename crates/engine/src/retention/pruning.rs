@@ -19,6 +19,7 @@ use rootline_protocol::{Code, Error, Result};
 use tokio::time::{sleep, timeout};
 
 use super::Retention;
+use super::policy::is_held;
 use super::staging::stage;
 use super::sweep::{Counts, Sweep};
 use super::tasks::Tasks;
@@ -26,8 +27,9 @@ use crate::admission::in_time;
 use crate::base::Trace;
 use crate::catalog::{Tree, note_name};
 use crate::compact::has_no_jobs;
+use crate::format::changes::Change;
 use crate::format::descriptor::Descriptor;
-use crate::format::life::{Appends, KeptKinds, Life, Pruned, Pruning, Sizes, Step};
+use crate::format::life::{Appends, KeptKinds, Life, Phase, Pruned, Pruning, Sizes, Step, Subject};
 use crate::format::names;
 use crate::levels;
 use crate::query::{Queries, kinds};
@@ -90,12 +92,18 @@ impl Retention {
     #[boxed]
     pub(super) async fn lead(self: &Arc<Self>, tree: &Arc<Tree>, pruning: Pruning) -> Result<()> {
         let mut leader = Leader { retention: self, tree, tasks: Tasks::new(self, tree.id), pruning };
+        let is_by_policy = tree.life().policy_is(Phase::Pruning);
         let outcome = match leader.take_steps().await {
             Err(error) if !error.is_retryable() && error.code != Code::UnknownTree => {
                 self.storage.runtime.unless_stopped()?;
                 tracing::info!(target: "audit", action = "prune", tree = tree.name, error = error.message, "failed");
                 let failed = Step::Failed { is_damage: error.code == Code::Corrupt, message: error.message };
                 leader.end_with(failed).await
+            }
+            Err(error) if is_by_policy && tree.life().pruning.is_none() => {
+                let why = "its policy was withdrawn, replaced or held";
+                tracing::info!(target: "audit", action = "prune", tree = tree.name, error = why, "failed");
+                leader.delete_scratch().await.and(Err(error))
             }
             outcome => outcome,
         };
@@ -108,7 +116,7 @@ impl Retention {
         outcome
     }
 
-    fn nudge_partitions(&self, tree: &Arc<Tree>) {
+    pub(super) fn nudge_partitions(&self, tree: &Arc<Tree>) {
         (0..tree.partition_count()).for_each(|number| self.outbox.nudge(tree, Some(number)));
     }
 }
@@ -117,6 +125,12 @@ impl Leader<'_> {
     async fn take_steps(&mut self) -> Result<()> {
         let (membership, runtime) = (&self.retention.membership, &self.tree.storage.runtime);
         loop {
+            let life = self.tree.life();
+            if let Some(policy) = life.policy.as_ref().filter(|policy| policy.phase == Phase::Pruning)
+                && life.is_policy_held(membership.up_since_ms())
+            {
+                return self.retention.start_anew(self.tree, policy).await.and(Err(is_held()));
+            }
             match self.pruning.step {
                 Step::Requested if self.pruning.is_dry_run => {
                     let sizes = self.while_leading(self.sweep(None)).await?;
@@ -254,10 +268,14 @@ impl Leader<'_> {
 
     /// For an end that leaves the incarnation in place. Otherwise its scratch files are collected with it.
     async fn end_with(&mut self, step: Step) -> Result<()> {
+        self.delete_scratch().await?;
+        self.step_to(step).await
+    }
+
+    async fn delete_scratch(&self) -> Result<()> {
         let store = &self.tree.storage.store;
         let scratch = store.list(&names::scratch(self.tree.id)).await?;
-        store.delete(&scratch.into_iter().map(|file| file.location).collect_vec()).await?;
-        self.step_to(step).await
+        store.delete(&scratch.into_iter().map(|file| file.location).collect_vec()).await
     }
 
     async fn step_to(&mut self, step: Step) -> Result<()> {
@@ -297,15 +315,26 @@ impl Leader<'_> {
         let (tree, runtime) = (self.tree, &self.tree.storage.runtime);
         let pruned =
             Pruned { replaced: tree.id, keep: self.pruning.keep.clone(), sizes, unix_ms: runtime.unix_ms() };
+        let (up_since_ms, is_by_policy) = (self.retention.membership.up_since_ms(), tree.life().policy_is(Phase::Pruning));
+        let check = || {
+            let confirmed = self.retention.clone().confirm_uptime(tree.clone(), up_since_ms);
+            async move { if is_by_policy { confirmed.await } else { Ok(()) } }
+        };
         let switch = |descriptor: &mut Descriptor| {
-            descriptor.life.pruning.take_if(|stored| *stored == self.pruning).ok_or_else(is_taken_over)?;
+            let life = &mut descriptor.life;
+            life.pruning.take_if(|stored| *stored == self.pruning).ok_or_else(is_taken_over)?;
+            if life.policy_is(Phase::Pruning) {
+                life.active_policy(up_since_ms).ok_or_else(is_held)?;
+                life.policy = None;
+                life.changes.admit(Change::new(None, &(), staged), Subject::Expiry, |_| false)?;
+            }
             descriptor.retired.push(descriptor.current);
             descriptor.current.id = staged;
             descriptor.life.pruned.push(pruned.clone());
             Ok(())
         };
         runtime.unless_stopped()?;
-        let switched = tree.change(switch).await;
+        let switched = tree.change_if(switch, check).await;
         // After a lost reply, the swap finds another incarnation.
         if self.retention.catalog.reopen(&tree.name, &Trace::default()).await?.id != staged {
             return switched;

@@ -86,6 +86,10 @@ impl Store {
         }
     }
 
+    pub async fn takes_writes(&self) -> bool {
+        self.reads_back_within(Beat(0).encode(), LONGEST_PROBE).await.is_some()
+    }
+
     /// Whether this node reads what it has written, if it can do both in `time`.
     async fn reads_back_within(&self, probe: Bytes, time: Duration) -> Option<bool> {
         let path = self.scratch_key();

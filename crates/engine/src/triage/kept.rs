@@ -15,7 +15,7 @@ use crate::admission::in_time;
 use crate::base::Backoff;
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
-use crate::format::bug_table::{Commit, Group, Sample, Summary};
+use crate::format::bug_table::{Commit, Group, Sample};
 use crate::format::findings::{StoredBug, StoredFindings};
 use crate::format::life::KeptKinds;
 use crate::format::names;

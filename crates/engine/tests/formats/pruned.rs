@@ -24,7 +24,7 @@ async fn prune(cluster: &Cluster, kinds: &[&str]) -> Node {
     let keep = Keep { kinds: kinds.iter().map(|&kind| kind.to_owned()).collect(), ..Keep::default() };
     node.begin_pruning(TREE, None, &PruneRequest { keep, dry_run: false }).await.unwrap();
     sleep(UNTIL_SETTLED).await;
-    assert!(node.pruning(TREE).await.unwrap().unwrap().result.is_some());
+    assert!(node.pruning(TREE, None).await.unwrap().unwrap().result.is_some());
     node
 }
 

@@ -14,7 +14,7 @@ use std::time::Duration;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
 
 use crate::error::{bad_request, quoted};
-use crate::identity::{Incarnation, Revision};
+use crate::identity::{Revision, Seen};
 use crate::{NodeId, Result, limits, rules};
 
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b',');
@@ -93,10 +93,18 @@ pub fn parse_partitions(query: &str) -> Result<Option<u16>> {
     partitions.read(|text| Ok(count(text, limits::PARTITIONS.into(), "a tree", "partitions")? as u16))
 }
 
-/// `incarnation=X`, which is optional.
-pub fn parse_incarnation(query: &str) -> Result<Option<Incarnation>> {
-    let [incarnation] = parameters(query, ["incarnation"])?;
-    incarnation.read(str::parse)
+/// `incarnation=X&revision=Y`. Both are optional, but the second needs the first.
+pub fn parse_seen(query: &str) -> Result<Option<Seen>> {
+    let [incarnation, revision] = parameters(query, ["incarnation", "revision"])?;
+    match (incarnation.read(str::parse)?, revision.read(str::parse)?) {
+        (None, Some(_)) => Err(bad_request("parameter revision: needs the incarnation that came with it")),
+        (incarnation, revision) => Ok(incarnation.map(|incarnation| Seen { incarnation, revision })),
+    }
+}
+
+pub fn format_seen(Seen { incarnation, revision }: Seen) -> String {
+    let revision = revision.map(|revision| format!("&revision={revision}")).unwrap_or_default();
+    format!("incarnation={incarnation}{revision}")
 }
 
 /// `revision=X`, which is optional.

@@ -2,8 +2,9 @@
 
 use axum::Json;
 use axum::body::Body;
-use rootline_protocol::identity::Incarnation;
-use rootline_protocol::{Code, Policy, PruneRequest, PruneStatus, Result, query_string};
+use rootline_protocol::identity::{Incarnation, Revision};
+use rootline_protocol::query_string::parse_seen;
+use rootline_protocol::{Code, Policy, PruneRequest, PruneStatus, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -16,16 +17,12 @@ use crate::tokens::Right;
 
 #[derive(utoipa::IntoParams)]
 #[into_params(parameter_in = Query)]
+#[expect(dead_code, reason = "it describes what `parse_seen` reads")]
 pub struct Only {
     /// Any other tree of this name is left alone, and gives 404
-    #[param(value_type = Option<Incarnation>)]
-    pub incarnation: Option<u64>,
-}
-
-impl Only {
-    pub fn of(call: &Call) -> Result<Only> {
-        Ok(Only { incarnation: query_string::parse_incarnation(call.query())?.map(|Incarnation(id)| id) })
-    }
+    incarnation: Option<Incarnation>,
+    /// The one that came with the incarnation. A change then takes effect once, and gives 409 if it might undo a later one
+    revision: Option<Revision>,
 }
 
 /// Ends a tree's appends for good
@@ -36,8 +33,8 @@ impl Only {
     responses((status = 200, body = Done))
 )]
 pub async fn close(call: Call) -> Reply<Json<Done>> {
-    let (node, Only { incarnation }) = (call.node(Right::Admin)?, Only::of(&call)?);
-    call.audited("close", node.close_tree(call.tree()?, incarnation)).await?;
+    let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
+    call.audited("close", node.close_tree(call.tree()?, seen)).await?;
     Ok(Json(Done {}))
 }
 
@@ -49,10 +46,10 @@ pub async fn close(call: Call) -> Reply<Json<Done>> {
     responses((status = 200, body = PruneStatus))
 )]
 pub async fn prune(call: Call, body: Body) -> Reply<Json<PruneStatus>> {
-    let (node, Only { incarnation }) = (call.node(Right::Admin)?, Only::of(&call)?);
+    let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
     let (request, permit) = receive::<PruneRequest>(&call, body).await?;
     let (action, begin) =
-        (format!("prune {}", json!(request)), node.begin_pruning(call.tree()?, incarnation, &request));
+        (format!("prune {}", json!(request)), node.begin_pruning(call.tree()?, seen, &request));
     Ok(Json(permit.run(call.audited(&action, begin)).await?.0))
 }
 
@@ -60,28 +57,28 @@ pub async fn prune(call: Call, body: Body) -> Reply<Json<PruneStatus>> {
 ///
 /// If that has failed, so does this call.
 #[utoipa::path(
-    get, path = "/v1/trees/{tree}/prune", tag = "trees", params(TreeName),
+    get, path = "/v1/trees/{tree}/prune", tag = "trees", params(TreeName, Only),
     responses((status = 200, body = Option<PruneStatus>))
 )]
 pub async fn pruning(call: Call) -> Reply<Json<Option<PruneStatus>>> {
     let node = call.node(Right::Read)?;
-    query_string::parse_nothing(call.query())?;
-    Ok(Json(call.admit(node.pruning(call.tree()?)).await?.0))
+    let seen = parse_seen(call.query())?;
+    Ok(Json(call.admit(node.pruning(call.tree()?, seen)).await?.0))
 }
 
 /// Has the cluster drop or prune a tree once it has been idle for some time
 ///
-/// Needs the admin right. It also resumes a policy that is held.
+/// Needs the admin right. The time starts anew, and a policy that is held resumes.
 #[utoipa::path(
     put, path = "/v1/trees/{tree}/policy", tag = "trees", params(TreeName, Only), request_body = Policy,
     responses((status = 200, body = Done))
 )]
 pub async fn set_policy(call: Call, body: Body) -> Reply<Json<Done>> {
-    let (node, Only { incarnation }) = (call.node(Right::Admin)?, Only::of(&call)?);
+    let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
     let (policy, _permit) = receive::<Policy>(&call, body).await?;
     call.audited(
         &format!("retain {}", json!(policy)),
-        node.set_policy(call.tree()?, incarnation, Some(&policy)),
+        node.set_policy(call.tree()?, seen, Some(&policy)),
     )
     .await?;
     Ok(Json(Done {}))
@@ -89,14 +86,14 @@ pub async fn set_policy(call: Call, body: Body) -> Reply<Json<Done>> {
 
 /// Removes a tree's policy
 ///
-/// Needs the admin right.
+/// Needs the admin right. A pruning that the policy has begun ends, and removes nothing.
 #[utoipa::path(
     delete, path = "/v1/trees/{tree}/policy", tag = "trees", params(TreeName, Only),
     responses((status = 200, body = Done))
 )]
 pub async fn remove_policy(call: Call) -> Reply<Json<Done>> {
-    let (node, Only { incarnation }) = (call.node(Right::Admin)?, Only::of(&call)?);
-    call.audited("retain forever", node.set_policy(call.tree()?, incarnation, None)).await?;
+    let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
+    call.audited("retain forever", node.set_policy(call.tree()?, seen, None)).await?;
     Ok(Json(Done {}))
 }
 

@@ -64,7 +64,7 @@ pub async fn describe_tree(call: Call) -> Reply<Json<TreeDescription>> {
     Ok(Json(description))
 }
 
-/// Says which of the trees that have had this name is the present one
+/// Says which of the trees that have had this name is the present one, and gives its revision
 #[utoipa::path(
     get, path = "/v1/trees/{tree}/incarnation", tag = "trees", params(TreeName),
     responses((status = 200, description = "The tree's incarnation", body = TreeIncarnation))
@@ -74,15 +74,15 @@ pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
     query_string::parse_nothing(call.query())?;
     let tree = call.tree()?;
     let find = async {
-        match node.incarnation_and_origin(tree).await {
+        match node.identify(tree).await {
             Err(error) if error.code == Code::Corrupt => {
-                Ok((node.incarnation_if_damaged(tree).await?.ok_or(error)?, None))
+                let incarnation = Incarnation(node.incarnation_if_damaged(tree).await?.ok_or(error)?);
+                Ok(TreeIncarnation { incarnation, origin: None, revision: None })
             }
-            found => found.map(|(incarnation, origin)| (incarnation, Some(origin))),
+            found => found,
         }
     };
-    let ((incarnation, origin), _permit) = call.admit(find).await?;
-    Ok(Json(TreeIncarnation { incarnation: Incarnation(incarnation), origin: origin.map(Incarnation) }))
+    Ok(Json(call.admit(find).await?.0))
 }
 
 /// Drops a tree for good
@@ -95,8 +95,8 @@ pub async fn incarnation(call: Call) -> Reply<Json<TreeIncarnation>> {
 )]
 pub async fn drop_tree(call: Call) -> Reply<Json<Done>> {
     let node = call.node(Right::Admin)?;
-    let Only { incarnation } = Only::of(&call)?;
-    call.audited("drop", node.drop_tree(call.tree()?, incarnation)).await?;
+    let seen = query_string::parse_seen(call.query())?;
+    call.audited("drop", node.drop_tree(call.tree()?, seen)).await?;
     Ok(Json(Done {}))
 }
 

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
+use rootline_protocol::identity::Seen;
 use rootline_protocol::{Code, ExportQuery, Keep, Policy, PruneRequest, PruneResult, Result, TreeState};
 use tokio::time::{Instant, sleep};
 
@@ -39,6 +40,12 @@ impl Tree {
         }
     }
 
+    pub async fn look(&self) -> Seen {
+        let name = self.name;
+        let found = self.administer("identify", |node| async move { node.identify(name).await }).await.expect("the tree");
+        Seen { incarnation: found.incarnation, revision: found.revision }
+    }
+
     pub async fn set_policy(&self, policy: Option<Policy>) {
         let name = self.name;
         let set = |node: rootline_engine::Node| {
@@ -62,7 +69,7 @@ impl Tree {
             let keep = &self.administer("prune", begin).await?.keep;
             let loses_objects = self.cluster.loses_objects.load(Relaxed);
             let ask = |node: rootline_engine::Node| async move {
-                match node.pruning(name).await {
+                match node.pruning(name, None).await {
                     // A pruning that has met the loss has to be asked for again.
                     Err(error) if error.code == Code::Corrupt && loses_objects => Ok(None),
                     status => status,

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
+use rootline_protocol::identity::Seen;
 use rootline_protocol::{Code, Event, Keep, Payloads, Policy, TreeState};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -59,7 +60,7 @@ impl Campaign {
         }
     }
 
-    /// One last append comes about when the policy is due. If it is saved, nothing may be deleted for another period.
+    /// A renewal and one last append come about when the policy is due. After either, nothing may be deleted for a period.
     async fn expire(&self) {
         let (tree, cluster, dice) = (&self.tree, &self.tree.cluster, self.tree.dice());
         let (after_s, drop) = (dice.roll(1..=4), dice.chance(0.3));
@@ -75,7 +76,17 @@ impl Campaign {
         if drop {
             tree.expect_drop();
         }
-        tree.set_policy(Some(Policy { after_s, drop, keep: (!drop).then(|| self.keep()) })).await;
+        let policy = Some(Policy { after_s, drop, keep: (!drop).then(|| self.keep()) });
+        let seen = tree.look().await;
+        tree.set_policy(policy.clone()).await;
+        if dice.chance(0.5) {
+            sleep(dice.delay(1000 * after_s + 1000)).await;
+            self.send_late_drop(seen).await;
+            let sent = Instant::now();
+            if self.renew(policy).await {
+                idle_since = sent;
+            }
+        }
         sleep(dice.delay(1000 * after_s + 2000)).await;
         let append = || async {
             tree.append(&cluster.any(), last..last + 1).await.map_err(|error| tree.until_put_back(error))
@@ -90,6 +101,26 @@ impl Campaign {
         }
         assert!(idle_since.elapsed().as_secs() >= after_s, "the policy was carried out early");
         if drop { tree.drop_tree().await } else { self.prune().await }
+    }
+
+    /// Its caller has not seen the policy.
+    async fn send_late_drop(&self, seen: Seen) {
+        let cluster = &self.tree.cluster;
+        let late = cluster.call(&cluster.any(), move |node| async move { node.drop_tree(NAME, Some(seen)).await }).await;
+        assert!(late.is_err() || self.has_expired().await && !self.tree.is_live(), "a late drop has undone a policy");
+    }
+
+    /// Sets the policy again, and says whether that was confirmed before the tree had lost a node.
+    async fn renew(&self, policy: Option<Policy>) -> bool {
+        let renew = |node: rootline_engine::Node| async move {
+            let found = node.identify(NAME).await?;
+            if node.describe_tree(NAME).await?.policy.is_none() {
+                return Ok(false);
+            }
+            let seen = Seen { incarnation: found.incarnation, revision: found.revision };
+            node.set_policy(NAME, Some(seen), policy.as_ref()).await.map(|()| true)
+        };
+        self.tree.cluster.call(&self.tree.cluster.any(), renew).await == Ok(true)
     }
 
     async fn has_expired(&self) -> bool {

@@ -115,7 +115,8 @@ fn the_files_of_a_tree_with_a_damaged_descriptor_go_with_its_drop() {
 }
 
 async fn drop_only(tree: &Tree, only: Option<u64>) -> rootline_protocol::Result<()> {
-    tree.cluster.call("query-0", move |node| async move { node.drop_tree("main", only).await }).await
+    let seen = only.map(|id| rootline_protocol::identity::Incarnation(id).into());
+    tree.cluster.call("query-0", move |node| async move { node.drop_tree("main", seen).await }).await
 }
 
 async fn incarnation(tree: &Tree, via: &str) -> u64 {

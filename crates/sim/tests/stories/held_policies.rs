@@ -11,15 +11,16 @@ use rootline_sim::world::{Mishap, World};
 use rootline_sim::{Cluster, Tree, persist};
 
 use crate::kit::*;
+use crate::pruning::trap_step;
 use crate::strangers::{STRIPES, take_stripe_back};
 
-const NODES: [&str; 3] = ["ingest-0", "query-0", "compact-0"];
+pub const NODES: [&str; 3] = ["ingest-0", "query-0", "compact-0"];
 
-fn drop_after(after_s: u64) -> Option<Policy> {
+pub fn drop_after(after_s: u64) -> Option<Policy> {
     Some(Policy { after_s, drop: true, keep: None })
 }
 
-async fn scene_with_policy(world: &Arc<World>, after_s: u64) -> (Arc<Cluster>, Arc<Tree>) {
+pub async fn scene_with_policy(world: &Arc<World>, after_s: u64) -> (Arc<Cluster>, Arc<Tree>) {
     let (cluster, tree) = scene(world, [1, 1, 1]).await;
     Pen::start(&tree, 5).await;
     fall_silent(&cluster).await;
@@ -28,7 +29,7 @@ async fn scene_with_policy(world: &Arc<World>, after_s: u64) -> (Arc<Cluster>, A
     (cluster, tree)
 }
 
-async fn describe(cluster: &Cluster) -> Result<TreeDescription> {
+pub async fn describe(cluster: &Cluster) -> Result<TreeDescription> {
     persist(|| cluster.call("query-0", |node| async move { node.describe_tree("main").await })).await
 }
 
@@ -39,7 +40,7 @@ async fn assert_held(cluster: &Cluster, state: TreeState) {
     fall_silent(cluster).await;
 }
 
-async fn assert_dropped_within(cluster: &Cluster, seconds: f64) {
+pub async fn assert_dropped_within(cluster: &Cluster, seconds: f64) {
     wait(seconds).await;
     assert_eq!(describe(cluster).await.unwrap_err().code, Code::UnknownTree);
 }
@@ -106,9 +107,8 @@ fn nor_does_a_failover_that_loses_only_the_withdrawal() {
     lose_only_the_withdrawal(8.0);
 }
 
-/// A known issue. The keeper's writes raise the descriptor's version past the lost one.
+/// The keeper's writes raise the descriptor's version past the lost one.
 #[test]
-#[should_panic(expected = "the policy has dropped the tree")]
 fn a_lost_withdrawal_is_noticed_although_the_keeper_writes_on() {
     lose_only_the_withdrawal(0.0);
 }
@@ -175,6 +175,69 @@ fn a_node_that_slept_from_before_the_copy_does_not_vouch_for_it() {
         for name in others {
             cluster.restart(name).await;
         }
+        restart_each_that_stops(&cluster).await;
+        assert_held(&cluster, TreeState::Open).await;
+    });
+}
+
+#[test]
+fn nor_does_one_that_was_paused_or_cut_off_for_only_seconds() {
+    stories(0..12, |world| async move {
+        let (cluster, tree) = scene_with_policy(&world, 20).await;
+        let (sleeper, is_paused) = (world.dice.pick(&NODES), world.dice.chance(0.7));
+        let dark = if is_paused { cluster.pause(sleeper); None } else { Some(keep_in_the_dark(&world, sleeper)) };
+        wait(world.dice.pick(&[0.1, 5.0])).await;
+        let copy = world.store.bucket.lock().clone();
+        let via = if sleeper == "query-0" { "ingest-0" } else { "query-0" };
+        cluster.call(via, |node| async move { node.set_policy(tree.name, None, None).await }).await.unwrap();
+        wait(if is_paused { world.dice.pick(&[2.0, 30.0]) } else { 6.0 }).await;
+        let others = NODES.into_iter().filter(|&name| name != sleeper);
+        others.clone().for_each(|name| cluster.kill(name));
+        *world.store.bucket.lock() = copy;
+        dark.map_or_else(|| cluster.resume(sleeper), |dark| dark.release());
+        wait(world.dice.pick(&[0.0, 8.0, 30.0])).await;
+        for name in others {
+            cluster.restart(name).await;
+        }
+        restart_each_that_stops(&cluster).await;
+        assert_held(&cluster, TreeState::Open).await;
+    });
+}
+
+#[test]
+fn a_keeper_that_wakes_first_from_a_long_pause_of_all_nodes_drops_nothing() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with_policy(&world, 3600).await;
+        tree.close().await;
+        let drop = trap_step(&world, Mishap::Error, 1);
+        tree.set_policy(drop_after(2)).await;
+        drop.sprung().await;
+        NODES.iter().for_each(|name| cluster.pause(name));
+        drop.release();
+        wait(70.0).await;
+        for name in NODES.into_iter().rev() {
+            cluster.resume(name);
+            wait(world.dice.pick(&[0.0, 3.0])).await;
+        }
+        assert_held(&cluster, TreeState::Closed).await;
+    });
+}
+
+/// The keeper never learns of it, and is due before the node that took the withdrawal reads it back.
+#[test]
+fn a_withdrawal_that_is_lost_at_the_last_moment_is_noticed() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with_policy(&world, 3600).await;
+        let due = trap_step(&world, Mishap::SlowReply, 0);
+        tree.set_policy(drop_after(2)).await;
+        let key = due.sprung().await.key;
+        let blind = hold(&world, "compact-0", |request| request.reads(Object::Descriptor));
+        wait(0.1).await;
+        let (_, before) = world.store.bucket.lock().get(key.as_ref()).unwrap();
+        cluster.call("query-0", |node| async move { node.set_policy(tree.name, None, None).await }).await.unwrap();
+        world.store.bucket.lock().put(&key, before, &Default::default(), world.unix_ms()).unwrap();
+        blind.release();
+        due.release();
         restart_each_that_stops(&cluster).await;
         assert_held(&cluster, TreeState::Open).await;
     });

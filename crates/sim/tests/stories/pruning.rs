@@ -19,7 +19,7 @@ use rootline_sim::{Cluster, Tree, persist};
 use crate::kit::*;
 
 /// A trunk of 200 nodes that changes partition, with 400 nodes of dead ends.
-async fn campaign(world: &Arc<World>, settings: Settings) -> (Arc<Cluster>, Arc<Tree>) {
+pub async fn campaign(world: &Arc<World>, settings: Settings) -> (Arc<Cluster>, Arc<Tree>) {
     let (cluster, tree) = scene_with(world, [2, 1, 2], settings).await;
     tree.grow_to(2).await;
     let (mut pens, mut trunk) = ([pen_in(&tree, 0).await, pen_in(&tree, 1).await], None);
@@ -34,7 +34,7 @@ async fn campaign(world: &Arc<World>, settings: Settings) -> (Arc<Cluster>, Arc<
     (cluster, tree)
 }
 
-fn keep(kind: &str) -> Keep {
+pub fn keep(kind: &str) -> Keep {
     Keep { kinds: [kind.to_owned()].into(), ..Keep::default() }
 }
 
@@ -44,7 +44,7 @@ async fn state(cluster: &Cluster) -> Result<TreeState> {
 }
 
 /// Catches the compact nodes' writes of the descriptor from this one on. A pruning makes four: copying, copied, seal, switch.
-fn trap_step(world: &World, mishap: Mishap, step: usize) -> Trap {
+pub fn trap_step(world: &World, mishap: Mishap, step: usize) -> Trap {
     let writes = AtomicUsize::new(0);
     world.store.trap_all(mishap, move |request| {
         request.caller.starts_with("compact")

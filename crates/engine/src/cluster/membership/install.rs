@@ -96,6 +96,7 @@ impl Membership {
     }
 
     pub(super) fn install(&self, state: &mut State, stored: StoredRoster) {
+        state.contact.note_roster(stored.up_since_ms > state.stored.up_since_ms);
         if stored.version <= state.stored.version {
             return;
         }

@@ -280,6 +280,7 @@ impl Membership {
         if self.client_called.swap(false, Ordering::Relaxed) {
             state.last_client = Some(Instant::now());
         }
+        self.ask_if_in_doubt(&mut state);
         let progress = state.probing.report(&self.store);
         let (report, version) = (Report { progress, plan: state.plan, busy, load }, state.stored.version);
         let coordinator = state.stored.coordinator().filter(|&coordinator| *coordinator != self.me).cloned();
@@ -308,6 +309,7 @@ impl Membership {
             return;
         };
         let mut state = self.state.lock();
+        state.contact.note_news();
         if let Some(time) = time.filter(|_| state.stored.coordinator == Some(to.id)) {
             state.pulse.note_answer(sent.elapsed());
             // guard coordinators-clock: `self.runtime().clock.follow(time, sent)` -> `let _ = time`

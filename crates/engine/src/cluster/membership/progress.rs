@@ -39,7 +39,7 @@ impl Probing {
         })
     }
 
-    fn wait(&self) -> Duration {
+    pub fn wait(&self) -> Duration {
         self.waiting_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use super::progress::Probing;
+use super::uptime::Contact;
 use crate::cluster::coordinator::{Coordinator, suspend};
 use crate::cluster::detector::LEAST_PROMPTNESS;
 use crate::cluster::election::Candidate;
@@ -23,6 +24,7 @@ pub struct State {
     pub learned: Instant,
     /// Whether that came soon after the one before.
     pub was_in_touch: bool,
+    pub contact: Contact,
     /// The last in which a member has stopped.
     pub ended_uptime: Option<u64>,
     /// Members whose suspension is announced, each with the version that must have it.
@@ -59,6 +61,7 @@ impl State {
             stored: StoredRoster::default(),
             learned: Instant::now(),
             was_in_touch: true,
+            contact: Contact::new(),
             ended_uptime: None,
             failed: BTreeMap::new(),
             coordinator: None,

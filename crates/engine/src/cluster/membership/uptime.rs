@@ -3,18 +3,61 @@
 //! Members that follow the roster stop when they find an older one. But to nodes that have all just started, a failover
 //! looks like any restart. So the roster says when the uptime began, and its writer begins another unless some member has
 //! followed it without a break. A member that stops ends the uptime too, since one of several stores may go back alone.
+//!
+//! A member that was paused or cut off is **in doubt**: the store may have gone on and back meanwhile, and those that saw it
+//! may be gone. That lasts until a member that is not in doubt has answered, or all have. Until then no policy acts on its
+//! word, and if it seats or unseats a member, it begins another uptime.
 
-use futures::FutureExt;
-use futures::future::{join_all, select_ok};
-use rootline_protocol::Result;
-use tokio::time::{sleep, timeout};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use rootline_protocol::{Error, Result};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Membership, State};
 use crate::base::Trace;
 use crate::cluster::Reply;
 use crate::cluster::messages::Liveness;
-use crate::cluster::timing::{FORGOTTEN_AFTER, HEARTBEAT, PROMPT, SLOW_WINDOW};
+use crate::cluster::timing::{ABANDONED_AFTER, FORGOTTEN_AFTER, HEARTBEAT, PROMPT, RENEWAL, SLOW_WINDOW};
 use crate::format::roster::{Member, StoredRoster};
+
+/// Whether this node may have missed rosters that the store has lost since.
+pub struct Contact {
+    /// When it last knew that it was running, and last heard of the roster from the store or a member.
+    ran: Instant,
+    heard: Instant,
+    /// The end of the last break that nobody has vouched for.
+    doubt: Option<Instant>,
+}
+
+impl Contact {
+    pub fn new() -> Self {
+        Contact { ran: Instant::now(), heard: Instant::now(), doubt: None }
+    }
+
+    /// A doubt is of one uptime.
+    pub fn note_roster(&mut self, is_of_a_new_uptime: bool) {
+        self.note_news();
+        self.doubt.take_if(|_| is_of_a_new_uptime);
+    }
+
+    pub fn note_news(&mut self) {
+        self.doubt();
+        self.heard = Instant::now();
+    }
+
+    pub fn doubt(&mut self) -> Option<Instant> {
+        let now = Instant::now();
+        // guard pauses-raise-doubts: if false && ($)
+        if now - self.ran > RENEWAL || now - self.heard > SLOW_WINDOW {
+            self.doubt = Some(now);
+        }
+        self.ran = now;
+        self.doubt
+    }
+}
 
 impl State {
     /// The version up to which this node has followed the roster, if it can vouch for the uptime.
@@ -45,30 +88,72 @@ impl Membership {
     /// The same, as of a moment after the call began.
     pub async fn confirmed_up_since_ms(&self) -> Result<u64> {
         self.witness.confirm(Default::default(), &Trace::default()).await?;
-        self.read_roster().await.map(|()| self.up_since_ms())
-    }
-
-    /// For the roster that is to follow `last`.
-    pub(super) async fn next_up_since_ms(&self, last: &StoredRoster) -> u64 {
-        let (has_followed, has_ended) = {
-            let state = self.state.lock();
-            (state.followed_roster().is_some(), state.ended_uptime >= Some(last.up_since_ms))
-        };
-        // guard restarts-end-the-uptime: `has_followed ||` -> `true || $`
-        if !has_ended && (has_followed || self.has_another_followed(last.version).await) {
-            return last.up_since_ms;
+        self.read_roster().await?;
+        let mut state = self.state.lock();
+        if state.followed_roster().is_none() || state.contact.doubt().is_some() {
+            return Err(Error::unavailable("this node cannot tell yet whether the store has gone back"));
         }
-        self.runtime().unix_ms().max(last.up_since_ms + 1)
+        Ok(state.stored.up_since_ms)
     }
 
-    /// One that knows a later version than the store's has yet to notice a loss.
-    async fn has_another_followed(&self, version: u64) -> bool {
-        let ask = async |member| match self.messenger.ask_directly(member, Liveness::Followed, PROMPT).await {
-            Ok(Reply::Followed(Some(known))) if known <= version => Ok(()),
-            _ => Err(()),
+    /// Whether this node has run without a pause since then, serves, and gets on with the roster and the store.
+    /// An owner fails some time before that is known, so the time after it makes up for that.
+    pub fn is_on_duty_since(&self, since: Instant) -> bool {
+        let is_serving = self.roster().serves(self.me.id);
+        let has_owners = self.owner_lost.lock().is_none_or(|lost| lost.elapsed() > ABANDONED_AFTER);
+        let state = self.state.lock();
+        let has_run = state.stalled < Some(since) && state.due.is_none_or(|due| due.elapsed() <= HEARTBEAT);
+        is_serving && has_owners && has_run && state.learned.elapsed() < SLOW_WINDOW && state.probing.wait() < PROMPT
+    }
+
+    /// At each beat.
+    pub(super) fn ask_if_in_doubt(self: &Arc<Self>, state: &mut State) {
+        if let Some(coordinator) = state.contact.doubt().and(state.stored.coordinator()).filter(|&it| *it != self.me) {
+            let (membership, asked) = (self.clone(), [coordinator.clone()]);
+            self.runtime().spawn(async move { membership.find_voucher(&asked).await });
+        }
+    }
+
+    /// For the roster that this node is about to write.
+    pub(super) async fn next_up_since_ms(&self, next: &StoredRoster) -> u64 {
+        let (has_followed, is_in_doubt, has_ended, has_same_seats) = {
+            let mut state = self.state.lock();
+            let seats = &state.stored.seats;
+            let has_same_seats = seats.len() == next.seats.len() && seats.iter().all(|seat| next.seat(seat.member.id).is_some());
+            let has_ended = state.ended_uptime >= Some(next.up_since_ms);
+            (state.followed_roster().is_some(), state.contact.doubt().is_some(), has_ended, has_same_seats)
         };
-        let others = self.seated_others();
-        !others.is_empty() && select_ok(others.iter().map(|member| ask(member).boxed())).await.is_ok()
+        // guard restarts-end-the-uptime: `has_followed && !is_in_doubt` -> `true || $`
+        let is_vouched_for = has_followed && !is_in_doubt || self.find_voucher(&self.seated_others()).await;
+        if !has_ended && (is_vouched_for || has_followed && has_same_seats) {
+            return next.up_since_ms;
+        }
+        self.runtime().unix_ms().max(next.up_since_ms + 1)
+    }
+
+    /// Whether those that are `asked` vouch for the uptime, which ends this node's doubt.
+    /// One that knows a later roster than this node may have yet to notice a loss.
+    async fn find_voucher(&self, asked: &[Member]) -> bool {
+        let (own_version, doubt, mut unheard) = {
+            let mut state = self.state.lock();
+            let is_heard = state.followed_roster().is_some() && state.stored.seat(self.me.id).is_some();
+            (state.stored.version, state.contact.doubt(), state.stored.seats.len() - usize::from(is_heard))
+        };
+        let ask = |member| self.messenger.ask_directly(member, Liveness::Followed, PROMPT);
+        let mut replies = FuturesUnordered::from_iter(asked.iter().map(ask));
+        while let Some(reply) = replies.next().await {
+            if let Ok(Reply::Followed { version: Some(version), is_in_doubt }) = reply && version <= own_version {
+                unheard = unheard.saturating_sub(1);
+                if !is_in_doubt || unheard == 0 {
+                    let contact = &mut self.state.lock().contact;
+                    if contact.doubt() == doubt {
+                        contact.doubt = None;
+                    }
+                    return true;
+                }
+            }
+        }
+        false
     }
 
     /// For a node that has stopped. It tells all, since any of them may write the next roster.
