@@ -209,9 +209,9 @@ pub struct Group {
     /// The body's hash.
     pub body: Option<u64>,
     pub count: u64,
-    /// Depth and id.
-    pub shallowest: (u32, Id),
-    pub newest: Id,
+    /// Depth and id. These two are absent only for a bug whose crashes were pruned.
+    pub shallowest: Option<(u32, Id)>,
+    pub newest: Option<Id>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -226,7 +226,7 @@ pub struct Causes {
 pub struct Cause {
     pub events: Vec<String>,
     pub crashes: usize,
-    pub example: Id,
+    pub example: Option<Id>,
     pub example_depth: u32,
     /// Depth, id and body.
     pub example_events: Vec<(u32, Id, String)>,

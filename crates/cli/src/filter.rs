@@ -146,6 +146,12 @@ pub async fn check_kinds(client: &Client, tree: &str, filter: &EventFilter, repl
     Ok(())
 }
 
+pub fn warn_if_thinned(tree: &str, is_thinned: bool) {
+    if is_thinned {
+        note(format!("warning: {tree} was pruned, and this leaves out the nodes that were removed"));
+    }
+}
+
 pub fn warn_of_kinds(tree: &str, unknown: &BTreeMap<String, Vec<String>>) {
     for (kind, nearest) in unknown {
         let nearest: Vec<_> = nearest.iter().map(|kind| format!("{kind:?}")).collect();

@@ -137,11 +137,7 @@ fn only_one(tree: &str, key: &str, ids: Vec<NodeId>) -> Result<NodeId> {
 }
 
 /// Fails if there is none.
-pub async fn with_key(client: &Client, tree: &str, key: &str) -> Result<Vec<NodeId>> {
-    at_least_one(tree, key, client.find_key(tree, key).await?)
-}
-
-fn at_least_one(tree: &str, key: &str, ids: Vec<NodeId>) -> Result<Vec<NodeId>> {
+pub fn at_least_one(tree: &str, key: &str, ids: Vec<NodeId>) -> Result<Vec<NodeId>> {
     if ids.is_empty() {
         bail!(
             "no node of {tree} has the key {key:?}; keys match exactly, and `rootline search` finds events"

@@ -129,8 +129,12 @@ impl Client {
     }
 
     pub async fn find_key(&self, tree: &str, key: &str) -> Result<Vec<NodeId>> {
-        let request = on_tree(Method::GET, tree, "/keys")?.with_query(&query_string::format_key(key));
-        Ok(self.json::<json::KeyMatches>(request).await?.ids.into_iter().map(|id| id.0).collect())
+        Ok(self.key_matches(tree, key).await?.ids.into_iter().map(|id| id.0).collect())
+    }
+
+    /// The same, and whether a pruning may have removed others.
+    pub async fn key_matches(&self, tree: &str, key: &str) -> Result<json::KeyMatches> {
+        self.json(on_tree(Method::GET, tree, "/keys")?.with_query(&query_string::format_key(key))).await
     }
 
     /// The id of the one node with this key. If several have it, that is a `conflict`.

@@ -41,7 +41,7 @@ pub struct Bugs {
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
 }
 
-/// The nodes of a bug with a count of 0 are null.
+/// The nodes of a bug with a count of 0 are null, and so are those that a pruning has removed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Bug {
     pub signature: Signature,
@@ -60,6 +60,7 @@ pub struct Bug {
     pub newest: Option<NodeId>,
     pub newest_ms: Option<u64>,
     /// The node of least depth, which is the shortest reproduction; among equals, of least id.
+    /// In a pruned tree, it is the shortest that is left.
     #[serde(with = "optional_id")]
     #[schema(value_type = Option<Id>)]
     pub shallowest: Option<NodeId>,
@@ -170,7 +171,7 @@ pub struct RuleList {
     pub rules: Vec<Rule>,
 }
 
-mod optional_id {
+pub(crate) mod optional_id {
     use serde::{Deserializer, Serializer};
 
     use super::*;

@@ -59,10 +59,10 @@ pub struct Cause {
     pub unrelated: u64,
     /// The share of random nodes at such depths that have them too.
     pub base_rate: f64,
-    /// The shallowest of those crashes.
-    #[serde(with = "decimal")]
-    #[schema(value_type = Id)]
-    pub example: NodeId,
+    /// The shallowest of those crashes. Null if a pruning has removed it, and then it has no events.
+    #[serde(with = "crate::bugs::optional_id")]
+    #[schema(value_type = Option<Id>)]
+    pub example: Option<NodeId>,
     pub example_depth: u32,
     /// The events on its path, the oldest first.
     pub example_events: Vec<CauseEvent>,

@@ -19,6 +19,8 @@ pub const STORE_ROUNDS: HeaderName = HeaderName::from_static("rootline-store-rou
 pub const ROUTE: HeaderName = HeaderName::from_static("rootline-route");
 /// On a reply to opening, appending or sealing: an [`crate::identity::Receipt`].
 pub const RECEIPT: HeaderName = HeaderName::from_static("rootline-receipt");
+/// On a streamed list of nodes: a pruning may have removed some that would be in it.
+pub const THINNED: HeaderName = HeaderName::from_static("rootline-thinned");
 /// On a request: the caller's name, for fair admission.
 pub const CALLER: HeaderName = HeaderName::from_static("rootline-caller");
 /// On a request: a random number that a question shares with its copies.

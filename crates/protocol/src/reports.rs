@@ -36,6 +36,8 @@ pub struct SearchPage {
     pub since: Option<String>,
     /// Each kind that was asked for but that the tree has never seen, with the nearest ones it has.
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
+    /// A pruning may have removed nodes that would be here.
+    pub thinned: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

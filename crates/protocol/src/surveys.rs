@@ -111,4 +111,7 @@ pub struct ExportPlan {
     pub parts: Vec<String>,
     /// Makes a search give what was committed after this snapshot.
     pub since: String,
+    /// A pruning may have removed nodes that would be here. It is left out unless true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub thinned: bool,
 }

@@ -29,6 +29,7 @@ from rootline.errors import (
     RootlineError,
     SequenceGap,
     TlsError,
+    ThinnedWarning,
     TooLarge,
     Unauthorized,
     Unavailable,
@@ -68,7 +69,8 @@ __all__ = [
     "Durable", "Event", "EventLike", "FinalError", "Follower", "Forbidden", "Fork", "Group",
     "IncompleteReply", "LevelStatus", "Mark", "MemberStatus", "Outcomes", "Overloaded", "ParentPending",
     "PartitionStatus", "PathSummary", "Project", "PruneResult", "RecoveryStatus", "Removed", "RetryableError",
-    "RootlineError", "SearchPage", "SequenceGap", "TlsError", "TooLarge", "Tree", "TreeDescription",
+    "RootlineError", "SearchPage", "SequenceGap", "TlsError", "ThinnedWarning",
+    "TooLarge", "Tree", "TreeDescription",
     "TreeStatus", "TurningPoint", "Unauthorized", "Unavailable", "UnexpectedReply", "UnknownKindWarning",
     "UnknownNode", "UnknownParent", "UnknownTree", "Writer", "events", "since", "summary",
 ]  # fmt: skip

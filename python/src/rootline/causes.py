@@ -35,8 +35,8 @@ class Cause:
     unrelated: int
     #: The share of random nodes at such depths that have them too.
     base_rate: float
-    #: The shallowest of those crashes, and the events on its path.
-    example: int
+    #: The shallowest of those crashes, and the events on its path. `None` and none if a pruning has removed it.
+    example: int | None
     example_depth: int
     example_events: list[CauseEvent]
     trend: Literal["new", "ongoing"] | None
@@ -59,6 +59,7 @@ def read_causes(reply: Mapping[str, Any]) -> Causes:
         events = [
             from_json(CauseEvent, {**event, "id": int(event["id"])}) for event in cause["example_events"]
         ]
-        return from_json(Cause, {**cause, "example": int(cause["example"]), "example_events": events})
+        example = None if cause["example"] is None else int(cause["example"])
+        return from_json(Cause, {**cause, "example": example, "example_events": events})
 
     return from_json(Causes, {**reply, "causes": [read(cause) for cause in reply["causes"]]})

@@ -144,6 +144,10 @@ class UnknownKindWarning(UserWarning):
     """A filter names a kind that the tree has never seen, which is usually a typo."""
 
 
+class ThinnedWarning(UserWarning):
+    """The tree was pruned, and an answer may lack nodes that were removed."""
+
+
 _BY_CODE = {kind.code: kind for kind in (*RetryableError.__subclasses__(), *FinalError.__subclasses__())}
 #: For a reply that is not Rootline's JSON: one from a proxy, or to a request whose head is too long.
 _BY_STATUS: dict[int, type[RootlineError]] = {

@@ -125,6 +125,8 @@ class SearchPage:
     unknown_kinds: dict[str, list[str]]
     #: On a search's last page: asks for what is committed after this search.
     since: str | None = None
+    #: A pruning may have removed nodes that would be here.
+    thinned: bool = False
 
 
 @dataclass(frozen=True)

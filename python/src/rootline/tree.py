@@ -14,7 +14,7 @@ import pyarrow as pa
 from rootline import forest, limits, streams, tables, triage
 from rootline.batch import check_id, exact_text
 from rootline.causes import Causes, read_causes
-from rootline.errors import AmbiguousKey, BadRequest, UnknownKindWarning, UnknownNode
+from rootline.errors import AmbiguousKey, BadRequest, ThinnedWarning, UnknownKindWarning, UnknownNode
 from rootline.filters import Filter, Kinds, Selection, kind_names, of_filter, of_selection
 from rootline.held import HeldPaths
 from rootline.keys import NodeName, plain, resolve
@@ -169,7 +169,7 @@ class Tree:
                 and `within`.
         """
         found = self._search(kinds, where, since).join(limit, SEARCH_NODES)
-        self._warn(found.unknown_kinds)
+        self._warn(found.unknown_kinds, found.thinned)
         return tables.with_since(found.nodes, found.since)
 
     def search_page(
@@ -198,7 +198,7 @@ class Tree:
         """
         pages = self._search(kinds, where, "now")
         now = pages.page(1, None)
-        self._warn(now.unknown_kinds)
+        self._warn(now.unknown_kinds, now.thinned)
         return Follower(replace(pages, since=now.since if since == "now" else since), cursor)
 
     def children(
@@ -212,7 +212,7 @@ class Tree:
         """The children of `parent` in id order. The filter narrows their events, and leaves out no child."""
         path = f"{self._path}/nodes/{resolve(parent, self.node)}/children"
         found = Pages(self._transport, path, of_filter(kinds, where)).join(limit, SEARCH_NODES)
-        self._warn(found.unknown_kinds)
+        self._warn(found.unknown_kinds, found.thinned)
         return found.nodes
 
     def counts(
@@ -334,18 +334,25 @@ class Tree:
         out no node.
         """
         names, top = kind_names(kinds), None if under is None else resolve(under, self.node)
-        self._warn(self._unknown_among(names, tables.FOREST_SCHEMA.empty_table()))
-        return forest.export(self._transport, self._path, top, of_filter(names, {}))
+        unknown = self._unknown_among(names, tables.FOREST_SCHEMA.empty_table())
+        plan = self._transport.json("GET", f"{self._path}/export/plan", under=top)
+        self._warn(unknown, plan.get("thinned", False))
+        return forest.export(self._transport, self._path, plan, top, of_filter(names, {}))
 
     def find_key(self, key: str) -> list[int]:
         """The ids of all nodes with this key."""
+        return self._find_key(key, wants_all=True)
+
+    def _find_key(self, key: str, *, wants_all: bool) -> list[int]:
         if not isinstance(key, str):
             raise TypeError(f"a key is text, not {key!r:.80}")
-        return [int(node) for node in self._transport.json("GET", f"{self._path}/keys", key=key)["ids"]]
+        found = self._transport.json("GET", f"{self._path}/keys", key=key)
+        self._warn({}, found.get("thinned", False) and (wants_all or not found["ids"]))
+        return [int(node) for node in found["ids"]]
 
     def node(self, key: str) -> int:
         """The id of the one node with this key."""
-        ids = self.find_key(key)
+        ids = self._find_key(key, wants_all=False)
         if not ids:
             advice = "; an id is an integer, not text" if key.isdecimal() else ""
             raise UnknownNode(f"no node of {self.name} has the key {key!r}{advice}")
@@ -433,7 +440,10 @@ class Tree:
         self._seen_kinds |= unseen - absent
         return self.unknown_kinds(absent) if absent else {}
 
-    def _warn(self, unknown: Mapping[str, list[str]]) -> None:
+    def _warn(self, unknown: Mapping[str, list[str]], is_thinned: bool = False) -> None:
+        if is_thinned:
+            message = f"{self.name} was pruned, and this leaves out the nodes that were removed"
+            warnings.warn(message, ThinnedWarning, stacklevel=3)
         for kind, nearest in unknown.items():
             advice = f"; did you mean {' or '.join(map(repr, nearest))}?" if nearest else ""
             warnings.warn(

@@ -33,13 +33,14 @@ impl Judge<'_> {
 
     /// It is a crash of that bug, and has the cause's events on its path.
     fn is_example_true(&self, line: Line, text: &str, cause: &Cause) -> bool {
-        let path = self.tree.path(line, cause.example).unwrap_or_default();
+        let Some(example) = cause.example else { return self.tree.pruning_by(line.end).is_some() };
+        let path = self.tree.path(line, example).unwrap_or_default();
         let bodies = |depth: u32, id| {
             let node = path.get(depth as usize).filter(|(on_path, _)| *on_path == id);
             node.into_iter().flat_map(|(_, node)| &node.content.events).map(|event| &event.body[..])
         };
         let shown = &cause.example_events;
-        bodies(cause.example_depth, cause.example).any(|body| text_of(body) == text)
+        bodies(cause.example_depth, example).any(|body| text_of(body) == text)
             && shown.iter().all(|(depth, id, body)| bodies(*depth, *id).any(|own| own == body.as_bytes()))
             && cause
                 .events

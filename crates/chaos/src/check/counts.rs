@@ -141,14 +141,17 @@ impl<'a> Judge<'a> {
             let last_sent = members.iter().filter(|hit| hit.is_certain).map(|hit| node(hit).possible).max();
             let may_be_last =
                 |hit: &&&Hit| last_sent.is_none_or(|sent| !is_acknowledged_before(node(hit), sent));
+            let has_nodes_of = |stays: &dyn Fn(Id) -> bool| {
+                let left = || members.iter().filter(|hit| stays(link(hit).1));
+                let is_newest = |(_, id)| group.newest == stays(id).then_some(id);
+                group.shallowest.is_none_or(|shallowest| left().map(link).any(|member| member == shallowest))
+                    && left().filter(|hit| hit.is_certain).all(|hit| group.shallowest.is_some_and(|it| it <= link(hit)))
+                    && members.iter().filter(may_be_last).map(link).any(is_newest)
+            };
+            let pruning = self.tree.pruning_by(line.end);
             let fits = allows(&members, group.count)
-                && members.iter().map(link).any(|member| member == group.shallowest)
-                && members
-                    .iter()
-                    .filter(|hit| hit.is_certain)
-                    .map(link)
-                    .all(|member| member >= group.shallowest)
-                && members.iter().filter(may_be_last).map(link).any(|(_, id)| id == group.newest);
+                && (group.shallowest.is_some() && has_nodes_of(&|_| true)
+                    || pruning.is_some_and(|pruning| has_nodes_of(&|id| pruning.kept.contains(&id))));
             self.findings.require(promise, fits, line, || {
                 format!("{group:?} has {} to {} members", certain(&members), members.len())
             });

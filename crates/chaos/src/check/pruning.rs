@@ -72,14 +72,6 @@ impl Judge<'_> {
                 is_size(count) && (count == pruning.nodes_before || !nodes.ids().any(|id| is_removed(&id)))
             }
             (Call::Seal { .. }, _) => return,
-            // These name the same crashes as before, kept or not.
-            (
-                Call::Ask {
-                    question: Question::Bugs { .. } | Question::Signatures | Question::Causes { .. },
-                    ..
-                },
-                Outcome::Ok(_),
-            ) => return,
             (Call::Ask { question, .. }, _) if is_removal && would_be_biased(question) => true,
             (_, Outcome::Ok(_)) => !is_done || !shown(line).iter().any(is_removed),
             _ if is_removal => subjects.iter().any(is_removed),

@@ -193,11 +193,13 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
         signature: String,
         text: String,
         count: u64,
-        shallowest: Decimal,
-        shallowest_depth: u32,
-        newest: Decimal,
+        shallowest: Option<Decimal>,
+        shallowest_depth: Option<u32>,
+        newest: Option<Decimal>,
         newest_ms: u64,
     }
+    let shallowest_of = |bug: &JsonBug| bug.shallowest_depth.zip(bug.shallowest.as_ref().map(|id| id.0));
+    let newest_of = |bug: &JsonBug| bug.newest.as_ref().map(|id| id.0);
     #[derive(Deserialize)]
     struct JsonFork {
         depth: u32,
@@ -208,11 +210,11 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
         Question::Counts { by_body, .. } => {
             let mut order = Vec::new();
             let group = |JsonGroup { event, count, shallowest, shallowest_depth, newest }| {
-                let (kind, shallowest) = (event.kind.clone(), (shallowest_depth, shallowest.0));
+                let (kind, shallowest) = (event.kind.clone(), Some((shallowest_depth, shallowest.0)));
                 let body = by_body.then(|| event.decode()).transpose()?.map(|event| event.body);
                 order.push((Reverse(count), kind.clone(), body.clone()));
                 let body = body.as_deref().map(xxh3_64);
-                Ok(Group { kind, body, count, shallowest, newest: newest.0 })
+                Ok(Group { kind, body, count, shallowest, newest: Some(newest.0) })
             };
             let groups = field::<Vec<JsonGroup>>(body, "groups")?
                 .into_iter()
@@ -227,10 +229,10 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
         }
         Question::Bugs { ref kind } => {
             let bugs: Vec<JsonBug> = field(body, "bugs")?;
-            let shallowest = bugs.iter().map(|bug| (bug.shallowest_depth, bug.shallowest.0)).min();
-            let newest = bugs.iter().max_by_key(|bug| bug.newest_ms).map(|bug| bug.newest.0);
-            let (kind, count) = (kind.clone(), bugs.iter().map(|bug| bug.count).sum());
-            let all = shallowest.zip(newest).map(|(shallowest, newest)| Group {
+            let shallowest = bugs.iter().filter_map(shallowest_of).min();
+            let newest = bugs.iter().max_by_key(|bug| bug.newest_ms).and_then(newest_of);
+            let (kind, count) = (kind.clone(), bugs.iter().map(|bug| bug.count).sum::<u64>());
+            let all = (count > 0).then_some(Group {
                 kind,
                 body: None,
                 count,
@@ -246,8 +248,8 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
                 kind: "crash".into(),
                 body: Some(xxh3_64(bug.text.replace(MASKED_TEXT, PLANTED[0].0).as_bytes())),
                 count: bug.count,
-                shallowest: (bug.shallowest_depth, bug.shallowest.0),
-                newest: bug.newest.0,
+                shallowest: shallowest_of(bug),
+                newest: newest_of(bug),
             }));
             let counts =
                 Counts { total: field(body, "total")?, total_groups: field(body, "total_bugs")?, groups };
@@ -276,7 +278,7 @@ fn decode_causes(body: &[u8]) -> anyhow::Result<Causes> {
     struct JsonCause {
         events: Vec<String>,
         crashes: usize,
-        example: Decimal,
+        example: Option<Decimal>,
         example_depth: u32,
         example_events: Vec<Earlier>,
     }
@@ -288,7 +290,7 @@ fn decode_causes(body: &[u8]) -> anyhow::Result<Causes> {
     }
     let cause = |JsonCause { events, crashes, example, example_depth, example_events }| {
         let example_events = example_events.into_iter().map(|it| (it.depth, it.id.0, it.body)).collect();
-        Cause { events, crashes, example: example.0, example_depth, example_events }
+        Cause { events, crashes, example: example.map(|id| id.0), example_depth, example_events }
     };
     Ok(Causes {
         total: field(body, "total")?,

@@ -53,7 +53,11 @@ pub fn print_causes(found: &Causes) -> Result<()> {
                 cause.unrelated
             ))?;
         }
-        print(format!("   The shortest example is {}:", cause.example))?;
+        let Some(example) = cause.example else {
+            print("   A pruning has removed the shortest example.")?;
+            continue;
+        };
+        print(format!("   The shortest example is {example}:"))?;
         for event in &cause.example_events {
             let (kind, body) = (Escaped(event.kind.as_bytes()), Escaped(event.body.as_bytes()));
             print(format!("   {:>9}  {kind}: {body}", event.depth))?;

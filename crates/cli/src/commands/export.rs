@@ -16,7 +16,7 @@ use rootline_protocol::{EventFilter, Format, NodeId, Rows, reply};
 use tokio::task::block_in_place;
 
 use crate::exit::interruption;
-use crate::filter::{check_kinds, kind_set};
+use crate::filter::{check_kinds, kind_set, warn_if_thinned};
 use crate::import::Progress;
 use crate::nodes::{NumberArgs, with_ids};
 use crate::output::parquet::ParquetFile;
@@ -54,6 +54,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     };
     let mut export = with_ids(&client, tree, args.under.as_slice(), args.numbers.numbers(), plan).await?;
     export.in_flight = args.jobs.map_or(export.in_flight, NonZeroUsize::get);
+    warn_if_thinned(tree, export.plan.thinned);
     export.kinds = kind_set(&args.kinds);
     check_kinds(&client, tree, &EventFilter { kinds: export.kinds.clone(), ..EventFilter::default() }, &[])
         .await?;

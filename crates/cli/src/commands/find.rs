@@ -3,12 +3,11 @@
 use anyhow::{Context, Result, bail};
 use futures::future::OptionFuture;
 use rootline_client::Client;
-use rootline_protocol::json::{Id, KeyMatches};
 use rootline_protocol::{ChildrenQuery, Format, NodeId, Rows, SearchPage, SearchQuery, limits, reply};
 
 use super::follow::follow;
-use crate::filter::{FilterArgs, SelectionArgs, warn_of_kinds};
-use crate::nodes::{NumberArgs, with_ids, with_key};
+use crate::filter::{FilterArgs, SelectionArgs, warn_if_thinned, warn_of_kinds};
+use crate::nodes::{NumberArgs, at_least_one, with_ids};
 use crate::output::{NodeFormat, NodeWriter, OutputArgs, ReportFormat, Shape, note, print, print_json};
 
 /// What a terminal gets unless the user says. A file or a pipe gets every node.
@@ -64,6 +63,7 @@ impl PageArgs {
         let json_end = &without_nodes[reply::opening(Format::Json).len()..];
         writer.finish_with(json_end).with_context(|| self.output.failure())?;
         warn_of_kinds(tree, &last.unknown_kinds);
+warn_if_thinned(tree, last.thinned);
         match &last.cursor {
             _ if self.output.format() == NodeFormat::Json && self.limit.is_some() => {}
             Some(cursor) => note(format!("There may be more: say --all, or go on with --cursor {cursor}")),
@@ -151,10 +151,10 @@ pub struct KeyArgs {
 }
 
 pub async fn key(client: Client, KeyArgs { tree, key, format }: KeyArgs) -> Result<()> {
+    let found = client.key_matches(&tree, &key).await?;
+    warn_if_thinned(&tree, found.thinned);
     match format {
-        ReportFormat::Text => with_key(&client, &tree, &key).await?.into_iter().try_for_each(print),
-        ReportFormat::Json => {
-            print_json(&KeyMatches { ids: client.find_key(&tree, &key).await?.into_iter().map(Id).collect() })
-        }
+        ReportFormat::Text => at_least_one(&tree, &key, found.ids.iter().map(|id| id.0).collect())?.into_iter().try_for_each(print),
+        ReportFormat::Json => print_json(&found),
     }
 }

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::exit::{interruption, reader_leaves};
-use crate::filter::warn_of_kinds;
+use crate::filter::{warn_if_thinned, warn_of_kinds};
 use crate::output::{NodeFormat, OutputArgs, Shape, note};
 
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
@@ -101,6 +101,7 @@ impl Printer<'_> {
             }
             if self.pages == 0 {
                 warn_of_kinds(self.tree, &page.unknown_kinds);
+warn_if_thinned(self.tree, page.thinned);
             }
             (self.left, self.pages) = (self.left - page.rows.len(), self.pages + 1);
             writer.write(vec![page.rows])?;

@@ -8,6 +8,9 @@ use rootline_protocol::{Code, Keep, NodeId, Result};
 
 use super::Tree;
 use crate::base::{Trace, id};
+use crate::format::findings::StoredFindings;
+use crate::format::names;
+use crate::format::record::Record;
 use crate::format::rows::{saved_ids, saved_rows_ending_in};
 
 impl Tree {
@@ -42,13 +45,42 @@ impl Tree {
         Ok(rows.iter().map(saved_ids).collect())
     }
 
+    pub async fn stored_findings(&self) -> Result<StoredFindings> {
+        let path = names::findings(self.id);
+        Ok(self.storage.store.examine(&path, |bytes| StoredFindings::decode(&bytes)).await?.content?)
+    }
+
+    /// Whether a pruning may have removed events of this kind.
+    #[boxed]
+    pub async fn has_thinned(&self, kind: &str) -> Result<bool> {
+        if self.life().pruned.last().is_none_or(|pruned| pruned.keep.has_all(kind)) {
+            return Ok(false);
+        }
+        let read = || async { self.stored_findings().await.map(|findings| findings.kinds) };
+        match self.earlier_kinds.get_or_try_init(read).await {
+            Err(error) if error.code == Code::Corrupt => Ok(true),
+            earlier => Ok(earlier?.as_ref().is_none_or(|earlier| earlier.contains(kind))),
+        }
+    }
+
+    /// The same for any of these kinds, or (`None`) of all.
+    pub async fn is_thinned(&self, kinds: Option<&BTreeSet<String>>) -> Result<bool> {
+        let Some(kinds) = kinds else { return Ok(!self.life().pruned.is_empty()) };
+        for kind in kinds {
+            if self.has_thinned(kind).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// For a count of the events of these kinds, or (`None`) of all.
-    pub fn refuse_if_thinned(&self, kinds: Option<&BTreeSet<String>>) -> Result<()> {
-        match self.life().pruned.last().map(|pruned| &pruned.keep) {
-            Some(keep) if kinds.is_none_or(|kinds| !kinds.iter().all(|kind| keep.has_all(kind))) => Err(Code::Removed.error(format!(
+    pub async fn refuse_if_thinned(&self, kinds: Option<&BTreeSet<String>>) -> Result<()> {
+        match self.life().pruned.last() {
+            Some(pruned) if self.is_thinned(kinds).await? => Err(Code::Removed.error(format!(
                 "{} was pruned, so this answer would be biased; it has all the events only of the kinds {:?}",
                 self.name,
-                Vec::from_iter(Keep::from(keep).kinds)
+                Vec::from_iter(Keep::from(&pruned.keep).kinds)
             ))),
             _ => Ok(()),
         }

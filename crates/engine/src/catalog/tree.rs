@@ -1,6 +1,6 @@
 //! One incarnation of a tree, as a node sees it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -52,6 +52,8 @@ pub struct Tree {
     pub(super) closing: tokio::sync::Mutex<()>,
     /// When a batch last came to this node as an owner, whether or not it was saved.
     pub last_batch: Mutex<Option<Instant>>,
+    /// From the findings of a pruned tree.
+    pub(super) earlier_kinds: tokio::sync::OnceCell<Option<BTreeSet<String>>>,
     pub(super) spread: Spread,
     doubt: Mutex<Doubt>,
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
@@ -101,6 +103,7 @@ impl Tree {
             staged: Mutex::default(),
             closing: Default::default(),
             last_batch: Mutex::default(),
+earlier_kinds: Default::default(),
             spread: Spread::default(),
             doubt: Mutex::default(),
             partitions: RwLock::default(),

@@ -104,6 +104,12 @@ impl Node {
         }
     }
 
+    /// As of this node's last answer about the tree, or later.
+    #[boxed]
+    pub async fn is_pruned(&self, tree: &str) -> Result<bool> {
+        self.0.catalog.open(tree, &Trace::default()).await?.is_thinned(None).await
+    }
+
     /// Idle time counts from now. A pruning that the last policy has begun ends, and removes nothing.
     #[boxed]
     pub async fn set_policy(

@@ -41,7 +41,37 @@ pub async fn unknown_kinds(
     unknown_in(queries, &admission, &tree, &tree.prove_all(trace).await?, kinds, trace).await
 }
 
+/// The same, with those of which a pruning has left no event.
+pub async fn absent_kinds(queries: &Queries, tree: &Tree, kinds: &BTreeSet<String>) -> Result<BTreeMap<String, Vec<String>>> {
+    let (admission, trace) = (queries.limits.admission(Class::Scan), &Trace::default());
+    absent_in(queries, &admission, tree, &tree.prove_all(trace).await?, kinds, trace).await
+}
+
+/// `None` if they are too many to list.
+pub async fn all_kinds(queries: &Queries, tree: &Tree) -> Result<Option<BTreeSet<String>>> {
+    let (admission, trace) = (queries.limits.admission(Class::Scan), &Trace::default());
+    let (_, kinds) = count(&admission, tree, &tree.prove_all(trace).await?, trace).await?;
+    Ok((!kinds.has_more).then(|| kinds.events.into_keys().collect()))
+}
+
 pub(super) async fn unknown_in(
+    queries: &Queries,
+    admission: &Admission,
+    tree: &Tree,
+    views: &[Arc<View>],
+    kinds: &BTreeSet<String>,
+    trace: &Trace,
+) -> Result<BTreeMap<String, Vec<String>>> {
+    let mut unknown = BTreeMap::new();
+    for (kind, nearest) in absent_in(queries, admission, tree, views, kinds, trace).await? {
+        if !tree.has_thinned(&kind).await? {
+            unknown.insert(kind, nearest);
+        }
+    }
+    Ok(unknown)
+}
+
+async fn absent_in(
     queries: &Queries,
     admission: &Admission,
     tree: &Tree,

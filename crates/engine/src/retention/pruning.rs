@@ -33,7 +33,6 @@ use crate::format::life::{Appends, KeptKinds, Life, Phase, Pruned, Pruning, Size
 use crate::format::names;
 use crate::levels;
 use crate::query::{Queries, kinds};
-use crate::triage;
 use crate::verify;
 
 /// A copy whose merges get nowhere for so long is checked for damage.
@@ -42,7 +41,7 @@ const MERGE_PATIENCE: Duration = Duration::from_secs(20);
 /// A typo would keep nothing.
 pub async fn refuse_unknown_kinds(queries: &Queries, tree: &Arc<Tree>, keep: &KeptKinds) -> Result<()> {
     let named = BTreeSet::from_iter(keep.0.keys().cloned());
-    let unknown = kinds::unknown_kinds(queries, tree.clone(), &named, &Trace::default()).await?;
+    let unknown = kinds::absent_kinds(queries, tree, &named).await?;
     let Some((kind, nearest)) = unknown.first_key_value() else { return Ok(()) };
     let hint = nearest.first().map(|near| format!("; did you mean {near:?}?")).unwrap_or_default();
     Err(Code::BadRequest
@@ -193,7 +192,7 @@ impl Leader<'_> {
                 .extend((view.end() != old.end()).then(|| format!("{} lacks slots", view.key.manifest())));
             problems.first().map_or(Ok(()), |problem| Err(Code::Corrupt.error(problem)))?;
         }
-        triage::stored_findings(staged).await?;
+        staged.stored_findings().await?;
         let Counts { nodes, kept } = Sweep::new(&self.tasks, staged, keep, true).await?.count().await?;
         if ![nodes, kept, sizes.nodes_kept].iter().all_equal() {
             let message = format!(

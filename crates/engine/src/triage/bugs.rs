@@ -7,10 +7,11 @@ use std::sync::Arc;
 use futures::future::{OptionFuture, try_join};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Bug, Bugs, BugsQuery, MarkQuery, Result, Signature, Status, Trees, Trend};
+use rootline_protocol::{Bug, Bugs, BugsQuery, MarkQuery, NodeId, Result, Signature, Status, Trees, Trend};
 
 use super::{Findings, Grouping, Triage};
 use crate::catalog::Tree;
+use crate::format::bug_table::Group;
 use crate::format::project::StoredMark;
 use crate::project::{self, Project};
 
@@ -100,16 +101,18 @@ fn list(
                 None => Trend::Unseen,
             }
         });
+        let remaining = found.remaining.as_ref().map_or(group, |remaining| remaining.groups.get(&signature));
+        let if_it_remains = |commit: fn(&Group) -> NodeId| group.map(commit).filter(|&id| Some(id) == remaining.map(commit));
         Bug {
             signature,
             text: text.clone(),
             count: group.map_or(0, |group| group.count),
-            first: group.map(|group| group.first.id),
+            first: if_it_remains(|group| group.first.id),
             first_ms: group.map(|group| group.first.ms),
-            newest: group.map(|group| group.newest.id),
+            newest: if_it_remains(|group| group.newest.id),
             newest_ms: group.map(|group| group.newest.ms),
-            shallowest: group.map(|group| group.shallowest.1),
-            shallowest_depth: group.map(|group| group.shallowest.0),
+            shallowest: remaining.map(|group| group.shallowest.1),
+            shallowest_depth: remaining.map(|group| group.shallowest.0),
             trend: if returned { Some(Trend::New) } else { trend },
             count_against,
             status: mark.map_or(Status::None, |mark| mark.status),

@@ -1,9 +1,13 @@
 //! Lets a tree's bugs and their causes outlive a pruning.
+//!
+//! Any kind may be that of the crashes, so they are stored for `crash` and for each kind that a pruning names.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Error, Result, Signature};
@@ -12,34 +16,26 @@ use tokio::time::{sleep, timeout};
 use super::causes::Controls;
 use super::{Findings, Grouping, Triage};
 use crate::admission::in_time;
-use crate::base::Backoff;
 use crate::base::fault::Fault;
+use crate::base::{Backoff, Trace};
 use crate::catalog::Tree;
 use crate::format::bug_table::{Commit, Group, Sample};
 use crate::format::findings::{StoredBug, StoredFindings};
 use crate::format::life::KeptKinds;
 use crate::format::names;
 use crate::format::record::Record;
-use crate::project;
+use crate::project::{self, Project};
+use crate::query::kinds::all_kinds;
 
-/// Causes are stored for so many of the largest bugs. Each takes about a second to find.
+/// Causes are stored for so many of a kind's largest bugs. Each takes about a second to find.
 const BUGS_WITH_CAUSES: usize = 32;
+const BUGS_AT_ONCE: usize = 8;
 /// Fewer crashes never show a cause.
 const LEAST_CRASHES: u64 = 3;
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(200), Duration::from_secs(1));
 
-fn removes_crashes(keep: &KeptKinds) -> bool {
-    !BugsQuery::default().kinds.iter().all(|kind| keep.has_all(kind))
-}
-
 pub fn has_findings(tree: &Tree) -> bool {
     !tree.life().pruned.is_empty()
-}
-
-pub async fn stored_findings(tree: &Tree) -> Result<StoredFindings> {
-    let found =
-        tree.storage.store.examine(&names::findings(tree.id), |bytes| StoredFindings::decode(&bytes)).await?;
-    Ok(found.content?)
 }
 
 /// Asks as a client would. Failing the whole pruning instead would repeat its marking.
@@ -92,33 +88,77 @@ impl Triage {
         tree: &Arc<Tree>,
         keep: &KeptKinds,
     ) -> Result<StoredFindings> {
-        let grouping = Grouping { kinds: BugsQuery::default().kinds, rules: project::rules(tree).await? };
-        let groups = persist(tree, || self.findings(tree, &grouping)).await?.summary.groups;
+        let rule_list = Project::of(tree).await?.rules;
+        let rules = project::compile(&tree.storage.runtime, &rule_list).await?;
+        let (kinds, causes) = match has_findings(tree) {
+            true => tree.stored_findings().await.map(|earlier| (earlier.kinds, earlier.causes))?,
+            false => (persist(tree, || all_kinds(&self.queries, tree)).await?, BTreeMap::new()),
+        };
+        let mut kept = StoredFindings { rules: rules.fingerprint(), rule_list: Some(rule_list), bugs: BTreeMap::new(), causes, kinds };
+        let (life, crashes) = (tree.life(), BugsQuery::default().kinds);
+        let named = life.pruned.first().map_or(keep, |first| &first.keep).0.keys();
+        for kind in BTreeSet::from_iter(named.chain(&crashes)) {
+            let grouping = Grouping { kinds: [kind.clone()].into(), rules: rules.clone() };
+            match self.add_findings(tree, kind, &grouping, keep, &mut kept).await {
+                // The events of a kind such as `pass` may well be too many to be crashes.
+                Err(error) if matches!(error.code, Code::TooLarge | Code::Removed) && !crashes.contains(kind) => {
+                    tracing::warn!(tree = tree.name, kind, %error, "a pruning keeps no bugs or no causes of a kind");
+                }
+                added => added?,
+            }
+        }
+        Ok(kept)
+    }
+
+    async fn add_findings(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        kind: &str,
+        grouping: &Grouping,
+        keep: &KeptKinds,
+        kept: &mut StoredFindings,
+    ) -> Result<()> {
+        let query = CausesQuery { kinds: grouping.kinds.clone(), ..CausesQuery::default() };
+        let (needs_bugs, needs_causes) = (!keep.has_all(kind), !has_findings(tree) && !query.of.contains(kind));
+        if !needs_bugs && !needs_causes {
+            return Ok(());
+        }
+        let groups = persist(tree, || self.findings(tree, grouping)).await?.summary.groups;
         let large = groups.iter().filter(|(_, group)| group.count >= LEAST_CRASHES);
         let large = large.map(|(&signature, group)| (Reverse(group.count), signature));
         let largest = large.k_smallest(BUGS_WITH_CAUSES).map(|(_, signature)| signature).collect();
-        let causes = match has_findings(tree) {
-            true => stored_findings(tree).await?.causes,
-            false => self.causes_to_keep(tree, largest).await?,
-        };
         let store = |Group { text, count, first, newest, shallowest, .. }| {
             let commits = [first, newest].map(|Commit { era, ms, slot, id }| [era as u64, ms, slot, id]);
             StoredBug { text, count, commits, shallowest }
         };
-        let bugs = groups.into_values().filter(|_| removes_crashes(keep)).map(store).collect();
-        Ok(StoredFindings { rules: grouping.rules.fingerprint(), bugs, causes })
+        if needs_bugs {
+            kept.bugs.insert(kind.to_owned(), groups.into_values().map(store).collect());
+        }
+        if needs_causes {
+            kept.causes.insert(kind.to_owned(), self.causes_to_keep(tree, &query, largest).await?);
+        }
+        Ok(())
     }
 
-    /// Each attempt gets the time of one query.
-    async fn causes_to_keep(self: &Arc<Self>, tree: &Arc<Tree>, bugs: Vec<Signature>) -> Result<Vec<String>> {
-        let (query, controls, mut replies) = (&CausesQuery::default(), &Controls::default(), Vec::new());
-        for signature in bugs {
-            let ask = || async move {
-                let causes = self.find_causes(tree.clone(), None, signature, query, controls);
-                let too_slow = |_| Code::TooLarge.error("that takes too long; ask a node with more cores");
-                timeout(tree.storage.settings.query_deadline, causes).await.map_err(too_slow)?
-            };
-            replies.push(serde_json::to_string(&persist(tree, ask).await?).expect("a reply is plain data"));
+    /// Each attempt gets the time of one query. The first bug finds the controls, which the others then share side by side.
+    /// One that fails in company is tried again alone.
+    async fn causes_to_keep(self: &Arc<Self>, tree: &Arc<Tree>, query: &CausesQuery, bugs: Vec<Signature>) -> Result<Vec<String>> {
+        let (controls, mut replies) = (&Controls::default(), Vec::new());
+        let ask = |signature| async move {
+            let causes = self.find_causes(tree.clone(), None, signature, query, controls);
+            let too_slow = |_| Code::TooLarge.error("that takes too long; ask a node with more cores");
+            timeout(tree.storage.settings.query_deadline, causes).await.map_err(too_slow)?
+        };
+        let (first, others) = bugs.split_at(bugs.len().min(1));
+        for bugs in first.chunks(1).chain(others.chunks(std::env::var("AT_ONCE").map_or(BUGS_AT_ONCE, |n| n.parse().unwrap()))) {
+            let attempts = join_all(bugs.iter().map(|&bug| in_time(move || ask(bug))).collect_vec()).await;
+            for (&signature, attempt) in bugs.iter().zip(attempts) {
+                let causes = match attempt {
+                    Ok(causes) => causes,
+                    Err(_) => persist(tree, || ask(signature)).await?,
+                };
+                replies.push(serde_json::to_string(&causes).expect("a reply is plain data"));
+            }
         }
         Ok(replies)
     }
@@ -132,20 +172,29 @@ impl Triage {
         query: &CausesQuery,
     ) -> Result<Causes> {
         let refuse = |reason: &str| Code::Removed.error(format!("{} was pruned, and {reason}", tree.name));
-        if *query != CausesQuery::default() {
-            return Err(refuse("has its causes only for the default kinds, and not against another tree"));
+        if query.of != CausesQuery::default().of || query.against.is_some() {
+            return Err(refuse("has its causes only among the events of the kind fault, and not against another tree"));
         }
         let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(tree).await? };
-        let Some(bug) = self.findings(tree, &grouping).await?.summary.groups.remove(&signature) else {
-            return Ok(Causes::default());
+        let Findings { mut summary, unknown_kinds, .. } = self.findings(tree, &grouping).await?;
+        let Some(bug) = summary.groups.remove(&signature) else {
+            return Ok(Causes { unknown_kinds, ..Causes::default() });
         };
-        for reply in stored_findings(tree).await?.causes {
+        let mut stored = tree.stored_findings().await?.causes;
+        for reply in query.kinds.iter().filter_map(|kind| stored.remove(kind)).concat() {
             let damaged = |_| Fault::Damaged(names::findings(tree.id).into());
-            let reply: Causes = serde_json::from_str(&reply).map_err(damaged)?;
-            // A later rule may have joined other crashes to the bug.
-            if reply.text.as_ref() == Some(&bug.text) && reply.total == bug.count {
-                return Ok(reply);
+            let mut reply: Causes = serde_json::from_str(&reply).map_err(damaged)?;
+            // A later rule, or another kind, may have joined other crashes to the bug.
+            if reply.text.as_ref() != Some(&bug.text) || reply.total != bug.count {
+                continue;
             }
+            for cause in &mut reply.causes {
+                if let Some(example) = cause.example && tree.head(example, &Trace::default()).await?.is_none() {
+                    (cause.example, cause.example_events) = (None, Vec::new());
+                }
+            }
+            reply.unknown_kinds.extend(unknown_kinds);
+            return Ok(reply);
         }
         Err(refuse("has the causes only of its largest bugs, as they were grouped then"))
     }
@@ -156,15 +205,21 @@ impl Triage {
         let Some(nodes) = tree.life().pruned.first().map(|first| first.sizes.nodes_before) else {
             return self.count(tree, grouping).await;
         };
-        let has_all_crashes = !tree.life().pruned.iter().any(|pruned| removes_crashes(&pruned.keep));
-        if has_all_crashes || grouping.kinds != BugsQuery::default().kinds {
-            tree.refuse_if_thinned(Some(&grouping.kinds))?;
+        if !tree.is_thinned(Some(&grouping.kinds)).await? {
             return Ok(Findings { nodes, ..self.count(tree, grouping).await? });
         }
-        let (StoredFindings { rules, bugs, .. }, mut summary) =
-            (stored_findings(tree).await?, Summary::default());
+        let (StoredFindings { rules, mut bugs, .. }, mut whole) = (tree.stored_findings().await?, grouping.clone());
+        let mut stored = Vec::new();
+        for kind in &grouping.kinds {
+            if tree.has_thinned(kind).await? && let Some(of_kind) = bugs.remove(kind) {
+                stored.extend(of_kind);
+                whole.kinds.remove(kind);
+            }
+        }
+        tree.refuse_if_thinned(Some(&whole.kinds)).await?;
+        let mut summary = self.count(tree, &whole).await?.summary;
         let has_other_rules = rules != grouping.rules.fingerprint();
-        for StoredBug { text, count, commits, shallowest } in bugs {
+        for StoredBug { text, count, commits, shallowest } in stored {
             // The messages are gone, so later rules can only apply to the texts.
             let text = if has_other_rules { grouping.rules.text(text.as_bytes()) } else { text };
             let [first, newest] =
@@ -174,6 +229,7 @@ impl Triage {
                 Group { text, count, first, newest, shallowest, sample: Sample::default() },
             );
         }
-        Ok(Findings { summary, nodes, unknown_kinds: Default::default() })
+        let Findings { summary: remaining, unknown_kinds, .. } = self.count(tree, grouping).await?;
+        Ok(Findings { summary, remaining: Some(remaining), nodes, unknown_kinds })
     }
 }

@@ -19,7 +19,7 @@ mod table;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-pub use kept::{has_findings, stored_findings};
+pub use kept::has_findings;
 use rootline_macros::boxed;
 use rootline_protocol::{EventFilter, Result, Rules, Selection};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -47,6 +47,8 @@ pub struct Grouping {
 /// Of one snapshot of a tree.
 pub struct Findings {
     pub summary: Summary,
+    /// If a pruning has removed some of the crashes: that of the others.
+    pub remaining: Option<Summary>,
     pub nodes: u64,
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
 }
@@ -75,11 +77,11 @@ impl Triage {
         let survey = || Survey::new(&self.queries, tree.clone(), &filter);
         let unknown_kinds = survey().unknown_kinds(&snapshot.views, &filter, &Selection::default()).await?;
         if unknown_kinds.len() == grouping.kinds.len() {
-            return Ok(Findings { summary: Summary::default(), nodes: snapshot.nodes, unknown_kinds });
+            return Ok(Findings { summary: Summary::default(), remaining: None, nodes: snapshot.nodes, unknown_kinds });
         }
         let (table, snapshot) = self.table_within(tree, snapshot, grouping).await?;
         let later = snapshot.cut.regions_since(&Cut::from_ends(table.ends.clone()), tree);
         let summary = scan::add(&survey(), grouping, &table.summary, later).await?;
-        Ok(Findings { summary, nodes: snapshot.nodes, unknown_kinds })
+        Ok(Findings { summary, remaining: None, nodes: snapshot.nodes, unknown_kinds })
     }
 }

@@ -181,7 +181,7 @@ async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()> {
     let of_fences = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
     found.problems.extend(of_fences.try_concat().await?);
     if triage::has_findings(tree)
-        && let Err(error) = triage::stored_findings(tree).await
+        && let Err(error) = tree.stored_findings().await
     {
         found.problems.push(as_problem(error)?);
     }

@@ -55,6 +55,9 @@ pub struct StreamSealed {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct KeyMatches {
     pub ids: Vec<Id>,
+    /// A pruning may have removed nodes that would be here. It is left out unless true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub thinned: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -142,6 +145,8 @@ struct SearchTail {
     since: Option<String>,
     #[serde(default)]
     unknown_kinds: BTreeMap<String, Vec<String>>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    thinned: bool,
 }
 
 impl SearchPage {
@@ -172,14 +177,14 @@ impl SearchPage {
     /// All but its nodes, as a JSON object.
     pub(crate) fn tail(&self) -> String {
         let (cursor, since) = (self.cursor.clone(), self.since.clone());
-        let tail = SearchTail { cursor, since, unknown_kinds: self.unknown_kinds.clone() };
+        let tail = SearchTail { cursor, since, unknown_kinds: self.unknown_kinds.clone(), thinned: self.thinned };
         serde_json::to_string(&tail).expect("writing to memory")
     }
 
     pub(crate) fn with_tail(rows: crate::Rows, json: &[u8]) -> Result<SearchPage> {
-        let SearchTail { cursor, since, unknown_kinds } =
+        let SearchTail { cursor, since, unknown_kinds, thinned } =
             serde_json::from_slice(json).map_err(|error| bad_request(format!("search page: {error}")))?;
-        Ok(SearchPage { rows, cursor, since, unknown_kinds })
+        Ok(SearchPage { rows, cursor, since, unknown_kinds, thinned })
     }
 }
 
@@ -232,6 +237,8 @@ pub struct SearchBody {
     pub since: Option<String>,
     /// Each kind that the tree has never seen, with the nearest ones that it has.
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
+    /// A pruning may have removed nodes that would be here. It is left out unless true.
+    pub thinned: Option<bool>,
 }
 
 #[derive(ToSchema)]

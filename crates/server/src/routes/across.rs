@@ -6,6 +6,9 @@ use axum::http::header::{CONTENT_TYPE, VARY};
 use axum::response::IntoResponse;
 use futures::TryStreamExt;
 use rootline_engine::Chunks;
+use axum::response::IntoResponseParts;
+use rootline_protocol::Leaves;
+use rootline_protocol::headers::THINNED;
 use rootline_protocol::json::{ForestBody, Id, PathsRequest, SearchBody};
 use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Format, Group, Outcomes,
@@ -120,7 +123,9 @@ pub async fn paths(call: Call, body: Body) -> Reply<impl IntoResponse> {
     let ((leaves, query), permit) = permit.run_aside(move || PathsQuery::split(&query, &body)).await?;
     let (path, mut permit) = call.parse(permit, &query, PathQuery::parse).await?;
     permit.resize(query_places(body_bytes))?;
-    Ok(stream(permit.run(node.paths(tree, PathsQuery { leaves, path }, format)).await?, format))
+    let is_by_key = matches!(leaves, Leaves::Keys(_));
+    let reply = permit.run(node.paths(tree, PathsQuery { leaves, path }, format)).await?;
+    Ok((thinned_if(is_by_key && node.is_pruned(tree).await?), stream(reply, format)))
 }
 
 /// Cuts a snapshot of the tree into parts that can be exported side by side
@@ -152,7 +157,12 @@ pub async fn export_plan(call: Call) -> Reply<Json<ExportPlan>> {
 )]
 pub async fn export(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, format) = (call.node(Right::Read)?, call.tree()?, forest_format(&call)?);
-    Ok(stream(call.admit(node.export(tree, ExportQuery::parse(call.query())?, format)).await?, format))
+    let reply = call.admit(node.export(tree, ExportQuery::parse(call.query())?, format)).await?;
+    Ok((thinned_if(node.is_pruned(tree).await?), stream(reply, format)))
+}
+
+fn thinned_if(is_thinned: bool) -> impl IntoResponseParts {
+    is_thinned.then_some([(THINNED, "true")])
 }
 
 /// The compact format is for paths alone.

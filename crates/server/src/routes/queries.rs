@@ -93,8 +93,8 @@ pub(super) fn send_path(
 pub async fn find_key(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
     let (ids, permit) = call.admit(node.find_key(tree, &query_string::parse_key(call.query())?)).await?;
-    let bytes = ID_BYTES * ids.len();
-    let write = move || serde_json::to_vec(&KeyMatches { ids: ids.into_iter().map(Id).collect() });
+    let (bytes, thinned) = (ID_BYTES * ids.len(), node.is_pruned(tree).await?);
+    let write = move || serde_json::to_vec(&KeyMatches { ids: ids.into_iter().map(Id).collect(), thinned });
     Ok(render(permit, Format::Json, bytes, move || write().expect("ids are text")).await?)
 }
 

@@ -40,11 +40,17 @@ export class BugRow {
     const shown = JSON.stringify([bug.trend, bug.status, bug.returned, bug.link]);
     if (this.#badges.dataset.shown !== shown) put(this.#badges, badges(bug)).dataset.shown = shown;
     if (!isHere) return;
-    this.#shallowest.textContent = `depth ${number(bug.shallowest_depth)}`;
-    this.#shallowest.href = pathLink(tree, bug.shallowest);
+    this.#shallowest.textContent = bug.shallowest ? `depth ${number(bug.shallowest_depth)}` : "removed";
     this.#newest.textContent = age(bug.newest_ms);
-    this.#newest.href = pathLink(tree, bug.newest);
+    linkToPath(this.#shallowest, tree, bug.shallowest);
+    linkToPath(this.#newest, tree, bug.newest);
   }
+}
+
+/** A pruning may have removed the node. */
+function linkToPath(link, tree, node) {
+  if (node) link.href = pathLink(tree, node);
+  else link.removeAttribute("href");
 }
 
 export const bugText = ({ text }) => (text ? visible(text) : h("i", { class: "muted" }, "no message"));

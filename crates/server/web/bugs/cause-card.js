@@ -16,7 +16,9 @@ export function causeCard(cause, at, sampled, pathTo) {
       {},
       h("h2", {}, `Cause ${at + 1}`),
       badges(cause),
-      h("a", { class: "shortest", href: pathTo(cause) }, shortest),
+      cause.example
+        ? h("a", { class: "shortest", href: pathTo(cause) }, shortest)
+        : h("span", { class: "shortest muted" }, "Its shortest path was removed by pruning"),
     ),
     chain(cause),
     h(

@@ -41,10 +41,11 @@ export const soundsLikeCrash = (kind) =>
 
 /**
  * The kinds that end a run badly and well: those that the address names, or else those that sound so.
- * A pruned tree can count only the kinds that it has kept whole, and the bugs of the kind `crash`.
+ * A pruned tree can count only the kinds that it has kept whole, and the bugs of a sampled kind or of `crash`.
  */
 export function outcomeKinds({ events_by_kind, pruned }, params = new URLSearchParams()) {
   const known = pruned ? [...pruned.keep.kinds] : byInterest(Object.entries(events_by_kind)).map(([kind]) => kind);
+  if (pruned && !known.some(soundsLikeCrash)) known.push(...Object.keys(pruned.keep.sample).filter(soundsLikeCrash));
   if (pruned && !known.some(soundsLikeCrash)) known.push("crash");
   const chosen = (name, sounds) => (params.has(name) ? splitKinds(params.get(name)) : known.filter(sounds));
   const crash = chosen("crash", soundsLikeCrash);

@@ -80,3 +80,6 @@ export function emptyState(title, ...advice) {
 export function waiting(text) {
   return h("div", { class: "waiting", role: "status" }, text);
 }
+
+export const thinnedNotice = () =>
+  h("div", { class: "notice warning", role: "status" }, "This tree was pruned. The nodes that were removed are not listed.");

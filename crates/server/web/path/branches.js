@@ -4,7 +4,7 @@ import { countEvents, describeTree, readChildren, readNode, readPath } from "../
 import { count, h, number, put, visible, whenSeen } from "../dom.js";
 import { diffLink, groupsLink, pathLink, remember } from "../links.js";
 import { kindClass, outcomeKinds } from "../parts/kinds.js";
-import { loadInto } from "../parts/notices.js";
+import { loadInto, thinnedNotice } from "../parts/notices.js";
 import { nodeRow } from "../parts/node-row.js";
 
 const PAGE_CHILDREN = 25;
@@ -69,6 +69,7 @@ export class Branches {
         rows.append(...others.map((child) => this.#branch(child, fork)));
         const branches = rows.childElementCount;
         if (page.cursor !== null) put(footer, h("button", { onclick: () => load(page.cursor) }, "Show more"));
+        else if (page.thinned) put(footer, thinnedNotice());
         else if (branches === 0) put(footer, "Nothing was appended after this node.");
         else if (branches === 1 && fork.next) put(footer, "The path does not fork here.");
         else put(footer, branches === 1 ? "1 child" : `${number(branches)} children`);

@@ -38,7 +38,8 @@ export async function causesView(root, { tree, signature, filter, params }, sign
 function head(tree, bug, kinds) {
   const facts = [
     h("a", { href: treeLink(tree, { kinds, signature: bug.signature }) }, crashes(bug.count)),
-    h("a", { href: pathLink(tree, bug.shallowest) }, `the shortest has ${count(bug.shallowest_depth, "step")}`),
+    bug.shallowest &&
+      h("a", { href: pathLink(tree, bug.shallowest) }, `the shortest has ${count(bug.shallowest_depth, "step")}`),
     h("code", { title: "Its signature" }, bug.signature),
   ];
   return h(

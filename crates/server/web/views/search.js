@@ -4,7 +4,7 @@ import { searchEvents } from "../api.js";
 import { count, h, put } from "../dom.js";
 import { changedLink } from "../links.js";
 import { columnHeads } from "../parts/node-row.js";
-import { loadInto, unknownKindNotices } from "../parts/notices.js";
+import { loadInto, thinnedNotice, unknownKindNotices } from "../parts/notices.js";
 import { PageSize } from "../request.js";
 import { saveButton } from "../save/button.js";
 import { NODES } from "../save/formats.js";
@@ -84,14 +84,14 @@ class Search {
   #search = async (paging, kinds) => {
     const page = await this.#readPage({ ...this.filter, kinds }, paging, this.signal);
     this.signal.throwIfAborted();
-    this.#warnOf(page.unknown_kinds);
+    this.#warnOf(page.unknown_kinds, page.thinned);
     return page;
   };
 
-  #warnOf(unknown) {
+  #warnOf(unknown, thinned = this.#kept.thinned) {
     if (JSON.stringify(unknown) === JSON.stringify(this.#kept.unknown) && this.#warnings.firstChild) return;
-    this.#kept.unknown = unknown;
-    put(this.#warnings, unknownKindNotices(unknown, this.filter));
+    Object.assign(this.#kept, { unknown, thinned });
+    put(this.#warnings, unknownKindNotices(unknown, this.filter), thinned && thinnedNotice());
   }
 
   #row = (node) => resultRow(this.tree, node, this.filter, this.signal);

@@ -96,6 +96,7 @@ impl Tree {
             let model = self.model.lock();
             (model.paths_to(&keep.kinds), model.saved().len())
         };
+        self.model.lock().to_be_kept = Some(kept.clone());
         let is_done = AtomicBool::new(false);
         let read = async {
             while !is_done.load(Relaxed) {

@@ -48,6 +48,8 @@ pub struct Model {
     deepest: Option<(u32, NodeId)>,
     pub close_requested: bool,
     pub removed: BTreeSet<NodeId>,
+    /// By a pruning that may take effect at any moment.
+    pub to_be_kept: Option<BTreeSet<NodeId>>,
     /// In a pruned tree, only these can be counted.
     pub whole_kinds: Option<BTreeSet<String>>,
 }

@@ -97,7 +97,12 @@ fn causes_outlive_a_pruning_and_one_that_removes_the_crashes() {
         for share in [1.0, 0.5] {
             let keep = Keep { sample: [("crash".to_owned(), share)].into(), ..Keep::default() };
             tree.run_pruning(&keep, false).await.unwrap();
-            assert_eq!(causes(&tree, "query-0").await, before);
+            let (mut expected, example) = (before.clone(), before.causes[0].example.unwrap());
+            let path = cluster.call("query-0", move |node| async move { node.common_ancestor("main", &[example]).await });
+            if path.await.is_err_and(|error| error.code == Code::Removed) {
+                (expected.causes[0].example, expected.causes[0].example_events) = Default::default();
+            }
+            assert_eq!(causes(&tree, "query-0").await, expected);
         }
         let query = CausesQuery { of: ["log".to_owned()].into(), ..CausesQuery::default() };
         let signature = Rules::default().signature(b"lost write 1");

@@ -52,6 +52,7 @@ mod parents;
 mod path_costs;
 mod properties;
 mod policies;
+mod pruned_answers;
 mod pruning;
 mod publishing;
 mod reads;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use rootline_engine::Settings;
 use rootline_protocol::{
-    BugsQuery, Code, CountsQuery, Event, ExportQuery, Format, Keep, Payloads, Policy, Result, Role,
+    Bugs, BugsQuery, Code, CountsQuery, Event, ExportQuery, Format, Keep, Payloads, Policy, Result, Role,
     TreeState, Trees,
 };
 use rootline_sim::layout::Object;
@@ -317,7 +317,15 @@ fn bugs_outlive_their_crashes_also_in_a_backup_that_meets_the_switch() {
 
         cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
         cluster.restore("main").await.unwrap();
-        assert!(before.total > 0 && bugs().await.unwrap() == before);
+        let without_nodes = |mut found: Bugs| {
+            for bug in &mut found.bugs {
+                (bug.first, bug.newest, bug.shallowest, bug.shallowest_depth) = Default::default();
+            }
+            found
+        };
+        // The model checks the nodes.
+        let after = tree.bugs(&BugsQuery::default()).await.unwrap();
+        assert!(before.total > 0 && without_nodes(after) == without_nodes(before));
         tree.assert_removed().await;
         assert_intact(&tree).await;
     });

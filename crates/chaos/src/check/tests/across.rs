@@ -136,8 +136,8 @@ pub fn counts(s: &mut Story, change: fn(&mut Counts)) -> &mut Story {
         kind: "log".into(),
         body: None,
         count: total,
-        shallowest: (first as u32 - 100, first),
-        newest: opening_ids().filter(|&id| logs_of(id) > 0).last().unwrap(),
+        shallowest: Some((first as u32 - 100, first)),
+        newest: opening_ids().filter(|&id| logs_of(id) > 0).last(),
     };
     let mut counts = Counts { total, total_groups: 1, groups: vec![group] };
     change(&mut counts);
@@ -151,9 +151,9 @@ pub fn logs_of_a_pruned_tree(s: &mut Story, with_the_removed: bool) -> &mut Stor
     let removed = (200..205).chain([kept_leaf() + 1]).filter(|_| with_the_removed);
     let ids =
         Vec::from_iter((100..110).chain(removed).chain(300..=kept_leaf()).filter(|&id| logs_of(id) > 0));
-    let (count, newest) = (ids.iter().map(|&id| logs_of(id)).sum(), *ids.last().unwrap());
+    let (count, newest) = (ids.iter().map(|&id| logs_of(id)).sum(), ids.last().copied());
     let group =
-        Group { kind: "log".into(), body: None, count, shallowest: (ids[0] as u32 - 100, ids[0]), newest };
+        Group { kind: "log".into(), body: None, count, shallowest: Some((ids[0] as u32 - 100, ids[0])), newest };
     let question =
         Question::Counts { filter: logs(), selection: Selection::default(), by_body: false, limit: None };
     pruning(s).call(

@@ -36,8 +36,8 @@ pub fn bugs(s: &mut Story, change: fn(&mut [Group])) -> &mut Story {
             kind: "crash".into(),
             body: Some(xxh3_64(text.as_bytes())),
             count,
-            shallowest,
-            newest: shallowest.1,
+            shallowest: Some(shallowest),
+            newest: Some(shallowest.1),
         }
     };
     let mut groups = [PLANTED[0].0, PLANTED[1].0, "timeout in step N"].map(group);
@@ -54,7 +54,7 @@ pub fn causes(s: &mut Story, change: fn(&mut Causes)) -> &mut Story {
     let (total, (example_depth, example, _)) = (crashes.len(), crashes[0].clone());
     let faults = events.iter().flat_map(|event| with_text(event));
     let example_events = faults.filter(|(_, id, _)| id / RUN_NODES == example / RUN_NODES).collect();
-    let cause = Cause { events, crashes: total, example, example_depth, example_events };
+    let cause = Cause { events, crashes: total, example: Some(example), example_depth, example_events };
     let mut causes = Causes { total, sampled: total, unexplained: 0, causes: vec![cause] };
     change(&mut causes);
     in_a_campaign(s, Question::Causes { signature: "s".into(), text: text.into() }, Answer::Causes(causes))

@@ -14,6 +14,7 @@
 //! | 1 to 7 | A log in each partition's folder. From format 4 on, a commit's voucher has its writer's witness and count | `log/partition/old_log` |
 //! | 1 to 7 | **Untied** slots, with no list of ties. A job rebuilds those, and gives a lost parent's tie the epoch 2^64 − 1 | `catalog/untied` |
 
+pub(super) mod findings;
 pub(super) mod life;
 pub mod log_end;
 pub(super) mod manifest;

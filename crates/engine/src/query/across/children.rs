@@ -126,6 +126,7 @@ pub async fn children(
     let (.., up_to) = tokio::try_join!(biased; exists, without_rows, in_runs, up_to.clone())?;
 
     let (next_id, mut page) = (least.end(), SearchPage::default());
+    page.thinned = tree.is_thinned(None).await?;
     fill(&mut page.rows, query.limit, &least.take());
     if next_id < NodeId::MAX {
         page.cursor = Some(CHILDREN.write(&tree, &Cursor { up_to, next_id }).await?);

@@ -48,7 +48,7 @@ impl Members {
 }
 
 pub async fn counts(queries: &Arc<Queries>, tree: Arc<Tree>, query: &CountsQuery) -> Result<Counts> {
-    tree.refuse_if_thinned(query.filter.kinds.as_ref())?;
+    tree.refuse_if_thinned(query.filter.kinds.as_ref()).await?;
     let survey = Survey::new(queries, tree, &query.filter);
     let (snapshot, mut sieve) = Sieve::with_snapshot(&survey, &query.filter, &query.selection).await?;
     let unknown_kinds = survey.unknown_kinds(&snapshot.views, &query.filter, &query.selection).await?;

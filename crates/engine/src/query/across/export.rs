@@ -78,12 +78,12 @@ pub async fn export_plan(
         Survey::new(queries, tree.clone(), &EventFilter::default()),
         snapshot_with(&tree, under.as_slice()).await?,
     );
-    let since = SINCE.write(&tree, &snapshot.cut).await?;
+    let (since, thinned) = (SINCE.write(&tree, &snapshot.cut).await?, tree.is_thinned(None).await?);
     if let Some((top, _)) = under.zip(blocks_under(&survey, &snapshot.views, under, snapshot.nodes).await?) {
         return Ok(ExportPlan {
             nodes: None,
             parts: vec![PART.write(&tree, &Parcel::Subtree(snapshot.cut, top)).await?],
-            since,
+            since, thinned,
         });
     }
     let bytes: u64 = snapshot.views.iter().map(|view| view.manifest.stored().1).sum();
@@ -109,7 +109,7 @@ pub async fn export_plan(
         let end = snapshot.cut.end(part.partition);
         tokens.push(PART.write(&tree, &Parcel::Region(part, end)).await?);
     }
-    Ok(ExportPlan { parts: tokens, nodes: under.is_none().then_some(snapshot.nodes), since })
+    Ok(ExportPlan { parts: tokens, nodes: under.is_none().then_some(snapshot.nodes), since, thinned })
 }
 
 pub async fn export(

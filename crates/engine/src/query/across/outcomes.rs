@@ -38,7 +38,7 @@ pub async fn outcomes(
     leaf: NodeId,
     query: &OutcomesQuery,
 ) -> Result<Outcomes> {
-    tree.refuse_if_thinned(query.filter.kinds.as_ref())?;
+    tree.refuse_if_thinned(query.filter.kinds.as_ref()).await?;
     let survey = Survey::new(queries, tree.clone(), &query.filter);
     // Before the snapshot, which then holds it.
     let leaf = find(&tree, leaf, &Trace::default()).await?;

@@ -62,7 +62,8 @@ pub async fn search(
     let candidates = candidates.with(named);
     let scan = Scan::new(&survey, Selector::new(query.filter.clone(), true), Wanted::All);
 
-    let (mut page, mut began) = (SearchPage { unknown_kinds, ..SearchPage::default() }, None);
+    let thinned = tree.is_thinned(query.filter.kinds.as_ref()).await?;
+    let (mut page, mut began) = (SearchPage { unknown_kinds, thinned, ..SearchPage::default() }, None);
     let (page_bytes, terms) = (page_bytes(&survey, query.limit + 1), candidates.terms.len().max(1));
     let candidate_bytes = BANKS_IN_FLIGHT * terms * size_of::<Row>();
     let largest_batch = (page_bytes / candidate_bytes).clamp(BATCH_CANDIDATES.start, BATCH_CANDIDATES.end);

@@ -61,7 +61,7 @@ impl Triage {
         shared: &Controls,
     ) -> Result<Causes> {
         // Of the other tree only crashes are read.
-        against.iter().try_for_each(|against| against.refuse_if_thinned(Some(&query.kinds)))?;
+        if let Some(against) = &against { against.refuse_if_thinned(Some(&query.kinds)).await?; }
         let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(&tree).await? };
         let earlier = OptionFuture::from(against.as_ref().map(|against| self.findings(against, &grouping)));
         let (found, earlier) =
@@ -149,7 +149,7 @@ async fn describe(
         unrelated: found.unrelated as u64,
         // With no more digits, it comes back unchanged from the JSON that a pruning stores.
         base_rate: (found.base_rate * 1e15).round() / 1e15,
-        example,
+        example: Some(example),
         example_depth,
         example_events,
         trend: has_trend.then_some(if found.is_in_earlier { Trend::Ongoing } else { Trend::New }),
