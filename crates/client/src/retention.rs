@@ -19,7 +19,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 impl Client {
     /// For a change that is decided on now and made later.
     pub async fn look_at(&self, tree: &str) -> Result<Seen> {
-        let TreeIncarnation { incarnation, revision, .. } = self.json(on_tree(Method::GET, tree, "/incarnation")?).await?;
+        let TreeIncarnation { incarnation, revision, .. } =
+            self.json(on_tree(Method::GET, tree, "/incarnation")?).await?;
         Ok(Seen { incarnation, revision })
     }
 
@@ -41,14 +42,20 @@ impl Client {
     }
 
     /// If the name has another tree by now, that is left alone and the error is `unknown_tree`.
-    pub async fn prune_incarnation(&self, tree: &str, seen: impl Into<Seen>, request: &PruneRequest) -> Result<PruneResult> {
+    pub async fn prune_incarnation(
+        &self,
+        tree: &str,
+        seen: impl Into<Seen>,
+        request: &PruneRequest,
+    ) -> Result<PruneResult> {
         let mut seen = seen.into();
         let status = format!("/prune?{}", format_seen(seen.incarnation.into()));
         loop {
             let begun: PruneStatus =
                 self.json(with_json(self.change(Method::POST, tree, "/prune", seen).await?, request)).await?;
             // Someone else's request may take its place.
-            while let Some(status) = self.json::<Option<PruneStatus>>(on_tree(Method::GET, tree, &status)?).await?
+            while let Some(status) =
+                self.json::<Option<PruneStatus>>(on_tree(Method::GET, tree, &status)?).await?
                 && (&status.keep, status.dry_run) == (&begun.keep, begun.dry_run)
             {
                 match status.result {
@@ -70,7 +77,12 @@ impl Client {
         self.retain_incarnation(tree, self.look_at(tree).await?, policy).await
     }
 
-    pub async fn retain_incarnation(&self, tree: &str, seen: impl Into<Seen>, policy: Option<&Policy>) -> Result<()> {
+    pub async fn retain_incarnation(
+        &self,
+        tree: &str,
+        seen: impl Into<Seen>,
+        policy: Option<&Policy>,
+    ) -> Result<()> {
         let request = match policy {
             Some(policy) => with_json(self.change(Method::PUT, tree, "/policy", seen.into()).await?, policy),
             None => self.change(Method::DELETE, tree, "/policy", seen.into()).await?,
@@ -79,7 +91,13 @@ impl Client {
     }
 
     /// It names the present revision, unless another was seen.
-    pub(crate) async fn change(&self, method: Method, tree: &str, path: &str, mut seen: Seen) -> Result<Request> {
+    pub(crate) async fn change(
+        &self,
+        method: Method,
+        tree: &str,
+        path: &str,
+        mut seen: Seen,
+    ) -> Result<Request> {
         if seen.revision.is_none() {
             seen.revision = self.look_at(tree).await?.revision;
         }

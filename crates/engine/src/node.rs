@@ -564,7 +564,9 @@ impl Node {
                 Ok(Reply::Done)
             }
             Request::PruningTask(task) => self.0.retention.run_task(task).await.map(Reply::PruningTask),
-            Request::Attendance { tree, within } => self.0.retention.attendance(&tree, within).await.map(Reply::Attendance),
+            Request::Attendance { tree, within } => {
+                self.0.retention.attendance(&tree, within).await.map(Reply::Attendance)
+            }
             Request::Liveness(message) => self.0.membership.answer(message),
             Request::Reach(member) => self.0.membership.reach(&member).await,
             Request::Relay { url, call } => self.0.membership.messenger.relay(&url, call).await,

@@ -130,7 +130,9 @@ pub(crate) enum Object {
 /// a reply can be appended.
 pub(crate) fn check_unsaved_field(object: Object, name: &str) -> Result<()> {
     let advice = match (object, name) {
-        (Object::Batch, "cursor" | "since" | "unknown_kinds" | "thinned") | (Object::Node, "depth") => return Ok(()),
+        (Object::Batch, "cursor" | "since" | "unknown_kinds" | "thinned") | (Object::Node, "depth") => {
+            return Ok(());
+        }
         (Object::Batch, _) => "a batch has only \"nodes\"",
         (Object::Node, "kind" | "time" | "body" | "body_base64") => "put it in the list \"events\"",
         (Object::Node, _) => "a node has \"id\", \"parent\", \"key\" and \"events\"",

@@ -210,6 +210,7 @@ impl Server {
         let node = retry(pauses, logged).await.context("cannot use this object store")?;
         node.register_metrics(&mut self.app.registry.write());
         ensure!(self.app.node.set(node.clone()).is_ok(), "the server was started twice");
+        node.until_seated().await;
         self.app.health.set(State::Ready);
         self.spawn(self.app.health.clone().follow(node, self.app.url.clone(), checkup, self.peers.clone()));
         tracing::info!(role = ?self.app.role, url = self.app.url, "serving");

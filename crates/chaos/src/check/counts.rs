@@ -145,7 +145,9 @@ impl<'a> Judge<'a> {
                 let left = || members.iter().filter(|hit| stays(link(hit).1));
                 let is_newest = |(_, id)| group.newest == stays(id).then_some(id);
                 group.shallowest.is_none_or(|shallowest| left().map(link).any(|member| member == shallowest))
-                    && left().filter(|hit| hit.is_certain).all(|hit| group.shallowest.is_some_and(|it| it <= link(hit)))
+                    && left()
+                        .filter(|hit| hit.is_certain)
+                        .all(|hit| group.shallowest.is_some_and(|it| it <= link(hit)))
                     && members.iter().filter(may_be_last).map(link).any(is_newest)
             };
             let pruning = self.tree.pruning_by(line.end);

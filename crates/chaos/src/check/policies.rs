@@ -19,9 +19,11 @@ impl Expiry {
         });
         let (set, after) = policies.min()?;
         let appends = tree.nodes.values().filter_map(|node| Some((node.acknowledged?.end, node.possible)));
-        let is_confirmed = |line: &&Line| matches!((&line.call, &line.outcome), (Call::Retain { .. }, Outcome::Ok(_)));
+        let is_confirmed =
+            |line: &&Line| matches!((&line.call, &line.outcome), (Call::Retain { .. }, Outcome::Ok(_)));
         // A setting starts the time anew, as an append does.
-        let appends = appends.chain(tree.lines.iter().filter(is_confirmed).map(|line| (line.end, line.start)));
+        let appends =
+            appends.chain(tree.lines.iter().filter(is_confirmed).map(|line| (line.end, line.start)));
         // A create that was delayed may bring the name back.
         let gone = tree.lines.iter().find(|line| line.outcome.is_refused_as("unknown_tree"));
         let mut appends =

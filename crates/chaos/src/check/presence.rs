@@ -42,9 +42,12 @@ pub fn shown(line: Line) -> Vec<Id> {
             let named = match answer {
                 Answer::Nodes(nodes) => nodes.runs.iter().map(|(first, count)| first + (count - 1)).collect(),
                 Answer::Causes(all) => all.causes.iter().filter_map(|cause| cause.example).collect(),
-                Answer::Counts(counts) | Answer::Bugs { counts, .. } => {
-                    counts.groups.iter().flat_map(|group| [group.shallowest.map(|it| it.1), group.newest]).flatten().collect()
-                }
+                Answer::Counts(counts) | Answer::Bugs { counts, .. } => counts
+                    .groups
+                    .iter()
+                    .flat_map(|group| [group.shallowest.map(|it| it.1), group.newest])
+                    .flatten()
+                    .collect(),
                 Answer::Forks(_) | Answer::Plan { .. } => Vec::new(),
             };
             [named, question.subjects()].concat()

@@ -232,13 +232,7 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
             let shallowest = bugs.iter().filter_map(shallowest_of).min();
             let newest = bugs.iter().max_by_key(|bug| bug.newest_ms).and_then(newest_of);
             let (kind, count) = (kind.clone(), bugs.iter().map(|bug| bug.count).sum::<u64>());
-            let all = (count > 0).then_some(Group {
-                kind,
-                body: None,
-                count,
-                shallowest,
-                newest,
-            });
+            let all = (count > 0).then_some(Group { kind, body: None, count, shallowest, newest });
             let (total, groups) = (field(body, "total")?, Vec::from_iter(all));
             Answer::Counts(Counts { total, total_groups: groups.len() as u64, groups })
         }

@@ -63,7 +63,7 @@ impl PageArgs {
         let json_end = &without_nodes[reply::opening(Format::Json).len()..];
         writer.finish_with(json_end).with_context(|| self.output.failure())?;
         warn_of_kinds(tree, &last.unknown_kinds);
-warn_if_thinned(tree, last.thinned);
+        warn_if_thinned(tree, last.thinned);
         match &last.cursor {
             _ if self.output.format() == NodeFormat::Json && self.limit.is_some() => {}
             Some(cursor) => note(format!("There may be more: say --all, or go on with --cursor {cursor}")),
@@ -154,7 +154,9 @@ pub async fn key(client: Client, KeyArgs { tree, key, format }: KeyArgs) -> Resu
     let found = client.key_matches(&tree, &key).await?;
     warn_if_thinned(&tree, found.thinned);
     match format {
-        ReportFormat::Text => at_least_one(&tree, &key, found.ids.iter().map(|id| id.0).collect())?.into_iter().try_for_each(print),
+        ReportFormat::Text => at_least_one(&tree, &key, found.ids.iter().map(|id| id.0).collect())?
+            .into_iter()
+            .try_for_each(print),
         ReportFormat::Json => print_json(&found),
     }
 }

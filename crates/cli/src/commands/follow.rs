@@ -101,7 +101,7 @@ impl Printer<'_> {
             }
             if self.pages == 0 {
                 warn_of_kinds(self.tree, &page.unknown_kinds);
-warn_if_thinned(self.tree, page.thinned);
+                warn_if_thinned(self.tree, page.thinned);
             }
             (self.left, self.pages) = (self.left - page.rows.len(), self.pages + 1);
             writer.write(vec![page.rows])?;

@@ -164,15 +164,10 @@ pub async fn retain(
 async fn resume_policies(client: &Client, only: Option<String>, yes: bool) -> Result<()> {
     let held_policy = async |tree: &str| {
         let find = async {
-            rootline_protocol::Result::Ok((
-                client.look_at(tree).await?,
-                client.describe_tree(tree).await?,
-            ))
+            rootline_protocol::Result::Ok((client.look_at(tree).await?, client.describe_tree(tree).await?))
         };
         match find.await {
-            Ok((seen, found)) => {
-                Ok(found.policy.filter(|_| found.policy_held).map(|policy| (seen, policy)))
-            }
+            Ok((seen, found)) => Ok(found.policy.filter(|_| found.policy_held).map(|policy| (seen, policy))),
             Err(Error { code: Code::UnknownTree, .. }) if only.is_none() => Ok(None),
             Err(error) => Err(error.at(tree)),
         }

@@ -137,7 +137,12 @@ async fn restore_records(
             )));
         }
         free_name(&target, tree).await?;
-        stored = begin_drop(&target, name, Some(rootline_protocol::identity::Incarnation(stored.current.id).into())).await?;
+        stored = begin_drop(
+            &target,
+            name,
+            Some(rootline_protocol::identity::Incarnation(stored.current.id).into()),
+        )
+        .await?;
     }
     finish_drop(&target, name, &stored).await?;
     put_back().await

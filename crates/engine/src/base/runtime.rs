@@ -42,6 +42,10 @@ pub trait Peers: Send + Sync {
         drop(on_its_way);
         self.call(url, request).await
     }
+    /// How many of those may be on their way to one node.
+    fn most_forwards(&self) -> usize {
+        u16::MAX.into()
+    }
     /// The same for the small calls that show who is alive, which must not wait behind the others.
     async fn call_urgently(&self, url: &str, request: Bytes) -> Result<Bytes> {
         self.call(url, request).await

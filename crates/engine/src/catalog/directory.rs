@@ -139,7 +139,8 @@ impl Catalog {
     #[boxed]
     pub async fn read(&self, name: &str, trace: &Trace) -> Result<(Descriptor, Option<Arc<Tree>>)> {
         let (Storage { store, witness, .. }, path) = (&*self.storage, names::descriptor(name));
-        let (began, seen) = (Instant::now(), self.open.lock().get(name).map_or(0, |opened| opened.tree.version()));
+        let (began, seen) =
+            (Instant::now(), self.open.lock().get(name).map_or(0, |opened| opened.tree.version()));
         let (own, beside) = (trace.fork(), trace.fork());
         // Boxed, or every request that may come here would hold room for it.
         let reads = Box::pin(try_join(

@@ -132,7 +132,9 @@ impl Tree {
             }
             change(descriptor)
         };
-        self.learn(&self.storage.store.swap_if(&names::descriptor(&self.name), change, |_, _| check()).await?);
+        self.learn(
+            &self.storage.store.swap_if(&names::descriptor(&self.name), change, |_, _| check()).await?,
+        );
         Ok(())
     }
 }

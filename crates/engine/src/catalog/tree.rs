@@ -103,7 +103,7 @@ impl Tree {
             staged: Mutex::default(),
             closing: Default::default(),
             last_batch: Mutex::default(),
-earlier_kinds: Default::default(),
+            earlier_kinds: Default::default(),
             spread: Spread::default(),
             doubt: Mutex::default(),
             partitions: RwLock::default(),
@@ -160,7 +160,8 @@ earlier_kinds: Default::default(),
             *size = Size::of(descriptor);
         }
         let mut life = self.life.write();
-        if is_live && descriptor.version >= life.0 && descriptor.life.changes.lacks(life.1.changes.revision()) {
+        if is_live && descriptor.version >= life.0 && descriptor.life.changes.lacks(life.1.changes.revision())
+        {
             // Other writes have raised an older copy's version past the lost one.
             self.has_gone_back();
         } else if is_live && descriptor.version > life.0 {

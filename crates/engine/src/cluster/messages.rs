@@ -285,7 +285,10 @@ pub enum Reply {
     PruningTask(Bytes),
     /// It does, and the node has begun so many logs.
     LogsBegun(u32),
-    Followed { version: Option<u64>, is_in_doubt: bool },
+    Followed {
+        version: Option<u64>,
+        is_in_doubt: bool,
+    },
 }
 
 impl Record for Call {

@@ -124,6 +124,11 @@ impl Messenger {
         decode(url, &reply.inspect_err(|_| self.survey_after(SURVEY_TIME, member))?)
     }
 
+    /// At once, to any one member.
+    pub fn most_forwards(&self) -> usize {
+        self.0.peers.most_forwards()
+    }
+
     /// Whether a batch has lately been slow on its way to this member.
     pub fn was_slow(&self, member: &Member) -> bool {
         self.0.forwards.was_slow(&member.url)

@@ -33,7 +33,9 @@ mod turns;
 
 pub use crate::base::limits::LARGE_BYTES as LARGE_FORWARD_BYTES;
 pub use membership::Membership;
-pub use messages::{Attendance, Address, Call, Command, Nudge, RecentHead, Reply, Request, SlotStart, Tail, WantedHead};
+pub use messages::{
+    Address, Attendance, Call, Command, Nudge, RecentHead, Reply, Request, SlotStart, Tail, WantedHead,
+};
 use messenger::Messenger;
 pub use messenger::ask_from_outside;
 pub use roster::Roster;

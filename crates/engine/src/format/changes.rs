@@ -23,7 +23,8 @@ pub struct Change {
 impl Change {
     /// `request` is all that its caller has asked for, and the same in each repeat.
     pub fn new(seen: Option<Revision>, request: &impl Serialize, random: u64) -> Change {
-        let hash = |seen| xxh3_64(&postcard::to_extend(&(seen, request), Vec::new()).expect("it is plain data"));
+        let hash =
+            |seen| xxh3_64(&postcard::to_extend(&(seen, request), Vec::new()).expect("it is plain data"));
         Change { seen, makes: Revision(seen.map_or(random, hash)) }
     }
 }
@@ -51,7 +52,12 @@ impl<S> Changes<S> {
     /// Records the change, and says whether it is still to be made.
     ///
     /// It gives `conflict` if the change `would_undo` one that its caller has not seen. `None` stands for unknown ones.
-    pub fn admit(&mut self, change: Change, subject: S, would_undo: impl Fn(Option<&S>) -> bool) -> Result<bool> {
+    pub fn admit(
+        &mut self,
+        change: Change,
+        subject: S,
+        would_undo: impl Fn(Option<&S>) -> bool,
+    ) -> Result<bool> {
         if self.has(change) {
             return Ok(false);
         }
@@ -82,7 +88,9 @@ mod tests {
 
     fn set(changes: &mut Changes<usize>, seen: Revision, subject: usize, value: &str) -> Result<bool, Code> {
         let change = Change::new(Some(seen), &(subject, value), 0);
-        changes.admit(change, subject, |later| later.is_none_or(|&later| later == subject)).map_err(|error| error.code)
+        changes
+            .admit(change, subject, |later| later.is_none_or(|&later| later == subject))
+            .map_err(|error| error.code)
     }
 
     #[test]

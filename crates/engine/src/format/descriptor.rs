@@ -170,8 +170,8 @@ impl Versioned for Descriptor {
 mod tests {
     use super::*;
     use crate::base::wire::frame;
-use crate::format::changes::Change;
-use crate::format::life::{Appends, Idle, KeptKinds, Pruned, Sizes, Step, Subject};
+    use crate::format::changes::Change;
+    use crate::format::life::{Appends, Idle, KeptKinds, Pruned, Sizes, Step, Subject};
 
     #[test]
     fn restores_follow_the_fields_of_format_6() {
@@ -202,7 +202,7 @@ use crate::format::life::{Appends, Idle, KeptKinds, Pruned, Sizes, Step, Subject
                 pruned: vec![Pruned { replaced: 10, keep: keep.clone(), sizes, unix_ms: 15 }],
                 is_sized: true,
                 policy_uptime: Some(16),
- ..Life::default()
+                ..Life::default()
             };
             let mut descriptor =
                 Descriptor { version: 3, restores: vec![vec![4]], life, ..Descriptor::default() };
@@ -216,7 +216,8 @@ use crate::format::life::{Appends, Idle, KeptKinds, Pruned, Sizes, Step, Subject
             assert_eq!(Descriptor::decode(&frame(parts.concat())).as_ref(), Some(&descriptor));
 
             let life = &mut descriptor.life;
-            life.policy = life.policy.take().map(|policy| Policy { period: 17, phase: Phase::Pruning, ..policy });
+            life.policy =
+                life.policy.take().map(|policy| Policy { period: 17, phase: Phase::Pruning, ..policy });
             life.changes.admit(Change::new(None, &(), 18), Subject::Expiry, |_| false).unwrap();
             life.inherited_prunings = 1;
             let [_, start, _, _, end] = parts;

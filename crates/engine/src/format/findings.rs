@@ -59,7 +59,11 @@ fn the_bytes_of_formats_8_and_9_stay_readable() {
     let (bugs, causes) = ([("crash".into(), vec![bug])].into(), [("crash".into(), vec!["{}".into()])].into());
     let old = StoredFindings { rules: 1, bugs, causes, ..StoredFindings::default() };
     assert_eq!(decode(b"RLFI\x08\0\x01\x01\x01x", b"\x01\x02{}").as_ref(), Some(&old));
-    let new = StoredFindings { rule_list: Some(vec![Rule::Mask("m".into())]), kinds: Some(["k".into()].into()), ..old };
+    let new = StoredFindings {
+        rule_list: Some(vec![Rule::Mask("m".into())]),
+        kinds: Some(["k".into()].into()),
+        ..old
+    };
     let before = b"RLFI\x09\0\x01\x01\x01\0\x01m\x01\x05crash\x01\x01x";
     assert_eq!(decode(before, b"\x01\x05crash\x01\x02{}\x01\x01\x01k"), Some(new));
 }

@@ -14,6 +14,7 @@ use itertools::Itertools;
 use rootline_protocol::{Batch, Code, NodeId, Received, Result, limits};
 use tokio::time::Instant;
 
+use super::stream::epoch_has_ended;
 use super::{Ingest, Routed};
 use crate::base::{Trace, id};
 use crate::catalog::Tree;
@@ -51,29 +52,51 @@ impl Ingest {
         let others = batch.parents.iter().flatten().filter(|&&id| !id::same_stream(id, batch.first_id));
         // A stream is saved in order.
         let last_of_each = others.sorted_unstable().rev().dedup_by(|a, b| id::same_stream(**a, **b));
+        let unsaved = last_of_each
+            .copied()
+            .filter(|&id| self.storage.cached_parent(tree.id, id).is_none())
+            .collect_vec();
+        // One read of the descriptor shows every bank.
+        if let Some(&stray) = unsaved.iter().find(|&&id| tree.known_partition_of(id).is_none()) {
+            tree.find_partition(stray, &Trace::default()).await?;
+        }
         let mut by_partition = BTreeMap::<u16, Vec<NodeId>>::new();
-        for &parent in
-            last_of_each.filter(|&&id| self.storage.cached_parent(tree.id, id).is_none()).collect_vec()
-        {
-            if let Some(partition) = tree.find_partition(parent, &Trace::default()).await? {
-                by_partition.entry(partition.key.number).or_default().push(parent);
+        for parent in unsaved {
+            if let Some(partition) = tree.known_partition_of(parent) {
+                by_partition.entry(partition).or_default().push(parent);
             }
         }
         if by_partition.is_empty() {
             return Ok(());
         }
         let memory = self.room.try_reserve_for_hand_over(batch);
-        let wait = if memory.is_some() {
-            deadline.saturating_duration_since(Instant::now())
-        } else {
-            Duration::ZERO
-        };
         let ask = |(partition, ids)| {
-            self.route(
-                tree.clone(),
-                Command::AwaitSaved { ids, wait, or_queued: Some(partition) == queued_in },
-            )
+            let deadline = if memory.is_some() { deadline } else { Instant::now() };
+            self.await_saved(tree, (partition, ids), deadline, Some(partition) == queued_in)
         };
         try_join_all(by_partition.into_iter().map(ask)).await.map(drop)
+    }
+
+    async fn await_saved(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        (partition, ids): (u16, Vec<NodeId>),
+        deadline: Instant,
+        or_queued: bool,
+    ) -> Result<()> {
+        let call = (!self.keeps(tree, partition)).then(|| self.waiting_calls.try_acquire());
+        let ask = || {
+            let wait = if let Some(Err(_)) = call {
+                Duration::ZERO
+            } else {
+                deadline.saturating_duration_since(Instant::now())
+            };
+            self.route(tree.clone(), Command::AwaitSaved { ids: ids.clone(), wait, or_queued }).boxed()
+        };
+        match ask().await {
+            // The epoch has ended during the wait, too late for the route to look for what has followed it.
+            Err(error) if error == epoch_has_ended() => ask().await.map(drop),
+            outcome => outcome.map(drop),
+        }
     }
 }

@@ -73,6 +73,8 @@ pub struct Ingest {
     takeovers: Flights<PartitionKey, Arc<Owner>>,
     slow_openings: SlowOpenings<Opened>,
     next_partition: AtomicU16,
+    /// For hand-overs that wait at other owners. They leave half of the calls to the appends, such as their parents.
+    waiting_calls: tokio::sync::Semaphore,
 }
 
 impl Ingest {
@@ -92,6 +94,7 @@ impl Ingest {
             epochs: Mutex::default(),
             takeovers: Flights::default(),
             slow_openings: SlowOpenings::new(),
+            waiting_calls: tokio::sync::Semaphore::new(membership.messenger.most_forwards() / 2),
             next_partition: AtomicU16::new(storage.runtime.random() as u16),
             storage,
             catalog,

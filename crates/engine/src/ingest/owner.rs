@@ -174,7 +174,11 @@ impl Owner {
     /// Waits for nodes of this partition that a child in another stream has named. Returns how many they are.
     pub async fn await_saved(&self, ids: Vec<NodeId>, wait: Duration, or_queued: bool) -> Result<u64> {
         let (deadline, storage) = (Instant::now() + wait, &self.tree.storage);
-        let saved = async |id| match self.stream(id).until_queued(&self.numbering, id, deadline).await? {
+        let saved = async |id| match self
+            .stream(id)
+            .until_queued(&self.numbering, id, deadline, || self.is_working())
+            .await?
+        {
             Some(commit) if !or_queued => commit.wait().await,
             _ => Ok(()),
         };

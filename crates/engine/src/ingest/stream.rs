@@ -16,6 +16,7 @@ use super::pieces::Commit;
 use super::room::REORDERING;
 use crate::base::Trace;
 use crate::base::id;
+use crate::base::limits::PROMPT;
 use crate::skiptree::PackedBlock;
 
 #[derive(Default)]
@@ -45,6 +46,10 @@ pub enum Waited<'a> {
         next_id: NodeId,
     },
     Unopened,
+}
+
+pub fn epoch_has_ended() -> Error {
+    Error::unavailable("the parent's owner has let go of its partition")
 }
 
 impl Progress {
@@ -136,6 +141,7 @@ impl Stream {
         numbering: &Numbering,
         id: NodeId,
         deadline: Instant,
+        is_epoch_open: impl Fn() -> bool,
     ) -> Result<Option<Commit>> {
         let refusal =
             |code: Code, why| Error { parent: Some(id), ..code.error(format!("parent {id} {why}")) };
@@ -149,9 +155,14 @@ impl Stream {
             }
             let advanced = pin!(self.advanced.notified());
             drop(turn);
-            timeout_at(deadline, advanced)
-                .await
-                .map_err(|_| refusal(Code::ParentPending, "is not saved yet"))?;
+            let again = deadline.min(Instant::now() + PROMPT);
+            if timeout_at(again, advanced).await.is_ok() {
+                continue;
+            } else if !is_epoch_open() {
+                return Err(epoch_has_ended());
+            } else if again == deadline {
+                return Err(refusal(Code::ParentPending, "is not saved yet"));
+            }
         }
     }
 

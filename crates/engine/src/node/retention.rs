@@ -104,6 +104,13 @@ impl Node {
         }
     }
 
+    /// Ends once this node can vouch for the uptime, so that the next may restart and no policy be held. It gives up on a
+    /// seat after some seconds.
+    #[boxed]
+    pub async fn until_seated(&self) {
+        self.0.membership.settled_up_since_ms().await;
+    }
+
     /// As of this node's last answer about the tree, or later.
     #[boxed]
     pub async fn is_pruned(&self, tree: &str) -> Result<bool> {
@@ -120,13 +127,15 @@ impl Node {
     ) -> Result<()> {
         policy.map(protocol::Policy::validate).transpose()?;
         let period = self.0.storage.runtime.random();
-        let wanted = policy.map(|policy| Policy::new(1000 * policy.after_s, policy.keep.as_ref().map(Into::into), period));
+        let wanted = policy
+            .map(|policy| Policy::new(1000 * policy.after_s, policy.keep.as_ref().map(Into::into), period));
         let terms = wanted.as_ref().map(Policy::terms);
         let change = self.change_of(seen, &(Subject::Policy, terms));
         let up_since_ms = self.0.membership.settled_up_since_ms().await;
         let set = &|descriptor: &mut Descriptor| {
             let life = &mut descriptor.life;
-            let is_no_news = life.policy.as_ref().map(Policy::terms) == terms && !life.is_policy_held(up_since_ms);
+            let is_no_news =
+                life.policy.as_ref().map(Policy::terms) == terms && !life.is_policy_held(up_since_ms);
             let would_undo = |later: Option<&Subject>| match later {
                 None | Some(Subject::Policy) => !is_no_news,
                 // It comes too late to stop that, and must say so.
@@ -177,8 +186,7 @@ fn refuse_another(tree: &Tree, seen: Option<Seen>) -> Result<()> {
 
 /// Stops this node if the store goes back so little that neither the roster nor a witness shows it.
 async fn read_back_later(tree: Arc<Tree>) -> Result<()> {
-    let (store, path, written) =
-        (&tree.storage.store, names::descriptor(&tree.name), tree.version());
+    let (store, path, written) = (&tree.storage.store, names::descriptor(&tree.name), tree.version());
     tree.storage.witness.note_use();
     sleep(WITNESSED_AFTER).await;
     let found: Descriptor = store.load(&path, &Trace::default()).await?;

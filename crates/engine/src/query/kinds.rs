@@ -42,7 +42,11 @@ pub async fn unknown_kinds(
 }
 
 /// The same, with those of which a pruning has left no event.
-pub async fn absent_kinds(queries: &Queries, tree: &Tree, kinds: &BTreeSet<String>) -> Result<BTreeMap<String, Vec<String>>> {
+pub async fn absent_kinds(
+    queries: &Queries,
+    tree: &Tree,
+    kinds: &BTreeSet<String>,
+) -> Result<BTreeMap<String, Vec<String>>> {
     let (admission, trace) = (queries.limits.admission(Class::Scan), &Trace::default());
     absent_in(queries, &admission, tree, &tree.prove_all(trace).await?, kinds, trace).await
 }

@@ -59,7 +59,10 @@ impl Retention {
         let on_duty = self.shifts.lock().time_within(within);
         let tree = self.catalog.reopen(tree, &Trace::default()).await?;
         // An idle owner would not notice that it cannot commit.
-        if self.membership.me.role == Role::Ingest && !on_duty.is_zero() && !self.storage.store.takes_writes().await {
+        if self.membership.me.role == Role::Ingest
+            && !on_duty.is_zero()
+            && !self.storage.store.takes_writes().await
+        {
             return Err(Error::unavailable(format!("{} cannot write to the store", self.membership.me.url)));
         }
         self.storage.runtime.unless_stopped()?;
@@ -68,8 +71,10 @@ impl Retention {
 
     /// That of this node and the tree's owners together. A closed tree has none.
     pub(super) async fn attendance_of_owners(&self, tree: &Tree, within: Duration) -> Result<Attendance> {
-        let (roster, owned) = (self.membership.roster(), if tree.is_closed() { 0 } else { tree.partition_count() });
-        let owners: Option<Vec<_>> = (0..owned).map(|number| tree.keeper(&roster, Role::Ingest, number)).collect();
+        let (roster, owned) =
+            (self.membership.roster(), if tree.is_closed() { 0 } else { tree.partition_count() });
+        let owners: Option<Vec<_>> =
+            (0..owned).map(|number| tree.keeper(&roster, Role::Ingest, number)).collect();
         let Some(mut members) = owners else {
             return Ok(Attendance { on_duty: Duration::ZERO, since_last_batch: None });
         };
@@ -81,13 +86,19 @@ impl Retention {
         })
     }
 
-    pub(super) async fn ask_for_attendance(&self, members: Vec<&Member>, tree: &str, within: Duration) -> Result<Vec<Attendance>> {
+    pub(super) async fn ask_for_attendance(
+        &self,
+        members: Vec<&Member>,
+        tree: &str,
+        within: Duration,
+    ) -> Result<Vec<Attendance>> {
         let ask = async |member: &Member| {
             if self.membership.is_me(Some(member)) {
                 return self.attendance(tree, within).await;
             }
             let request = Request::Attendance { tree: tree.to_owned(), within };
-            match self.membership.messenger.ask(member, request, self.storage.settings.store_deadline).await? {
+            match self.membership.messenger.ask(member, request, self.storage.settings.store_deadline).await?
+            {
                 Reply::Attendance(attendance) => Ok(attendance),
                 _ => Err(Error::unavailable(format!("{} sent an unexpected reply", member.url))),
             }

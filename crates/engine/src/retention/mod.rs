@@ -81,7 +81,7 @@ impl Retention {
             sweeps,
             chores,
             told: Mutex::default(),
-shifts: Shifts::new().into(),
+            shifts: Shifts::new().into(),
         })
     }
 

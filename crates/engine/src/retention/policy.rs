@@ -48,9 +48,11 @@ impl Retention {
             && life.running().is_none()
             && self.keeps(tree)
         {
-            sleep_until((began + wait).min(Instant::now() + self.storage.settings.housekeeping_interval)).await;
+            sleep_until((began + wait).min(Instant::now() + self.storage.settings.housekeeping_interval))
+                .await;
         }
-        let Attendance { on_duty, since_last_batch } = self.attendance_of_owners(tree, began.elapsed().min(wait)).await?;
+        let Attendance { on_duty, since_last_batch } =
+            self.attendance_of_owners(tree, began.elapsed().min(wait)).await?;
         if count_nodes(tree).await? != nodes {
             return Ok(());
         }
@@ -58,7 +60,12 @@ impl Retention {
         let idle = (counted + on_duty).min(since_last_batch.unwrap_or(after));
         let phase = if idle < after { Phase::Counting } else { Phase::Due };
         // Of two nodes that have waited side by side, only the first adds its time.
-        replace(tree, policy, Policy { idle: Idle { nodes, ms: idle.as_millis() as u64 }, phase, ..policy.clone() }).await
+        replace(
+            tree,
+            policy,
+            Policy { idle: Idle { nodes, ms: idle.as_millis() as u64 }, phase, ..policy.clone() },
+        )
+        .await
     }
 
     /// For one that is due.
@@ -69,14 +76,17 @@ impl Retention {
         if count_nodes(tree).await? != policy.idle.nodes {
             return self.start_anew(tree, policy).await;
         }
-        let (up_since_ms, removal) = (self.membership.up_since_ms(), if policy.keep.is_some() { "prune" } else { "drop" });
+        let (up_since_ms, removal) =
+            (self.membership.up_since_ms(), if policy.keep.is_some() { "prune" } else { "drop" });
         let actions = Vec::from_iter((!tree.is_closed()).then_some("close").into_iter().chain([removal]));
         for action in &actions {
             tracing::info!(target: "audit", action, tree = tree.name, caller = "its policy", "requested");
         }
         let expire = |descriptor: &mut Descriptor| {
             // guard withdrawn-policies: if true
-            if descriptor.life.active_policy(up_since_ms) == Some(policy) && descriptor.life.running().is_none() {
+            if descriptor.life.active_policy(up_since_ms) == Some(policy)
+                && descriptor.life.running().is_none()
+            {
                 begin_removal(descriptor, policy);
             }
             Ok(())
@@ -86,10 +96,13 @@ impl Retention {
         // A write that has failed may have landed.
         let (found, _) = self.catalog.read(&tree.name, &Trace::default()).await?;
         let is_dropped = found.state != State::Live || !found.is_or_was(tree.id);
-        let error = written.as_ref().err().map_or("the tree or its policy has changed", |error| &error.message);
+        let error =
+            written.as_ref().err().map_or("the tree or its policy has changed", |error| &error.message);
         for action in actions {
             match action {
-                "close" if found.life.appends == Appends::Closed => tracing::info!(target: "audit", action, tree = tree.name, "done"),
+                "close" if found.life.appends == Appends::Closed => {
+                    tracing::info!(target: "audit", action, tree = tree.name, "done")
+                }
                 "drop" if is_dropped => tracing::info!(target: "audit", action, tree = tree.name, "done"),
                 // Its leader gives the outcome.
                 "prune" if found.life.policy_is(Phase::Pruning) => {}

@@ -314,7 +314,8 @@ impl Leader<'_> {
         let (tree, runtime) = (self.tree, &self.tree.storage.runtime);
         let pruned =
             Pruned { replaced: tree.id, keep: self.pruning.keep.clone(), sizes, unix_ms: runtime.unix_ms() };
-        let (up_since_ms, is_by_policy) = (self.retention.membership.up_since_ms(), tree.life().policy_is(Phase::Pruning));
+        let (up_since_ms, is_by_policy) =
+            (self.retention.membership.up_since_ms(), tree.life().policy_is(Phase::Pruning));
         let check = || {
             let confirmed = self.retention.clone().confirm_uptime(tree.clone(), up_since_ms);
             async move { if is_by_policy { confirmed.await } else { Ok(()) } }

@@ -80,8 +80,11 @@ impl Packer {
 }
 
 impl PackedBlock {
-    /// `None` if an entry is malformed.
+    /// `None` if an entry is malformed, or if a pruning has left gaps. Nothing is appended to such a tree.
     pub fn of(topology: &Topology) -> Option<Self> {
+        if topology.nodes() < topology.len() {
+            return None;
+        }
         let (mut packer, mut last) = (Packer::default(), None);
         for id in topology.entry_ids() {
             let entry = topology.climb(id)?.0;

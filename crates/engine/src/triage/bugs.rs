@@ -102,7 +102,8 @@ fn list(
             }
         });
         let remaining = found.remaining.as_ref().map_or(group, |remaining| remaining.groups.get(&signature));
-        let if_it_remains = |commit: fn(&Group) -> NodeId| group.map(commit).filter(|&id| Some(id) == remaining.map(commit));
+        let if_it_remains =
+            |commit: fn(&Group) -> NodeId| group.map(commit).filter(|&id| Some(id) == remaining.map(commit));
         Bug {
             signature,
             text: text.clone(),

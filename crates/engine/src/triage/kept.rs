@@ -94,14 +94,22 @@ impl Triage {
             true => tree.stored_findings().await.map(|earlier| (earlier.kinds, earlier.causes))?,
             false => (persist(tree, || all_kinds(&self.queries, tree)).await?, BTreeMap::new()),
         };
-        let mut kept = StoredFindings { rules: rules.fingerprint(), rule_list: Some(rule_list), bugs: BTreeMap::new(), causes, kinds };
+        let mut kept = StoredFindings {
+            rules: rules.fingerprint(),
+            rule_list: Some(rule_list),
+            bugs: BTreeMap::new(),
+            causes,
+            kinds,
+        };
         let (life, crashes) = (tree.life(), BugsQuery::default().kinds);
         let named = life.pruned.first().map_or(keep, |first| &first.keep).0.keys();
         for kind in BTreeSet::from_iter(named.chain(&crashes)) {
             let grouping = Grouping { kinds: [kind.clone()].into(), rules: rules.clone() };
             match self.add_findings(tree, kind, &grouping, keep, &mut kept).await {
                 // The events of a kind such as `pass` may well be too many to be crashes.
-                Err(error) if matches!(error.code, Code::TooLarge | Code::Removed) && !crashes.contains(kind) => {
+                Err(error)
+                    if matches!(error.code, Code::TooLarge | Code::Removed) && !crashes.contains(kind) =>
+                {
                     tracing::warn!(tree = tree.name, kind, %error, "a pruning keeps no bugs or no causes of a kind");
                 }
                 added => added?,
@@ -119,7 +127,8 @@ impl Triage {
         kept: &mut StoredFindings,
     ) -> Result<()> {
         let query = CausesQuery { kinds: grouping.kinds.clone(), ..CausesQuery::default() };
-        let (needs_bugs, needs_causes) = (!keep.has_all(kind), !has_findings(tree) && !query.of.contains(kind));
+        let (needs_bugs, needs_causes) =
+            (!keep.has_all(kind), !has_findings(tree) && !query.of.contains(kind));
         if !needs_bugs && !needs_causes {
             return Ok(());
         }
@@ -142,7 +151,12 @@ impl Triage {
 
     /// Each attempt gets the time of one query. The first bug finds the controls, which the others then share side by side.
     /// One that fails in company is tried again alone.
-    async fn causes_to_keep(self: &Arc<Self>, tree: &Arc<Tree>, query: &CausesQuery, bugs: Vec<Signature>) -> Result<Vec<String>> {
+    async fn causes_to_keep(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        query: &CausesQuery,
+        bugs: Vec<Signature>,
+    ) -> Result<Vec<String>> {
         let (controls, mut replies) = (&Controls::default(), Vec::new());
         let ask = |signature| async move {
             let causes = self.find_causes(tree.clone(), None, signature, query, controls);
@@ -150,7 +164,10 @@ impl Triage {
             timeout(tree.storage.settings.query_deadline, causes).await.map_err(too_slow)?
         };
         let (first, others) = bugs.split_at(bugs.len().min(1));
-        for bugs in first.chunks(1).chain(others.chunks(std::env::var("AT_ONCE").map_or(BUGS_AT_ONCE, |n| n.parse().unwrap()))) {
+        for bugs in first
+            .chunks(1)
+            .chain(others.chunks(std::env::var("AT_ONCE").map_or(BUGS_AT_ONCE, |n| n.parse().unwrap())))
+        {
             let attempts = join_all(bugs.iter().map(|&bug| in_time(move || ask(bug))).collect_vec()).await;
             for (&signature, attempt) in bugs.iter().zip(attempts) {
                 let causes = match attempt {
@@ -173,7 +190,9 @@ impl Triage {
     ) -> Result<Causes> {
         let refuse = |reason: &str| Code::Removed.error(format!("{} was pruned, and {reason}", tree.name));
         if query.of != CausesQuery::default().of || query.against.is_some() {
-            return Err(refuse("has its causes only among the events of the kind fault, and not against another tree"));
+            return Err(refuse(
+                "has its causes only among the events of the kind fault, and not against another tree",
+            ));
         }
         let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(tree).await? };
         let Findings { mut summary, unknown_kinds, .. } = self.findings(tree, &grouping).await?;
@@ -189,7 +208,9 @@ impl Triage {
                 continue;
             }
             for cause in &mut reply.causes {
-                if let Some(example) = cause.example && tree.head(example, &Trace::default()).await?.is_none() {
+                if let Some(example) = cause.example
+                    && tree.head(example, &Trace::default()).await?.is_none()
+                {
                     (cause.example, cause.example_events) = (None, Vec::new());
                 }
             }
@@ -208,10 +229,13 @@ impl Triage {
         if !tree.is_thinned(Some(&grouping.kinds)).await? {
             return Ok(Findings { nodes, ..self.count(tree, grouping).await? });
         }
-        let (StoredFindings { rules, mut bugs, .. }, mut whole) = (tree.stored_findings().await?, grouping.clone());
+        let (StoredFindings { rules, mut bugs, .. }, mut whole) =
+            (tree.stored_findings().await?, grouping.clone());
         let mut stored = Vec::new();
         for kind in &grouping.kinds {
-            if tree.has_thinned(kind).await? && let Some(of_kind) = bugs.remove(kind) {
+            if tree.has_thinned(kind).await?
+                && let Some(of_kind) = bugs.remove(kind)
+            {
                 stored.extend(of_kind);
                 whole.kinds.remove(kind);
             }

@@ -77,7 +77,12 @@ impl Triage {
         let survey = || Survey::new(&self.queries, tree.clone(), &filter);
         let unknown_kinds = survey().unknown_kinds(&snapshot.views, &filter, &Selection::default()).await?;
         if unknown_kinds.len() == grouping.kinds.len() {
-            return Ok(Findings { summary: Summary::default(), remaining: None, nodes: snapshot.nodes, unknown_kinds });
+            return Ok(Findings {
+                summary: Summary::default(),
+                remaining: None,
+                nodes: snapshot.nodes,
+                unknown_kinds,
+            });
         }
         let (table, snapshot) = self.table_within(tree, snapshot, grouping).await?;
         let later = snapshot.cut.regions_since(&Cut::from_ends(table.ends.clone()), tree);

@@ -177,7 +177,8 @@ impl SearchPage {
     /// All but its nodes, as a JSON object.
     pub(crate) fn tail(&self) -> String {
         let (cursor, since) = (self.cursor.clone(), self.since.clone());
-        let tail = SearchTail { cursor, since, unknown_kinds: self.unknown_kinds.clone(), thinned: self.thinned };
+        let tail =
+            SearchTail { cursor, since, unknown_kinds: self.unknown_kinds.clone(), thinned: self.thinned };
         serde_json::to_string(&tail).expect("writing to memory")
     }
 

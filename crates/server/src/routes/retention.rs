@@ -76,11 +76,8 @@ pub async fn pruning(call: Call) -> Reply<Json<Option<PruneStatus>>> {
 pub async fn set_policy(call: Call, body: Body) -> Reply<Json<Done>> {
     let (node, seen) = (call.node(Right::Admin)?, parse_seen(call.query())?);
     let (policy, _permit) = receive::<Policy>(&call, body).await?;
-    call.audited(
-        &format!("retain {}", json!(policy)),
-        node.set_policy(call.tree()?, seen, Some(&policy)),
-    )
-    .await?;
+    call.audited(&format!("retain {}", json!(policy)), node.set_policy(call.tree()?, seen, Some(&policy)))
+        .await?;
     Ok(Json(Done {}))
 }
 

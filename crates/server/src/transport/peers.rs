@@ -36,6 +36,8 @@ const LATELY: Duration = Duration::from_secs(3);
 
 /// For calls to one node, and for the connections that those have closed lately. Linux has 28,232.
 const PORTS: usize = 16_000;
+/// Of the files, for forwarded commands.
+const FORWARDS_THIRDS: u64 = 2;
 const PORT_REST: Duration = Duration::from_secs(60);
 /// How long a call of up to `SMALL_BYTES` outlives its caller.
 const LINGERING: Duration = Duration::from_secs(3);
@@ -76,12 +78,12 @@ impl HttpPeers {
         files: usize,
         metrics: &PoolMetrics,
     ) -> anyhow::Result<Self> {
-        let pool = |name, thirds| Pool::new(name, Holdings::share_of(files as u64 / 3 * thirds), metrics);
+        let pool = |name, thirds| Pool::new(name, Self::share(files, thirds), metrics);
         Ok(HttpPeers {
             lines: Live::new(Self::lines(tls, files)?.into()),
             most_lines: files,
-            forwards: pool("forwards", 2),
-            calls: pool("calls", 1),
+            forwards: pool("forwards", FORWARDS_THIRDS),
+            calls: pool("calls", 3 - FORWARDS_THIRDS),
             verdicts: Arc::default(),
             ports: Arc::default(),
             tokens: tokens.clone(),
@@ -142,6 +144,11 @@ impl HttpPeers {
         };
         let (lines, pass) = (self.lines.read()[lines].clone(), self.tokens.read().pass_for(url));
         lines.post(route.as_str().parse()?, pass, body, until_head).await
+    }
+
+    /// One node's, of so many thirds of the files.
+    fn share(files: usize, thirds: u64) -> u64 {
+        Holdings::share_of(files as u64 / 3 * thirds)
     }
 
     fn ports_for(&self, url: &str) -> Arc<Semaphore> {
@@ -215,6 +222,10 @@ impl Peers for HttpPeers {
         self.call_within(&self.forwards, url, route, request, Some(on_its_way)).await
     }
 
+    fn most_forwards(&self) -> usize {
+        PORTS.min(Self::share(self.most_lines, FORWARDS_THIRDS) as usize)
+    }
+
     /// There are a few a second, so they need no count.
     async fn call_urgently(&self, url: &str, request: Bytes) -> Result<Bytes> {
         self.exchange(url, PEER_ROUTE, request, Sort::Urgent).await
@@ -245,7 +256,7 @@ mod tests {
         let mut forwards =
             Vec::from_iter((0..100).map(|_| peers.forward(url, Bytes::new(), oneshot::channel().0)));
         forwards.retain_mut(|forward| forward.now_or_never().is_none());
-        assert_eq!(forwards.len(), 16);
+        assert_eq!([forwards.len(), peers.most_forwards()], [16; 2]);
         assert!(peers.call(url, Bytes::new()).now_or_never().is_none(), "another call was refused");
     }
 

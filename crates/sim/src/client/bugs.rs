@@ -30,8 +30,11 @@ impl Tree {
             let least = least.remove(&bug.text).unwrap_or_default();
             let most = most.get(&bug.text).map_or(&[][..], Vec::as_slice);
             let has_nodes_of = |stays: &dyn Fn(NodeId) -> bool| {
-                let [least, left] = [&least[..], most].map(|all| Vec::from_iter(all.iter().filter(|it| stays(it.1))));
-                let is_member = |id: &Option<NodeId>| id.map_or(left.len() < most.len(), |id| left.iter().any(|it| it.1 == id));
+                let [least, left] =
+                    [&least[..], most].map(|all| Vec::from_iter(all.iter().filter(|it| stays(it.1))));
+                let is_member = |id: &Option<NodeId>| {
+                    id.map_or(left.len() < most.len(), |id| left.iter().any(|it| it.1 == id))
+                };
                 [bug.first, bug.newest].iter().all(is_member)
                     && bug.shallowest_depth.zip(bug.shallowest).map_or(least.is_empty(), |shallowest| {
                         left.contains(&&shallowest) && least.iter().all(|&&other| shallowest <= other)
@@ -43,7 +46,9 @@ impl Tree {
                     || model.to_be_kept.as_ref().is_some_and(|kept| has_nodes_of(&|id| kept.contains(&id))))
                 && bug.first_ms <= bug.newest_ms;
             assert!(is_right, "{what:?} has {bug:?}, which is not from {least:?} to {most:?}");
-            [bug.first, bug.newest, bug.shallowest].into_iter().flatten()
+            [bug.first, bug.newest, bug.shallowest]
+                .into_iter()
+                .flatten()
                 .for_each(|id| model.learn_saved(id));
         }
         assert!(least.is_empty(), "{what:?} lacks {least:?}");

@@ -42,7 +42,10 @@ impl Tree {
 
     pub async fn look(&self) -> Seen {
         let name = self.name;
-        let found = self.administer("identify", |node| async move { node.identify(name).await }).await.expect("the tree");
+        let found = self
+            .administer("identify", |node| async move { node.identify(name).await })
+            .await
+            .expect("the tree");
         Seen { incarnation: found.incarnation, revision: found.revision }
     }
 

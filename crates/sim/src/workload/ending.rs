@@ -106,8 +106,13 @@ impl Campaign {
     /// Its caller has not seen the policy.
     async fn send_late_drop(&self, seen: Seen) {
         let cluster = &self.tree.cluster;
-        let late = cluster.call(&cluster.any(), move |node| async move { node.drop_tree(NAME, Some(seen)).await }).await;
-        assert!(late.is_err() || self.has_expired().await && !self.tree.is_live(), "a late drop has undone a policy");
+        let late = cluster
+            .call(&cluster.any(), move |node| async move { node.drop_tree(NAME, Some(seen)).await })
+            .await;
+        assert!(
+            late.is_err() || self.has_expired().await && !self.tree.is_live(),
+            "a late drop has undone a policy"
+        );
     }
 
     /// Sets the policy again, and says whether that was confirmed before the tree had lost a node.

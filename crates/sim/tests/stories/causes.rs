@@ -98,7 +98,8 @@ fn causes_outlive_a_pruning_and_one_that_removes_the_crashes() {
             let keep = Keep { sample: [("crash".to_owned(), share)].into(), ..Keep::default() };
             tree.run_pruning(&keep, false).await.unwrap();
             let (mut expected, example) = (before.clone(), before.causes[0].example.unwrap());
-            let path = cluster.call("query-0", move |node| async move { node.common_ancestor("main", &[example]).await });
+            let path = cluster
+                .call("query-0", move |node| async move { node.common_ancestor("main", &[example]).await });
             if path.await.is_err_and(|error| error.code == Code::Removed) {
                 (expected.causes[0].example, expected.causes[0].example_events) = Default::default();
             }

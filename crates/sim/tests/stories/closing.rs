@@ -144,7 +144,7 @@ fn a_late_close_leaves_the_names_next_tree_alone_and_a_restored_tree_stays_close
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let first = cluster.call("query-0", |node| async move { node.identify("main").await }).await;
-let first = Some(first.unwrap().incarnation.into());
+        let first = Some(first.unwrap().incarnation.into());
         tree.drop_tree().await;
         let tree = tree.create_again(1).await;
         let late = cluster.call("query-0", move |node| async move { node.close_tree("main", first).await });

@@ -208,3 +208,58 @@ fn hand_overs_within_one_partition_share_their_commits() {
         assert_intact(&tree).await;
     });
 }
+
+#[test]
+fn a_close_or_a_drop_answers_the_hand_overs_that_wait() {
+    for (code, after_s) in
+        [(Code::Closed, 1.0), (Code::Closed, 12.0), (Code::UnknownTree, 1.0), (Code::UnknownTree, 12.0)]
+    {
+        story(|world| async move {
+            let (tree, mut parents, mut children) = two_pens(&world, world.dice.chance(0.5)).await;
+            let (_, child) = hand_over(&mut parents, &mut children);
+            let end = async {
+                wait(after_s).await;
+                if code == Code::Closed {
+                    tree.close().await
+                } else {
+                    tree.drop_tree().await
+                }
+                world.now()
+            };
+            let (refusal, ended) = tokio::join!(biased; append_waiting(&tree, child, 20.0), end);
+            assert_eq!(refusal.unwrap_err().code, code);
+            assert!(world.now() - ended < Duration::from_secs(2));
+        });
+    }
+}
+
+#[test]
+fn a_pruned_tree_refuses_a_hand_over_below_a_kept_node() {
+    stories(0..2, |world| async move {
+        let (tree, mut parents, mut children) = two_pens(&world, false).await;
+        parents.write(200).await;
+        parents.write_alike(5, None, b"").await;
+        tree.close().await;
+        tree.prune("crash").await;
+        children.tip = tree.model.lock().deepest_saved();
+        tree.path("query-0", children.leaf()).await.unwrap();
+        assert_eq!(append_waiting(&tree, children.number(1), 1.0).await.unwrap_err().code, Code::Closed);
+    });
+}
+
+#[test]
+fn many_parents_of_another_tree_are_unknown_at_once_too() {
+    story(|world| async move {
+        let (tree, parents, mut children) = two_pens(&world, true).await;
+        let ids = children.number(1000);
+        let (began, mut batch) = (world.now(), tree.model.lock().batch(ids));
+        for (parent, stream) in batch.parents.iter_mut().zip(0..) {
+            *parent = Some(parents.stream ^ 1 << 61 ^ stream << 32);
+        }
+        let append = |node: Node| async move {
+            node.append_after_parents("main", batch.into(), Duration::from_secs(1)).await.map(drop)
+        };
+        assert_eq!(tree.cluster.call("query-0", append).await.unwrap_err().code, Code::UnknownParent);
+        assert!(world.now() - began < Duration::from_secs(2));
+    });
+}

@@ -185,7 +185,12 @@ fn nor_does_one_that_was_paused_or_cut_off_for_only_seconds() {
     stories(0..12, |world| async move {
         let (cluster, tree) = scene_with_policy(&world, 20).await;
         let (sleeper, is_paused) = (world.dice.pick(&NODES), world.dice.chance(0.7));
-        let dark = if is_paused { cluster.pause(sleeper); None } else { Some(keep_in_the_dark(&world, sleeper)) };
+        let dark = if is_paused {
+            cluster.pause(sleeper);
+            None
+        } else {
+            Some(keep_in_the_dark(&world, sleeper))
+        };
         wait(world.dice.pick(&[0.1, 5.0])).await;
         let copy = world.store.bucket.lock().clone();
         let via = if sleeper == "query-0" { "ingest-0" } else { "query-0" };
@@ -234,7 +239,10 @@ fn a_withdrawal_that_is_lost_at_the_last_moment_is_noticed() {
         let blind = hold(&world, "compact-0", |request| request.reads(Object::Descriptor));
         wait(0.1).await;
         let (_, before) = world.store.bucket.lock().get(key.as_ref()).unwrap();
-        cluster.call("query-0", |node| async move { node.set_policy(tree.name, None, None).await }).await.unwrap();
+        cluster
+            .call("query-0", |node| async move { node.set_policy(tree.name, None, None).await })
+            .await
+            .unwrap();
         world.store.bucket.lock().put(&key, before, &Default::default(), world.unix_ms()).unwrap();
         blind.release();
         due.release();

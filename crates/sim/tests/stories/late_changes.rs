@@ -32,7 +32,10 @@ async fn send(cluster: &Cluster, call: Call, seen: Seen) -> Result<(), Code> {
             Call::DropAfter(seconds) => node.set_policy("main", seen, drop_after(seconds).as_ref()).await,
             Call::Withdraw => node.set_policy("main", seen, None).await,
             Call::Close => node.close_tree("main", seen).await,
-            Call::Prune => node.begin_pruning("main", seen, &PruneRequest { keep: keep("crash"), dry_run: false }).await.map(drop),
+            Call::Prune => node
+                .begin_pruning("main", seen, &PruneRequest { keep: keep("crash"), dry_run: false })
+                .await
+                .map(drop),
             Call::Drop => node.drop_tree("main", seen).await,
         }
     });
@@ -65,9 +68,14 @@ fn nor_does_a_write_that_reaches_the_store_late() {
     for call in [Call::DropAfter(1), Call::Close, Call::Drop] {
         story(|world| async move {
             let (cluster, _) = scene(&world, [1, 1, 1]).await;
-            let late = world.store.trap_all(Mishap::LandsLate, |request| request.is_from("query-0") && request.writes(Object::Descriptor));
+            let late = world.store.trap_all(Mishap::LandsLate, |request| {
+                request.is_from("query-0") && request.writes(Object::Descriptor)
+            });
             assert_eq!(send(&cluster, call, look(&cluster).await).await, Err(Code::Unavailable));
-            cluster.call("ingest-0", |node| async move { node.set_policy("main", None, None).await }).await.unwrap();
+            cluster
+                .call("ingest-0", |node| async move { node.set_policy("main", None, None).await })
+                .await
+                .unwrap();
             late.release();
             wait(30.0).await;
             let found = describe(&cluster).await.unwrap();

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use rootline_protocol::{Policy, TreeState};
+use rootline_sim::Cluster;
 use rootline_sim::layout::Object;
 use rootline_sim::world::{Mishap, World};
-use rootline_sim::Cluster;
 
 use crate::held_policies::{NODES, assert_dropped_within, describe, drop_after, scene_with_policy};
 use crate::kit::*;
@@ -27,7 +27,9 @@ fn each_setting_starts_the_time_anew_whatever_the_keeper_has_missed() {
             }
             for policy in [None, drop_after(640)].into_iter().skip(usize::from(!is_withdrawn)) {
                 let name = tree.name;
-                let set = cluster.call("query-0", move |node| async move { node.set_policy(name, None, policy.as_ref()).await });
+                let set = cluster.call("query-0", move |node| async move {
+                    node.set_policy(name, None, policy.as_ref()).await
+                });
                 set.await.unwrap();
             }
             cluster.resume("compact-0");
@@ -64,7 +66,11 @@ fn a_pause_of_all_nodes_is_no_idle_time_and_holds_no_policy() {
 fn nor_is_a_time_without_an_owner() {
     outlast(|world, cluster| async move {
         let is_killed = world.dice.chance(0.5);
-        if is_killed { cluster.kill("ingest-0") } else { cluster.pause("ingest-0") }
+        if is_killed {
+            cluster.kill("ingest-0")
+        } else {
+            cluster.pause("ingest-0")
+        }
         wait(35.0).await;
         if is_killed { cluster.restart("ingest-0").await } else { cluster.resume("ingest-0") }
     });
@@ -73,7 +79,8 @@ fn nor_is_a_time_without_an_owner() {
 #[test]
 fn nor_is_a_time_in_which_the_owner_cannot_write() {
     outlast(|world, _| async move {
-        let outage = world.store.trap_all(Mishap::Error, |request| request.is_from("ingest-0") && request.is_write());
+        let outage =
+            world.store.trap_all(Mishap::Error, |request| request.is_from("ingest-0") && request.is_write());
         wait(35.0).await;
         outage.release();
     });
@@ -115,7 +122,9 @@ fn a_tree_is_not_idle_while_its_writer_is_refused() {
 #[test]
 fn a_writer_that_comes_back_at_the_last_moment_keeps_its_tree_open() {
     // The first write makes the policy due, and the second drops the tree.
-    for (mishap, step) in [(Mishap::SlowRequest, 0), (Mishap::SlowReply, 0), (Mishap::SlowRequest, 1), (Mishap::LandsLate, 1)] {
+    for (mishap, step) in
+        [(Mishap::SlowRequest, 0), (Mishap::SlowReply, 0), (Mishap::SlowRequest, 1), (Mishap::LandsLate, 1)]
+    {
         story(|world| async move {
             let (cluster, tree) = scene(&world, [1, 1, 1]).await;
             let (mut pen, write) = (Pen::start(&tree, 5).await, trap_step(&world, mishap, step));

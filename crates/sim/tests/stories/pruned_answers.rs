@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{
-    BugsQuery, CausesQuery, ChildrenQuery, Code, CountsQuery, Event, Keep, NodeId, Payloads, SearchQuery, Trees,
+    BugsQuery, CausesQuery, ChildrenQuery, Code, CountsQuery, Event, Keep, NodeId, Payloads, SearchQuery,
+    Trees,
 };
 use rootline_sim::Tree;
 use rootline_sim::workload::fall_silent;
@@ -25,8 +26,14 @@ async fn campaign(world: &Arc<World>, settings: Settings, kind: &str, bugs: u8) 
     };
     for _ in 0..20 {
         let start = tree.model.lock().next_id(stream);
-        for word in (0..bugs).map(|bug| format!("w{}{}", char::from(b'g' + bug / 8), char::from(b'g' + bug % 8))) {
-            add(add(add(root, "log", "fork"), "fault", &format!("{word} disk")), kind, &format!("{word} failed"));
+        for word in
+            (0..bugs).map(|bug| format!("w{}{}", char::from(b'g' + bug / 8), char::from(b'g' + bug % 8)))
+        {
+            add(
+                add(add(root, "log", "fork"), "fault", &format!("{word} disk")),
+                kind,
+                &format!("{word} failed"),
+            );
         }
         for _ in 0..10 {
             add(add(add(root, "restart", "fork"), "fault", "delay packet"), "pass", "ok");
@@ -54,14 +61,23 @@ fn a_pruned_tree_remembers_its_kinds_and_marks_its_short_lists() {
         let check = move |node: Node| async move {
             let unknown = node.unknown_kinds("main", &kinds("pass,restart,panic")).await?;
             assert_eq!(Vec::from_iter(unknown.keys()), ["panic"]);
-            let count = async |query| node.counts("main", CountsQuery::parse(query)?).await.map(|found| found.total);
+            let count =
+                async |query| node.counts("main", CountsQuery::parse(query)?).await.map(|found| found.total);
             assert_eq!(count("kinds=crash,panic&not_preceded_by=restart").await, Ok(60));
             assert_eq!(count("kinds=crash&not_preceded_by=rstart").await.unwrap_err().code, Code::BadRequest);
             assert_eq!(count("kinds=pass").await.unwrap_err().code, Code::Removed);
-            let bugs = node.bugs("main", BugsQuery { kinds: kinds("crash,panic"), ..BugsQuery::default() }, &Trees::All).await?;
+            let bugs = node
+                .bugs("main", BugsQuery { kinds: kinds("crash,panic"), ..BugsQuery::default() }, &Trees::All)
+                .await?;
             assert_eq!((bugs.total, bugs.unknown_kinds.len()), (60, 1));
-            for (query, is_thinned) in [("kinds=crash,panic", false), ("kinds=fault", true), ("kinds=pass", true), ("", true)] {
-                assert_eq!(node.search("main", SearchQuery::parse(query)?).await?.thinned, is_thinned, "{query}");
+            for (query, is_thinned) in
+                [("kinds=crash,panic", false), ("kinds=fault", true), ("kinds=pass", true), ("", true)]
+            {
+                assert_eq!(
+                    node.search("main", SearchQuery::parse(query)?).await?.thinned,
+                    is_thinned,
+                    "{query}"
+                );
             }
             assert!(node.children("main", root, ChildrenQuery::parse("kinds=crash")?).await?.thinned);
             assert!(node.export_plan("main", None).await?.thinned);
@@ -77,13 +93,19 @@ fn the_bugs_and_causes_of_a_named_kind_outlive_prunings_and_name_only_kept_nodes
         let (tree, _) = campaign(&world, Settings::for_memory(1 << 30), "panic", 3).await;
         let findings = |node: Node| async move {
             let mut found = Vec::new();
-            for bug in node.bugs("main", BugsQuery { kinds: kinds("crash,panic"), ..BugsQuery::default() }, &Trees::All).await?.bugs {
+            for bug in node
+                .bugs("main", BugsQuery { kinds: kinds("crash,panic"), ..BugsQuery::default() }, &Trees::All)
+                .await?
+                .bugs
+            {
                 let query = CausesQuery { kinds: kinds("panic"), ..CausesQuery::default() };
                 let cause = node.causes("main", bug.signature, query).await?.causes.remove(0);
                 for id in [bug.first, bug.newest, bug.shallowest, cause.example].into_iter().flatten() {
                     node.common_ancestor("main", &[id]).await?;
                 }
-                let left = node.search("main", SearchQuery::parse(&format!("kinds=panic&signature={}", bug.signature))?).await?;
+                let left = node
+                    .search("main", SearchQuery::parse(&format!("kinds=panic&signature={}", bug.signature))?)
+                    .await?;
                 assert_eq!(bug.shallowest, left.rows.ids.first().copied());
                 found.push((bug.text, bug.count, bug.newest_ms, cause.events));
             }
@@ -102,14 +124,22 @@ fn the_bugs_and_causes_of_a_named_kind_outlive_prunings_and_name_only_kept_nodes
 #[test]
 fn a_pruning_without_a_cache_on_a_slow_store_finds_the_causes_of_many_bugs_side_by_side() {
     stories(0..1, |world| async move {
-        let (tree, _) = campaign(&world, Settings { most_cache_bytes: 0, ..Settings::tiny() }, "crash", 32).await;
+        let (tree, _) =
+            campaign(&world, Settings { most_cache_bytes: 0, ..Settings::tiny() }, "crash", 32).await;
         fall_silent(&tree.cluster).await;
         world.store.faults.lock().latency_ms = 150;
         let signature = tree.bugs(&BugsQuery::default()).await.unwrap().bugs[0].signature;
         let began = world.now();
-        tree.cluster.call("query-0", move |node| async move { node.causes("main", signature, CausesQuery::default()).await }).await.unwrap();
+        tree.cluster
+            .call("query-0", move |node| async move {
+                node.causes("main", signature, CausesQuery::default()).await
+            })
+            .await
+            .unwrap();
         let (one_bug, began) = (world.now() - began, world.now());
-        let stored = world.store.trap_next(rootline_sim::world::Mishap::SlowReply, |request| request.is_write() && request.key.as_ref().ends_with("/findings"));
+        let stored = world.store.trap_next(rootline_sim::world::Mishap::SlowReply, |request| {
+            request.is_write() && request.key.as_ref().ends_with("/findings")
+        });
         let keep = share_of("crash", 1.0);
         tokio::select! { biased; _ = stored.sprung() => {}, _ = tree.run_pruning(&keep, false) => panic!("it has ended") };
         let all_bugs = world.now() - began;

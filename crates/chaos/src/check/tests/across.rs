@@ -152,8 +152,13 @@ pub fn logs_of_a_pruned_tree(s: &mut Story, with_the_removed: bool) -> &mut Stor
     let ids =
         Vec::from_iter((100..110).chain(removed).chain(300..=kept_leaf()).filter(|&id| logs_of(id) > 0));
     let (count, newest) = (ids.iter().map(|&id| logs_of(id)).sum(), ids.last().copied());
-    let group =
-        Group { kind: "log".into(), body: None, count, shallowest: Some((ids[0] as u32 - 100, ids[0])), newest };
+    let group = Group {
+        kind: "log".into(),
+        body: None,
+        count,
+        shallowest: Some((ids[0] as u32 - 100, ids[0])),
+        newest,
+    };
     let question =
         Question::Counts { filter: logs(), selection: Selection::default(), by_body: false, limit: None };
     pruning(s).call(

@@ -163,7 +163,9 @@ const LIES: &[(Promise, &str, Plot)] = &[
         across::counts(s, |all| (all.total, all.groups[0].count) = (all.total - 1, all.total - 1))
     }),
     (Counts, "not the shallowest", |s| across::counts(s, |all| all.groups[0].shallowest = Some((9, 109)))),
-    (Counts, "not the newest", |s| across::counts(s, |all| all.groups[0].newest = Some(across::an_old_log()))),
+    (Counts, "not the newest", |s| {
+        across::counts(s, |all| all.groups[0].newest = Some(across::an_old_log()))
+    }),
     (Outcomes, "a fork is skipped", |s| across::outcomes(s, |forks| drop(forks.remove(1)))),
     (Outcomes, "one too many", |s| {
         across::outcomes(s, |forks| forks[0].counts.values_mut().for_each(|n| *n += 1))

@@ -50,7 +50,10 @@ impl Membership {
                 state.ended_uptime = state.ended_uptime.max(Some(up_since_ms));
                 Ok(Reply::Done)
             }
-            Liveness::Followed => Ok(Reply::Followed { version: state.followed_roster(), is_in_doubt: state.contact.doubt().is_some() }),
+            Liveness::Followed => Ok(Reply::Followed {
+                version: state.followed_roster(),
+                is_in_doubt: state.contact.doubt().is_some(),
+            }),
             Liveness::Probe => Ok(Reply::Member(self.me.clone())),
             Liveness::Turn(sender) => Ok(self.messenger.give_turn(sender)),
             Liveness::Time => Ok(Reply::Time(self.runtime().clock.kept_time())),

@@ -103,12 +103,18 @@ impl Membership {
         let has_owners = self.owner_lost.lock().is_none_or(|lost| lost.elapsed() > ABANDONED_AFTER);
         let state = self.state.lock();
         let has_run = state.stalled < Some(since) && state.due.is_none_or(|due| due.elapsed() <= HEARTBEAT);
-        is_serving && has_owners && has_run && state.learned.elapsed() < SLOW_WINDOW && state.probing.wait() < PROMPT
+        is_serving
+            && has_owners
+            && has_run
+            && state.learned.elapsed() < SLOW_WINDOW
+            && state.probing.wait() < PROMPT
     }
 
     /// At each beat.
     pub(super) fn ask_if_in_doubt(self: &Arc<Self>, state: &mut State) {
-        if let Some(coordinator) = state.contact.doubt().and(state.stored.coordinator()).filter(|&it| *it != self.me) {
+        if let Some(coordinator) =
+            state.contact.doubt().and(state.stored.coordinator()).filter(|&it| *it != self.me)
+        {
             let (membership, asked) = (self.clone(), [coordinator.clone()]);
             self.runtime().spawn(async move { membership.find_voucher(&asked).await });
         }
@@ -119,7 +125,8 @@ impl Membership {
         let (has_followed, is_in_doubt, has_ended, has_same_seats) = {
             let mut state = self.state.lock();
             let seats = &state.stored.seats;
-            let has_same_seats = seats.len() == next.seats.len() && seats.iter().all(|seat| next.seat(seat.member.id).is_some());
+            let has_same_seats = seats.len() == next.seats.len()
+                && seats.iter().all(|seat| next.seat(seat.member.id).is_some());
             let has_ended = state.ended_uptime >= Some(next.up_since_ms);
             (state.followed_roster().is_some(), state.contact.doubt().is_some(), has_ended, has_same_seats)
         };
@@ -142,7 +149,9 @@ impl Membership {
         let ask = |member| self.messenger.ask_directly(member, Liveness::Followed, PROMPT);
         let mut replies = FuturesUnordered::from_iter(asked.iter().map(ask));
         while let Some(reply) = replies.next().await {
-            if let Ok(Reply::Followed { version: Some(version), is_in_doubt }) = reply && version <= own_version {
+            if let Ok(Reply::Followed { version: Some(version), is_in_doubt }) = reply
+                && version <= own_version
+            {
                 unheard = unheard.saturating_sub(1);
                 if !is_in_doubt || unheard == 0 {
                     let contact = &mut self.state.lock().contact;

@@ -21,6 +21,16 @@ impl From<OldLife> for Life {
         let OldLife { created_ms, appends, policy, pruning, pruned, is_sized, policy_uptime } = old;
         let policy = policy.map(|(after_ms, keep, idle)| Policy { idle, ..Policy::new(after_ms, keep, 0) });
         let (changes, inherited_prunings) = (Changes::default(), 0);
-        Life { created_ms, appends, policy, pruning, pruned, is_sized, policy_uptime, changes, inherited_prunings }
+        Life {
+            created_ms,
+            appends,
+            policy,
+            pruning,
+            pruned,
+            is_sized,
+            policy_uptime,
+            changes,
+            inherited_prunings,
+        }
     }
 }

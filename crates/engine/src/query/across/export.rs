@@ -83,7 +83,8 @@ pub async fn export_plan(
         return Ok(ExportPlan {
             nodes: None,
             parts: vec![PART.write(&tree, &Parcel::Subtree(snapshot.cut, top)).await?],
-            since, thinned,
+            since,
+            thinned,
         });
     }
     let bytes: u64 = snapshot.views.iter().map(|view| view.manifest.stored().1).sum();

@@ -61,7 +61,9 @@ impl Triage {
         shared: &Controls,
     ) -> Result<Causes> {
         // Of the other tree only crashes are read.
-        if let Some(against) = &against { against.refuse_if_thinned(Some(&query.kinds)).await?; }
+        if let Some(against) = &against {
+            against.refuse_if_thinned(Some(&query.kinds)).await?;
+        }
         let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(&tree).await? };
         let earlier = OptionFuture::from(against.as_ref().map(|against| self.findings(against, &grouping)));
         let (found, earlier) =
