@@ -68,6 +68,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Which faults does a bug need?](causes.md)
 - [Letting campaigns end: close, prune and retain](retention.md)
 - [Holding retention policies when the store may have gone back](held-policies.md)
+- [Revisions: a late change undoes nothing newer](revisions.md)
 - [Triage from the clients](triage-clients.md)
 - [The page as a tool for triage](web-triage.md)
 - [Showing a 400,000-node path in a browser](web-path-list.md)

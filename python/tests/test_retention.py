@@ -35,6 +35,10 @@ def test_a_pruned_tree_keeps_the_paths_to_its_crashes(client: rootline.Client, t
     assert tree.path(crashed).equals(before)
     with pytest.raises(rootline.Removed):
         tree.path(passed)
+    assert not tree.search_page("crash").thinned
+    for short_list in (tree.search, tree.export, lambda: tree.children(root), lambda: tree.find_key("k")):
+        with pytest.warns(rootline.ThinnedWarning):
+            short_list()
 
 
 def test_a_policy_needs_an_action_and_can_be_removed(client: rootline.Client, tree: rootline.Tree) -> None:
@@ -44,3 +48,24 @@ def test_a_policy_needs_an_action_and_can_be_removed(client: rootline.Client, tr
     assert tree.describe().policy == {"after_s": 604_800, "drop": True, "keep": None}
     client.retain_tree(tree.name, after=None)
     assert tree.describe().policy is None
+
+
+def test_a_call_that_another_overtakes_undoes_nothing(
+    client: rootline.Client, tree: rootline.Tree, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def overtake_the_next_call() -> None:
+        early = [client._identify(tree.name)]
+        client.retain_tree(tree.name, after=None)
+        identify = client._identify
+        monkeypatch.setattr(client, "_identify", lambda name: early.pop() if early else identify(name))
+
+    overtake_the_next_call()
+    with pytest.raises(rootline.Conflict):
+        client.retain_tree(tree.name, after=timedelta(days=7), drop=True)
+    overtake_the_next_call()
+    with pytest.raises(rootline.Conflict):
+        client.drop_tree(tree.name)
+    overtake_the_next_call()
+    client.close_tree(tree.name)
+    description = tree.describe()
+    assert (description.state, description.policy) == ("closed", None)

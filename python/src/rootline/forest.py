@@ -75,7 +75,9 @@ def _lacks_any(ids: Any, wanted: Any) -> bool:
     return (pc.sum(pc.is_in(ids, wanted)).as_py() or 0) < len(wanted.unique())
 
 
-def export(transport: Transport, path: str, plan: dict[str, Any], top: int | None, query: Parameters) -> pa.RecordBatchReader:
+def export(
+    transport: Transport, path: str, plan: dict[str, Any], top: int | None, query: Parameters
+) -> pa.RecordBatchReader:
     """The plan's parts are read as the reader is."""
     request = Request("GET", f"{path}/export", headers={"Accept": ARROW})
     parts_read = [0]

@@ -53,7 +53,9 @@ class Pages:
         nodes = forest.read(io.BytesIO(body).readinto, reply.url)
         try:
             page = json.loads((pa.ipc.open_stream(body).schema.metadata or {})[b"rootline.page"])
-            return SearchPage(nodes, page["cursor"], page["unknown_kinds"], page.get("since"), page.get("thinned", False))
+            return SearchPage(
+                nodes, page["cursor"], page["unknown_kinds"], page.get("since"), page.get("thinned", False)
+            )
         except (KeyError, ValueError) as cause:
             raise IncompleteReply(f"the page from {reply.url} does not say where it ends") from cause
 
