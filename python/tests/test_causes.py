@@ -34,6 +34,7 @@ def test_two_bugs_with_one_message_fall_apart_and_the_new_one_is_named(today: ro
     assert lost.shallowest in (pair.example, disk.example)
 
     for cause in found.causes:
+        assert cause.example is not None
         faults = rootline.events(today.path(cause.example, kinds="fault"), text=True).to_pylist()
         on_path = {(fault["id"], fault["depth"], fault["body"]) for fault in faults}
         assert {(event.id, event.depth, event.body) for event in cause.example_events} <= on_path

@@ -106,12 +106,16 @@ impl Client {
 
     /// Drops the tree that has this name now. However late a request arrives, it drops no later one.
     pub async fn drop_tree(&self, tree: &str) -> Result<()> {
-        self.drop_incarnation(tree, self.look_at(tree).await?).await
+        self.drop_as_seen(tree, self.look_at(tree).await?).await
     }
 
     /// If the name has another incarnation by now, that is left alone and the error is `unknown_tree`.
     pub async fn drop_incarnation(&self, tree: &str, seen: impl Into<Seen>) -> Result<()> {
-        let request = self.change(Method::DELETE, tree, "", seen.into()).await?;
+        self.drop_as_seen(tree, self.with_revision(tree, seen.into()).await?).await
+    }
+
+    async fn drop_as_seen(&self, tree: &str, seen: Seen) -> Result<()> {
+        let request = on_tree(Method::DELETE, tree, "")?.with_query(&query_string::format_seen(seen));
         let Outcome { result, retries } = self.bytes(request).await;
         match result {
             // An earlier attempt may have dropped it and lost its reply.

@@ -90,18 +90,16 @@ impl Client {
         self.json::<IgnoredAny>(request).await.map(drop)
     }
 
-    /// It names the present revision, unless another was seen.
-    pub(crate) async fn change(
-        &self,
-        method: Method,
-        tree: &str,
-        path: &str,
-        mut seen: Seen,
-    ) -> Result<Request> {
+    async fn change(&self, method: Method, tree: &str, path: &str, seen: Seen) -> Result<Request> {
+        Ok(on_tree(method, tree, path)?.with_query(&format_seen(self.with_revision(tree, seen).await?)))
+    }
+
+    /// The present one, unless another was seen.
+    pub(crate) async fn with_revision(&self, tree: &str, mut seen: Seen) -> Result<Seen> {
         if seen.revision.is_none() {
             seen.revision = self.look_at(tree).await?.revision;
         }
-        Ok(on_tree(method, tree, path)?.with_query(&format_seen(seen)))
+        Ok(seen)
     }
 }
 

@@ -61,6 +61,8 @@ impl Health {
     /// Examines the store after the engine has met a failure, and until it passes. Of nodes that refuse each other,
     /// the one that is not ready is the one that the roster leaves out.
     pub async fn follow(self: Arc<Self>, node: Node, url: String, checkup: Checkup, peers: HttpPeers) {
+        node.until_seated().await;
+        self.set(State::Ready);
         let (mut seen_failures, mut is_failing) = (0, false);
         loop {
             sleep(CHECKUP_PAUSE).await;

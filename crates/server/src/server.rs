@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use futures::TryFutureExt;
+use futures::{FutureExt, TryFutureExt};
 use object_store::ObjectStore;
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
@@ -210,8 +210,9 @@ impl Server {
         let node = retry(pauses, logged).await.context("cannot use this object store")?;
         node.register_metrics(&mut self.app.registry.write());
         ensure!(self.app.node.set(node.clone()).is_ok(), "the server was started twice");
-        node.until_seated().await;
-        self.app.health.set(State::Ready);
+        if node.until_seated().now_or_never().is_some() {
+            self.app.health.set(State::Ready);
+        }
         self.spawn(self.app.health.clone().follow(node, self.app.url.clone(), checkup, self.peers.clone()));
         tracing::info!(role = ?self.app.role, url = self.app.url, "serving");
         Ok(())

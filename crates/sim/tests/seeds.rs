@@ -117,13 +117,6 @@ fn a_seed_replays_exactly_on_any_thread() {
 mod known_issues {
     #[test]
     #[ignore = "it shows its bug for certain only at 4b942d6d"]
-    #[should_panic(expected = "does not end")]
-    fn a_pruning_ends_in_time_after_a_rollback() {
-        super::run([3750900025799]);
-    }
-
-    #[test]
-    #[ignore = "it shows its bug for certain only at 4b942d6d"]
     #[should_panic(expected = "service resumed only after")]
     fn many_tiny_files_on_a_slow_store_are_verified_in_time() {
         super::run([3250400012244]);

@@ -35,7 +35,7 @@ class Cause:
     unrelated: int
     #: The share of random nodes at such depths that have them too.
     base_rate: float
-    #: The shallowest of those crashes, and the events on its path. `None` and none if a pruning has removed it.
+    #: The shallowest of those crashes, and the events on its path. `None` if a pruning has removed it.
     example: int | None
     example_depth: int
     example_events: list[CauseEvent]

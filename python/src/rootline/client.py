@@ -126,7 +126,7 @@ class Client:
     ) -> None:
         """Has the cluster drop or prune the tree once it has had no append for so long. `None`: never.
 
-        Raises `Conflict` if someone sets another policy during the call, or the last one prunes the tree then.
+        Raises `Conflict` if, during the call, someone sets another policy or the last one prunes the tree.
         """
         path, seen = self._identify(name)
         if after is None:

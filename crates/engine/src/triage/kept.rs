@@ -164,10 +164,7 @@ impl Triage {
             timeout(tree.storage.settings.query_deadline, causes).await.map_err(too_slow)?
         };
         let (first, others) = bugs.split_at(bugs.len().min(1));
-        for bugs in first
-            .chunks(1)
-            .chain(others.chunks(std::env::var("AT_ONCE").map_or(BUGS_AT_ONCE, |n| n.parse().unwrap())))
-        {
+        for bugs in first.chunks(1).chain(others.chunks(BUGS_AT_ONCE)) {
             let attempts = join_all(bugs.iter().map(|&bug| in_time(move || ask(bug))).collect_vec()).await;
             for (&signature, attempt) in bugs.iter().zip(attempts) {
                 let causes = match attempt {
@@ -209,7 +206,10 @@ impl Triage {
             }
             for cause in &mut reply.causes {
                 if let Some(example) = cause.example
-                    && tree.head(example, &Trace::default()).await?.is_none()
+                    && tree
+                        .head(example, &Trace::default())
+                        .await?
+                        .is_none_or(|head| !head.topology.holds(example))
                 {
                     (cause.example, cause.example_events) = (None, Vec::new());
                 }

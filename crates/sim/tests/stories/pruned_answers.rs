@@ -143,7 +143,6 @@ fn a_pruning_without_a_cache_on_a_slow_store_finds_the_causes_of_many_bugs_side_
         let keep = share_of("crash", 1.0);
         tokio::select! { biased; _ = stored.sprung() => {}, _ = tree.run_pruning(&keep, false) => panic!("it has ended") };
         let all_bugs = world.now() - began;
-        eprintln!("TIMES {one_bug:?} {all_bugs:?}");
         assert!(all_bugs < 8 * one_bug, "{all_bugs:?} for 32 bugs, and {one_bug:?} for one");
     });
 }

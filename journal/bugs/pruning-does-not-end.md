@@ -1,0 +1,13 @@
+# A pruning did not end after a rollback
+
+**Found** by the sweep of 0.8.0, in the seeds 3750900025799, 3250900046198 and 3750900052199. They were traced with that release's build.
+
+**Cause.** I expected a wait that the rollback had made endless. The rollback has no part in it. All three have a store of 150 ms, blocks of two to four nodes, and a cache of 20 kB or none.
+The leader was finding the causes of 32 bugs, one after another, at 5 to 80 s each. The first seed had finished them 4 s before the simulation gave up.
+
+**Fix.** After the first bug, which finds the controls, eight are asked side by side. One that fails in company is tried again alone, so a small node fails no pruning that it used to finish.
+In the story, the findings took 58.7 s one by one, and take 17.6 s.
+
+**Left.** The third seed's nodes have 1 MiB, where admission may let few run at once. The old seeds do other things on today's engine, so their passing proves nothing.
+
+**Test.** `pruned_answers::a_pruning_without_a_cache_on_a_slow_store_finds_the_causes_of_many_bugs_side_by_side`.
