@@ -11,8 +11,6 @@ it rereads the descriptor, which takes up to 6 s.
 Right: no append is acknowledged after a confirmed close. The control loses nothing.
 """
 
-# Open: a close misses the owner of a partition whose young manifest is lost
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT)

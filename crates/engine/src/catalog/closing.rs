@@ -77,6 +77,10 @@ impl Tree {
         let end = async |number| {
             let partition = self.partition(number);
             partition.reload_manifest(&Trace::default()).await?;
+            // A lost one reads as unwritten, until a proof finds its receipt.
+            if partition.known().manifest.version == 0 {
+                partition.prove(&Trace::default()).await?;
+            }
             let log = &partition.known().manifest.log.clone();
             // Ending an epoch replaces the seal too.
             // guard seals-of-closed-trees: if $ && false
