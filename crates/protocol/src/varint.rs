@@ -116,4 +116,11 @@ mod tests {
         }
         assert_eq!(take_number::<u16>(&mut &[0x80, 0x80, 0x04][..]), None);
     }
+
+    #[test]
+    fn a_number_past_64_bits_is_refused() {
+        let ending_in = |tenth: u8| take_number::<u64>(&mut &[&[0xff; 9][..], &[tenth, 0]].concat()[..]);
+        assert_eq!(ending_in(1), Some(u64::MAX));
+        assert!((2..=u8::MAX).all(|tenth| ending_in(tenth).is_none()));
+    }
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rootline_protocol::{ChildrenQuery, Code, CountsQuery, EventFilter, ExportQuery, Format, Group, GroupBy};
 use rootline_protocol::{Leaves, OutcomesQuery, PathQuery, PathsQuery, Rows, SearchPage, SearchQuery};
-use rootline_protocol::{Selection, reply};
+use rootline_protocol::{Precedence, Selection, reply};
 
 use crate::samples::rows;
 
@@ -52,6 +52,32 @@ fn queries_come_back_unchanged() {
     }
 }
 
+#[test]
+fn a_further_condition_can_name_a_kind_with_a_colon() {
+    let condition = |kind: &str, text: &str| Precedence {
+        kinds: [kind.to_owned()].into(),
+        contains: (!text.is_empty()).then(|| text.into()),
+        is_wanted: true,
+    };
+    let parsed = |text: &str| Precedence::parse(text.as_bytes(), true).unwrap();
+    assert_eq!(parsed(r"fault\:net"), condition("fault:net", ""));
+    assert_eq!(parsed(r"a\b:c\:d"), condition(r"a\b", r"c\:d"));
+    for kind in ["fault:net", ":", r"a\", r"a\:b", r"a\\"] {
+        let selection = Selection { also: vec![condition(kind, r":x\"), condition(kind, "")], ..Default::default() };
+        let query = CountsQuery { selection, ..Default::default() };
+        assert_eq!(CountsQuery::parse(&query.to_query_string()), Ok(query));
+    }
+}
+
+#[test]
+fn a_refusal_quotes_little_of_a_body() {
+    let long = "private ".repeat(1000);
+    for body in [format!("{long:?}"), format!(r#"{{"ids": {long:?}}}"#), format!(r#"{{"keys": {long:?}}}"#)] {
+        assert!(parse_union("", body.as_bytes()).unwrap_err().message.len() < 400);
+        assert!(rootline_protocol::json::KeyList::parse(body.as_bytes()).unwrap_err().message.len() < 400);
+    }
+}
+
 pub fn parse_union(query: &str, body: &[u8]) -> rootline_protocol::Result<PathsQuery> {
     let (leaves, query) = PathsQuery::split(query, body)?;
     Ok(PathsQuery { leaves, path: PathQuery::parse(&query)? })
@@ -96,6 +122,8 @@ fn a_question_that_cannot_be_meant_is_refused_by_name() {
         (SearchQuery::parse(r"regex=\w{999}").map(drop), Code::TooLarge, "parameter regex"),
         (SearchQuery::parse("from_time=2&to_time=1").map(drop), Code::BadRequest, "from_time"),
         (SearchQuery::parse("to_time=1.5").map(drop), Code::BadRequest, "to_time"),
+        (PathQuery::parse("not_contains=").map(drop), Code::BadRequest, "not_contains: is empty"),
+        (union("", r#"{"ids": [], "not_contains": ""}"#), Code::BadRequest, "not_contains: is empty"),
         (CountsQuery::parse("within=3").map(drop), Code::BadRequest, "need preceded_by"),
         (CountsQuery::parse("group_by=key").map(drop), Code::BadRequest, "group_by"),
         (OutcomesQuery::parse("").map(drop), Code::BadRequest, "kinds: is missing"),

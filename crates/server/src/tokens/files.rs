@@ -151,7 +151,6 @@ mod tests {
         let refusal = |saved: &[u8]| format!("{:#}", parse(saved).unwrap_err());
         assert!(refusal(b"\xff\xfea\x001\x00").contains("UTF-16"));
         for wrong in [
-            "# tokens",
             "s3cret a",
             "s3cret name=",
             "s3cret name=a b",
@@ -164,6 +163,47 @@ mod tests {
             "s3cret,trees=a",
         ] {
             assert!(!refusal(wrong.as_bytes()).contains("s3cret"));
+        }
+    }
+
+    #[test]
+    fn a_comment_is_no_token() {
+        let saved = "#\n# the teams' tokens\n#old name=intern\n  ## trees=a\nnew\n";
+        assert_eq!(parse(saved.as_bytes()).unwrap(), ["new".into()]);
+    }
+
+    #[test]
+    fn no_line_gives_more_than_it_seems_to() {
+        let decorations = ["---", "===", "//", ";", "*", "[team-a]", "team-a:", "<s3cret>", "${TOKEN}", "\"\""];
+        let revoked = ["//s3cret", ";s3cret", "--s3cret", "!s3cret", "%s3cret"];
+        let limits = [
+            "s3cret name=a,trees=a-*",
+            "s3cret name=a;trees=a",
+            "s3cret name=a,a-1",
+            "s3cret name=a-*",
+            "s3cret name=a\u{200b}trees=a",
+            "s3cret name=a/trees:a",
+            "s3cret trees=a, name=team b",
+            "s3cret # trees=a",
+            "s3cret,tree=a",
+            "s3cret:Trees=a",
+            "s3cret,team-a",
+            "s3cret;trees:a",
+        ];
+        for line in decorations.iter().chain(&revoked).chain(&limits) {
+            let refusal = format!("{:#}", parse(format!("sound\n{line}").as_bytes()).expect_err(line));
+            assert!(refusal.contains("line 2") && !refusal.contains("s3cret"), "{refusal}");
+        }
+    }
+
+    #[test]
+    fn tokens_as_programs_make_them_are_taken() {
+        for secret in ["3f9ce1", "+ab/c9==", "/ab+c=", "-ab_c", "_ab-c", "a.b.c", "p@ss#w0rd!*"] {
+            assert_eq!(parse(secret.as_bytes()).unwrap(), [secret.into()]);
+        }
+        for line in ["t name=ci@team-a trees=a, b*", "t trees=a ,b* name=ci@team-a"] {
+            let (name, trees) = (Some("ci@team-a".into()), Trees::Only(vec!["a".into(), "b*".into()]));
+            assert_eq!(parse_line(line).unwrap(), Token { secret: "t".into(), name, trees });
         }
     }
 

@@ -98,7 +98,7 @@ async fn another_sites_page_cannot_write_to_an_open_node() {
 async fn an_open_node_serves_only_its_own_names_and_one_with_tokens_any() {
     let open = Rig::with_tree(|_| {}).await;
     let closed = Rig::start(Config { tokens: tokens("cluster"), ..config(Role::Query) }, &store()).await;
-    for own in ["localhost", "LocalHost:8080", "127.0.0.2:1", "[::1]:7400"] {
+    for own in ["localhost", "LocalHost:8080", "localhost.:7400", "127.0.0.2:1", "[::1]:7400"] {
         json(open.get("/v1/trees").header("host", own).header("origin", format!("http://{own}"))).await;
     }
     for (name, foreign) in [
@@ -311,4 +311,19 @@ async fn a_certificate_that_no_caller_would_take_is_not_applied() {
         let refusal = Server::listen(Config { tls, ..config(Role::Query) }).err().unwrap();
         assert!(format!("{refusal:#}").contains(cause), "{refusal:#}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renewal_that_the_nodes_own_authority_cannot_verify_is_not_applied() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (tls, root) = issue(folders[0].path());
+    let tls_ca = folders[1].path().join("ca.pem");
+    std::fs::copy(tls.tls_ca.as_ref().unwrap(), &tls_ca).unwrap();
+    let rig = Rig::listen(Config { tls: TlsArgs { tls_ca: Some(tls_ca), ..tls }, ..config(Role::Query) });
+    let rig = Rig { client: admin_client(Some(root.clone())), ..rig };
+    rig.wait_for("rootline_unusable_secrets", 0).await;
+
+    issue(folders[0].path());
+    rig.wait_for("rootline_unusable_secrets", 1).await;
+    assert!(admin_client(Some(root)).get(format!("{}/healthz", rig.server.url())).send().await.is_ok());
 }
