@@ -38,7 +38,7 @@ impl FilterArgs {
         let filter = EventFilter {
             kinds: kind_set(&self.kinds),
             contains: needle(&self.contains),
-            not_contains: needle(&self.not_contains),
+            not_contains: self.not_contains.as_ref().map(|text| text.as_bytes().into()),
             regex: self.regex.clone(),
             from_time: self.from_time,
             to_time: self.to_time,

@@ -209,7 +209,7 @@ impl<'a> Reader<'a> {
 
     #[inline]
     fn number<N: Number>(&mut self) -> Result<N> {
-        take_number(&mut self.rest).ok_or_else(|| malformed("it is cut"))
+        take_number(&mut self.rest).ok_or_else(|| malformed("it is cut, or has a number past 64 bits"))
     }
 
     #[inline]
@@ -228,7 +228,8 @@ fn add_events(payload: &[u8], nodes: &mut Collector) -> Result<bool> {
     };
     let mut rest = events;
     while !rest.is_empty() {
-        let event = take_event(&mut rest).ok_or_else(|| nodes.in_event("", bad_request("is cut")))?;
+        let event = take_event(&mut rest)
+            .ok_or_else(|| nodes.in_event("", bad_request("is cut, or has a number past 64 bits")))?;
         if !is_text(event.kind) {
             return Err(nodes.in_event("kind", bad_request("is not UTF-8")));
         }

@@ -87,7 +87,7 @@ fn take_bytewise(rest: &mut &[u8]) -> Option<u64> {
         let byte = *rest.split_off_first()?;
         wire |= u64::from(byte & 0x7f) << shift;
         if byte < 0x80 {
-            return Some(wire);
+            return (shift < 63 || byte <= 1).then_some(wire);
         }
         shift += 7;
     }

@@ -124,6 +124,8 @@ impl Server {
             }
         };
         let (tokens, acceptor) = (Live::new(tokens.into()), Live::new(tls.acceptor(&url)?.into()));
+        // A node may also trust only the others' authorities, and then cannot judge its own renewals.
+        let trusts_itself = tls.verify_own_chain(&url).is_ok();
 
         let mut registry = Registry::with_prefix("rootline");
         process::register_metrics(role, memory, &mut registry);
@@ -163,6 +165,9 @@ impl Server {
         let server = Server { app, peers, serving, stop: stop.drop_guard(), drain, unusable_files };
         server.spawn(reread::follow(tls.files(), server.unusable_files.clone(), move || {
             let renewed = tls.acceptor(&url)?;
+            if trusts_itself {
+                tls.verify_own_chain(&url)?;
+            }
             callers.reread_authorities(&tls)?;
             *acceptor.write() = renewed;
             Ok(())

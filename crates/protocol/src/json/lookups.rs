@@ -1,11 +1,9 @@
 //! The bodies of the calls that look up many keys or many ids.
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::Id;
-use crate::error::bad_request;
+use super::{Id, parse_request};
 use crate::{NodeId, Result, limits, rules};
 
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -28,7 +26,7 @@ pub struct MatchesOfKeys {
 
 impl KeyList {
     pub fn parse(body: &[u8]) -> Result<Vec<String>> {
-        let KeyList { keys } = parse(body)?;
+        let KeyList { keys } = parse_request(body)?;
         rules::at_most(keys.len(), limits::LOOKUP_NAMES, "a request", "keys")?;
         keys.iter().try_for_each(|key| rules::check_key_length(key.len()))?;
         Ok(keys)
@@ -37,13 +35,8 @@ impl KeyList {
 
 impl IdList {
     pub fn parse(body: &[u8]) -> Result<Vec<NodeId>> {
-        let IdList { ids } = parse(body)?;
+        let IdList { ids } = parse_request(body)?;
         rules::at_most(ids.len(), limits::LOOKUP_NAMES, "a request", "ids")?;
         Ok(ids.into_iter().map(|id| id.0).collect())
     }
-}
-
-fn parse<T: DeserializeOwned>(body: &[u8]) -> Result<T> {
-    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    serde_json::from_slice(body).map_err(|error| bad_request(format!("the request body: {error}")))
 }

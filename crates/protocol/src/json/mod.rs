@@ -8,6 +8,7 @@ mod chunks;
 mod lookups;
 mod packed;
 mod read;
+mod request;
 mod utf8;
 mod write;
 
@@ -16,6 +17,8 @@ pub(crate) use chunks::Reader;
 pub use lookups::{IdList, KeyList, MatchesOfKeys};
 pub use packed::{unpack, unpacked_len};
 pub(crate) use read::{read_arriving_nodes, read_nodes};
+pub use request::parse_request;
+pub(crate) use request::refusal;
 pub use write::write_lines;
 pub(crate) use write::{pack_part, write_batch, write_part};
 

@@ -177,11 +177,14 @@ impl EventFilter {
         let filter = EventFilter {
             kinds: given.take("kinds").read(kind_set)?,
             contains: given.take("contains").bytes(),
-            not_contains: given.take("not_contains").bytes(),
+            not_contains: given.take("not_contains").value,
             regex: given.take("regex").read(Pattern::new)?.filter(|regex| !regex.as_str().is_empty()),
             from_time: given.take("from_time").read(time)?,
             to_time: given.take("to_time").read(time)?,
         };
+        if filter.not_contains.as_ref().is_some_and(Vec::is_empty) {
+            return Err(bad_request("parameter not_contains: is empty, and no body lacks the empty text"));
+        }
         if filter.times().is_some_and(|times| times.is_empty()) {
             return Err(bad_request("parameter from_time: is greater than to_time"));
         }
@@ -244,17 +247,26 @@ impl Selection {
 }
 
 impl Precedence {
-    /// `KINDS` or `KINDS:TEXT`
-    pub fn parse(text: &[u8], is_wanted: bool) -> Result<Self> {
-        let mut parts = text.splitn(2, |&byte| byte == b':');
-        let kinds =
-            str::from_utf8(parts.next().unwrap_or_default()).or(Err(bad_request("a kind is not UTF-8")))?;
-        let contains = parts.next().filter(|text| !text.is_empty()).map(<[u8]>::to_vec);
+    /// `KINDS` or `KINDS:TEXT`. In the kinds, `\:` is a colon and `\\` a backslash.
+    pub fn parse(mut text: &[u8], is_wanted: bool) -> Result<Self> {
+        let mut kinds = Vec::new();
+        let contains = loop {
+            match text {
+                [] | [b':'] => break None,
+                [b':', rest @ ..] => break Some(rest.to_vec()),
+                [b'\\', byte @ (b':' | b'\\'), rest @ ..] | [byte, rest @ ..] => {
+                    kinds.push(*byte);
+                    text = rest;
+                }
+            }
+        };
+        let kinds = str::from_utf8(&kinds).or(Err(bad_request("a kind is not UTF-8")))?;
         Ok(Precedence { kinds: listed_kinds(kinds)?, contains, is_wanted })
     }
 
     fn pair(&self) -> String {
         let kinds = Vec::from_iter(self.kinds.iter().map(String::as_str)).join(",");
+        let kinds = kinds.replace('\\', r"\\").replace(':', r"\:");
         let text = [kinds.as_bytes(), b":", self.contains.as_deref().unwrap_or_default()].concat();
         pair(REPEATABLE[usize::from(!self.is_wanted)], text)
     }

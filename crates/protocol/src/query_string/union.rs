@@ -8,7 +8,7 @@ use serde_json::{Map, Value};
 use super::queries::join;
 use super::{list, pair};
 use crate::error::{bad_request, quoted};
-use crate::json::Id;
+use crate::json::{Id, parse_request, refusal};
 use crate::{Leaves, PathsQuery, Result, limits, rules};
 
 const NUMBERS: [&str; 5] = ["from_time", "to_time", "from_depth", "to_depth", "last"];
@@ -16,9 +16,8 @@ const NUMBERS: [&str; 5] = ["from_time", "to_time", "from_depth", "to_depth", "l
 impl PathsQuery {
     /// The leaves, and all the parameters as the query string of a path.
     pub fn split(query: &str, body: &[u8]) -> Result<(Leaves, String)> {
-        let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-        let malformed = |place| move |error| bad_request(format!("{place}: {error}"));
-        let Fields(mut fields) = serde_json::from_slice(body).map_err(malformed("the request body"))?;
+        let malformed = |place| move |error| refusal(error).at(place);
+        let Fields(mut fields) = parse_request(body)?;
         fields.retain(|_, value| !value.is_null());
         let ids = fields.remove("ids");
         let is_parameter = ids.is_some() && fields.get("keys").is_some_and(Value::is_string);

@@ -63,7 +63,8 @@ fn a_further_condition_can_name_a_kind_with_a_colon() {
     assert_eq!(parsed(r"fault\:net"), condition("fault:net", ""));
     assert_eq!(parsed(r"a\b:c\:d"), condition(r"a\b", r"c\:d"));
     for kind in ["fault:net", ":", r"a\", r"a\:b", r"a\\"] {
-        let selection = Selection { also: vec![condition(kind, r":x\"), condition(kind, "")], ..Default::default() };
+        let selection =
+            Selection { also: vec![condition(kind, r":x\"), condition(kind, "")], ..Default::default() };
         let query = CountsQuery { selection, ..Default::default() };
         assert_eq!(CountsQuery::parse(&query.to_query_string()), Ok(query));
     }

@@ -3,6 +3,7 @@
 use axum::Json;
 use axum::body::Body;
 use axum::response::IntoResponse;
+use rootline_protocol::json::parse_request;
 use rootline_protocol::{Bugs, BugsQuery, Code, Mark, MarkQuery, Project, RuleList, Signature, query_string};
 
 use super::across::render_json;
@@ -78,8 +79,7 @@ pub async fn set_rules(call: Call, body: Body) -> Reply<Json<RuleList>> {
     let (node, tree, scope) = (call.node(Right::Admin)?, call.tree()?, call.require(Right::Admin)?);
     query_string::parse_nothing(call.query())?;
     let mut permit = call.enter()?;
-    let list: RuleList = serde_json::from_slice(&receive_question(&mut permit, body).await?)
-        .map_err(|error| Code::BadRequest.error(format!("the body is not a list of rules: {error}")))?;
+    let list: RuleList = parse_request(&receive_question(&mut permit, body).await?)?;
     permit.run(call.audited("set rules", node.set_rules(tree, &list.rules, &scope))).await?;
     Ok(Json(list))
 }

@@ -16,7 +16,8 @@ pub fn refuse_other_sites(headers: &HeaderMap) -> Result<()> {
 
 /// For a node without tokens, which is advertised at `own_url`.
 pub fn refuse_foreign_names(headers: &HeaderMap, own_url: &str) -> Result<()> {
-    let host_in = |text: &[u8]| Some(Uri::try_from(text).ok()?.host()?.to_ascii_lowercase());
+    let host_in =
+        |text: &[u8]| Some(Uri::try_from(text).ok()?.host()?.trim_end_matches('.').to_ascii_lowercase());
     let is_own = |host: String| is_loopback_host(&host) || host_in(own_url.as_bytes()) == Some(host);
     for name in [HOST, ORIGIN] {
         if !headers.get_all(&name).iter().all(|value| host_in(value.as_bytes()).is_some_and(is_own)) {

@@ -151,7 +151,7 @@ impl Drop for Record {
                     status = self.status,
                     ms = elapsed.as_millis() as u64,
                     client = self.client.map(tracing::field::display),
-                    error = self.error.as_ref().map(|error| error.message.as_str()),
+                    error = self.error.as_ref().map(loggable),
                     suppressed = Some($suppressed).filter(|&lines: &u64| lines > 0),
                     $message
                 )
@@ -174,6 +174,11 @@ impl Drop for Record {
     }
 }
 
+/// The message about a malformed request may quote its query string or its body, so only the caller gets it.
+fn loggable(error: &Error) -> &str {
+    if error.code == Code::BadRequest { "bad_request" } else { &error.message }
+}
+
 struct Observed {
     body: Body,
     record: Record,
@@ -189,7 +194,8 @@ impl http_body::Body for Observed {
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
         let next = ready!(Pin::new(&mut self.body).poll_frame(context));
-        self.ended = !matches!(next, Some(Ok(_)));
+        // Nobody polls a body after its trailers.
+        self.ended = !matches!(&next, Some(Ok(frame)) if frame.is_data());
         match &next {
             Some(Ok(frame)) => {
                 self.record.requests.sent_bytes.inc_by(frame.data_ref().map_or(0, Bytes::len) as u64);

@@ -100,7 +100,7 @@ fn parse(bytes: &[u8]) -> anyhow::Result<Vec<Token>> {
     let text = String::from_utf8_lossy(bytes);
     let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
     let parse = |(number, line): (u32, &str)| parse_line(line).with_context(|| format!("line {number}"));
-    lines.filter(|(_, line)| !line.is_empty()).map(parse).collect()
+    lines.filter(|(_, line)| !line.is_empty() && !line.starts_with('#')).map(parse).collect()
 }
 
 /// An error never quotes the line, which holds a secret.
@@ -109,22 +109,43 @@ fn parse_line(line: &str) -> anyhow::Result<Token> {
                         trees=NAME,PREFIX* after it; save a file as UTF-8, not UTF-16";
     let (secret, options) = line.split_once([' ', '\t']).unwrap_or((line, ""));
     ensure!(secret.bytes().all(|byte| byte.is_ascii_graphic()), FORM);
-    for option in ["trees=", "name="] {
-        ensure!(!secret.contains(option), "{option} must follow its token on the same line, after a space");
-    }
-    let (names, limit): (Vec<_>, Vec<_>) =
-        options.split_whitespace().partition(|word| word.starts_with("name="));
-    let name = match names[..] {
-        [] => None,
-        [name] if name != "name=" => Some(name["name=".len()..].to_owned()),
-        _ => bail!("name= takes one word, and is given once"),
+    check_secret(secret)?;
+    let words = Vec::from_iter(options.split_whitespace());
+    let (name, limit) = match &words[..] {
+        [name, limit @ ..] | [limit @ .., name] if name.starts_with("name=") => {
+            (Some(&name["name=".len()..]), limit)
+        }
+        limit => (None, limit),
     };
-    let trees = if limit.is_empty() {
-        Trees::All
-    } else {
-        parse_trees(limit.join(" ").strip_prefix("trees=").context(FORM)?)?
+    ensure!(
+        name.is_none_or(|name| !name.is_empty() && !name.contains('*') && !seems_to_go_on(name)),
+        "name= takes one word without any of , ; = *, and trees= follows it after a space"
+    );
+    let trees = match limit {
+        [] => Trees::All,
+        _ => parse_trees(limit.join(" ").strip_prefix("trees=").context(FORM)?)?,
     };
-    Ok(Token { secret: secret.into(), name, trees })
+    Ok(Token { secret: secret.into(), name: name.map(str::to_owned), trees })
+}
+
+/// Refuses what is rather a heading, a ruler, another language's comment, or a token with its limit stuck to it.
+fn check_secret(secret: &str) -> anyhow::Result<()> {
+    // Base64 may begin with one of these.
+    let start = secret.strip_prefix(['+', '/', '-', '_']).unwrap_or(secret);
+    ensure!(
+        start.starts_with(|first: char| first.is_ascii_alphanumeric()) && !secret.ends_with(':'),
+        "a token begins with a letter or a digit, and does not end with a colon; a comment begins with #"
+    );
+    ensure!(
+        !seems_to_go_on(secret.trim_end_matches('=')) && !secret.ends_with("trees=") && secret != "name=",
+        "a token holds none of , ; = but for padding; name= and trees= follow it on the same line, after a space"
+    );
+    Ok(())
+}
+
+/// Whether a reader could take the word's end for a further option.
+fn seems_to_go_on(word: &str) -> bool {
+    word.contains([',', ';', '=']) || word.to_ascii_lowercase().contains("trees:")
 }
 
 fn parse_trees(list: &str) -> anyhow::Result<Trees> {
@@ -174,7 +195,8 @@ mod tests {
 
     #[test]
     fn no_line_gives_more_than_it_seems_to() {
-        let decorations = ["---", "===", "//", ";", "*", "[team-a]", "team-a:", "<s3cret>", "${TOKEN}", "\"\""];
+        let decorations =
+            ["---", "===", "//", ";", "*", "[team-a]", "team-a:", "<s3cret>", "${TOKEN}", "\"\""];
         let revoked = ["//s3cret", ";s3cret", "--s3cret", "!s3cret", "%s3cret"];
         let limits = [
             "s3cret name=a,trees=a-*",

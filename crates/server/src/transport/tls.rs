@@ -7,10 +7,11 @@ use anyhow::{Context, ensure};
 use clap::builder::BoolishValueParser;
 use reqwest::Url;
 use tokio_rustls::TlsAcceptor;
-use tokio_rustls::rustls::client::verify_server_name;
+use tokio_rustls::rustls::client::danger::ServerCertVerifier;
+use tokio_rustls::rustls::client::{WebPkiServerVerifier, verify_server_name};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use tokio_rustls::rustls::server::ParsedCertificate;
 use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig};
 
@@ -51,25 +52,43 @@ impl TlsArgs {
         Ok(Some(Arc::new(config).into()))
     }
 
-    /// Trusts the authorities that vouch for other nodes. A machine may have none, and still run a cluster without TLS.
+    /// Whether a node with the same authorities would take this one's chain.
+    pub(crate) fn verify_own_chain(&self, url: &str) -> anyhow::Result<()> {
+        let Some(cert) = &self.tls_cert else { return Ok(()) };
+        let (chain, provider) = (certificates(cert)?, Arc::new(aws_lc_rs::default_provider()));
+        let verifier = WebPkiServerVerifier::builder_with_provider(self.roots()?.into(), provider).build()?;
+        let verified =
+            verifier.verify_server_cert(&chain[0], &chain[1..], &name_in(url)?, &[], UnixTime::now());
+        verified
+            .map(drop)
+            .with_context(|| format!("the trusted authorities cannot verify {}", cert.display()))
+    }
+
     pub(crate) fn for_calling(&self) -> anyhow::Result<ClientConfig> {
+        Ok(ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(self.roots()?)
+            .with_no_client_auth())
+    }
+
+    /// The authorities that vouch for other nodes. A machine may have none, and still run a cluster without TLS.
+    fn roots(&self) -> anyhow::Result<RootCertStore> {
         let mut roots = RootCertStore::empty();
         match &self.tls_ca {
             Some(path) => certificates(path)?.into_iter().try_for_each(|root| roots.add(root))?,
             None => _ = roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs),
         }
-        Ok(ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(roots)
-            .with_no_client_auth())
+        Ok(roots)
     }
+}
+
+fn name_in(url: &str) -> anyhow::Result<ServerName<'static>> {
+    Ok(Url::parse(url)?.host_str().unwrap_or_default().trim_matches(['[', ']']).to_owned().try_into()?)
 }
 
 /// What every caller checks, whichever authorities it trusts.
 fn check_usable(certificate: &CertificateDer, url: &str) -> anyhow::Result<()> {
-    let url = Url::parse(url)?;
-    let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-    verify_server_name(&ParsedCertificate::try_from(certificate)?, &ServerName::try_from(host)?)
+    verify_server_name(&ParsedCertificate::try_from(certificate)?, &name_in(url)?)
         .context("it must name the advertised host")?;
     let (_, parsed) = x509_parser::parse_x509_certificate(certificate)?;
     let valid = parsed.validity();
