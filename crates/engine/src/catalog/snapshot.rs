@@ -88,6 +88,15 @@ pub struct Snapshot {
     pub views: Vec<Arc<View>>,
 }
 
+/// Nodes that were committed after a snapshot: the start and the end of each range.
+pub struct Later(BTreeMap<NodeId, NodeId>);
+
+impl Later {
+    pub fn leave_out(&self, ids: &mut Vec<NodeId>) {
+        ids.retain(|id| self.0.range(..=id).next_back().is_none_or(|(_, end)| id >= end));
+    }
+}
+
 /// Consecutive nodes of one slot.
 pub(super) struct Commit {
     partition: usize,
@@ -100,6 +109,28 @@ pub(super) struct Commit {
 impl Tree {
     #[boxed]
     pub async fn snapshot(&self, trace: &Trace) -> Result<Snapshot> {
+        let snapshot = self.snapshot_despite_losses(trace).await?;
+        self.check_ties(&snapshot.views, &snapshot.cut, trace).await?;
+        Ok(snapshot)
+    }
+
+    /// For a look-up in the views at hand, which go on growing. Gives its result, and the ids that are in them but not
+    /// in a snapshot that was taken before it.
+    pub async fn look_up<T>(
+        &self,
+        find: impl Future<Output = Result<T>>,
+        trace: &Trace,
+    ) -> Result<(T, Later)> {
+        let cut = self.snapshot_despite_losses(trace).await?.cut;
+        let found = find.await?;
+        let views = (0..self.partition_count()).map(|number| self.partition(number).known()).collect_vec();
+        let later = self.commits(Cut::of(&views).regions_since(&cut, self), false).await?;
+        Ok((found, Later(later.into_iter().map(|commit| (commit.ids.start, commit.ids.end)).collect())))
+    }
+
+    /// It may hold a child of a node that the store has lost.
+    #[boxed]
+    async fn snapshot_despite_losses(&self, trace: &Trace) -> Result<Snapshot> {
         let mut earlier = None;
         let (known, views) = loop {
             let partitions = (0..self.partition_count()).map(|number| self.partition(number));
@@ -133,7 +164,6 @@ impl Tree {
                 |id| self.known_partition_of(id).is_some_and(|at| usize::from(at) < views.len());
             nodes -= cut_back(&mut cut, doubtful, &out, has_partition);
         }
-        self.check_ties(&views, &cut, trace).await?;
         Ok(Snapshot { cut, nodes, views })
     }
 

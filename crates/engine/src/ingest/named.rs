@@ -2,7 +2,7 @@
 //!
 //! Whoever finds the name free opens a stream, and offers it with a conditional write. One offer wins. The
 //! others' streams stay empty, since nobody learns their ids. Nobody learns the winner's before the name has a copy,
-//! from which it is put back if it is lost or damaged.
+//! from which it is put back if it is lost or damaged. Where the two differ, the copy decides.
 //!
 //! An offer may land in a store that has gone back to before its stream was opened. It is **void**, and the name free.
 
@@ -65,8 +65,8 @@ impl Ingest {
         }
         named.first_id.take_if(|first_id| void.contains(first_id));
         copied.record.first_id.take_if(|first_id| void.contains(first_id));
-        let value = match (named.first_id, copied.record.first_id) {
-            (Some(first_id), _) => first_id,
+        let mut value = match (named.first_id, copied.record.first_id) {
+            (Some(first_id), copied) => copied.unwrap_or(first_id),
             (None, Some(lost)) => claim(store, &path, lost, &void).await?,
             (None, None) => {
                 if store.lists(&path).await? && store.load::<StreamName>(&path, &trace).await?.version == 0 {
@@ -79,7 +79,7 @@ impl Ingest {
         if copied.record.first_id.replace(value).is_none()
             && !store.offer_record(&copy, copied, || ready(Ok(()))).await?
         {
-            claim(store, &copy, value, &void).await?;
+            value = claim(store, &copy, value, &void).await?;
         }
         let partition = tree.partition_of(value, &trace).await?.key.number;
         let roster = self.membership.roster();

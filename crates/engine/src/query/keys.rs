@@ -35,19 +35,17 @@ pub async fn find_key(
     trace: &Trace,
 ) -> Result<Vec<NodeId>> {
     let (survey, beside) = (Survey::new(queries, tree.clone(), &EventFilter::default()), trace.fork());
-    let find = async {
-        tree.prove_all(trace).await?;
-        nodes_with(&survey, key, limits::KEY_MATCHES, trace).await
-    };
+    let find = tree.look_up(nodes_with(&survey, key, limits::KEY_MATCHES, trace), trace);
     let warm_the_caches = async {
         let _found_again = nodes_with(&survey, key, 1, &beside).await;
         pending().await
     };
-    let found = tokio::select! {
+    let (mut found, later) = tokio::select! {
         biased;
         found = find => found?,
         never = warm_the_caches => never,
     };
+    found.iter_mut().for_each(|ids| later.leave_out(ids));
     found.ok_or_else(|| Code::TooLarge.error(format!("over {} nodes have this key", limits::KEY_MATCHES)))
 }
 
@@ -56,7 +54,6 @@ pub async fn find_keys(queries: &Arc<Queries>, tree: Arc<Tree>, keys: &[String])
     let (survey, most) = (Survey::new(queries, tree.clone(), &EventFilter::default()), limits::KEY_MATCHES);
     // Each key may take a read of its own, and one may name very many nodes.
     survey.admission.enter().await;
-    tree.prove_all(&Trace::default()).await?;
     let found = nodes_with_each(&tree, keys, most).await?;
     found.ok_or_else(|| Code::TooLarge.error(format!("over {most} nodes have these keys")))
 }
@@ -86,8 +83,18 @@ async fn nodes_with(
     Ok(Some(ids))
 }
 
-/// The nodes of each of many keys, from the views at hand. `None` if they are more than `most` in all.
+/// The nodes of each of many keys, in one snapshot. `None` if they are more than `most` in all.
 pub(super) async fn nodes_with_each(
+    tree: &Arc<Tree>,
+    keys: &[String],
+    most: usize,
+) -> Result<Option<Vec<Vec<NodeId>>>> {
+    let (mut found, later) = tree.look_up(in_the_views_at_hand(tree, keys, most), &Trace::default()).await?;
+    found.iter_mut().flatten().for_each(|ids| later.leave_out(ids));
+    Ok(found)
+}
+
+async fn in_the_views_at_hand(
     tree: &Arc<Tree>,
     keys: &[String],
     most: usize,

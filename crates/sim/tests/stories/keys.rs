@@ -348,3 +348,36 @@ fn many_keys_and_ids_are_looked_up_with_fewer_reads_than_they_are_many() {
         });
     }
 }
+
+#[test]
+fn a_look_up_never_finds_a_child_without_its_parent() {
+    for is_of_many_keys in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            let [mut first, mut second] = [pen_in(&tree, 0).await, pen_in(&tree, 1).await];
+            [first.via, second.via] = ["ingest-0"; 2].map(String::from);
+            cluster.restart("query-0").await;
+            let slow = hold(&world, "query-0", |request| {
+                request.reads(Object::Manifest)
+                    && rootline_sim::layout::partition_at(request.key.as_ref()) == Some(1)
+            });
+            let look_up = cluster.call("query-0", move |node: Node| async move {
+                match is_of_many_keys {
+                    true => Ok(node.find_keys("main", vec!["k".into()]).await?.concat()),
+                    false => node.find_key("main", "k").await,
+                }
+            });
+            let (found, both) = tokio::join!(biased; look_up, async {
+                slow.sprung().await;
+                wait(1.0).await;
+                let parent = first.write_alike(1, Some("k"), b"").await;
+                second.tip = Some(parent);
+                let child = second.write_alike(1, Some("k"), b"").await;
+                slow.release();
+                [parent, child]
+            });
+            let found = found.unwrap();
+            assert!(found.contains(&both[0]) || found.is_empty(), "{found:?} of {both:?}");
+        });
+    }
+}

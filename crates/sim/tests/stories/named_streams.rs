@@ -75,3 +75,19 @@ fn a_node_that_remembers_a_dropped_tree_gives_none_of_its_streams() {
         open(&cluster, "query-0", "a").await.unwrap_err();
     });
 }
+
+#[test]
+fn callers_agree_although_the_name_is_lost_before_its_copy_has_landed() {
+    story(|world| async move {
+        let (cluster, _tree) = scene(&world, [2, 1, 1]).await;
+        let copy = hold(&world, "ingest-0", |request| request.writes(Object::StreamNameCopy));
+        let (stalled, overtaking) = tokio::join!(biased; open(&cluster, "ingest-0", "a"), async {
+            copy.sprung().await;
+            world.lose(&world.stored(Object::StreamName)[0]);
+            let opened = open(&cluster, "query-0", "a").await;
+            copy.release();
+            opened
+        });
+        assert_eq!(stalled.unwrap(), overtaking.unwrap());
+    });
+}

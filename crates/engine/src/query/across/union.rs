@@ -114,7 +114,6 @@ fn weight(piece: &Piece, selector: &Selector) -> usize {
 }
 
 async fn nodes_with(tree: &Arc<Tree>, keys: &[String]) -> Result<BTreeSet<NodeId>> {
-    tree.prove_all(&Trace::default()).await?;
     let keys = &keys.iter().unique().cloned().collect_vec();
     let too_many = || Code::TooLarge.error(format!("over {} nodes have these keys", limits::UNION_PATHS));
     let found = keys::nodes_with_each(tree, keys, limits::UNION_PATHS).await?.ok_or_else(too_many)?;
