@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_number_past_64_bits_is_refused`.
+**Test.** `a_number_past_64_bits_is_refused`. The test of unusual spellings had used such a number as its example, and now pads one with a zero.

@@ -52,8 +52,8 @@ fn a_body_that_is_cut_or_goes_on_is_refused() {
 /// A merge sums the bytes that are stored, and would not balance.
 #[test]
 fn events_that_are_spelled_unusually_are_not_stored_as_they_came() {
-    let with_time = |last| [&b"\0\x01k\x01"[..], &[0xff; 9], &[last]].concat();
-    let [usual, unusual] = [1, 3].map(|last| receive(body(14, &packed(&with_time(last)))).unwrap());
+    let with_time = |time: &[u8]| packed(&[b"\0\x01k\x01", time].concat());
+    let [usual, unusual] = [&[2][..], &[0x82, 0]].map(|time| receive(body(5, &with_time(time))).unwrap());
     assert!(usual.packed_events(&(0..1)).is_some() && unusual.packed_events(&(0..1)).is_none());
     assert_eq!(*usual, *unusual);
     assert!(receive(body(0, &packed(b"\0"))).unwrap().packed_events(&(0..1)).is_none());
