@@ -49,5 +49,5 @@ pub use reports::{SearchPage, StoreCost, TreeDescription, TreeStatus};
 pub use retention::{Keep, Policy, PruneRequest, PruneResult, PruneStatus, TreeState};
 pub use rules::{copies_target, copies_tree, parse_id, validate_node, validate_tree_name};
 pub use scope::Trees;
-pub use signature::{Rule, Rules, Signature};
+pub use signature::{Naming, Rule, Rules, Signature, Steps};
 pub use surveys::{Counts, ExportPlan, Fork, Group, Outcomes, TurningPoint};

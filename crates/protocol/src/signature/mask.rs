@@ -17,16 +17,45 @@ const UNITS: [&str; 19] = [
     "ns", "us", "µs", "ms", "s", "sec", "min", "h", "B", "kB", "KB", "KiB", "MB", "MiB", "GB", "GiB", "TB",
     "AM", "PM",
 ];
-/// The number after one of these says what happened, as a name would.
-const CODES: [&str; 6] = ["signal", "errno", "exit code", "exit status", "exit_code", "os error"];
+/// The number after one of these says what happened, as a name would. Spaces and signs within them do not count.
+const CODES: [&str; 20] = [
+    "signal",
+    "signo",
+    "signum",
+    "errno",
+    "oserror",
+    "winerror",
+    "exit",
+    "exited",
+    "exitedwith",
+    "exitcode",
+    "exitstatus",
+    "exitvalue",
+    "withcode",
+    "withstatus",
+    "returncode",
+    "retcode",
+    "waitstatus",
+    "exitedstatus",
+    "killedstatus",
+    "dumpedstatus",
+];
+
+/// Whether a word that follows this masked text is kept as it is.
+type IsCode = fn(&str, &str) -> bool;
 
 pub fn mask(line: &str) -> String {
+    all_but(is_code, line)
+}
+
+pub fn all_but(is_code: IsCode, line: &str) -> String {
     let (line, mut masked) = (without_folders(line), String::with_capacity(line.len()));
     let mut rest = line.trim();
     while let Some(first) = rest.chars().next() {
         let length = rest.find(|next: char| !is_of_word(next)).unwrap_or(rest.len());
         let (word, after) = rest.split_at(length.max(first.len_utf8()));
         match first {
+            _ if length > 0 && is_code(&masked, word) => masked.push_str(word),
             _ if length > 0 => push_word(&mut masked, word, after),
             _ if first.is_whitespace() || first.is_control() => {
                 masked.extend((!masked.ends_with(' ')).then_some(' '))
@@ -44,9 +73,6 @@ fn is_of_word(letter: char) -> bool {
 }
 
 fn push_word(masked: &mut String, word: &str, after: &str) {
-    if is_code(masked, word) {
-        return masked.push_str(word);
-    }
     if is_value(word) || is_named_value(masked, word) || is_part_of_value(masked, word, after) {
         // Its sign.
         if masked
@@ -66,14 +92,17 @@ fn push_word(masked: &mut String, word: &str, after: &str) {
 }
 
 fn is_code(before: &str, word: &str) -> bool {
-    let before = before.trim_end_matches([' ', ':', '=']).as_bytes();
-    let ends_with = |name: &&str| {
-        before
-            .len()
-            .checked_sub(name.len())
-            .is_some_and(|at| before[at..].eq_ignore_ascii_case(name.as_bytes()))
-    };
-    word.parse::<u8>().is_ok() && CODES.iter().any(ends_with)
+    let code = word.strip_prefix("0x").map_or_else(|| word.parse(), |digits| u32::from_str_radix(digits, 16));
+    code.is_ok() && names_code(before.trim_end_matches([' ', ':', '=', '-', '(', '"', '\'']))
+}
+
+/// Whether the text ends with the name of a signal's number, an `errno` or an exit status.
+pub fn names_code(text: &str) -> bool {
+    let letters =
+        || text.bytes().rev().filter(|byte| !b" _-,".contains(byte)).map(|byte| byte.to_ascii_lowercase());
+    let ends_with = |name: &&str| letters().take(name.len()).eq(name.bytes().rev());
+    let last_word = text.rsplit(|last| !is_of_word(last)).next().unwrap_or_default();
+    !last_word.is_empty() && CODES.iter().any(ends_with) || ["rc", "sig"].contains(&last_word)
 }
 
 /// A number with any unit, a hexadecimal number, or a random id.

@@ -1,32 +1,33 @@
 //! Groups crashes into bugs: from a crash's body to a text that all crashes of its bug share, and that text's hash.
 //!
 //! ```text
-//! body ──► the user's `rules` ──► the `headline` of its format, or its `json` fields ──► `mask` ──► text
+//! body ──► the user's `rules` ──► its `json` fields, a `runtime`'s `report`, or a `log`'s worst lines ──► `mask` ──► text
 //! ```
 //!
-//! Users keep signatures in marks and tickets, so a change to any step needs an upgrade step and a new [`VERSION`].
+//! Users keep signatures in marks and tickets. So a change to a released step needs a new [`Steps`], and the old ones stay.
 
-mod frames;
-mod headline;
 mod json;
 mod lists;
+mod log;
 mod mask;
+mod message;
+mod prefix;
+mod report;
 mod rules;
+mod runtime;
 #[cfg(test)]
 mod tests;
+mod v1;
 
 use std::fmt;
 use std::str::FromStr;
 
-pub use rules::{Rule, Rules};
+pub use rules::{Naming, Rule, Rules, Steps};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::{bad_request, quoted};
 use crate::{Error, Result};
-
-/// Of the built-in steps. Counts that were stored under another version are not used.
-const VERSION: u64 = 1;
 
 /// A pattern that is compiled at its first use.
 macro_rules! pattern {

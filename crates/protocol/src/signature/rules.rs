@@ -7,8 +7,8 @@ use regex::Regex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::mask::{MASK, mask};
-use super::{Signature, VERSION, headline, json, pattern};
+use super::mask::MASK;
+use super::{Signature, json, pattern, report, v1};
 use crate::error::bad_request;
 use crate::rules::at_most;
 use crate::{Pattern, Result, limits};
@@ -18,7 +18,7 @@ const END_BYTES: usize = 32 << 10;
 const TEXT_BYTES: usize = 1024;
 
 /// Each has a regular expression, which is sought in the whole body.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Rule {
     /// What it matches varies within a bug, and is masked as numbers are.
@@ -29,13 +29,38 @@ pub enum Rule {
     Only(String),
 }
 
-/// Compiled, and cheap to clone. The default has only the built-in steps.
+/// The version of the built-in steps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Steps {
+    Format8 = 1,
+    #[default]
+    Latest = 2,
+}
+
+/// All that decides which signature a crash has. Its serde form is stored.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Naming {
+    pub steps: Steps,
+    pub rules: Vec<Rule>,
+}
+
+impl Naming {
+    pub fn fingerprint(&self) -> u64 {
+        xxh3_64_with_seed(&serde_json::to_vec(&self.rules).expect("rules are plain data"), self.steps as u64)
+    }
+}
+
+/// A compiled [`Naming`], which is cheap to clone. The default has only the built-in steps.
 #[derive(Clone, Debug, Default)]
-pub struct Rules(Arc<[(Rule, Regex)]>);
+pub struct Rules(Arc<(Naming, Vec<Regex>)>);
 
 impl Rules {
-    /// They are applied in this order.
     pub fn new(rules: &[Rule]) -> Result<Rules> {
+        Rules::of(Naming { steps: Steps::Latest, rules: rules.to_vec() })
+    }
+
+    pub fn of(naming: Naming) -> Result<Rules> {
+        let rules = &naming.rules;
         at_most(rules.len(), limits::RULES, "a project", "rules")?;
         let compile = |rule: &Rule| {
             let (Rule::Mask(text) | Rule::Keep(text) | Rule::Only(text)) = rule;
@@ -43,43 +68,80 @@ impl Rules {
             match Regex::new(text) {
                 Err(_) => Err(bad_request("it can match bytes that are not UTF-8, and rules see only text")),
                 Ok(regex) if regex.is_match("") => Err(bad_request("it matches the empty text")),
-                Ok(regex) => Ok((rule.clone(), regex)),
+                Ok(regex) => Ok(regex),
             }
         };
         let compile = |(at, rule)| compile(rule).map_err(|error| error.at(format_args!("rules[{at}]")));
-        rules.iter().enumerate().map(compile).collect::<Result<_>>().map(Rules)
+        let compiled = rules.iter().enumerate().map(compile).collect::<Result<_>>()?;
+        Ok(Rules(Arc::new((naming, compiled))))
     }
 
-    /// Rules with the same fingerprint give the same signatures.
-    pub fn fingerprint(&self) -> u64 {
-        let rules = Vec::from_iter(self.0.iter().map(|(rule, _)| rule));
-        xxh3_64_with_seed(&serde_json::to_vec(&rules).expect("rules are plain data"), VERSION)
+    pub fn naming(&self) -> &Naming {
+        &self.0.0
     }
 
+    /// Of an event of the kind `crash`.
     pub fn signature(&self, body: &[u8]) -> Signature {
         Signature::of(&self.text(body))
     }
 
+    /// A kind other than `crash` says something of the bug, and with an empty body it says all.
+    pub fn text_of_crash(&self, kind: &[u8], body: &[u8]) -> String {
+        let text = self.text(body);
+        if kind == b"crash" || self.naming().steps == Steps::Format8 {
+            return text;
+        }
+        format!("{text} ({})", String::from_utf8_lossy(kind).replace(char::is_control, " "))
+            .trim_start()
+            .to_owned()
+    }
+
     /// One line that says what went wrong, with `N` for each number, address, id or time, and `…` for a list.
     pub fn text(&self, body: &[u8]) -> String {
-        let (mut body, mut kept) = (readable(body), String::new());
-        for (rule, regex) in self.0.iter() {
-            let Some(found) = regex.find(&body) else { continue };
-            match rule {
-                // A digit, since the body may be JSON and must stay so.
-                Rule::Mask(_) => body = regex.replace_all(&body, "0").into_owned().into(),
-                Rule::Keep(_) => kept.extend([" [", clipped(found.as_str()), "]"]),
-                Rule::Only(_) => body = found.as_str().to_owned().into(),
+        // A digit, since the body may be JSON and must stay so.
+        let (body, kept) = apply(self.in_order(), readable(body), "0");
+        match self.naming().steps {
+            Steps::Format8 => [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
+            Steps::Latest => {
+                let text = json::summary(&body).unwrap_or_else(|| report::summary(&body));
+                shortened(text.replace(MASK, "N")) + &shortened(kept)
             }
         }
-        let text = json::summary(&body).unwrap_or_else(|| summary(&body)).replace(MASK, "N");
-        [clipped(&text), clipped(&kept)].concat()
+    }
+
+    /// For a crash whose body is gone: applies those rules to its text that the text was not `made_by`.
+    pub fn regroup(&self, text: &str, made_by: &[Rule]) -> String {
+        let (text, kept) =
+            apply(self.in_order().filter(|(rule, _)| !made_by.contains(rule)), text.into(), "N");
+        text.into_owned() + &kept
+    }
+
+    /// No rule may hide what another looks for, whichever was added first.
+    fn in_order(&self) -> impl Iterator<Item = (&Rule, &Regex)> {
+        let mut rules = Vec::from_iter(self.naming().rules.iter().zip(&self.0.1));
+        if self.naming().steps != Steps::Format8 {
+            rules.sort_by_key(|(rule, _)| (matches!(rule, Rule::Mask(_)), matches!(rule, Rule::Only(_))));
+        }
+        rules.into_iter()
     }
 }
 
-/// Of a report in plain text.
-pub(super) fn summary(report: &str) -> String {
-    mask(&headline::of(report))
+/// Gives what is left of the body, and what is to be kept beside its text.
+fn apply<'a, 'r>(
+    rules: impl Iterator<Item = (&'r Rule, &'r Regex)>,
+    mut body: Cow<'a, str>,
+    masked: &str,
+) -> (Cow<'a, str>, String) {
+    let mut kept = String::new();
+    for (rule, regex) in rules {
+        let Some(found) = regex.find(&body) else { continue };
+        match rule {
+            Rule::Mask(_) => body = regex.replace_all(&body, masked).into_owned().into(),
+            Rule::Keep(_) => kept.extend([" [", clipped(found.as_str()), "]"]),
+            Rule::Only(_) => body = found.as_str().to_owned().into(),
+        }
+    }
+    (body, kept)
 }
 
 fn readable(body: &[u8]) -> Cow<'_, str> {
@@ -100,4 +162,14 @@ fn ends(body: &[u8]) -> String {
 
 fn clipped(text: &str) -> &str {
     &text[..text.floor_char_boundary(TEXT_BYTES)]
+}
+
+/// A long text keeps both ends, and a hash of its middle, which may be all that tells it from another.
+fn shortened(mut text: String) -> String {
+    if text.len() > TEXT_BYTES {
+        let middle =
+            text.floor_char_boundary(TEXT_BYTES / 2)..text.ceil_char_boundary(text.len() - TEXT_BYTES / 4);
+        text.replace_range(middle.clone(), &format!(" …{}… ", Signature::of(&text[middle])));
+    }
+    text
 }

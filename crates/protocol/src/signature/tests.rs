@@ -7,10 +7,16 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 /// Each line that begins with `== ` has a bug's text, and the lines after it have the form of its reports.
-const REPORTS: &str = include_str!("reports.txt");
+const REPORTS: &str = concat!(include_str!("reports/plain.txt"), include_str!("reports/tangled.txt"));
+/// After this, such a line of the plain reports has the text of format 8, where that differs.
+const WAS: &str = " ⇐ ";
+
+fn forms(reports: &str) -> impl Iterator<Item = (&str, &str)> {
+    reports.split("\n== ").skip(1).map(|bug| bug.split_once('\n').unwrap())
+}
 
 fn bugs() -> impl Iterator<Item = (&'static str, &'static str)> {
-    REPORTS.split("\n== ").skip(1).map(|bug| bug.split_once('\n').unwrap())
+    forms(REPORTS).map(|(texts, form)| (texts.split(WAS).next().unwrap(), form))
 }
 
 /// Puts random values in the place of each `«name»`, and picks one of each `«a¦b»`.
@@ -71,8 +77,68 @@ fn all_reports_of_a_bug_have_its_text() {
 }
 
 #[test]
+fn the_steps_of_format_8_give_the_texts_that_it_stored() {
+    let rules = Rules::of(Naming { steps: Steps::Format8, rules: Vec::new() }).unwrap();
+    let mut random = StdRng::seed_from_u64(1);
+    for (texts, form) in forms(include_str!("reports/plain.txt")) {
+        for report in (0..100).map(|_| fill(form, &mut random)) {
+            assert_eq!(rules.text(report.as_bytes()), texts.rsplit(WAS).next().unwrap(), "{report}");
+        }
+    }
+}
+
+#[test]
+fn a_logs_prefix_changes_no_text_of_a_trace() {
+    let (rules, mut random) = (Rules::default(), StdRng::seed_from_u64(3));
+    let is_trace = |form: &str| {
+        ["Traceback", "goroutine", "panicked", "#0 ", "\tat ", "  at "].iter().any(|mark| form.contains(mark))
+    };
+    for (expected, form) in bugs().filter(|(_, form)| is_trace(form) && !form.starts_with('{')) {
+        for prefix in
+            ["    ", "sim-3  | ", "2027-01-08T02:14:«n»Z ", "Jan 08 02:14:«n» runner sim[41]: ", "[pod/a] "]
+        {
+            let report = fill(form, &mut random);
+            let logged = String::from_iter(
+                report.lines().map(|line| format!("{}{line}\n", fill(prefix, &mut random))),
+            );
+            assert_eq!(rules.text(logged.as_bytes()), expected, "{logged}");
+        }
+    }
+}
+
+#[test]
+fn a_rule_works_whenever_it_was_added() {
+    let (keep, body) = (Rule::Keep(r"HTTP \d+".into()), b"lost quorum; last reply: HTTP 503");
+    for earlier in [Rule::Only(r"lost \w+".into()), Rule::Mask("; last .*".into())] {
+        assert!(Rules::new(&[earlier, keep.clone()]).unwrap().text(body).ends_with("[HTTP 503]"));
+    }
+    let rules = Rules::new(&[Rule::Mask("quorum".into()), Rule::Only("lost quorum".into())]).unwrap();
+    assert_eq!(rules.text(body), "lost N");
+}
+
+#[test]
+fn crashes_of_two_kinds_are_two_bugs() {
+    let texts = ["crash", "timeout", "deadlock"]
+        .map(|kind| Rules::default().text_of_crash(kind.as_bytes(), b"seed=7"));
+    assert_eq!(texts, ["seed=N", "seed=N (timeout)", "seed=N (deadlock)"]);
+    assert_eq!(Rules::default().text_of_crash(b"timeout", b""), "(timeout)");
+}
+
+#[test]
+fn long_texts_that_differ_anywhere_stay_apart() {
+    let long = "select this, that and more from there ".repeat(40);
+    let text = |[middle, function]: [&str; 2]| {
+        Rules::default()
+            .text(format!("a.Error: {long}{middle} {long}\n\tat a.B.{function}(B.java:1)").as_bytes())
+    };
+    let texts = [["x", "put"], ["y", "put"], ["x", "get"]].map(text);
+    assert_eq!(BTreeSet::from_iter(&texts).len(), 3);
+    assert!(texts[0].ends_with(" in a.B.put") && texts[0].len() <= 1024);
+}
+
+#[test]
 fn a_signature_stays_the_same_for_good() {
-    let signature = Rules::default().signature(b"disk full on node 3");
+    let signature = Signature::of(&Rules::default().text_of_crash(b"crash", b"disk full on node 3"));
     assert_eq!(signature.to_string(), "14034ab5b43f10d8");
     assert_eq!(signature.to_string().parse(), Ok(signature));
     for bad in ["", "abc", "+123456789abcdef", "0123456789abcdeg"] {
@@ -124,5 +190,5 @@ fn the_message_is_found_after_a_very_long_traceback() {
     let frame = "  File \"/app/tree.py\", line 9, in walk\n    walk(child)\n";
     let report =
         format!("Traceback (most recent call last):\n{}RecursionError: too deep", frame.repeat(9000));
-    assert_eq!(Rules::default().text(report.as_bytes()), "RecursionError: too deep in walk");
+    assert_eq!(Rules::default().text(report.as_bytes()), "RecursionError: too deep in tree.walk");
 }

@@ -1,6 +1,6 @@
 //! Finds the function that failed in a stack trace. Its callers vary within one bug, so they are left out.
 
-use super::pattern;
+use crate::signature::pattern;
 
 /// The innermost function that belongs to the program, in a trace that begins with the innermost.
 pub fn first_own(trace: &str) -> Option<&str> {

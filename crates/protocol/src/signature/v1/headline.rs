@@ -2,7 +2,8 @@
 
 use std::borrow::Cow;
 
-use super::{frames, pattern};
+use super::frames;
+use crate::signature::pattern;
 
 pub fn of(report: &str) -> Cow<'_, str> {
     let formats = [rust, python, sanitizer, go];

@@ -1,0 +1,133 @@
+//! Picks the lines that name the failure from the output of a logger or a test runner.
+
+use super::mask::mask;
+use super::message::{distinct, end_in, first_and_last, says_nothing};
+use super::{json, pattern, runtime};
+
+/// How surely a line names the failure.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Routine,
+    Plain,
+    Hint,
+    Error,
+    Fatal,
+}
+
+/// Masked.
+pub fn summary(log: &str) -> String {
+    if !log.trim().contains('\n') {
+        return mask(runtime::without_thread(log));
+    }
+    failed_tests(log).unwrap_or_else(|| worst_lines(log).1)
+}
+
+/// The same, but only if the program says that it ends.
+pub fn fatal_line(log: &str) -> Option<String> {
+    let (rank, text) = worst_lines(log);
+    failed_tests(log).or((rank == Rank::Fatal).then_some(text))
+}
+
+fn worst_lines(log: &str) -> (Rank, String) {
+    let lines = Vec::from_iter(log.lines().filter(|line| line.contains(char::is_alphabetic)));
+    let ranks = Vec::from_iter(lines.iter().map(|line| rank(line, lines[0])));
+    let Some(&worst) = ranks.iter().max() else { return (Rank::Routine, String::new()) };
+    // A message often comes first and has no mark, so it takes a sure one to displace it.
+    let opening = ranks.iter().position(|&rank| rank > Rank::Routine);
+    let opening = opening.filter(|&at| ranks[at] == Rank::Hint || worst <= Rank::Hint);
+    let of_rank = |rank| (0..lines.len()).zip(&ranks).filter(move |(_, its)| **its == rank).map(|(at, _)| at);
+    let mut chosen = Vec::from_iter(opening);
+    match worst {
+        Rank::Plain => {}
+        Rank::Routine | Rank::Hint => chosen.extend(of_rank(worst).next_back()),
+        Rank::Error | Rank::Fatal => chosen.extend(first_and_last(of_rank(worst))),
+    }
+    let (mut texts, mut read) = (Vec::new(), 0);
+    for &at in &chosen {
+        if at >= read {
+            read = at + length_of_message(&lines[at..]);
+            texts.push(text_of(&lines[at..read]));
+        }
+    }
+    texts.dedup();
+    let place = runtime::first_own(&log[end_in(log, lines[chosen[0]])..]);
+    (worst, texts.join("; ") + &place.map(|place| format!(" in {}", mask(&place))).unwrap_or_default())
+}
+
+fn rank(line: &str, first_line: &str) -> Rank {
+    let level = pattern!(
+        r#"(?-u)\b(TRACE|DEBUG|INFO|NOTICE|WARN|WARNING|ERROR|SEVERE|FATAL|CRITICAL|PANIC)\b|"#
+        r#"(?i:\b(?:level|lvl|levelname|severity)"?[=:] ?"?([a-z]+))|\b([IWEF])[0-9]{4,8} [0-9]{2}:|"#
+        r"\[(trace|debug|info|warn|warning|error|fatal|critical)\]"
+    );
+    let fatal = pattern!(
+        r"(?i-u)assert[ -~]*fail|check failed|violat|terminate called|runtime error: |^(fatal|panic|assertion)\b|"
+        r"^(exception in thread|unhandled exception|uncaught) "
+    );
+    let error = pattern!(r"(?-u)^(?i:error)\b|: error: |^[A-Za-z0-9_.$]*(Exception|Error)(:|$| \[)");
+    let hint = pattern!(
+        r"(?i-u)\b(fail(ed|s|ure)?|error|fatal|panic(ked)?|exception|invariant|crash(ed)?|abort(ed|ing)?|"
+        r"segmentation fault|timed out|deadlock|killed|corrupt(ed)?|mismatch)\b"
+    );
+    let indent = |line: &str| line.len() - line.trim_start().len();
+    let message = without_origin(line).trim_start();
+    let level = level.captures(line).and_then(|found| found.iter().skip(1).flatten().next());
+    match level.map(|level| level.as_str().as_bytes()[0].to_ascii_uppercase()) {
+        Some(b'T' | b'D' | b'I' | b'N' | b'W') => Rank::Routine,
+        // The state that is printed below a message mentions failures too.
+        _ if indent(without_origin(line)) > indent(without_origin(first_line)) && level.is_none() => {
+            Rank::Plain
+        }
+        Some(b'F' | b'C' | b'P') => Rank::Fatal,
+        _ if fatal.is_match(message) => Rank::Fatal,
+        Some(b'E' | b'S') => Rank::Error,
+        _ if error.is_match(message) => Rank::Error,
+        _ if hint.is_match(message) => Rank::Hint,
+        _ => Rank::Plain,
+    }
+}
+
+/// Without a container's name, a time, or the head of a line of the system's log.
+fn without_origin(line: &str) -> &str {
+    let origin = pattern!(
+        r"^([^ ]+ +\| |\[?[0-9][0-9:.,/TZ+-]{7,}\]? |[A-Z][a-z]{2} +[0-9]+ [0-9:.]+ [^ ]+ [^ ]+: )+"
+    );
+    &line[origin.find(line).map_or(0, |origin| origin.end())..]
+}
+
+/// How many lines the first leads to, itself included.
+fn length_of_message(lines: &[&str]) -> usize {
+    let label = pattern!(
+        r"(?i-u)^[ \t]*(reason|cause|caused by|error|message|invariant|property|assertion|what\(\))[:=]|"
+        r"^ +[0-9]: [a-z]+ "
+    );
+    let goes_on = |pair: &&[&str]| {
+        let [last, next] = [pair[0].trim_end(), pair[1]].map(without_origin);
+        (last.ends_with(':') || says_nothing(last) || label.is_match(next)) && !runtime::begins_trace(next)
+    };
+    1 + lines.windows(2).take(4).take_while(goes_on).count()
+}
+
+fn text_of(lines: &[&str]) -> String {
+    json::summary(without_origin(lines[0])).unwrap_or_else(|| mask(runtime::without_thread(&lines.join(" "))))
+}
+
+/// All of them, so that a new failure shows beside an old one. Each has its message.
+fn failed_tests(log: &str) -> Option<String> {
+    let failed = pattern!(r"^ *(--- FAIL: |(FAILED|ERROR) [^ ]+::|not ok [0-9])");
+    let (of_go, of_pytest) = (pattern!(r"^ +[^ ]+\.go:[0-9]+: "), |line: &str| line.starts_with("E   "));
+    let lines = Vec::from_iter(log.lines().map(without_origin));
+    lines.iter().find(|line| failed.is_match(line))?;
+    let texts = lines.iter().enumerate().filter_map(|(at, line)| {
+        let [before, after] =
+            [at.wrapping_sub(1), at + 1].map(|at| lines.get(at).copied().unwrap_or_default());
+        if of_pytest(line) && !of_pytest(before) {
+            return Some(mask(&line[1..]));
+        }
+        // pytest cuts the message in its summary to the terminal's width.
+        let test = line.split_once(" - ").filter(|_| line.ends_with("...") || log.contains("E   "));
+        let message = [after, before].into_iter().find(|line| of_go.is_match(line)).unwrap_or_default();
+        failed.is_match(line).then(|| mask(&[test.map_or(*line, |(test, _)| test), message].concat()))
+    });
+    distinct(texts, "; ")
+}

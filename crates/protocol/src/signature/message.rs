@@ -1,0 +1,49 @@
+//! What the readers of all formats share: a message that goes on, and a text of several parts.
+
+use std::collections::BTreeSet;
+
+use super::mask::mask;
+use super::pattern;
+
+/// Masked.
+pub fn located(message: &str, place: Option<impl AsRef<str>>) -> String {
+    place.map_or_else(|| mask(message), |place| format!("{} in {}", mask(message), mask(place.as_ref())))
+}
+
+/// The first line of `text`, with the next ones while it only announces them.
+pub fn beginning(text: &str) -> String {
+    let mut lines = text.trim_start().lines();
+    let mut message = lines.next().unwrap_or_default().trim_end().to_owned();
+    for line in lines.filter(|line| !line.trim().is_empty()).take(2) {
+        if !(message.ends_with(':') || line.starts_with([' ', '\t']) && says_nothing(&message)) {
+            break;
+        }
+        message = format!("{message} {}", line.trim());
+    }
+    message
+}
+
+/// Whether it says only that something has failed.
+pub fn says_nothing(line: &str) -> bool {
+    let only_such_words = pattern!(
+        r"(?i-u)^([[:punct:][:digit:][:cntrl:] ]|fatal|error|panic|crash(ed)?|assert(ion)?|check|test|simulation|run|"
+        r"invariant|safety|property|fail(ed|ure)?|violat(ed|ion)|detected|exception|critical|stderr)*$"
+    );
+    only_such_words.is_match(line)
+}
+
+/// For failures whose order and number are chance.
+pub fn distinct(texts: impl IntoIterator<Item = String>, between: &str) -> Option<String> {
+    let texts = Vec::from_iter(BTreeSet::from_iter(texts));
+    (!texts.is_empty()).then(|| texts.join(between))
+}
+
+/// The first may be what caused the others, and the last what the program did not survive.
+pub fn first_and_last<T>(mut all: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
+    all.next().into_iter().chain(all.last())
+}
+
+/// Where `part`, which is a slice of `text`, ends in it.
+pub fn end_in(text: &str, part: &str) -> usize {
+    part.as_ptr().addr() - text.as_ptr().addr() + part.len()
+}

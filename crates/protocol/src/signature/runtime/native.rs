@@ -1,0 +1,96 @@
+//! The reports of sanitizers and libFuzzer, and the frames that they and debuggers print.
+
+use super::{Ending, Report, rust};
+use crate::signature::message::{distinct, end_in, located};
+use crate::signature::{log, pattern};
+
+/// The tool, the sort of error, and the function. An abort also has the message that came before it.
+pub fn sanitizer(output: &str) -> Option<Report> {
+    let error = pattern!(r"(?-u)ERROR: ([A-Za-z]+Sanitizer|libFuzzer): ").find(output);
+    let found = error.or_else(|| pattern!(r"(?-u)WARNING: [A-Za-z]+Sanitizer: ").find(output))?;
+    let report = output[found.start()..].split_once(' ')?.1.split("\nSUMMARY: ").next()?;
+    let line = report.lines().next()?;
+    let sort =
+        &line[..pattern!(r" on | \(|: [0-9]| 0x").find(line).map_or(line.len(), |details| details.start())];
+    let function = match sort.ends_with("data race") {
+        // Which of the two accesses came last is chance.
+        true => distinct(report.split(" of size ").skip(1).take(2).filter_map(first_own), " and "),
+        false => first_own(report),
+    };
+    let ending = match sort.rsplit(": ").next()? {
+        "fuzz target exited" => Ending::Exit,
+        "deadly signal" | "ABRT" | "ILL" | "TRAP" => Ending::Abort,
+        _ if error.is_some() => Ending::Fatal,
+        _ => Ending::Warning,
+    };
+    let text = located(if function.is_none() && line.contains(" in ") { line } else { sort }, function);
+    let was_deliberate = matches!(ending, Ending::Abort | Ending::Exit);
+    let reason = was_deliberate.then(|| log::fatal_line(&output[..found.start()])).flatten();
+    Some(Report {
+        text: Vec::from_iter(reason.into_iter().chain([text])).join("; "),
+        end: end_in(output, report),
+        ending,
+    })
+}
+
+pub fn first_own(trace: &str) -> Option<String> {
+    trace.lines().find_map(own_function)
+}
+
+fn own_function(line: &str) -> Option<String> {
+    let frame = &line[pattern!(r"^\s*#[0-9]+ +(0x[0-9a-f]+ +)?(in )?").find(line)?.end()..];
+    let place =
+        pattern!(r"( at| from)? ([^ ]+\.[A-Za-z+]+(:[0-9]+)*|[^ ]*/[^ ]*)( \(.*\))?$|(^| )\([^ ]*\+0x.*$");
+    let (call, place) = frame.split_at(place.find(frame).map_or(frame.len(), |place| place.start()));
+    let libraries = pattern!(
+        r"libsanitizer/|compiler-rt/|/include/c\+\+/|/usr/include/|sysdeps/|glibc|/rustc/|libstdc\+\+|"
+        r" (\./)?(nptl|stdlib|assert|malloc|libio|string|stdio-common)/[a-z_-]+\.c|"
+        r"[/(]lib(c|m|pthread|gcc_s|c\+\+|c\+\+abi|[a-z]+san)[.-](so|[0-9])"
+    );
+    if libraries.is_match(place) {
+        return None;
+    } else if place.contains(".rs:") || rust::plain(call) != call.trim_end() {
+        return Some(rust::plain(call)).filter(|name| !rust::is_library(name));
+    }
+    let name = name_in(call);
+    // Two files may each have a static function of one name.
+    let file = pattern!(r"([^ /]+\.[a-z+]+):[0-9]").captures(place).filter(|_| !name.contains("::"));
+    (!is_library(&name)).then(|| file.map_or(name.clone(), |file| format!("{name} ({})", &file[1])))
+}
+
+/// The last word before the arguments. A template's frame begins with its return type.
+fn name_in(call: &str) -> String {
+    let call =
+        pattern!(r"\(anonymous namespace\)::|\[abi:[a-z0-9]+\]|^decltype ?\(.*?\) ").replace_all(call, "");
+    let (mut name, mut depth) = (String::new(), 0usize);
+    for (at, letter) in call.trim().char_indices() {
+        match letter {
+            _ if depth == 0
+                && name.rsplit("::").next() == Some("operator")
+                && !letter.is_alphanumeric()
+                && letter != '_' =>
+            {
+                let sign = &call.trim()[at..];
+                return name + &sign[..sign.rfind('(').filter(|&open| open > 0).unwrap_or(sign.len())];
+            }
+            '<' => depth += 1,
+            '>' => depth = depth.saturating_sub(1),
+            _ if depth > 0 => {}
+            '(' => break,
+            ' ' if call.trim()[at..].starts_with(" (") || call.trim()[at..].starts_with(" <") => break,
+            ' ' => name.clear(),
+            _ => name.push(letter),
+        }
+    }
+    name
+}
+
+/// Of C, C++ and the tools, and the helpers that only raise an error.
+pub fn is_library(name: &str) -> bool {
+    let libraries = pattern!(
+        r"^($|\?\?|__|_IO_|_Unwind_|std::|fuzzer::|google::Log|absl::.*log_internal|operator (new|delete)|"
+        "(malloc|calloc|realloc|free|mem(cpy|move|set|cmp|r?chr|mem)|bcmp|strn?(cpy|cat|cmp|casecmp|len|dup)|strr?chr|strstr|"
+        "v?(f|s|sn)?printf|printf_common|f?puts|[A-Za-z]+InterceptorCommon|raise|gsignal|abort|_?exit|pthread_[a-z_]+)$)"
+    );
+    libraries.is_match(name)
+}
