@@ -64,6 +64,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Every other call, timed](other-calls.md)
 - [When does a path show where a bug became likely?](turning-point.md)
 - [Signatures: from crashes to bugs](signatures.md)
+- [Marks that follow their crashes](marks-that-follow.md)
 - [Counting bugs at a cost that does not grow](bug-table.md)
 - [Which faults does a bug need?](causes.md)
 - [Letting campaigns end: close, prune and retain](retention.md)

@@ -65,6 +65,7 @@ pub use format::inspect::inspect;
 pub use format::names::{is_in_one_stripe, stripe_of};
 pub use ingest::Routed;
 pub use node::Node;
+pub use project::Author;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
 pub use recover::{GivenUp, RECOVERIES_AT_ONCE, Recovered, recover};

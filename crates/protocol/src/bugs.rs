@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::error::bad_request;
+use crate::identity::Revision;
 use crate::json::{Id, decimal};
 use crate::{NodeId, Result, Rule, Signature, limits, rules};
 
@@ -169,6 +170,12 @@ pub struct Project {
 #[serde(deny_unknown_fields)]
 pub struct RuleList {
     pub rules: Vec<Rule>,
+}
+
+/// A change of rules or marks that names it undoes no later one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProjectRevision {
+    pub revision: Revision,
 }
 
 pub(crate) mod optional_id {

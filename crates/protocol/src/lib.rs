@@ -32,7 +32,7 @@ pub use append::{
     Declared, declared_size, decode_arriving_json, decode_batch, decoded_size, encode_batch,
     encode_compressed_batch, receive_batch,
 };
-pub use bugs::{Bug, Bugs, BugsQuery, Mark, MarkQuery, Project, RuleList, Status, Trend};
+pub use bugs::{Bug, Bugs, BugsQuery, Mark, MarkQuery, Project, ProjectRevision, RuleList, Status, Trend};
 pub use causes::{Cause, CauseEvent, Causes, CausesQuery};
 pub use compact_batch::{BLOCK_BYTES, BLOCK_NODES, Received};
 pub use error::{Code, Error, Result};

@@ -26,6 +26,9 @@ export function describeTree(tree, signal) {
 /** What `describeTree` gave last, to draw with until it has answered again. */
 export const lastDescription = (tree) => descriptions.get(tree);
 
+/** For when a name has lost its tree, or has another. */
+export const forgetDescriptions = () => descriptions.clear();
+
 /** What tells the tree from others that have had its name, or null if there is none. */
 export async function readIncarnation(tree, signal) {
   try {

@@ -1,5 +1,6 @@
 // Shows the view that the address names, and builds it anew whenever the address changes.
 
+import { forgetDescriptions } from "./api.js";
 import { copy, h, shortId } from "./dom.js";
 import { bugsLink, enterRoute, forgetVisits } from "./links.js";
 import { showCompareTray } from "./parts/compare.js";
@@ -59,6 +60,7 @@ function showError(notice) {
 
 function showAnew() {
   forgetVisits();
+  forgetDescriptions();
   show();
 }
 

@@ -316,7 +316,8 @@ class Tree:
     ) -> triage.Mark:
         """Gives a bug a status in all the trees of this one's project. Its link stays unless one is given."""
         path = f"{self._path}/bugs/{quote(signature, safe='')}/mark"
-        reply = self._transport.json("PUT", path, status=status, link=link, **of_filter(kinds, {}))
+        parameters = {**of_filter(kinds, {}), "revision": self._project_revision()}
+        reply = self._transport.json("PUT", path, status=status, link=link, **parameters)
         return from_json(triage.Mark, reply)
 
     def project(self) -> triage.Project:
@@ -325,7 +326,11 @@ class Tree:
 
     def set_rules(self, rules: Iterable[triage.Rule]) -> None:
         r"""Replaces the project's rules. Each is like `("mask", r"user \w+")`."""
-        self._transport.call(triage.rules_request(self._path, rules), Reply.json)
+        self._transport.call(triage.rules_request(self._path, self._project_revision(), rules), Reply.json)
+
+    def _project_revision(self) -> str:
+        """With it, a late or repeated request undoes nothing newer."""
+        return str(self._transport.json("GET", f"{self._path}/project/revision")["revision"])
 
     def export(self, *, under: NodeName | None = None, kinds: Kinds = None) -> pa.RecordBatchReader:
         """Streams every node of one snapshot, in no order, as `FOREST_SCHEMA`.

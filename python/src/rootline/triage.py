@@ -78,6 +78,6 @@ def read_project(reply: Mapping[str, Any]) -> Project:
     return Project(reply["name"], rules, [from_json(Mark, mark) for mark in reply["marks"]])
 
 
-def rules_request(tree_path: str, rules: Iterable[Rule]) -> Request:
+def rules_request(tree_path: str, revision: str, rules: Iterable[Rule]) -> Request:
     body = json.dumps({"rules": [{action: pattern} for action, pattern in rules]})
-    return Request("PUT", f"{tree_path}/project/rules", body=body.encode())
+    return Request("PUT", f"{tree_path}/project/rules?revision={revision}", body=body.encode())

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rootline_client::Client;
 use rootline_protocol::{Bug, Bugs, BugsQuery, MarkQuery, Rule, Signature, Status, Trend};
@@ -56,13 +56,32 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     warn_of_kinds(&args.tree, &bugs.unknown_kinds);
     let printed = if args.format == ReportFormat::Json { print_json(&bugs) } else { print_bugs(&bugs) };
     // Before the error of a closed pipe, which would end the command with 0.
-    ensure!(
-        args.fail_on.is_none() || bugs.new_bugs == 0,
-        "{} has {}",
-        args.tree,
-        count(bugs.new_bugs, "new bug")
-    );
+    if args.fail_on.is_some() {
+        ensure!(bugs.new_bugs == 0, "{} has {}", args.tree, count(bugs.new_bugs, "new bug"));
+        for (kind, nearest) in &bugs.unknown_kinds {
+            if let Some(meant) =
+                nearest.iter().find(|near| !query.kinds.contains(*near) && is_misspelling(kind, near))
+            {
+                bail!(
+                    "{} has the kind {meant:?} and not {kind:?}, so its crashes may have gone unseen",
+                    args.tree
+                );
+            }
+        }
+    }
     printed
+}
+
+/// A night without crashes lacks their kind too, so only a kind that is nearly the same shows a mistake.
+fn is_misspelling(given: &str, present: &str) -> bool {
+    let [given, present] =
+        [given, present].map(|kind| kind.to_lowercase().replace(|sign: char| !sign.is_alphanumeric(), ""));
+    let is_inflected = |long: &str, short: &str| {
+        long.strip_prefix(short).is_some_and(|end| ["es", "ed", "ked"].contains(&end))
+    };
+    strsim::damerau_levenshtein(&given, &present) <= 1
+        || is_inflected(&given, &present)
+        || is_inflected(&present, &given)
 }
 
 pub fn print_bugs(bugs: &Bugs) -> Result<()> {
@@ -142,16 +161,17 @@ pub async fn rules(client: Client, args: RulesArgs) -> Result<()> {
     for number in &args.remove {
         ensure!(numbers.contains(number), "the project {} has no rule {number}", project.name);
     }
-    let kept = numbers.zip(&project.rules).filter(|(number, _)| !args.remove.contains(number));
-    let mut rules = Vec::from_iter(kept.map(|(_, rule)| rule.clone()));
-    // A mask would hide what the others look for.
+    let removed = Vec::from_iter(args.remove.iter().map(|number| &project.rules[number - 1]));
     let added = args.keep.into_iter().map(Rule::Keep).chain(args.only.into_iter().map(Rule::Only));
-    for rule in added.chain(args.mask.into_iter().map(Rule::Mask)) {
-        rules.extend((!rules.contains(&rule)).then_some(rule));
-    }
-    if rules != project.rules {
-        client.set_rules(&args.tree, rules.clone()).await?;
-    }
+    let added = Vec::from_iter(added.chain(args.mask.into_iter().map(Rule::Mask)));
+    let edit = |rules: &mut Vec<Rule>| {
+        rules.retain(|rule| !removed.contains(&rule));
+        added.iter().for_each(|rule| rules.extend((!rules.contains(rule)).then(|| rule.clone())));
+    };
+    let rules = match removed.is_empty() && added.is_empty() {
+        true => project.rules.clone(),
+        false => client.edit_rules(&args.tree, edit).await?,
+    };
     if args.format == ReportFormat::Json {
         return print_json(&rootline_protocol::RuleList { rules });
     }

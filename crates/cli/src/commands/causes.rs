@@ -45,7 +45,7 @@ pub fn print_causes(found: &Causes) -> Result<()> {
         let (crashes, sampled, base_rate) = (cause.crashes, found.sampled, percent(cause.base_rate));
         let share = percent(crashes as f64 / sampled as f64);
         print(format!(
-            "   Before {crashes} of {sampled} crashes ({share}), and before {base_rate} of all nodes."
+            "   Explains {crashes} of {sampled} crashes ({share}), and comes before {base_rate} of the nodes at such depths."
         ))?;
         if 2 * cause.unrelated < crashes {
             print(format!(

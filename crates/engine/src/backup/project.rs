@@ -1,5 +1,5 @@
 //! Takes the rules and marks of a tree's project along. They change apart from the tree, so they are no part of its
-//! snapshot. Both directions only add, so neither a backup nor a restore loses a mark.
+//! snapshot. Both directions only add, so neither a backup nor a restore undoes a later change.
 
 use std::sync::Arc;
 
@@ -8,10 +8,9 @@ use rootline_macros::boxed;
 use rootline_protocol::Result;
 
 use super::storages;
-use crate::base::{Environment, Trace};
-use crate::format::names;
+use crate::base::Environment;
 use crate::format::project::ProjectRecord;
-use crate::project::{self, name_of};
+use crate::project::{load, names_of, swap};
 
 #[boxed]
 pub async fn back_up_project(
@@ -19,33 +18,35 @@ pub async fn back_up_project(
     backups: Arc<dyn ObjectStore>,
     tree: &str,
 ) -> Result<()> {
-    let ([source, backup], path) = (storages(&environment, backups, tree)?, names::project(name_of(tree)));
-    let live = project::load(&source.store, tree).await?;
-    let add = |saved: &mut ProjectRecord| {
-        saved.add_marks(&live.marks);
-        if !live.rules.is_empty() {
-            saved.rules.clone_from(&live.rules);
-        }
-        Ok(())
-    };
-    backup.store.swap(&path, add).await.map(drop)
+    let [source, backup] = storages(&environment, backups, tree)?;
+    for name in names_of(tree) {
+        let live = load(&source.store, name).await?;
+        let add = |saved: &mut ProjectRecord| {
+            // Of rules without a time, the live ones win.
+            let mut both = live.clone();
+            both.merge(saved);
+            (saved.rules, saved.marks, saved.namings) = (both.rules, both.marks, both.namings);
+            Ok(())
+        };
+        swap(&backup.store, name, add).await?;
+    }
+    Ok(())
 }
 
-/// A project that has rules keeps them.
 #[boxed]
 pub async fn restore_project(
     environment: Environment,
     backups: Arc<dyn ObjectStore>,
     tree: &str,
 ) -> Result<()> {
-    let ([target, backup], path) = (storages(&environment, backups, tree)?, names::project(name_of(tree)));
-    let saved: ProjectRecord = backup.store.load(&path, &Trace::default()).await?;
-    let add = |live: &mut ProjectRecord| {
-        live.add_marks(&saved.marks);
-        if live.rules.is_empty() {
-            live.rules.clone_from(&saved.rules);
-        }
-        Ok(())
-    };
-    project::swap(&target.store, tree, add).await
+    let [target, backup] = storages(&environment, backups, tree)?;
+    for name in names_of(tree) {
+        let saved = load(&backup.store, name).await?;
+        let add = |live: &mut ProjectRecord| {
+            live.merge(&saved);
+            Ok(())
+        };
+        swap(&target.store, name, add).await?;
+    }
+    Ok(())
 }

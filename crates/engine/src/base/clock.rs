@@ -21,6 +21,8 @@ const SLOWING: u32 = 1000;
 const SLOWED_AT_MOST: Duration = Duration::from_millis(50);
 /// A step reaches the coordinator with one heartbeat, and the other members with the next.
 const STEP_SPREADS_IN: Duration = super::limits::HEARTBEAT.saturating_mul(3);
+/// By how much two nodes of one cluster may disagree.
+pub const MOST_SKEW: Duration = STAMP_PRECISION.saturating_add(STEP_SPREADS_IN);
 
 /// Runs on the monotonic clock, from a moment whose time is known.
 pub struct Clock(Mutex<Setting>);

@@ -29,6 +29,7 @@ pub mod wire;
 pub use backoff::Backoff;
 pub use budget::{Budget, Reservation};
 pub use callers::{Caller, Holdings, may_be_refused};
+pub use clock::MOST_SKEW;
 pub use containment::{contained, is_contained, run_contained};
 pub use effort::Overdue;
 pub use flights::{Flights, Refresher, Refreshers};

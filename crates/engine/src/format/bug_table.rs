@@ -1,14 +1,16 @@
 //! A tree's bugs up to a cut. It is derived, and names no file, so no merge or collection concerns it.
 
-use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use rootline_protocol::{NodeId, Signature};
 use serde::{Deserialize, Serialize};
 
 use super::record::Record;
+use super::{after_header, old};
 use crate::base::id::mix;
+use crate::base::wire::unframe;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct BugTable {
@@ -23,6 +25,11 @@ pub struct BugTable {
 
 impl Record for BugTable {
     const MAGIC: [u8; 4] = *b"RLBT";
+
+    /// Those of format 8 end before the renamings.
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        old::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, Renamings::new())
+    }
 }
 
 impl BugTable {
@@ -40,7 +47,11 @@ pub struct Summary {
     pub groups: BTreeMap<Signature, Group>,
     /// Of all the nodes, whatever their events.
     pub controls: Sample<1500>,
+    pub renamings: Renamings,
 }
+
+/// A signature that some crashes had under other rules, and the one that they have now.
+pub type Renamings = BTreeSet<(Signature, Signature)>;
 
 /// The crashes of one bug.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +90,16 @@ impl Summary {
                 group.memory_bytes() - before
             }
         }
+    }
+
+    /// The bugs that hold the crashes which have or had this signature.
+    pub fn heirs(&self, signature: Signature) -> BTreeSet<Signature> {
+        let renamed = self.renamings.range((signature, Signature(0))..=(signature, Signature(u64::MAX)));
+        renamed
+            .map(|&(_, now)| now)
+            .chain([signature])
+            .filter(|heir| self.groups.contains_key(heir))
+            .collect()
     }
 
     pub fn memory_bytes(&self) -> usize {

@@ -6,6 +6,7 @@ use rootline_protocol::{NodeId, Rule};
 use serde::{Deserialize, Serialize};
 
 use super::after_header;
+use super::bug_table::Renamings;
 use super::old::findings::OldFindings;
 use super::record::Record;
 use crate::base::wire::unframe;
@@ -21,6 +22,8 @@ pub struct StoredFindings {
     pub causes: BTreeMap<String, Vec<String>>,
     /// All that the tree had before any pruning. `None` if they were too many to list, and in format 8.
     pub kinds: Option<BTreeSet<String>>,
+    /// Of the signatures that were marked under other rules.
+    pub renamings: Renamings,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -65,5 +68,5 @@ fn the_bytes_of_formats_8_and_9_stay_readable() {
         ..old
     };
     let before = b"RLFI\x09\0\x01\x01\x01\0\x01m\x01\x05crash\x01\x01x";
-    assert_eq!(decode(before, b"\x01\x05crash\x01\x02{}\x01\x01\x01k"), Some(new));
+    assert_eq!(decode(before, b"\x01\x05crash\x01\x02{}\x01\x01\x01k\0"), Some(new));
 }

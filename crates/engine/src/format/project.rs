@@ -1,34 +1,62 @@
 //! What users have said about a project's bugs. It is not derived, and outlives the project's trees.
+//!
+//! Rules and marks are lists of **entries**, of which later ones win. Each holds only for the trees on which its author
+//! had the right to make it. A removal is an entry too, so that an older copy of the record cannot bring anything back.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use rootline_protocol::{Rule, Signature, Status, Trees};
+use rootline_protocol::{Naming, Rule, Signature, Status, Trees};
 use serde::{Deserialize, Serialize};
 
+use super::after_header;
+use super::changes::Changes;
+use super::old::project::OldProject;
 use super::record::{Record, Versioned};
+use crate::base::wire::unframe;
 
-/// In both lists, later entries win.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProjectRecord {
-    version: u64,
-    /// Each with the trees on which its author had the right to set it.
-    pub rules: Vec<(Trees, Vec<Rule>)>,
+    pub(super) version: u64,
+    pub rules: Vec<StoredRule>,
     pub marks: Vec<StoredMark>,
+    /// Those of the marks, by their fingerprints.
+    pub namings: BTreeMap<u64, Naming>,
+    pub changes: Changes<Subject>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Subject {
+    Rules,
+    Mark(Signature),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoredRule {
+    pub rule: Rule,
+    pub is_removed: bool,
+    pub scope: Trees,
+    /// When it was made, but later than every entry before it. Format 8 did not record that, and its rules have 0.
+    pub order: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoredMark {
     pub signature: Signature,
     pub status: Status,
+    /// `None` leaves the link as each reader saw it before. An empty one removes it.
     pub link: Option<String>,
     /// Only those who may read this tree see it.
     pub tree: String,
-    /// The trees on which its author had the right to make it.
     pub scope: Trees,
     pub marked_ms: u64,
     /// A fixed bug has returned if it has a crash that was committed later than this.
     pub fixed_after_ms: u64,
+    /// The mark means the crashes that have its signature under one of these.
+    pub namings: BTreeSet<u64>,
+    /// Of a fixed bug, if its tree had it.
+    pub text: Option<String>,
+    pub order: u64,
 }
 
 impl ProjectRecord {
@@ -45,39 +73,88 @@ impl ProjectRecord {
         }
     }
 
-    /// Puts it last, in the place of those that nobody can see any more.
-    pub fn add_mark(&mut self, mark: &StoredMark) {
-        // An attempt whose reply was lost has added it, and another mark may have followed.
-        if !self.marks.contains(mark) {
-            self.marks.retain(|earlier| !mark.hides(earlier));
-            self.marks.push(mark.clone());
+    pub fn next_order(&self, now_ms: u64) -> u64 {
+        let orders = self.rules.iter().map(|rule| rule.order).chain(self.marks.iter().map(|mark| mark.order));
+        now_ms.max(orders.max().unwrap_or(0) + 1)
+    }
+
+    /// Those that hold for the tree, in the order in which they were added.
+    pub fn rules_of(&self, tree: &str) -> Vec<&StoredRule> {
+        let entries = self.rules.iter().rev().filter(|entry| entry.scope.includes(tree));
+        let latest_first =
+            entries.unique_by(|entry| &entry.rule).filter(|entry| !entry.is_removed).collect_vec();
+        latest_first.into_iter().rev().collect()
+    }
+
+    /// The entries that give the tree these rules. They hold only the difference, so no rule spreads to further trees.
+    pub fn entries_for(&self, tree: &str, rules: &[Rule], author: &Trees, order: u64) -> Vec<StoredRule> {
+        let present = self.rules_of(tree);
+        let entry =
+            |rule: &Rule, is_removed, scope| StoredRule { rule: rule.clone(), is_removed, scope, order };
+        let removed = present.iter().filter(|old| !rules.contains(&old.rule));
+        let mut in_place = present.iter();
+        let added =
+            rules.iter().unique().skip_while(|&rule| in_place.any(|old| old.rule == *rule)).map(|rule| {
+                let moved = present.iter().find(|old| old.rule == *rule);
+                entry(rule, false, author.narrow(moved.map_or(&Trees::All, |old| &old.scope)))
+            });
+        removed.map(|old| entry(&old.rule, true, author.clone())).chain(added).collect()
+    }
+
+    pub fn add_rules(&mut self, entries: impl IntoIterator<Item = StoredRule>) {
+        for entry in entries {
+            self.rules.retain(|earlier| earlier.rule != entry.rule || !entry.scope.covers(&earlier.scope));
+            self.rules.push(entry);
         }
     }
 
-    /// Adds those of another copy of this record, each at its time.
-    pub fn add_marks(&mut self, others: &[StoredMark]) {
+    /// Adds each at its place in time, and leaves out those that nobody can see any more.
+    pub fn add_marks(&mut self, others: &[StoredMark], namings: impl IntoIterator<Item = Naming>) {
         let mut by_bug = BTreeMap::<_, Vec<_>>::new();
-        for mark in std::mem::take(&mut self.marks)
-            .iter()
-            .merge_by(others, |own, other| own.marked_ms <= other.marked_ms)
+        for mark in
+            std::mem::take(&mut self.marks).iter().merge_by(others, |own, other| own.order <= other.order)
         {
             let earlier = by_bug.entry(mark.signature).or_default();
             earlier.retain(|earlier| !mark.hides(earlier));
             earlier.push(mark.clone());
         }
-        self.marks = by_bug.into_values().kmerge_by(|a, b| a.marked_ms < b.marked_ms).collect();
+        self.marks =
+            by_bug.into_values().kmerge_by(|a, b| (a.order, a.signature) < (b.order, b.signature)).collect();
+        self.namings.extend(namings.into_iter().map(|naming| (naming.fingerprint(), naming)));
+        let used = BTreeSet::from_iter(self.marks.iter().flat_map(|mark| &mark.namings));
+        self.namings.retain(|fingerprint, _| used.contains(fingerprint));
+    }
+
+    /// Adds the entries of another copy of this record. Rules without a time go only to scopes that have none.
+    pub fn merge(&mut self, other: &ProjectRecord) {
+        let own = std::mem::take(&mut self.rules);
+        let is_taken =
+            |entry: &&StoredRule| entry.order > 0 || own.iter().all(|own| own.scope != entry.scope);
+        let others = other.rules.iter().filter(is_taken).cloned();
+        self.add_rules(others.merge_by(own.iter().cloned(), |other, own| other.order <= own.order));
+        self.add_marks(&other.marks, other.namings.values().cloned());
     }
 }
 
 impl StoredMark {
+    /// A mark that was made through another tree may have other readers, so only a withdrawal takes its place.
     fn hides(&self, earlier: &StoredMark) -> bool {
-        (self.signature, &self.tree) == (earlier.signature, &earlier.tree)
-            && (self.scope.is_all() || self.scope == earlier.scope)
+        self.scope.covers(&earlier.scope)
+            && (self.tree == earlier.tree || self.status == Status::None)
+            && (self.link.is_some() || earlier.link.is_none())
     }
 }
 
 impl Record for ProjectRecord {
-    const MAGIC: [u8; 4] = *b"RLPJ";
+    const MAGIC: [u8; 4] = OldProject::MAGIC;
+    const VERSION: u16 = 9;
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        match after_header(unframe(bytes)?, Self::MAGIC, OldProject::VERSION) {
+            Some(_) => OldProject::decode(bytes).map(Self::from),
+            None => postcard::from_bytes(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?).ok(),
+        }
+    }
 }
 
 impl Versioned for ProjectRecord {
@@ -86,26 +163,46 @@ impl Versioned for ProjectRecord {
     }
 }
 
-#[test]
-fn a_stored_project_stays_readable() {
-    let mark = StoredMark {
-        signature: Signature(0xab),
-        status: Status::Fixed,
-        link: Some("http://t/7".into()),
-        tree: "raft-1".into(),
-        scope: Trees::All,
-        marked_ms: 9,
-        fixed_after_ms: 8,
-    };
-    let rules = vec![Rule::Mask("m".into()), Rule::Keep("k".into()), Rule::Only("o".into())];
-    let known = StoredMark { status: Status::Known, link: None, ..mark.clone() };
-    let record = ProjectRecord {
-        version: 3,
-        rules: vec![(Trees::Only(vec!["raft-*".into()]), rules)],
-        marks: vec![mark, known],
-    };
-    let stored = b"RLPJ\x01\x00\x03\x01\x01\x01\x06raft-*\x03\x00\x01m\x01\x01k\x02\x01o\x02\
-        \x1000000000000000ab\x02\x01\x0ahttp://t/7\x06raft-1\x00\x09\x08\
-        \x1000000000000000ab\x01\x00\x06raft-1\x00\x09\x08";
-    assert_eq!(ProjectRecord::decode(&crate::base::wire::frame(stored.to_vec())), Some(record));
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn set(record: &mut ProjectRecord, author: &str, tree: &str, masks: &str) {
+        let author = if author == "all" { Trees::All } else { Trees::Only(vec![author.into()]) };
+        let rules = masks.chars().map(|mask| Rule::Mask(mask.into())).collect_vec();
+        record.add_rules(record.entries_for(tree, &rules, &author, record.next_order(5)));
+    }
+
+    fn masks<const N: usize>(record: &ProjectRecord, trees: [&str; N]) -> [String; N] {
+        let mask =
+            |entry: &StoredRule| if let Rule::Mask(mask) = &entry.rule { mask.clone() } else { panic!() };
+        trees.map(|tree| record.rules_of(tree).into_iter().map(mask).collect())
+    }
+
+    #[test]
+    fn a_teams_rule_stays_in_its_trees_whatever_an_operator_adds_or_moves() {
+        let record = &mut ProjectRecord::default();
+        set(record, "a", "a", "1");
+        set(record, "b", "b", "2");
+        set(record, "all", "a", "13");
+        assert_eq!(masks(record, ["a", "b", "c"]), ["13", "23", "3"]);
+        set(record, "all", "a", "431");
+        assert_eq!(masks(record, ["a", "b", "c"]), ["431", "243", "43"]);
+        set(record, "b", "b", "32");
+        assert_eq!(masks(record, ["a", "b", "c"]), ["431", "32", "43"]);
+    }
+
+    #[test]
+    fn copies_of_any_age_merge_to_the_latest_rules() {
+        let mut live = ProjectRecord::default();
+        let copies = [("all", "12"), ("a", "123"), ("all", "342")].map(|(author, rules)| {
+            set(&mut live, author, "a", rules);
+            live.clone()
+        });
+        for order in copies.iter().permutations(3) {
+            let mut restored = ProjectRecord::default();
+            order.into_iter().for_each(|copy| restored.merge(copy));
+            assert_eq!(masks(&restored, ["a", "b"]), ["342", "42"]);
+        }
+    }
 }

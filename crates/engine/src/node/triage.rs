@@ -1,17 +1,18 @@
-//! The calls about bugs. `readable` is where the caller may read, and `scope` where it has the right for the call.
+//! The calls about bugs. `readable` is where the caller may read.
 
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use itertools::Itertools;
 use rootline_macros::boxed;
+use rootline_protocol::identity::Revision;
 use rootline_protocol::{Bugs, BugsQuery, Mark, MarkQuery, Project, Result, Rule, Signature, Status, Trees};
 use rootline_protocol::{Causes, CausesQuery};
 
 use super::Node;
 use crate::base::Trace;
 use crate::catalog::{Freshness, Tree};
-use crate::format::project::StoredMark;
-use crate::project;
+use crate::project::{self, Author};
 
 impl Node {
     #[boxed]
@@ -19,7 +20,7 @@ impl Node {
         let (query, trace) = (&query, &Trace::default());
         let ask = |tree: Arc<Tree>| {
             self.against(&query.against, move |against| {
-                self.0.triage.bugs(tree.clone(), against, query, readable)
+                self.0.triage.bugs(&self.0.catalog, tree.clone(), against, query, readable)
             })
         };
         self.query(tree, Freshness::All, trace, ask).await
@@ -52,28 +53,30 @@ impl Node {
         tree: &str,
         signature: Signature,
         query: MarkQuery,
-        scope: &Trees,
+        author: &Author,
         readable: &Trees,
     ) -> Result<Mark> {
-        let mark = |tree| self.0.triage.mark(tree, signature, &query, scope, readable);
-        self.query(tree, Freshness::All, &Trace::default(), mark).await.map(shown)
+        let mark = |tree| self.0.triage.mark(tree, signature, &query, author, readable);
+        self.query(tree, Freshness::All, &Trace::default(), mark).await
     }
 
     #[boxed]
     pub async fn project(&self, tree: &str, readable: &Trees) -> Result<Project> {
         let found = project::Project::of(&*self.0.catalog.reopen(tree, &Trace::default()).await?).await?;
-        let marks = found.marks(readable).into_values().map(shown);
+        let marks = found.marks_for(readable).sorted_by_key(|mark| mark.signature).collect_vec();
+        let marks = marks.chunk_by(|a, b| a.signature == b.signature).filter_map(project::shown);
         let marks = marks.filter(|mark| mark.status != Status::None || mark.link.is_some()).collect();
         Ok(Project { name: project::name_of(tree).to_owned(), rules: found.rules, marks })
     }
 
-    /// Replaces the rules of those trees of the project that are in `scope`.
     #[boxed]
-    pub async fn set_rules(&self, tree: &str, rules: &[Rule], scope: &Trees) -> Result<()> {
-        project::set_rules(&*self.0.catalog.reopen(tree, &Trace::default()).await?, scope, rules).await
+    pub async fn project_revision(&self, tree: &str) -> Result<Revision> {
+        Ok(project::Project::of(&*self.0.catalog.reopen(tree, &Trace::default()).await?).await?.revision)
     }
-}
 
-fn shown(StoredMark { signature, status, link, tree, marked_ms, .. }: StoredMark) -> Mark {
-    Mark { signature, status, link, tree, marked_ms }
+    /// Gives the tree these rules. What that adds and removes also holds in the project's other trees of the author's.
+    #[boxed]
+    pub async fn set_rules(&self, tree: &str, rules: &[Rule], author: &Author) -> Result<()> {
+        project::set_rules(&*self.0.catalog.reopen(tree, &Trace::default()).await?, author, rules).await
+    }
 }

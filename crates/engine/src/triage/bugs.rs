@@ -7,91 +7,103 @@ use std::sync::Arc;
 use futures::future::{OptionFuture, try_join};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Bug, Bugs, BugsQuery, MarkQuery, NodeId, Result, Signature, Status, Trees, Trend};
+use rootline_protocol::{Bug, Bugs, BugsQuery, Code, NodeId, Result, Signature, Status, Trees, Trend};
 
-use super::{Findings, Grouping, Triage};
-use crate::catalog::Tree;
+use super::marks::{MarksByBug, verdict};
+use super::regrouping::follow_stored;
+use super::{Findings, Grouping, Triage, has_findings};
+use crate::catalog::{Catalog, Tree};
 use crate::format::bug_table::Group;
-use crate::format::project::StoredMark;
-use crate::project::{self, Project};
+use crate::project::Project;
 
 /// With so many crashes expected, a bug that is still there shows none in one tree of twenty.
 const GONE_FROM_CRASHES: u128 = 3;
+
+/// A tree and an earlier one, both grouped in the same way.
+pub struct Comparison {
+    pub grouping: Grouping,
+    pub found: Findings,
+    pub earlier: Option<Findings>,
+}
+
+impl Comparison {
+    pub fn both(&self) -> impl Iterator<Item = &Findings> {
+        self.earlier.iter().chain([&self.found])
+    }
+
+    /// Where the earlier tree has only a bug's former name, this tree's crashes may show the present one.
+    fn match_names(&mut self) {
+        let Some(Findings { summary, remaining: Some(remaining), of_other_rules, .. }) = &mut self.earlier
+        else {
+            return;
+        };
+        for &former in of_other_rules.iter() {
+            let (heirs, proven) = (self.found.summary.heirs(former), remaining.heirs(former));
+            if proven.len() > 1 {
+                summary.groups.remove(&former);
+                summary.renamings.extend(&remaining.renamings);
+                proven.into_iter().for_each(|heir| _ = summary.add(heir, remaining.groups[&heir].clone()));
+            } else if let Ok(&heir) = heirs.iter().exactly_one()
+                && let Some(group) = summary.groups.remove(&former)
+            {
+                summary.add(heir, Group { text: self.found.summary.groups[&heir].text.clone(), ..group });
+            }
+        }
+    }
+}
 
 impl Triage {
     /// The other tree is counted by this one's rules. Its marks count too, since it may be of another project.
     #[boxed]
     pub async fn bugs(
         self: &Arc<Self>,
+        catalog: &Arc<Catalog>,
         tree: Arc<Tree>,
         against: Option<Arc<Tree>>,
         query: &BugsQuery,
         readable: &Trees,
     ) -> Result<Bugs> {
+        if query.against.as_ref() == Some(&tree.name) {
+            return Err(Code::BadRequest
+                .error("parameter against: names the tree itself, against which no bug is new"));
+        }
         let projects =
             futures::future::try_join_all(against.iter().chain([&tree]).map(|tree| Project::of(tree)))
                 .await?;
-        let (runtime, own) = (&tree.storage.runtime, &projects[projects.len() - 1]);
-        let grouping =
-            Grouping { kinds: query.kinds.clone(), rules: project::compile(runtime, &own.rules).await? };
+        let runtime = &tree.storage.runtime;
+        let mut grouping = Grouping::by(&projects[projects.len() - 1], &query.kinds, runtime).await?;
+        if let Some(against) = &against {
+            grouping.follow_marks(&projects[0], runtime).await?;
+            if has_findings(against) {
+                follow_stored(&mut grouping, against, &against.stored_findings().await?).await?;
+            }
+        }
         let earlier = OptionFuture::from(against.as_ref().map(|against| self.findings(against, &grouping)));
         let (found, earlier) =
             try_join(self.findings(&tree, &grouping), async { earlier.await.transpose() }).await?;
 
-        let marks = projects.iter().flat_map(|project| project.marks(readable));
-        let marks = BTreeMap::from_iter(marks.sorted_by_key(|(_, mark)| mark.marked_ms));
-        let (bytes, query) = (found.summary.memory_bytes(), query.clone());
-        Ok(runtime.compute(bytes, move || list(found, earlier, &marks, &query)).await)
-    }
-
-    /// `scope` is where the caller may mark, and `readable` where it may read.
-    #[boxed]
-    pub async fn mark(
-        self: &Arc<Self>,
-        tree: Arc<Tree>,
-        signature: Signature,
-        query: &MarkQuery,
-        scope: &Trees,
-        readable: &Trees,
-    ) -> Result<StoredMark> {
-        query.validate()?;
-        let (runtime, project) = (&tree.storage.runtime, Project::of(&tree).await?);
-        let link = match &query.link {
-            None if query.status != Status::None => {
-                project.marks(readable).remove(&signature).and_then(|mark| mark.link)
-            }
-            link => link.clone().filter(|link| !link.is_empty()),
-        };
-        // The next campaign may have run before the mark was made, so the time of the mark would miss its crashes.
-        let mut last_crash_ms = None;
-        if query.status == Status::Fixed {
-            let rules = project::compile(runtime, &project.rules).await?;
-            let found = self.findings(&tree, &Grouping { kinds: query.kinds.clone(), rules }).await?;
-            last_crash_ms = found.summary.groups.get(&signature).map(|group| group.newest.ms);
+        let (mut compared, mut marks) = (Comparison { grouping, found, earlier }, Vec::new());
+        compared.match_names();
+        for project in &projects {
+            marks.push(self.marks_by_bug(catalog, project, readable, &compared).await?);
         }
-        let (status, marked_ms) = (query.status, runtime.unix_ms());
-        let (name, scope, fixed_after_ms) =
-            (tree.name.clone(), scope.clone(), last_crash_ms.unwrap_or(marked_ms));
-        let mark = StoredMark { signature, status, link, tree: name, scope, marked_ms, fixed_after_ms };
-        project::set_mark(&tree, &mark).await.map(|()| mark)
+        let (bytes, query) = (compared.found.summary.memory_bytes(), query.clone());
+        Ok(runtime.compute(bytes, move || list(compared, &marks, &query)).await)
     }
 }
 
-fn list(
-    found: Findings,
-    earlier: Option<Findings>,
-    marks: &BTreeMap<Signature, StoredMark>,
-    query: &BugsQuery,
-) -> Bugs {
+fn list(Comparison { found, earlier, .. }: Comparison, marks: &[MarksByBug], query: &BugsQuery) -> Bugs {
     let (groups, earlier) = (&found.summary.groups, earlier.as_ref());
     let all = groups.iter().chain(earlier.into_iter().flat_map(|earlier| &earlier.summary.groups));
     let bug = |(signature, text): (Signature, &String)| {
-        let (group, mark) = (groups.get(&signature), marks.get(&signature));
+        let group = groups.get(&signature);
         let count_against =
             earlier.map(|earlier| earlier.summary.groups.get(&signature).map_or(0, |group| group.count));
-        let returned = group.zip(mark).is_some_and(|(group, mark)| {
-            mark.status == Status::Fixed && group.newest.ms > mark.fixed_after_ms
-        });
+        // No project's mark hides a return in the other, and no withdrawal reaches into it.
+        let verdicts = marks.iter().filter_map(|marks| verdict(signature, group, marks.get(&signature)?));
+        let (mark, returned) = verdicts
+            .max_by_key(|(mark, returned)| (*returned, mark.status != Status::None, mark.marked_ms))
+            .unwrap_or_default();
         let trend = earlier.zip(count_against).map(|(earlier, count)| {
             let [count, nodes, earlier_nodes] = [count, found.nodes, earlier.nodes].map(u128::from);
             match group {
@@ -116,8 +128,8 @@ fn list(
             shallowest_depth: remaining.map(|group| group.shallowest.0),
             trend: if returned { Some(Trend::New) } else { trend },
             count_against,
-            status: mark.map_or(Status::None, |mark| mark.status),
-            link: mark.and_then(|mark| mark.link.clone()),
+            status: mark.status,
+            link: mark.link,
             returned,
         }
     };

@@ -14,17 +14,17 @@ use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Error, Result, Sig
 use tokio::time::{sleep, timeout};
 
 use super::causes::Controls;
+use super::regrouping::{Regrouping, follow_stored};
 use super::{Findings, Grouping, Triage};
 use crate::admission::in_time;
 use crate::base::fault::Fault;
 use crate::base::{Backoff, Trace};
 use crate::catalog::Tree;
-use crate::format::bug_table::{Commit, Group, Sample};
+use crate::format::bug_table::{Commit, Group, Summary};
 use crate::format::findings::{StoredBug, StoredFindings};
 use crate::format::life::KeptKinds;
 use crate::format::names;
 use crate::format::record::Record;
-use crate::project::{self, Project};
 use crate::query::kinds::all_kinds;
 
 /// Causes are stored for so many of a kind's largest bugs. Each takes about a second to find.
@@ -88,15 +88,16 @@ impl Triage {
         tree: &Arc<Tree>,
         keep: &KeptKinds,
     ) -> Result<StoredFindings> {
-        let rule_list = Project::of(tree).await?.rules;
-        let rules = project::compile(&tree.storage.runtime, &rule_list).await?;
+        let grouping = Grouping::of(tree, &BTreeSet::new()).await?;
+        let naming = grouping.rules.naming();
         let (kinds, causes) = match has_findings(tree) {
             true => tree.stored_findings().await.map(|earlier| (earlier.kinds, earlier.causes))?,
             false => (persist(tree, || all_kinds(&self.queries, tree)).await?, BTreeMap::new()),
         };
         let mut kept = StoredFindings {
-            rules: rules.fingerprint(),
-            rule_list: Some(rule_list),
+            rules: naming.fingerprint(),
+            rule_list: Some(naming.rules.clone()),
+            renamings: BTreeSet::new(),
             bugs: BTreeMap::new(),
             causes,
             kinds,
@@ -104,7 +105,7 @@ impl Triage {
         let (life, crashes) = (tree.life(), BugsQuery::default().kinds);
         let named = life.pruned.first().map_or(keep, |first| &first.keep).0.keys();
         for kind in BTreeSet::from_iter(named.chain(&crashes)) {
-            let grouping = Grouping { kinds: [kind.clone()].into(), rules: rules.clone() };
+            let grouping = Grouping { kinds: [kind.clone()].into(), ..grouping.clone() };
             match self.add_findings(tree, kind, &grouping, keep, &mut kept).await {
                 // The events of a kind such as `pass` may well be too many to be crashes.
                 Err(error)
@@ -132,7 +133,9 @@ impl Triage {
         if !needs_bugs && !needs_causes {
             return Ok(());
         }
-        let groups = persist(tree, || self.findings(tree, grouping)).await?.summary.groups;
+        let Summary { groups, renamings, .. } =
+            persist(tree, || self.findings(tree, grouping)).await?.summary;
+        kept.renamings.extend(renamings);
         let large = groups.iter().filter(|(_, group)| group.count >= LEAST_CRASHES);
         let large = large.map(|(&signature, group)| (Reverse(group.count), signature));
         let largest = large.k_smallest(BUGS_WITH_CAUSES).map(|(_, signature)| signature).collect();
@@ -191,19 +194,26 @@ impl Triage {
                 "has its causes only among the events of the kind fault, and not against another tree",
             ));
         }
-        let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(tree).await? };
-        let Findings { mut summary, unknown_kinds, .. } = self.findings(tree, &grouping).await?;
-        let Some(bug) = summary.groups.remove(&signature) else {
+        let (mut grouping, mut stored) =
+            (Grouping::of(tree, &query.kinds).await?, tree.stored_findings().await?);
+        let replies = query.kinds.iter().filter_map(|kind| stored.causes.remove(kind)).concat();
+        let replies: Vec<Causes> = (replies.iter().map(|reply| serde_json::from_str(reply)).try_collect())
+            .map_err(|_| Fault::Damaged(names::findings(tree.id).into()))?;
+        let former = |reply: &Causes| Signature::of(reply.text.as_deref().unwrap_or_default());
+        if let Some(made_by) = follow_stored(&mut grouping, tree, &stored).await? {
+            let signatures = replies.iter().map(former).collect();
+            grouping.follow(&made_by, signatures, &tree.storage.runtime).await?;
+        }
+        let Findings { summary, unknown_kinds, .. } = self.findings(tree, &grouping).await?;
+        let Some(bug) = summary.groups.get(&signature) else {
             return Ok(Causes { unknown_kinds, ..Causes::default() });
         };
-        let mut stored = tree.stored_findings().await?.causes;
-        for reply in query.kinds.iter().filter_map(|kind| stored.remove(kind)).concat() {
-            let damaged = |_| Fault::Damaged(names::findings(tree.id).into());
-            let mut reply: Causes = serde_json::from_str(&reply).map_err(damaged)?;
-            // A later rule, or another kind, may have joined other crashes to the bug.
-            if reply.text.as_ref() != Some(&bug.text) || reply.total != bug.count {
+        for mut reply in replies {
+            // A later rule may have joined other crashes to the bug, or taken some away.
+            if !summary.heirs(former(&reply)).contains(&signature) || reply.total != bug.count {
                 continue;
             }
+            reply.text = Some(bug.text.clone());
             for cause in &mut reply.causes {
                 if let Some(example) = cause.example
                     && tree
@@ -229,31 +239,22 @@ impl Triage {
         if !tree.is_thinned(Some(&grouping.kinds)).await? {
             return Ok(Findings { nodes, ..self.count(tree, grouping).await? });
         }
-        let (StoredFindings { rules, mut bugs, .. }, mut whole) =
-            (tree.stored_findings().await?, grouping.clone());
-        let mut stored = Vec::new();
+        let (stored, mut whole, mut bugs) = (&tree.stored_findings().await?, grouping.clone(), Vec::new());
         for kind in &grouping.kinds {
             if tree.has_thinned(kind).await?
-                && let Some(of_kind) = bugs.remove(kind)
+                && let Some(of_kind) = stored.bugs.get(kind)
             {
-                stored.extend(of_kind);
+                bugs.extend(of_kind);
                 whole.kinds.remove(kind);
             }
         }
         tree.refuse_if_thinned(Some(&whole.kinds)).await?;
-        let mut summary = self.count(tree, &whole).await?.summary;
-        let has_other_rules = rules != grouping.rules.fingerprint();
-        for StoredBug { text, count, commits, shallowest } in stored {
-            // The messages are gone, so later rules can only apply to the texts.
-            let text = if has_other_rules { grouping.rules.text(text.as_bytes()) } else { text };
-            let [first, newest] =
-                commits.map(|[era, ms, slot, id]| Commit { era: era as usize, ms, slot, id });
-            summary.add(
-                Signature::of(&text),
-                Group { text, count, first, newest, shallowest, sample: Sample::default() },
-            );
-        }
-        let Findings { summary: remaining, unknown_kinds, .. } = self.count(tree, grouping).await?;
-        Ok(Findings { summary, remaining: Some(remaining), nodes, unknown_kinds })
+        let mut following = grouping.clone();
+        let made_by = follow_stored(&mut following, tree, stored).await?;
+        let Findings { summary: remaining, unknown_kinds, .. } = self.count(tree, &following).await?;
+        let mut found = Findings { nodes, unknown_kinds, ..self.count(tree, &whole).await? };
+        let regrouping = Regrouping { grouping, made_by, stored, remaining: &remaining };
+        bugs.into_iter().for_each(|bug| regrouping.add(bug, &mut found));
+        Ok(Findings { remaining: Some(remaining), ..found })
     }
 }

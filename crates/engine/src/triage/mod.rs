@@ -8,21 +8,24 @@
 //!
 //! A **summary** has each bug's count, its notable nodes and a sample. Summaries add up, so a stored one and a scan
 //! of what came after it give an exact and fresh answer, whose cost does not grow with the tree. `bugs` makes the
-//! reply from that, from another tree's and from the project's marks.
+//! reply from that, from another tree's and from the project's `marks`.
 
 mod bugs;
 mod causes;
+mod grouping;
 mod kept;
+mod marks;
+mod regrouping;
 mod scan;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+pub use grouping::Grouping;
 pub use kept::has_findings;
 use rootline_macros::boxed;
-use rootline_protocol::{EventFilter, Result, Rules, Selection};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use rootline_protocol::{Result, Selection, Signature};
 
 use crate::base::Trace;
 use crate::catalog::{Cut, Tree};
@@ -37,31 +40,15 @@ pub struct Triage {
     histories: causes::HistoryCache,
 }
 
-/// Which events are crashes, and how they are grouped.
-#[derive(Clone)]
-pub struct Grouping {
-    pub kinds: BTreeSet<String>,
-    pub rules: Rules,
-}
-
 /// Of one snapshot of a tree.
 pub struct Findings {
     pub summary: Summary,
     /// If a pruning has removed some of the crashes: that of the others.
     pub remaining: Option<Summary>,
+    /// Those of its bugs that are named by other rules, since the remaining crashes give no one name.
+    pub of_other_rules: BTreeSet<Signature>,
     pub nodes: u64,
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
-}
-
-impl Grouping {
-    fn filter(&self) -> EventFilter {
-        EventFilter::of_kinds(&self.kinds)
-    }
-
-    fn fingerprint(&self) -> u64 {
-        let kinds = postcard::to_stdvec(&self.kinds).expect("kinds are plain data");
-        xxh3_64_with_seed(&kinds, self.rules.fingerprint())
-    }
 }
 
 impl Triage {
@@ -80,6 +67,7 @@ impl Triage {
             return Ok(Findings {
                 summary: Summary::default(),
                 remaining: None,
+                of_other_rules: BTreeSet::new(),
                 nodes: snapshot.nodes,
                 unknown_kinds,
             });
@@ -87,6 +75,12 @@ impl Triage {
         let (table, snapshot) = self.table_within(tree, snapshot, grouping).await?;
         let later = snapshot.cut.regions_since(&Cut::from_ends(table.ends.clone()), tree);
         let summary = scan::add(&survey(), grouping, &table.summary, later).await?;
-        Ok(Findings { summary, remaining: None, nodes: snapshot.nodes, unknown_kinds })
+        Ok(Findings {
+            summary,
+            remaining: None,
+            of_other_rules: BTreeSet::new(),
+            nodes: snapshot.nodes,
+            unknown_kinds,
+        })
     }
 }

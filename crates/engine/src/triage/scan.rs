@@ -40,7 +40,7 @@ pub async fn add(
     let files =
         all_blocks(regions, None, FILES_IN_FLIGHT).map_ok(sample).try_buffer_unordered(runtime.cores());
 
-    let (for_hits, grouping_of_hits, counted) = (survey.clone(), grouping.clone(), all.clone());
+    let (for_hits, grouping_of_hits, counted) = (survey.clone(), Arc::new(grouping.clone()), all.clone());
     let count = move |found: Vec<Hits>| {
         let (survey, grouping, all) = (for_hits.clone(), grouping_of_hits.clone(), counted.clone());
         let bytes: usize = found.iter().map(|hits| hits.rows.memory_bytes()).sum();
@@ -68,9 +68,12 @@ fn add_crashes(survey: &Survey, grouping: &Grouping, all: &Mutex<Summary>, found
             let (node, stamp) = (hits.link(row), hits.stamps[row]);
             let era = survey.tree.era(node.id, stamp.slot);
             let commit = Commit { era, ms: stamp.ms, slot: stamp.slot, id: node.id };
-            for text in payload.raw_events().map(|event| grouping.rules.text(event.body)) {
+            for crash in payload.raw_events() {
+                let text = grouping.rules.text_of_crash(crash.kind, crash.body);
                 let (signature, shallowest, sample) =
                     (Signature::of(&text), (node.depth, node.id), Sample::of(node.id));
+                let former = grouping.former_signatures(&crash).filter(|&former| former != signature);
+                own.renamings.extend(former.map(|former| (former, signature)));
                 own.add(
                     signature,
                     Group { text, count: 1, first: commit, newest: commit, shallowest, sample },
@@ -81,5 +84,6 @@ fn add_crashes(survey: &Survey, grouping: &Grouping, all: &Mutex<Summary>, found
     let rarest = own.groups.values().min_by_key(|group| group.count);
     let cure = rarest.map_or(CURE.to_owned(), |group| format!("{CURE}, such as {:?}", group.text));
     let mut all = all.lock();
+    all.renamings.extend(own.renamings);
     survey.keep(own.groups.into_iter().map(|(signature, group)| all.add(signature, group)).sum(), &cure)
 }

@@ -22,7 +22,6 @@ use crate::format::names;
 use crate::format::record::Record;
 use crate::jobs::Outbox;
 use crate::lsm::View;
-use crate::project;
 use crate::query::across::Survey;
 use crate::store::Examined;
 
@@ -91,7 +90,7 @@ impl Triage {
         let Ok(permit) = self.tables.background.clone().try_acquire_owned() else { return };
         let (roster, mut seen_to) = (membership.roster(), self.tables.seen_to.lock());
         *seen_to = trees.iter().filter_map(|tree| Some((tree.id, *seen_to.get(&tree.id)?))).collect();
-        let crashes = Grouping { kinds: BugsQuery::default().kinds, rules: Default::default() };
+        let crashes = Grouping { kinds: BugsQuery::default().kinds, ..Grouping::default() };
         let if_due = |tree: Arc<Tree>| {
             let views =
                 (0..tree.partition_count()).map(|number| tree.partition(number).known()).collect_vec();
@@ -107,7 +106,7 @@ impl Triage {
         let (triage, runtime) = (self.clone(), tree.storage.runtime.clone());
         runtime.spawn(runtime.in_stage(Stage::Triage, async move {
             let update = async {
-                let grouping = Grouping { rules: project::rules(&tree).await?, ..crashes };
+                let grouping = Grouping::of(&tree, &crashes.kinds).await?;
                 triage.update(&tree, &grouping, turn).await
             };
             let seen = match update.await {

@@ -16,10 +16,12 @@ use crate::format::backup::RestoreClaim;
 use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::format::old::log_end::LogEnd;
+use crate::format::project::ProjectRecord;
 use crate::format::record::{Count, Record};
 use crate::format::stream_name::StreamName;
 use crate::format::watermark::Watermark;
 use crate::lsm::Partition;
+use crate::project;
 use crate::store::{Examined, Store};
 
 const READS_IN_FLIGHT: usize = 64;
@@ -54,6 +56,10 @@ pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
     let mut flaws = of_partitions.try_concat().await?;
     flaws.extend(copies::flaws(tree).await?);
     flaws.extend(of_stream_names(tree).await?);
+    for name in project::names_of(&tree.name) {
+        flaws
+            .extend(of_twins::<ProjectRecord>(store, names::project(name), names::project_copy(name)).await?);
+    }
     let claim = Found::read::<RestoreClaim>(store, names::restore_claim(tree.id)).await?;
     flaws.extend(claim.if_damaged().and_then(|claim| claim.flaw(Some(RestoreClaim::ENDED.encode()))));
     let note = Found::read::<Count>(store, names::used_name(&tree.name)).await?;
@@ -107,7 +113,16 @@ impl Found {
     }
 }
 
-/// A name and its copy stand in for each other. Format 4 kept no copies.
+/// A record and its copy stand in for each other.
+async fn of_twins<T: Record>(store: &Store, original: Path, copy: Path) -> Result<Vec<Flaw>> {
+    // The copy is written last, so it is read first.
+    let (copy, original) = (Found::read::<T>(store, copy).await?, Found::read::<T>(store, original).await?);
+    let sound = original.examined.content.clone().or(copy.examined.content.clone()).ok();
+    let of_copy = copy.if_damaged().and_then(|copy| copy.flaw(sound.clone()));
+    Ok(Vec::from_iter(original.flaw(sound).into_iter().chain(of_copy)))
+}
+
+/// Format 4 kept no copies.
 async fn of_stream_names(tree: &Tree) -> Result<Vec<Flaw>> {
     let (store, copies) = (&tree.storage.store, names::stream_name_copies(tree.id));
     let mut listed = BTreeSet::new();
@@ -116,12 +131,8 @@ async fn of_stream_names(tree: &Tree) -> Result<Vec<Flaw>> {
         listed.extend(objects.iter().filter_map(|object| object.location.filename().map(String::from)));
     }
     let check = async |name: String| {
-        // A name's copy is written after it, so the copy is read first.
-        let copy = Found::read::<StreamName>(store, copies.clone().join(name.as_str())).await?;
-        let named = Found::read::<StreamName>(store, names::stream_name(tree.id, &name)).await?;
-        let sound = named.examined.content.clone().or(copy.examined.content.clone()).ok();
-        let of_copy = copy.if_damaged().and_then(|copy| copy.flaw(sound.clone()));
-        Result::<_>::Ok(Vec::from_iter(named.flaw(sound).into_iter().chain(of_copy)))
+        of_twins::<StreamName>(store, names::stream_name(tree.id, &name), copies.clone().join(name.as_str()))
+            .await
     };
     stream::iter(listed).map(check).buffered(READS_IN_FLIGHT).try_concat().await
 }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::queries::{either, join, shown};
 use super::{Parameter, count, kind_set, list, parameters};
 use crate::error::{bad_request, quoted};
+use crate::identity::Revision;
 use crate::{BugsQuery, CausesQuery, MarkQuery, Result, Status, validate_tree_name};
 
 impl BugsQuery {
@@ -56,13 +57,14 @@ impl CausesQuery {
 }
 
 impl MarkQuery {
-    pub fn parse(query: &str) -> Result<Self> {
-        let [given, link, kinds] = parameters(query, ["status", "link", "kinds"])?;
-        Ok(MarkQuery {
+    pub fn parse(query: &str) -> Result<(Self, Option<Revision>)> {
+        let [given, link, kinds, revision] = parameters(query, ["status", "link", "kinds", "revision"])?;
+        let query = MarkQuery {
             status: given.read(status)?.ok_or_else(|| bad_request("parameter status: is missing"))?,
             link: link.read(|link| Ok(link.to_owned()))?,
             kinds: kinds.crash_kinds()?,
-        })
+        };
+        Ok((query, revision.read(str::parse)?))
     }
 
     pub fn to_query_string(&self) -> String {

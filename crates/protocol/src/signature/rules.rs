@@ -56,12 +56,13 @@ pub struct Rules(Arc<(Naming, Vec<Regex>)>);
 
 impl Rules {
     pub fn new(rules: &[Rule]) -> Result<Rules> {
+        at_most(rules.len(), limits::RULES, "a project", "rules")?;
         Rules::of(Naming { steps: Steps::Latest, rules: rules.to_vec() })
     }
 
+    /// The rules of several authors may together be more than one of them can set.
     pub fn of(naming: Naming) -> Result<Rules> {
         let rules = &naming.rules;
-        at_most(rules.len(), limits::RULES, "a project", "rules")?;
         let compile = |rule: &Rule| {
             let (Rule::Mask(text) | Rule::Keep(text) | Rule::Only(text)) = rule;
             Pattern::new(text)?;

@@ -3,8 +3,12 @@
 use axum::Json;
 use axum::body::Body;
 use axum::response::IntoResponse;
+use rootline_engine::Author;
+use rootline_protocol::identity::Revision;
 use rootline_protocol::json::parse_request;
-use rootline_protocol::{Bugs, BugsQuery, Code, Mark, MarkQuery, Project, RuleList, Signature, query_string};
+use rootline_protocol::{
+    Bugs, BugsQuery, Code, Mark, MarkQuery, Project, ProjectRevision, RuleList, Signature, query_string,
+};
 
 use super::across::render_json;
 use super::call::Call;
@@ -47,16 +51,21 @@ pub async fn bugs(call: Call) -> Reply<impl IntoResponse> {
         TreeName, ("signature" = Signature, Path),
         ("status" = String, Query, pattern = "^(known|fixed|none)$"),
         ("link" = Option<String>, Query, description = "An http or https URL. Absent: as before. Empty: none"),
-        ("kinds" = Option<String>, Query, description = "The kinds of the bug's crashes; `crash` by default")
+        ("kinds" = Option<String>, Query, description = "The kinds of the bug's crashes; `crash` by default"),
+        ("revision" = Option<Revision>, Query, description = "The project's. If the bug was marked since, that gives `conflict`")
     ),
     responses((status = 200, body = Mark))
 )]
 pub async fn mark(call: Call) -> Reply<Json<Mark>> {
-    let (node, tree, query) = (call.node(Right::Append)?, call.tree()?, MarkQuery::parse(call.query())?);
-    let (scope, readable) = (call.require(Right::Append)?, call.require(Right::Read)?);
+    let (node, tree, (query, seen)) =
+        (call.node(Right::Append)?, call.tree()?, MarkQuery::parse(call.query())?);
+    let (author, readable) =
+        (Author { scope: call.require(Right::Append)?, seen }, call.require(Right::Read)?);
     let signature = call.path_part("signature")?.parse()?;
     let action = format!("mark {signature} {}", query.status.name());
-    Ok(Json(call.admit(call.audited(&action, node.mark(tree, signature, query, &scope, &readable))).await?.0))
+    Ok(Json(
+        call.admit(call.audited(&action, node.mark(tree, signature, query, &author, &readable))).await?.0,
+    ))
 }
 
 /// The rules and the marks that the tree shares with the others of its project
@@ -70,16 +79,31 @@ pub async fn project(call: Call) -> Reply<Json<Project>> {
     Ok(Json(call.admit(node.project(tree, &readable)).await?.0))
 }
 
-/// Replaces the rules for signatures, in all the trees of the project that the token administers
+/// The project's revision, which a change of a mark or of the rules can name
 #[utoipa::path(
-    put, path = "/v1/trees/{tree}/project/rules", tag = "triage", params(TreeName), request_body = RuleList,
+    get, path = "/v1/trees/{tree}/project/revision", tag = "triage", params(TreeName),
+    responses((status = 200, body = ProjectRevision))
+)]
+pub async fn project_revision(call: Call) -> Reply<Json<ProjectRevision>> {
+    let (node, tree) = (call.node(Right::Read)?, call.tree()?);
+    query_string::parse_nothing(call.query())?;
+    Ok(Json(ProjectRevision { revision: call.admit(node.project_revision(tree)).await?.0 }))
+}
+
+/// Replaces the tree's rules, and makes the same additions and removals in the project's other trees that the token administers
+#[utoipa::path(
+    put, path = "/v1/trees/{tree}/project/rules", tag = "triage", request_body = RuleList,
+    params(
+        TreeName,
+        ("revision" = Option<Revision>, Query, description = "The project's. If rules were set since, that gives `conflict`")
+    ),
     responses((status = 200, body = RuleList))
 )]
 pub async fn set_rules(call: Call, body: Body) -> Reply<Json<RuleList>> {
     let (node, tree, scope) = (call.node(Right::Admin)?, call.tree()?, call.require(Right::Admin)?);
-    query_string::parse_nothing(call.query())?;
+    let author = Author { scope, seen: query_string::parse_revision(call.query())? };
     let mut permit = call.enter()?;
     let list: RuleList = parse_request(&receive_question(&mut permit, body).await?)?;
-    permit.run(call.audited("set rules", node.set_rules(tree, &list.rules, &scope))).await?;
+    permit.run(call.audited("set rules", node.set_rules(tree, &list.rules, &author))).await?;
     Ok(Json(list))
 }

@@ -76,6 +76,7 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(causes::causes))
         .routes(routes!(bugs::mark))
         .routes(routes!(bugs::project))
+        .routes(routes!(bugs::project_revision))
         .routes(routes!(bugs::set_rules))
         .routes(routes!(across::export_plan))
         .routes(routes!(across::export, lookups::export_nodes))

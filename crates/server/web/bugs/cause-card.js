@@ -24,8 +24,8 @@ export function causeCard(cause, at, sampled, pathTo) {
     h(
       "div",
       { class: "rates" },
-      rate("Before these crashes", cause.crashes / sampled, `${number(cause.crashes)} of ${number(sampled)}`),
-      rate("Before any node", cause.base_rate, ""),
+      rate("Crashes that it explains", cause.crashes / sampled, `${number(cause.crashes)} of ${number(sampled)}`),
+      rate("Before nodes at such depths", cause.base_rate, ""),
     ),
     2 * cause.unrelated < cause.crashes &&
       h("div", { class: "muted" }, `Most of those crashes share these very faults, so they count as only ${cause.unrelated}.`),

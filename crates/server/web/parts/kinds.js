@@ -19,6 +19,7 @@ const CRASH_NAME = new RegExp(`^(${CRASH_NAMES.join("|")})$`, "i");
 /** A crash unless it is said to pass, before or after. */
 const ASSERTION = /^assert(ed|s|ing|ions?)?$/;
 const PASS = /^(pass(ed|es)?|ok|success|succeeded)$/;
+const FAULT = /^(fault[sy]?|inject\w*|nemesis|chaos)$/;
 /** As in `not_ok` and `passed_without_errors`. */
 const DENIED = /(?<![a-z])(no|not|without)[^a-z\d]+[a-z]+/g;
 
@@ -43,22 +44,31 @@ export const soundsLikeCrash = (kind) =>
  * The kinds that end a run badly and well: those that the address names, or else those that sound so.
  * A pruned tree can count only the kinds that it has kept whole, and the bugs of a sampled kind or of `crash`.
  */
-export function outcomeKinds({ events_by_kind, pruned }, params = new URLSearchParams()) {
+export function outcomeKinds({ events_by_kind, kinds_truncated, pruned }, params = new URLSearchParams()) {
   const known = pruned ? [...pruned.keep.kinds] : byInterest(Object.entries(events_by_kind)).map(([kind]) => kind);
   if (pruned && !known.some(soundsLikeCrash)) known.push(...Object.keys(pruned.keep.sample).filter(soundsLikeCrash));
   if (pruned && !known.some(soundsLikeCrash)) known.push("crash");
+  if (kinds_truncated && !pruned) known.push(...["crash", "pass"].filter((kind) => !known.includes(kind)));
   const chosen = (name, sounds) => (params.has(name) ? splitKinds(params.get(name)) : known.filter(sounds));
   const crash = chosen("crash", soundsLikeCrash);
   const pass = chosen("pass", soundsLikePass).filter((kind) => !crash.includes(kind));
   return { crash, pass };
 }
 
+/** A pruning keeps the bugs of `crash` and of each kind that it names, also where it removes their crashes. */
+export function bugKinds(description) {
+  const { pruned } = description;
+  const stored = pruned ? [...Object.keys(pruned.keep.sample), "crash"].filter(soundsLikeCrash) : [];
+  return [...new Set([...outcomeKinds(description).crash, ...stored])];
+}
+
 /** The kinds that may cause a crash: those that the address names, or else those that sound so. */
-export function faultKinds({ events_by_kind, pruned }, params) {
+export function faultKinds({ events_by_kind, kinds_truncated, pruned }, params) {
   if (params.has("of")) return splitKinds(params.get("of"));
-  const sounds = (kind) => /fault|inject|nemesis|chaos/i.test(kind) && !soundsLikeCrash(kind);
+  const sounds = (kind) => lastPlaceOf(FAULT, kind) >= 0 && !soundsLikeCrash(kind);
   // A pruned tree has stored the causes of only this kind.
-  return pruned ? ["fault"] : Object.keys(events_by_kind).filter(sounds);
+  if (pruned) return ["fault"];
+  return [...new Set([...Object.keys(events_by_kind), ...(kinds_truncated ? ["fault"] : [])])].filter(sounds);
 }
 
 /** Common names get the colour of their meaning, and others one that the name picks. */

@@ -48,7 +48,7 @@ export class NodeList {
       if (this.#pin) this.#pin.isHeld = this.#isPinHeld;
       report ??= setTimeout(() => {
         report = null;
-        this.#moved();
+        if (!source.signal.aborted) this.#moved();
       }, REPORT_EVERY_MS);
       this.#load();
     };

@@ -5,7 +5,7 @@ import { form, h, put, shortId } from "../dom.js";
 import { filterValues, hasSelection, SELECTION, typedKinds } from "../filter.js";
 import { bugsLink, causesLink, changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
 import { filterBar } from "../parts/filter-bar.js";
-import { outcomeKinds } from "../parts/kinds.js";
+import { bugKinds, outcomeKinds } from "../parts/kinds.js";
 import { afterClick } from "../parts/pointer.js";
 import { keepPolling } from "../parts/polling.js";
 import { field, popoverButton } from "../parts/popover.js";
@@ -98,9 +98,8 @@ export class TreeHead {
   async describe() {
     const description = await describeTree(this.#route.tree, this.#signal);
     await afterClick(this.#signal);
-    const kinds = this.isOfAllCrashes
-      ? [...new Set([...this.#kinds, ...outcomeKinds(description).crash])]
-      : this.#kinds;
+    const crashKinds = this.#route.view === "bugs" ? bugKinds(description) : outcomeKinds(description).crash;
+    const kinds = this.isOfAllCrashes ? [...new Set([...this.#kinds, ...crashKinds])] : this.#kinds;
     put(this.#facts, treeFacts(description));
     this.#saysNoNodes = description.nodes === 0;
     this.#bar.showKinds(description, kinds);
@@ -111,11 +110,12 @@ export class TreeHead {
 
   #showTabs() {
     const { view, tree, filter, params } = this.#route;
-    const values = { ...filterValues(filter), follow: this.#isFollowing ? 1 : null };
+    const lasting = { against: params.get("against"), hide: params.get("hide"), follow: this.#isFollowing ? 1 : null };
+    const values = { ...filterValues(filter), ...lasting };
     // Nodes must name the kinds that By message chose by itself. `implied` has the way back leave them open again.
     const isImplied = filter.kinds.length === 0 || this.isOfAllCrashes;
     const tabs = [
-      ["bugs", "Bugs", bugsLink(tree, { kinds: isImplied ? null : filter.kinds, follow: values.follow })],
+      ["bugs", "Bugs", bugsLink(tree, { kinds: isImplied ? null : filter.kinds, ...lasting })],
       ["groups", "By message", groupsLink(tree, { ...values, kinds: isImplied ? null : filter.kinds })],
       [
         "search",

@@ -10,6 +10,9 @@ import { TreeHead } from "../tree/head.js";
 import { ListPlace, PAGE_ROWS } from "../tree/place.js";
 import { noCrashes } from "../tree/results.js";
 
+/** Marks, rules and the earlier tree change with no sign in this tree's description. */
+const RELOAD_EVERY_MS = 8_000;
+
 export async function bugsView(root, route, signal) {
   const head = new TreeHead(root, route, signal);
   const bugs = new Bugs(root.appendChild(h("section", { class: "results card" })), head, route, signal);
@@ -28,6 +31,7 @@ class Bugs {
   #found = null;
   /** The kinds that were counted, and how many events the tree had of each just before. */
   #counted = null;
+  #loadedAt = 0;
   #wanted;
 
   constructor(results, head, route, signal) {
@@ -47,10 +51,14 @@ class Bugs {
   start() {
     loadInto(this.#footer, "Grouping the crashes…", () => this.#load());
     this.head.follow({
-      poll: () => this.#found !== null && this.#counted !== this.#events && this.#load(),
+      poll: () => this.#found !== null && (this.#counted !== this.#events || this.#isOld) && this.#load(),
       isEmpty: () => this.#found?.total === 0,
       describe: () => this.describe(),
     });
+  }
+
+  get #isOld() {
+    return performance.now() - this.#loadedAt >= RELOAD_EVERY_MS;
   }
 
   get #events() {
@@ -63,7 +71,7 @@ class Bugs {
     const counted = this.#events;
     const found = query.kinds.length > 0 ? await listBugs(tree, query, signal) : { total: 0, bugs: [] };
     await afterClick(signal);
-    [this.#found, this.#counted] = [found, counted];
+    [this.#found, this.#counted, this.#loadedAt] = [found, counted, performance.now()];
     put(this.#warnings, unknownKindNotices(found.unknown_kinds, query));
     this.#show();
   }
@@ -81,7 +89,8 @@ class Bugs {
     while (this.#list.childElementCount > rows.size) this.#list.lastChild.remove();
     this.#rows = rows;
 
-    const fresh = this.query.against ? `, ${number(new_bugs)} new` : "";
+    const marked = bugs.filter((bug) => bug.trend === "new" && bug.status !== "none" && !bug.returned).length;
+    const fresh = this.query.against ? `, ${number(new_bugs + marked)} new${marked ? `, ${number(marked)} of them marked` : ""}` : "";
     this.#summary.textContent = `${crashes(total)}, ${count(total_bugs ?? 0, "bug")}${fresh}`;
     this.#top.hidden = total === 0 && bugs.length === 0;
     put(this.#footer, this.#rest());

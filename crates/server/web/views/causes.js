@@ -5,7 +5,7 @@ import { badges, bugText } from "../bugs/bug-row.js";
 import { causeCard, causeClass } from "../bugs/cause-card.js";
 import { count, crashes, h, number, put, visible } from "../dom.js";
 import { bugsLink, changedLink, go, pathLink, treeLink } from "../links.js";
-import { byInterest, faultKinds, kindClass, outcomeKinds, soundsLikePass } from "../parts/kinds.js";
+import { bugKinds, byInterest, faultKinds, kindClass, soundsLikePass } from "../parts/kinds.js";
 import { emptyState, loadInto, unknownKindNotices, waiting } from "../parts/notices.js";
 
 const CHIPS = 12;
@@ -13,7 +13,7 @@ const CHIPS = 12;
 export async function causesView(root, { tree, signature, filter, params }, signal) {
   root.append(waiting("Opening the bug…"));
   const description = await describeTree(tree, signal);
-  const kinds = filter.kinds.length > 0 ? filter.kinds : outcomeKinds(description).crash;
+  const kinds = filter.kinds.length > 0 ? filter.kinds : bugKinds(description);
   const of = faultKinds(description, params).filter((kind) => !kinds.includes(kind));
   const query = { kinds, of, against: params.get("against") };
   const bugs = kinds.length > 0 ? (await listBugs(tree, query, signal)).bugs : [];

@@ -61,7 +61,10 @@ fn crashes_by_text(model: &Model, ids: &[NodeId], query: &BugsQuery) -> BTreeMap
     let (rules, mut crashes) = (Rules::default(), BTreeMap::<_, Vec<_>>::new());
     for &id in ids {
         for event in model[id].payload.get(0).events().filter(|event| query.kinds.contains(event.kind)) {
-            crashes.entry(rules.text(event.body)).or_default().push((model[id].depth, id));
+            crashes
+                .entry(rules.text_of_crash(event.kind.as_bytes(), event.body))
+                .or_default()
+                .push((model[id].depth, id));
         }
     }
     crashes

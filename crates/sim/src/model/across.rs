@@ -29,9 +29,12 @@ impl Model {
         let is_preceded = |position, kinds| is_preceded_by(position, kinds, &selection.preceded_by_contains);
         let is_selected = |&position: &usize| {
             passes(&events[position], filter)
-                && selection
-                    .signature
-                    .is_none_or(|bug| Rules::default().signature(events[position].body) == bug)
+                && selection.signature.is_none_or(|bug| {
+                    let crash = &events[position];
+                    rootline_protocol::Signature::of(
+                        &Rules::default().text_of_crash(crash.kind.as_bytes(), crash.body),
+                    ) == bug
+                })
                 && selection.under.is_none_or(|top| self.ancestors(id).any(|above| above == top))
                 && selection.preceded_by.as_ref().is_none_or(|kinds| is_preceded(position, kinds))
                 && selection.not_preceded_by.as_ref().is_none_or(|kinds| !is_preceded(position, kinds))

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootline_engine::{Node, Settings};
+use rootline_engine::{Author, Node, Settings};
 use rootline_protocol::{
     Bugs, BugsQuery, Code, Event, MarkQuery, NodeId, Payloads, Rule, Status, Trees, Trend,
 };
@@ -16,7 +16,7 @@ use crate::kit::*;
 use crate::restores::Backup;
 
 /// Four crashes make a table due, and twelve make a question look for one.
-async fn with_tables(world: &Arc<World>, compact_nodes: usize) -> (Arc<Tree>, Pen) {
+pub async fn with_tables(world: &Arc<World>, compact_nodes: usize) -> (Arc<Tree>, Pen) {
     let (_, tree) =
         scene_with(world, [1, 1, compact_nodes], Settings { bug_table_nodes: 1024, ..Settings::tiny() })
             .await;
@@ -25,7 +25,7 @@ async fn with_tables(world: &Arc<World>, compact_nodes: usize) -> (Arc<Tree>, Pe
 }
 
 /// Appends a batch of nodes that each have this crash with another number, and returns the first.
-async fn crash(pen: &mut Pen, nodes: u64, message: &str) -> NodeId {
+pub async fn crash(pen: &mut Pen, nodes: u64, message: &str) -> NodeId {
     let start = pen.tree.model.lock().next_id(pen.stream);
     for id in start..start + nodes {
         let (body, mut payload) = (format!("{message} at {id:#x}"), Payloads::default());
@@ -49,7 +49,7 @@ async fn cold_requests(tree: &Tree) -> Vec<Request> {
     requests
 }
 
-async fn against(tree: &Tree, other: Option<&str>) -> Bugs {
+pub async fn against(tree: &Tree, other: Option<&str>) -> Bugs {
     let (name, query) = (tree.name, BugsQuery { against: other.map(String::from), ..BugsQuery::default() });
     let ask = || {
         let query = query.clone();
@@ -233,7 +233,7 @@ fn too_many_signatures_are_refused_with_an_example_until_a_rule_joins_them() {
         assert!(refusal.code == Code::TooLarge && refusal.message.contains("no such user @"), "{refusal}");
 
         let rules = [Rule::Mask("@[a-z]+".into())];
-        let set = |node: Node| async move { node.set_rules("main", &rules, &Trees::All).await };
+        let set = |node: Node| async move { node.set_rules("main", &rules, &Author::UNLIMITED).await };
         cluster.call("query-0", set).await.unwrap();
         assert_eq!(against(&tree, None).await.bugs[0].count, 5000);
     });
@@ -248,7 +248,7 @@ fn new_rules_regroup_what_a_table_has_counted() {
         fall_silent(&tree.cluster).await;
         assert_eq!(counts(&tree).await.len(), 2);
         let rules = [Rule::Mask("alice|bob".into())];
-        let set = |node: Node| async move { node.set_rules("main", &rules, &Trees::All).await };
+        let set = |node: Node| async move { node.set_rules("main", &rules, &Author::UNLIMITED).await };
         tree.cluster.call("ingest-0", set).await.unwrap();
         let bugs = against(&tree, None).await.bugs;
         assert_eq!((bugs.len(), &*bugs[0].text, bugs[0].count), (1, "no account for N at N", 30));
@@ -278,7 +278,7 @@ fn marks_outlive_their_tree_and_lost_replies_and_a_fixed_bug_that_returns_is_new
         let mark = async |(bug, status): (&rootline_protocol::Bug, Status)| {
             let signature = bug.signature;
             let mark = move |node: Node| async move {
-                node.mark("main", signature, MarkQuery::new(status), &Trees::All, &Trees::All).await
+                node.mark("main", signature, MarkQuery::new(status), &Author::UNLIMITED, &Trees::All).await
             };
             persist(|| async { monday.cluster.call(&monday.cluster.any(), mark).await }).await.unwrap()
         };
@@ -310,7 +310,8 @@ fn marks_survive_the_loss_of_either_copy_of_their_project() {
             let bugs = against(&tree, None).await.bugs;
             let signature = bugs.iter().find(|bug| bug.status == Status::None).unwrap().signature;
             let mark = move |node: Node| async move {
-                node.mark("main", signature, MarkQuery::new(Status::Known), &Trees::All, &Trees::All).await
+                node.mark("main", signature, MarkQuery::new(Status::Known), &Author::UNLIMITED, &Trees::All)
+                    .await
             };
             tree.cluster.call(&tree.cluster.any(), mark).await.unwrap();
 

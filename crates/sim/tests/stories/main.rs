@@ -44,6 +44,7 @@ mod lost_fences;
 mod lost_manifests;
 mod lowest_level;
 mod many_trees;
+mod marks;
 mod mended_logs;
 mod merging;
 mod named_streams;

@@ -14,6 +14,6 @@ pub struct OldFindings {
 impl From<OldFindings> for StoredFindings {
     fn from(OldFindings { rules, bugs, causes }: OldFindings) -> StoredFindings {
         let (bugs, causes) = ([("crash".to_owned(), bugs)].into(), [("crash".to_owned(), causes)].into());
-        StoredFindings { rules, rule_list: None, bugs, causes, kinds: None }
+        StoredFindings { rules, bugs, causes, ..Self::default() }
     }
 }

@@ -18,6 +18,7 @@ pub(super) mod findings;
 pub(super) mod life;
 pub mod log_end;
 pub(super) mod manifest;
+pub(super) mod project;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;

@@ -165,7 +165,8 @@ impl Sieve {
     async fn of_bug(&self, mut found: Vec<Hits>, keeps_whole_nodes: bool) -> Vec<Hits> {
         let Some((signature, rules)) = self.bug.clone() else { return found };
         let keep = move || {
-            let is_of_bug = |event: &RawEvent| rules.signature(event.body) == signature;
+            let is_of_bug =
+                |event: &RawEvent| Signature::of(&rules.text_of_crash(event.kind, event.body)) == signature;
             for hits in &mut found {
                 hits.rewrite(|_, payload, payloads| {
                     if payload.raw_events().any(|event| is_of_bug(&event)) {

@@ -53,7 +53,7 @@ impl Histories {
         kinds: &BTreeSet<String>,
         rules: &Rules,
     ) -> Result<Self> {
-        let grouping = Grouping { kinds: kinds.clone(), rules: rules.clone() };
+        let grouping = Grouping { kinds: kinds.clone(), rules: rules.clone(), ..Grouping::default() };
         let (survey, views) = (
             Survey::new(&triage.queries, tree.clone(), &grouping.filter()),
             tree.prove_all(&Trace::default()).await?,

@@ -24,7 +24,6 @@ pub use self::histories::HistoryCache;
 use self::statistics::{Association, Evidence, History, rank};
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::catalog::Tree;
-use crate::project;
 
 /// So many of the controls are followed to the ends of their runs.
 const RUNS: usize = 400;
@@ -64,7 +63,7 @@ impl Triage {
         if let Some(against) = &against {
             against.refuse_if_thinned(Some(&query.kinds)).await?;
         }
-        let grouping = Grouping { kinds: query.kinds.clone(), rules: project::rules(&tree).await? };
+        let grouping = Grouping::of(&tree, &query.kinds).await?;
         let earlier = OptionFuture::from(against.as_ref().map(|against| self.findings(against, &grouping)));
         let (found, earlier) =
             try_join(self.findings(&tree, &grouping), async { earlier.await.transpose() }).await?;

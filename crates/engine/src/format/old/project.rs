@@ -1,0 +1,99 @@
+//! A project as format 8 stored it.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use rootline_protocol::{Naming, Rule, Signature, Status, Steps, Trees};
+use serde::{Deserialize, Serialize};
+
+use crate::format::project::{ProjectRecord, StoredMark, StoredRule};
+use crate::format::record::Record;
+
+#[derive(Serialize, Deserialize)]
+pub struct OldProject {
+    version: u64,
+    /// A tree has the last list whose scope it is in.
+    rules: Vec<(Trees, Vec<Rule>)>,
+    marks: Vec<OldMark>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OldMark {
+    signature: Signature,
+    status: Status,
+    link: Option<String>,
+    tree: String,
+    scope: Trees,
+    marked_ms: u64,
+    fixed_after_ms: u64,
+}
+
+impl Record for OldProject {
+    const MAGIC: [u8; 4] = *b"RLPJ";
+}
+
+impl From<OldProject> for ProjectRecord {
+    fn from(old: OldProject) -> Self {
+        let (mut record, mut namings) =
+            (ProjectRecord { version: old.version, ..Self::default() }, BTreeMap::new());
+        for (scope, list) in &old.rules {
+            let earlier = record.rules.iter().map(|entry| (entry.rule.clone(), true)).collect_vec();
+            let entries = earlier.into_iter().chain(list.iter().map(|rule| (rule.clone(), false)));
+            record.add_rules(entries.map(|(rule, is_removed)| StoredRule {
+                rule,
+                is_removed,
+                scope: scope.clone(),
+                order: 0,
+            }));
+        }
+        for OldMark { signature, status, link, tree, scope, marked_ms, fixed_after_ms } in old.marks {
+            let rules =
+                old.rules.iter().rfind(|(scope, _)| scope.includes(&tree)).map(|(_, rules)| rules.clone());
+            let naming = Naming { steps: Steps::Format8, rules: rules.unwrap_or_default() };
+            record.marks.push(StoredMark {
+                signature,
+                status,
+                link: Some(link.unwrap_or_default()),
+                tree,
+                scope,
+                marked_ms,
+                fixed_after_ms,
+                namings: [naming.fingerprint()].into(),
+                text: None,
+                order: marked_ms,
+            });
+            namings.insert(naming.fingerprint(), naming);
+        }
+        ProjectRecord { namings, ..record }
+    }
+}
+
+#[test]
+fn a_project_of_format_8_stays_readable() {
+    let stored =
+        b"RLPJ\x01\x00\x03\x02\x00\x01\x00\x01x\x01\x01\x06raft-*\x03\x00\x01m\x01\x01k\x02\x01o\x02\
+        \x1000000000000000ab\x02\x01\x0ahttp://t/7\x06raft-1\x00\x09\x08\
+        \x1000000000000000ab\x01\x00\x06raft-1\x00\x09\x08";
+    let record = ProjectRecord::decode(&crate::base::wire::frame(stored.to_vec())).unwrap();
+    let rules_of = |tree| record.rules_of(tree).into_iter().map(|entry| entry.rule.clone()).collect_vec();
+    let rules = vec![Rule::Mask("m".into()), Rule::Keep("k".into()), Rule::Only("o".into())];
+    assert_eq!([rules_of("raft-1"), rules_of("raft")], [rules.clone(), vec![Rule::Mask("x".into())]]);
+
+    let naming = Naming { steps: Steps::Format8, rules };
+    let fixed = StoredMark {
+        signature: Signature(0xab),
+        status: Status::Fixed,
+        link: Some("http://t/7".into()),
+        tree: "raft-1".into(),
+        scope: Trees::All,
+        marked_ms: 9,
+        fixed_after_ms: 8,
+        namings: [naming.fingerprint()].into(),
+        text: None,
+        order: 9,
+    };
+    let known = StoredMark { status: Status::Known, link: Some(String::new()), ..fixed.clone() };
+    assert_eq!((record.version, &record.marks), (3, &vec![fixed, known]));
+    assert_eq!(record.namings, [(naming.fingerprint(), naming)].into());
+    assert_eq!(ProjectRecord::decode(&record.encode()), Some(record));
+}

@@ -1,0 +1,76 @@
+//! Which events are crashes, and how they are grouped.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rootline_protocol::{EventFilter, Naming, RawEvent, Result, Rules, Signature};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::base::Runtime;
+use crate::catalog::Tree;
+use crate::project::{self, Project};
+
+#[derive(Clone, Default)]
+pub struct Grouping {
+    pub kinds: BTreeSet<String>,
+    pub rules: Rules,
+    /// Other rules, by their fingerprints, each with the signatures whose crashes are to be found again.
+    pub followed: BTreeMap<u64, (Rules, BTreeSet<Signature>)>,
+}
+
+impl Grouping {
+    pub async fn of(tree: &Tree, kinds: &BTreeSet<String>) -> Result<Grouping> {
+        Grouping::by(&Project::of(tree).await?, kinds, &tree.storage.runtime).await
+    }
+
+    pub async fn by(project: &Project, kinds: &BTreeSet<String>, runtime: &Runtime) -> Result<Grouping> {
+        let rules = project::compile(runtime, project.naming()).await?;
+        let mut grouping = Grouping { kinds: kinds.clone(), rules, followed: BTreeMap::new() };
+        grouping.follow_marks(project, runtime).await?;
+        Ok(grouping)
+    }
+
+    /// All of them, so that every reader uses the same table.
+    pub async fn follow_marks(&mut self, project: &Project, runtime: &Runtime) -> Result<()> {
+        for (fingerprint, naming) in &project.namings {
+            let marks = project.marks.iter().filter(|mark| mark.namings.contains(fingerprint));
+            let signatures = marks.map(|mark| mark.signature).collect();
+            self.follow(naming, signatures, runtime).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn follow(
+        &mut self,
+        naming: &Naming,
+        signatures: BTreeSet<Signature>,
+        runtime: &Runtime,
+    ) -> Result<()> {
+        if naming != self.rules.naming() && !signatures.is_empty() {
+            let rules = project::compile(runtime, naming.clone()).await?;
+            self.followed
+                .entry(naming.fingerprint())
+                .or_insert((rules, BTreeSet::new()))
+                .1
+                .extend(signatures);
+        }
+        Ok(())
+    }
+
+    /// Those of the followed signatures that are this crash's.
+    pub fn former_signatures(&self, crash: &RawEvent) -> impl Iterator<Item = Signature> {
+        self.followed.values().filter_map(|(rules, signatures)| {
+            signatures.get(&Signature::of(&rules.text_of_crash(crash.kind, crash.body))).copied()
+        })
+    }
+
+    pub fn filter(&self) -> EventFilter {
+        EventFilter::of_kinds(&self.kinds)
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        let followed =
+            Vec::from_iter(self.followed.iter().map(|(rules, (_, signatures))| (rules, signatures)));
+        let rest = postcard::to_stdvec(&(&self.kinds, followed)).expect("it is plain data");
+        xxh3_64_with_seed(&rest, self.rules.naming().fingerprint())
+    }
+}

@@ -1,0 +1,78 @@
+//! Gives the bugs that a pruning has stored their names under today's rules. The crashes that remain show those. Where
+//! none does, only the text is left to go by.
+
+use std::collections::BTreeSet;
+
+use rootline_protocol::{Naming, Result, Signature, Steps};
+
+use super::{Findings, Grouping};
+use crate::catalog::Tree;
+use crate::format::bug_table::{Commit, Group, Sample, Summary};
+use crate::format::findings::{StoredBug, StoredFindings};
+use crate::project::Project;
+
+/// Lets the grouping follow the stored bugs, and returns the rules that have made their texts, if those are known.
+pub async fn follow_stored(
+    grouping: &mut Grouping,
+    tree: &Tree,
+    stored: &StoredFindings,
+) -> Result<Option<Naming>> {
+    let lists = match &stored.rule_list {
+        Some(rules) => vec![rules.clone()],
+        // Format 8 stored only their fingerprint. Most often, rules have only been added since.
+        None => {
+            let Project { rules, namings, .. } = Project::of(tree).await?;
+            let beginnings = (0..=rules.len()).map(|length| rules[..length].to_vec());
+            beginnings.chain(namings.into_values().map(|naming| naming.rules)).collect()
+        }
+    };
+    let namings = lists.into_iter().flat_map(|rules| {
+        [Steps::Latest, Steps::Format8].map(|steps| Naming { steps, rules: rules.clone() })
+    });
+    let Some(naming) =
+        Vec::from_iter(namings).into_iter().find(|naming| naming.fingerprint() == stored.rules)
+    else {
+        return Ok(None);
+    };
+    let signatures = stored.bugs.values().flatten().map(|bug| Signature::of(&bug.text)).collect();
+    grouping.follow(&naming, signatures, &tree.storage.runtime).await?;
+    Ok(Some(naming))
+}
+
+pub struct Regrouping<'a> {
+    pub grouping: &'a Grouping,
+    pub made_by: Option<Naming>,
+    pub stored: &'a StoredFindings,
+    pub remaining: &'a Summary,
+}
+
+impl Regrouping<'_> {
+    /// A bug that today's rules would split stays whole, since the counts of its parts are lost.
+    pub fn add(&self, bug: &StoredBug, found: &mut Findings) {
+        let (rules, former) = (&self.grouping.rules, Signature::of(&bug.text));
+        let heirs = self.remaining.heirs(former);
+        let has_other_rules = self.made_by.as_ref() != Some(rules.naming());
+        let text = match (heirs.first(), &self.made_by) {
+            (Some(heir), _) if heirs.len() == 1 && has_other_rules => {
+                self.remaining.groups[heir].text.clone()
+            }
+            (None, Some(made_by)) => rules.regroup(&bug.text, &made_by.rules),
+            _ => bug.text.clone(),
+        };
+        let now = Signature::of(&text);
+        found.of_other_rules.extend((has_other_rules && heirs.len() != 1).then_some(now));
+
+        let names = BTreeSet::from_iter(heirs.into_iter().chain([former]));
+        let renamings = self.stored.renamings.iter().chain(&self.remaining.renamings);
+        let earlier = renamings.filter(|(_, to)| names.contains(to)).map(|(from, _)| from);
+        found
+            .summary
+            .renamings
+            .extend(earlier.chain(&names).filter(|&&name| name != now).map(|&name| (name, now)));
+
+        let [first, newest] =
+            bug.commits.map(|[era, ms, slot, id]| Commit { era: era as usize, ms, slot, id });
+        let (count, shallowest) = (bug.count, bug.shallowest);
+        found.summary.add(now, Group { text, count, first, newest, shallowest, sample: Sample::default() });
+    }
+}
