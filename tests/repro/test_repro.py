@@ -42,7 +42,8 @@ def case(script: Path):
 @pytest.mark.parametrize("script", [case(script) for script in SCRIPTS])
 def test_script(script: Path, tmp_path: Path) -> None:
     program = Path(os.environ.get("ROOTLINE", BUILT)).resolve()
-    env = {**os.environ, "ROOTLINE": str(program), "PYTHONPATH": str(HERE), "PYTHONDONTWRITEBYTECODE": "1"}
+    modules = f"{HERE}:{PROJECT}/python/src"
+    env = {**os.environ, "ROOTLINE": str(program), "PYTHONPATH": modules, "PYTHONDONTWRITEBYTECODE": "1"}
     log = tmp_path / "output"
     with log.open("w") as output:
         process = subprocess.Popen(

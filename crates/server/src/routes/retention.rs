@@ -3,8 +3,9 @@
 use axum::Json;
 use axum::body::Body;
 use rootline_protocol::identity::{Incarnation, Revision};
+use rootline_protocol::json::parse_request;
 use rootline_protocol::query_string::parse_seen;
-use rootline_protocol::{Code, Policy, PruneRequest, PruneStatus, Result};
+use rootline_protocol::{Policy, PruneRequest, PruneStatus, Result};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -96,6 +97,5 @@ pub async fn remove_policy(call: Call) -> Reply<Json<Done>> {
 
 async fn receive<T: DeserializeOwned>(call: &Call, body: Body) -> Result<(T, Permit)> {
     let mut permit = call.enter()?;
-    let parsed = serde_json::from_slice(&receive_question(&mut permit, body).await?);
-    Ok((parsed.map_err(|error| Code::BadRequest.error(format!("the body: {error}")))?, permit))
+    Ok((parse_request(&receive_question(&mut permit, body).await?)?, permit))
 }
