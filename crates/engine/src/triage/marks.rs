@@ -109,7 +109,10 @@ impl Triage {
                 }
                 let seen = [
                     Some(&marked_trees[&mark.tree]),
-                    compared.earlier.as_ref().map(|earlier| &earlier.summary),
+                    compared
+                        .earlier
+                        .as_ref()
+                        .map(|earlier| earlier.remaining.as_ref().unwrap_or(&earlier.summary)),
                 ];
                 let mut seen = seen.into_iter().flatten().map(|summary| summary.heirs(mark.signature));
                 heirs = seen.find(|heirs| !heirs.is_empty()).unwrap_or(heirs);
@@ -120,7 +123,7 @@ impl Triage {
         Ok(by_bug)
     }
 
-    /// Empty if the tree or its crashes are gone.
+    /// Of the crashes that the tree still has, if it exists.
     async fn summary_of(
         self: &Arc<Self>,
         catalog: &Arc<Catalog>,
@@ -130,7 +133,7 @@ impl Triage {
         let find = |tree| async move { self.findings(&tree, grouping).await };
         match catalog.with_tree(tree, Freshness::All, &Trace::default(), find).await {
             Err(error) if matches!(error.code, Code::UnknownTree | Code::Removed) => Ok(Summary::default()),
-            found => Ok(found?.summary),
+            found => found.map(|found| found.remaining.unwrap_or(found.summary)),
         }
     }
 }

@@ -57,8 +57,11 @@ pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
     flaws.extend(copies::flaws(tree).await?);
     flaws.extend(of_stream_names(tree).await?);
     for name in project::names_of(&tree.name) {
-        flaws
-            .extend(of_twins::<ProjectRecord>(store, names::project(name), names::project_copy(name)).await?);
+        flaws.extend(
+            of_twins::<ProjectRecord>(store, names::project(name), names::project_copy(name))
+                .await?
+                .unwrap_or_default(),
+        );
     }
     let claim = Found::read::<RestoreClaim>(store, names::restore_claim(tree.id)).await?;
     flaws.extend(claim.if_damaged().and_then(|claim| claim.flaw(Some(RestoreClaim::ENDED.encode()))));
@@ -113,13 +116,16 @@ impl Found {
     }
 }
 
-/// A record and its copy stand in for each other.
-async fn of_twins<T: Record>(store: &Store, original: Path, copy: Path) -> Result<Vec<Flaw>> {
+/// A record and its copy stand in for each other. `None` if neither is there.
+async fn of_twins<T: Record>(store: &Store, original: Path, copy: Path) -> Result<Option<Vec<Flaw>>> {
     // The copy is written last, so it is read first.
     let (copy, original) = (Found::read::<T>(store, copy).await?, Found::read::<T>(store, original).await?);
+    if [&copy, &original].iter().all(|found| matches!(found.examined.content, Err(Fault::Missing(_)))) {
+        return Ok(None);
+    }
     let sound = original.examined.content.clone().or(copy.examined.content.clone()).ok();
     let of_copy = copy.if_damaged().and_then(|copy| copy.flaw(sound.clone()));
-    Ok(Vec::from_iter(original.flaw(sound).into_iter().chain(of_copy)))
+    Ok(Some(Vec::from_iter(original.flaw(sound).into_iter().chain(of_copy))))
 }
 
 /// Format 4 kept no copies.
@@ -131,8 +137,10 @@ async fn of_stream_names(tree: &Tree) -> Result<Vec<Flaw>> {
         listed.extend(objects.iter().filter_map(|object| object.location.filename().map(String::from)));
     }
     let check = async |name: String| {
-        of_twins::<StreamName>(store, names::stream_name(tree.id, &name), copies.clone().join(name.as_str()))
-            .await
+        let path = names::stream_name(tree.id, &name);
+        let lost = Flaw { problem: Fault::Missing(path.clone().into()).to_string(), remedy: None };
+        let flaws = of_twins::<StreamName>(store, path, copies.clone().join(name.as_str())).await?;
+        Result::<_>::Ok(flaws.unwrap_or(vec![lost]))
     };
     stream::iter(listed).map(check).buffered(READS_IN_FLIGHT).try_concat().await
 }
