@@ -302,3 +302,19 @@ def test_a_union_passes_only_if_it_has_each_node_once_with_its_parent_and_the_le
         assert (flaw is None) == (len(set(found)) == len(found) and wanted <= set(found))
         verdicts.add(flaw)
     assert len(verdicts) == 4
+
+
+def test_exports_that_go_on_from_one_another_hold_each_node_once(tree: Tree) -> None:
+    with tree.writer() as w:
+        below, others = [top := w.append(None)], [w.append(None)]
+    marks = []
+    for _ in range(6):
+        marks.append((rootline.since(tree.export()), len(below)))
+        with tree.writer() as w:
+            for events in [[], [("log", "")]] * 50:
+                below.append(w.append(below[-1], events))
+                others.append(w.append(others[0]))
+    for since, seen in [*marks, (rootline.since(tree.export()), len(below))]:
+        for under, later in (None, below[seen:] + others[seen:]), (top, below[seen:]):
+            nodes = tree.export(under=under, kinds="log", since=since).read_all()
+            assert sorted(row["id"] for row in nodes.to_pylist()) == sorted(later)

@@ -428,7 +428,17 @@ impl Node {
 
     #[boxed]
     pub async fn export_plan(&self, tree: &str, under: Option<NodeId>) -> Result<ExportPlan> {
-        let ask = |tree| across::export_plan(&self.0.queries, tree, under);
+        self.export_plan_since(tree, under, None).await
+    }
+
+    #[boxed]
+    pub async fn export_plan_since(
+        &self,
+        tree: &str,
+        under: Option<NodeId>,
+        since: Option<String>,
+    ) -> Result<ExportPlan> {
+        let ask = |tree| across::export_plan(&self.0.queries, tree, under, since.as_deref());
         self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 

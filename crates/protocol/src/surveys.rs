@@ -106,10 +106,10 @@ pub struct Fork {
 /// One snapshot of a tree, cut into parts that any node serves, in any order, for as long as the tree lives.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ExportPlan {
-    /// The rows of all parts together. Null for a subtree, whose size is not known beforehand.
+    /// The rows of all parts together. Null with `under` or `since`, where that is not known beforehand.
     pub nodes: Option<u64>,
     pub parts: Vec<String>,
-    /// Makes a search give what was committed after this snapshot.
+    /// Makes a plan or a search give what was committed after this snapshot.
     pub since: String,
     /// A pruning may have removed nodes that would be here. It is left out unless true.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -76,7 +76,13 @@ def _lacks_any(ids: Any, wanted: Any) -> bool:
 
 
 def export(
-    transport: Transport, path: str, plan: dict[str, Any], top: int | None, query: Parameters
+    transport: Transport,
+    path: str,
+    plan: dict[str, Any],
+    top: int | None,
+    query: Parameters,
+    *,
+    may_lack_top: bool,
 ) -> pa.RecordBatchReader:
     """The plan's parts are read as the reader is."""
     request = Request("GET", f"{path}/export", headers={"Accept": ARROW})
@@ -106,7 +112,7 @@ def export(
                 tops += nodes["parent"].null_count
             count += nodes.num_rows
             yield nodes
-        if (count != plan["nodes"]) if top is None else (tops != 1):
+        if (count != plan["nodes"]) if top is None else (tops > 1 or not (tops or may_lack_top)):
             raise IncompleteReply(f"the export's {count:,} nodes do not fit its plan")
         is_whole = True
 

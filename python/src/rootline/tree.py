@@ -332,17 +332,21 @@ class Tree:
         """With it, a late or repeated request undoes nothing newer."""
         return str(self._transport.json("GET", f"{self._path}/project/revision")["revision"])
 
-    def export(self, *, under: NodeName | None = None, kinds: Kinds = None) -> pa.RecordBatchReader:
+    def export(
+        self, *, under: NodeName | None = None, kinds: Kinds = None, since: str | None = None
+    ) -> pa.RecordBatchReader:
         """Streams every node of one snapshot, in no order, as `FOREST_SCHEMA`.
 
         With `under`, that node's subtree, in which it has no parent. `kinds` narrows the events, and leaves
-        out no node.
+        out no node. `since` keeps what was committed after an earlier export; see `rootline.since`.
         """
         names, top = kind_names(kinds), None if under is None else resolve(under, self.node)
         unknown = self._unknown_among(names, tables.FOREST_SCHEMA.empty_table())
-        plan = self._transport.json("GET", f"{self._path}/export/plan", under=top)
+        plan = self._transport.json("GET", f"{self._path}/export/plan", under=top, since=since)
         self._warn(unknown, plan.get("thinned", False))
-        return forest.export(self._transport, self._path, plan, top, of_filter(names, {}))
+        return forest.export(
+            self._transport, self._path, plan, top, of_filter(names, {}), may_lack_top=bool(since)
+        )
 
     def find_key(self, key: str) -> list[int]:
         """The ids of all nodes with this key."""

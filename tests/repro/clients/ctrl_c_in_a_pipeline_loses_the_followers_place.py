@@ -9,8 +9,6 @@ Expected: the follower names the options after its last whole page, as it does f
 --control: only the follower gets the signal.
 """
 
-# Open: Ctrl-C in a pipeline ends a follower without the options to go on
-
 from rig_clients import *
 
 c, url = small_cluster()

@@ -35,6 +35,9 @@ pub struct Args {
     /// Keep every node, with only the events of these kinds; '' keeps none
     #[arg(short, long, value_name = "A,B", value_delimiter = ',')]
     kinds: Option<Vec<String>>,
+    /// Only the nodes that were committed after an earlier export, which gave this token
+    #[arg(long, value_name = "TOKEN")]
+    since: Option<String>,
     /// Write to this file, which appears whole or not at all; - is standard output
     #[arg(short, long, value_name = "FILE")]
     output: PathBuf,
@@ -48,11 +51,12 @@ pub struct Args {
 
 pub async fn run(client: Client, args: Args) -> Result<()> {
     let (format, tree, started) = (args.format()?, &args.tree, Instant::now());
-    let plan = async |top: &[NodeId]| match top {
-        &[top] => Ok(client.export_under(tree, top).await?),
-        _ => Ok(client.export(tree).await?),
+    let plan = async |top: &[NodeId]| {
+        let top = top.first().copied();
+        Ok((top, client.plan_export(tree, top, args.since.as_deref()).await?))
     };
-    let mut export = with_ids(&client, tree, args.under.as_slice(), args.numbers.numbers(), plan).await?;
+    let (top, mut export) =
+        with_ids(&client, tree, args.under.as_slice(), args.numbers.numbers(), plan).await?;
     export.in_flight = args.jobs.map_or(export.in_flight, NonZeroUsize::get);
     warn_if_thinned(tree, export.plan.thinned);
     export.kinds = kind_set(&args.kinds);
@@ -75,7 +79,13 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         nodes = write => nodes.with_context(|| format!("cannot export to {name}"))?,
     };
     note(format!("Exported {} in {}.", count(nodes, "node"), seconds(started.elapsed().as_secs_f64())));
-    note(format!("`rootline search {tree} --since {since}` finds what came later."));
+    let under = top.map(|top| format!(" --under {top} --ids")).unwrap_or_default();
+    let kinds =
+        args.kinds.as_ref().map(|kinds| format!(" --kinds='{}'", kinds.join(",").replace('\'', r"'\''")));
+    let kinds = kinds.unwrap_or_default();
+    note(format!(
+        "`rootline export {tree}{under}{kinds} --since {since}` with another --output gives what came later."
+    ));
     Ok(())
 }
 

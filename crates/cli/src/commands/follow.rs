@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rootline_client::{Client, Follower};
 use rootline_protocol::{SearchQuery, limits};
 use tokio::sync::watch;
@@ -31,7 +31,14 @@ pub async fn follow(
     let mut follower = client.follow(tree, query).await?;
     let mut printer =
         Printer { tree, output, left: limit.map_or(usize::MAX, |limit| limit as usize), pages: 0 };
-    let ended = printer.run(&mut follower).await?;
+    let (interrupted, printed) = (interruption()?, watch::Sender::new(resumption(&follower)));
+    tokio::spawn(end_if_stuck(interruption()?, printed.subscribe()));
+    let ended = printer.run(&mut follower, &printed).await;
+    // Ctrl-C reaches the reader too, which may end before the signal is seen here.
+    if ended.is_err() && timeout(LAST_PAGE / 4, interrupted).await.is_ok() {
+        bail!(cut_short(&printed.subscribe()));
+    }
+    let ended = ended?;
     if let Some(options) = resumption(&follower) {
         note(format!("Go on from here with{options}"));
     }
@@ -45,14 +52,17 @@ fn resumption(follower: &Follower) -> Option<String> {
     [("since", since), ("cursor", cursor)].into_iter().filter_map(option).reduce(|all, next| all + &next)
 }
 
+fn cut_short(printed: &watch::Receiver<Option<String>>) -> String {
+    let again =
+        printed.borrow().as_ref().map_or("Another run".into(), |options| format!("A run with{options}"));
+    format!("interrupted in a page that the reader does not take. {again} prints it again.")
+}
+
 /// A write to a full pipe never looks at a signal, so this ends the process from the side.
 async fn end_if_stuck(interrupted: impl Future<Output = ()>, printed: watch::Receiver<Option<String>>) {
     interrupted.await;
     sleep(LAST_PAGE).await;
-    let again =
-        printed.borrow().as_ref().map_or("Another run".into(), |options| format!("A run with{options}"));
-    let message =
-        format!("error: interrupted in a page that the reader does not take. {again} prints it again.");
+    let message = format!("error: {}", cut_short(&printed));
     // Standard error may be the same pipe.
     timeout(LAST_PAGE / 4, tokio::task::spawn_blocking(|| note(message))).await.ok();
     std::process::exit(1)
@@ -67,10 +77,13 @@ struct Printer<'a> {
 
 impl Printer<'_> {
     /// The outer error is the output's, after which the follower is ahead of what was printed.
-    async fn run(&mut self, follower: &mut Follower) -> Result<rootline_protocol::Result<()>> {
+    async fn run(
+        &mut self,
+        follower: &mut Follower,
+        printed: &watch::Sender<Option<String>>,
+    ) -> Result<rootline_protocol::Result<()>> {
         let (mut interrupted, mut reader_left) = (pin!(interruption()?), pin!(reader_leaves()));
-        let (printed, mut is_failing) = (watch::Sender::new(resumption(follower)), false);
-        tokio::spawn(end_if_stuck(interruption()?, printed.subscribe()));
+        let mut is_failing = false;
         let mut writer = self.output.open(Shape::Forest, true)?;
         while self.left > 0 {
             let next = async {

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::{Stream, stream};
 use http::Method;
-use rootline_protocol::{ExportPlan, ExportQuery, Format, NodeId, Result, Rows};
+use rootline_protocol::{ExportPlan, ExportQuery, Format, NodeId, Result, Rows, query_string};
 use tokio::task::JoinSet;
 
 use super::{not_whole, read_forest};
@@ -35,6 +35,8 @@ struct Source {
     client: Client,
     tree: String,
     top: Option<NodeId>,
+    /// So it may lack its top.
+    is_later_part: bool,
     parts_read: AtomicU64,
 }
 
@@ -47,18 +49,25 @@ struct Tally {
 impl Client {
     /// Takes a snapshot of the whole tree.
     pub async fn export(&self, tree: &str) -> Result<Export> {
-        self.plan_export(tree, None).await
+        self.plan_export(tree, None, None).await
     }
 
     /// Takes a snapshot of one subtree. Its top comes without a parent, so the rows are a tree of their own.
     pub async fn export_under(&self, tree: &str, top: impl Into<NodeName>) -> Result<Export> {
-        self.plan_export(tree, Some(self.resolve(tree, top.into()).await?)).await
+        self.plan_export(tree, Some(self.resolve(tree, top.into()).await?), None).await
     }
 
-    async fn plan_export(&self, tree: &str, top: Option<NodeId>) -> Result<Export> {
-        let query = ExportQuery::Whole { under: top }.to_query_string();
+    /// As either of those. Given an earlier plan's `since`, it holds only the nodes that were committed after that.
+    pub async fn plan_export(&self, tree: &str, top: Option<NodeId>, since: Option<&str>) -> Result<Export> {
+        let query = query_string::format_export_plan(top, since);
         let plan = self.json(on_tree(Method::GET, tree, "/export/plan")?.with_query(&query)).await?;
-        let source = Source { client: self.clone(), tree: tree.to_owned(), top, parts_read: 0.into() };
+        let source = Source {
+            client: self.clone(),
+            tree: tree.to_owned(),
+            top,
+            is_later_part: since.is_some(),
+            parts_read: 0.into(),
+        };
         Ok(Export {
             plan,
             in_flight: PARTS_FOR_EACH_URL * self.transport.urls(),
@@ -82,6 +91,7 @@ impl Export {
     ) -> impl Stream<Item = Result<Sink>> + Send {
         let (Export { plan, in_flight, kinds, source }, new_sink) = (self, Arc::new(new_sink));
         let due = (plan.nodes, u64::from(source.top.is_some()));
+        let may_lack_top = source.is_later_part;
         let parts = plan.parts.into_iter().map(move |part| {
             source.clone().read(ExportQuery::Part(part).of_kinds(kinds.clone()), new_sink.clone())
         });
@@ -89,7 +99,8 @@ impl Export {
         stream::try_unfold(start, move |(mut parts, mut tasks, sum)| async move {
             tasks.extend(parts.by_ref().take(in_flight.max(1) - tasks.len()));
             let Some(ended) = tasks.join_next().await else {
-                let is_whole = due.0.is_none_or(|nodes| nodes == sum.nodes) && due.1 == sum.tops;
+                let is_whole = due.0.is_none_or(|nodes| nodes == sum.nodes)
+                    && (due.1 == sum.tops || (may_lack_top && sum.tops == 0));
                 let miscounted =
                     || not_whole(format!("the export's {} nodes do not fit its plan", sum.nodes));
                 return if is_whole { Ok(None) } else { Err(miscounted()) };

@@ -81,10 +81,15 @@ pub fn format_kinds(kinds: &BTreeSet<String>) -> String {
     list("kinds", kinds)
 }
 
-/// `under=ID`, which is optional.
-pub fn parse_under(query: &str) -> Result<Option<NodeId>> {
-    let [under] = parameters(query, ["under"])?;
-    under.read(rules::decimal_id)
+/// `under=ID` and `since=TOKEN`, which are optional.
+pub fn parse_export_plan(query: &str) -> Result<(Option<NodeId>, Option<String>)> {
+    let [under, since] = parameters(query, ["under", "since"])?;
+    Ok((under.read(rules::decimal_id)?, since.token()?))
+}
+
+pub fn format_export_plan(under: Option<NodeId>, since: Option<&str>) -> String {
+    let under = under.map(|top| pair("under", top.to_string()));
+    Vec::from_iter(under.into_iter().chain(since.map(|since| pair("since", since)))).join("&")
 }
 
 /// `partitions=N`, which is optional.

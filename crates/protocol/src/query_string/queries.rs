@@ -279,7 +279,7 @@ impl Parameter {
     }
 
     /// An empty one counts as absent, so that a loop can start with it.
-    fn token(self) -> Result<Option<String>> {
+    pub(super) fn token(self) -> Result<Option<String>> {
         Ok(self.read(|text| Ok(text.to_owned()))?.filter(|token| !token.is_empty()))
     }
 }

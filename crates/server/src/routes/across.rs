@@ -131,12 +131,17 @@ pub async fn paths(call: Call, body: Body) -> Reply<impl IntoResponse> {
 /// Cuts a snapshot of the tree into parts that can be exported side by side
 #[utoipa::path(
     get, path = "/v1/trees/{tree}/export/plan", tag = "reading",
-    params(TreeName, ("under" = Option<Id>, Query, description = "Keeps this node's subtree")),
+    params(
+        TreeName,
+        ("under" = Option<Id>, Query, description = "Keeps this node's subtree"),
+        ("since" = Option<String>, Query, description = "Keeps what came after an earlier plan or search")
+    ),
     responses((status = 200, body = ExportPlan))
 )]
 pub async fn export_plan(call: Call) -> Reply<Json<ExportPlan>> {
     let (node, tree) = (call.node(Right::Read)?, call.tree()?);
-    Ok(Json(call.admit(node.export_plan(tree, query_string::parse_under(call.query())?)).await?.0))
+    let (under, since) = query_string::parse_export_plan(call.query())?;
+    Ok(Json(call.admit(node.export_plan_since(tree, under, since)).await?.0))
 }
 
 /// Every node of a snapshot, or of one part of a plan, in no order

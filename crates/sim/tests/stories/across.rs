@@ -93,6 +93,37 @@ fn a_snapshot_leaves_out_a_child_whose_parent_came_after_its_log_was_read() {
 }
 
 #[test]
+fn an_export_goes_on_from_an_earlier_one_although_their_slots_were_merged() {
+    story(|world| async move {
+        let (tree, mut pens) = two_partitions(&world, Settings::tiny()).await;
+        let export = async |since: Option<String>| {
+            let read = |node: Node| async move {
+                let (plan, mut ids) = (node.export_plan_since("main", None, since).await?, Vec::new());
+                for part in plan.parts {
+                    let chunks = node.export("main", ExportQuery::Part(part), Format::Json).await?;
+                    ids.extend(
+                        reply::decode_chunks(Format::Json, chunks.try_collect::<Vec<_>>().await?)?.ids,
+                    );
+                }
+                ids.sort_unstable();
+                Ok((plan.since, ids))
+            };
+            tree.cluster.call("query-0", read).await.unwrap()
+        };
+        let (mut marks, mut written) = (Vec::new(), Vec::new());
+        for turn in 0..20 {
+            marks.push(export(None).await.0);
+            written.push(write(&tree, &mut pens[turn % 2], logs(1)).await);
+        }
+        fall_silent(&tree.cluster).await;
+        for (turn, since) in marks.into_iter().enumerate() {
+            let later = BTreeSet::from_iter(written[turn..].iter().copied());
+            assert_eq!(export(Some(since)).await.1, Vec::from_iter(later));
+        }
+    });
+}
+
+#[test]
 fn a_parent_that_comes_during_a_call_is_not_shown_without_the_child_of_its_batch() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;

@@ -69,17 +69,27 @@ impl Part {
     }
 }
 
+/// Given the `since` of an earlier plan or search, it holds only what was committed after that.
 pub async fn export_plan(
     queries: &Arc<Queries>,
     tree: Arc<Tree>,
     under: Option<NodeId>,
+    since: Option<&str>,
 ) -> Result<ExportPlan> {
     let (survey, snapshot) = (
         Survey::new(queries, tree.clone(), &EventFilter::default()),
         snapshot_with(&tree, under.as_slice()).await?,
     );
+    let after: Option<Cut> = match since {
+        Some(since) => Some(SINCE.read(&tree, since).await?),
+        None => None,
+    };
+    let nodes = (under.is_none() && after.is_none()).then_some(snapshot.nodes);
     let (since, thinned) = (SINCE.write(&tree, &snapshot.cut).await?, tree.is_thinned(None).await?);
-    if let Some((top, _)) = under.zip(blocks_under(&survey, &snapshot.views, under, snapshot.nodes).await?) {
+    if after.is_none()
+        && let Some((top, _)) =
+            under.zip(blocks_under(&survey, &snapshot.views, under, snapshot.nodes).await?)
+    {
         return Ok(ExportPlan {
             nodes: None,
             parts: vec![PART.write(&tree, &Parcel::Subtree(snapshot.cut, top)).await?],
@@ -103,14 +113,14 @@ pub async fn export_plan(
         }
         ready(Ok(parts))
     };
-    let regions = stream::iter(snapshot.cut.regions_since(&Cut::default(), &tree));
+    let regions = stream::iter(snapshot.cut.regions_since(&after.unwrap_or_default(), &tree));
     let parts = regions.map(|region| region.files().try_fold(Vec::new(), add)).buffered(PARTITIONS_IN_FLIGHT);
     let mut tokens = Vec::new();
     for (part, _) in parts.try_concat().await? {
         let end = snapshot.cut.end(part.partition);
         tokens.push(PART.write(&tree, &Parcel::Region(part, end)).await?);
     }
-    Ok(ExportPlan { parts: tokens, nodes: under.is_none().then_some(snapshot.nodes), since, thinned })
+    Ok(ExportPlan { parts: tokens, nodes, since, thinned })
 }
 
 pub async fn export(
