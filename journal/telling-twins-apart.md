@@ -16,8 +16,8 @@ greedily, and after a wrong guess paired nodes anywhere. A grown export then had
 
 ## Which tree is a file from?
 
-Streams begin at random numbers, so a shared id with the same history is proof enough. But files written by hand count 1, 2, 3. So *every* shared id must agree in its history and its parent.
-If only some do, the record is passed over. A record states an intent, so the part of its stream that was never saved is cut off first; otherwise an interrupted import would disagree with its own file.
+Streams begin at random numbers, so a shared id with the same history is proof enough. But files written by hand count 1, 2, 3. Of such ids, *every* shared one must agree in its history and its parent.
+If only some do, the record is passed over. At first I treated both sorts alike, which was [too trusting](bugs/fixed-root-id-doubles-an-import.md) and [too strict](bugs/changed-node-below-a-twin.md). A record states an intent, so the part of its stream that was never saved is cut off first; otherwise an interrupted import would disagree with its own file.
 
 A file's source is recorded under the number of the turn that first met it. That fits the field for a tree's origin, so the stored record is unchanged.
 
@@ -41,9 +41,9 @@ I nearly missed that the comparison saw only target nodes that are like one of o
 
 - An import of an export reads all of the target's records, writes up to a few bytes for each node, and takes 64 bytes of memory for each in place of 20.
 - The stream is opened after the comparison, which is one more round trip before the first node.
-- Step 3 compares twins each with each. Past 8 million pairs it refuses.
+- Step 3 compares twins each with each, [unless a history below them is unique](bugs/many-twins-are-refused.md). Past 8 million pairs it refuses.
 - Two partial second-hand copies of one tree are taken for different trees in step 5, so a twin can be saved twice. Each source's own forks are right.
-- A node that a copy by 0.8.0 paired away from its parent is added again, below the right one. A tree whose shape 0.8.0 has spoilt is refused, and must be imported anew.
+- A node that a copy by 0.8.0 paired away from its parent stays there. A tree whose shape 0.8.0 has spoilt is refused, and must be imported anew.
 
 ## What is left
 

@@ -113,3 +113,14 @@ def test_a_query_blocks_where_no_thread_can_start(tree: Tree, proxy: Proxy) -> N
         tree.describe()
     """
     assert run(START + dedent(text), proxy.url, tree.name) == (0, "")
+
+
+def test_a_timeout_ends_its_querys_thread(tree: Tree, proxy: Proxy) -> None:
+    text = """
+    import socket
+    silent = socket.create_server(("127.0.0.1", 0))
+    client = rootline.Client(f"http://127.0.0.1:{silent.getsockname()[1]}")
+    gevent.with_timeout(0.5, client.trees, timeout_value=None)
+    assert rootline.bell.Bell().wait_for(lambda: not rootline.host.threads(), 8)
+    """
+    assert run(START + dedent(text), proxy.url, tree.name) == (0, "")

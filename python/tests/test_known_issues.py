@@ -57,3 +57,8 @@ def test_a_tables_file_keeps_its_times_in_pandas_without_the_client(
     pq.write_table(tree.path(leaf), tmp_path / "path.parquet")
     read = "import pandas; print(int(pandas.read_parquet('path.parquet')['events'][0][0]['time']))"
     assert int(subprocess.check_output([sys.executable, "-c", read], cwd=tmp_path)) == TIMES[0]
+
+
+def test_the_import_keeps_the_hash_of_os_exit() -> None:
+    text = "import os; before = hash(os._exit); import rootline; print(hash(os._exit) == before)"
+    assert subprocess.check_output([sys.executable, "-c", text]) == b"True\n"

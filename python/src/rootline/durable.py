@@ -12,6 +12,7 @@ from rootline import exits, greenlets
 from rootline.errors import is_same
 from rootline.host import Thread, os, thread
 from rootline.senders import Senders
+from rootline.workers import HANDLER_WAIT_S
 
 if TYPE_CHECKING:
     from rootline.outbox import Outbox
@@ -84,7 +85,9 @@ class Agenda:
 
         once: list[Callable[[], None]] = [work]
         doorway.spawn(partial(_call_once, once))
-        self._senders.bell.wait_for(lambda: is_done or greenlets.is_stalled())
+        self._senders.bell.wait_for(lambda: is_done or greenlets.is_stalled() or exits.is_ending())
+        # A process that is ending cannot wait for a main thread that computes.
+        self._senders.bell.wait_for(lambda: is_done or greenlets.is_stalled(), HANDLER_WAIT_S)
         _call_once(once)
         self._senders.bell.wait_for(lambda: is_done)
 

@@ -112,7 +112,7 @@ def export(
                 tops += nodes["parent"].null_count
             count += nodes.num_rows
             yield nodes
-        if (count != plan["nodes"]) if top is None else (tops > 1 or not (tops or may_lack_top)):
+        if (plan["nodes"] not in (count, None)) if top is None else (tops > 1 or not (tops or may_lack_top)):
             raise IncompleteReply(f"the export's {count:,} nodes do not fit its plan")
         is_whole = True
 

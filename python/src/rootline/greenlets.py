@@ -18,8 +18,9 @@ _stalls: set[object] = set()
 
 
 def is_patched() -> bool:
+    """With fewer patches, a program also waits in ways that hold its hub up."""
     is_module_patched = getattr(sys.modules.get("gevent.monkey"), "is_module_patched", None)
-    return bool(is_module_patched and is_module_patched("socket"))
+    return bool(is_module_patched and all(map(is_module_patched, ("threading", "socket", "time", "queue"))))
 
 
 def is_hubs_thread() -> bool:

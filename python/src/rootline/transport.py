@@ -9,7 +9,7 @@ from functools import cache, partial
 from typing import Any, Self, TypeVar
 from urllib.parse import quote, urlencode
 
-from rootline import errors, exits, forks, tokens
+from rootline import errors, exits, forks, greenlets, tokens
 from rootline.bell import sleep
 from rootline.connections import FAILURES, CannotConnect, Pool, Proof
 from rootline.hints import Hints
@@ -273,7 +273,12 @@ class Transport:
         if token := tokens.named(self._token_name) if self._is_unpickled else self._token:
             headers["Authorization"] = f"Bearer {token}"
         may_move = request.is_question and len(self._urls) > 1 and self.retry_for >= silence_s
-        is_frozen = partial(self._is_frozen, url, pool) if may_move else None
+        is_awaited = True
+
+        def is_hopeless(seconds: float) -> bool:
+            return not is_awaited or (may_move and self._is_frozen(url, pool, seconds))
+
+        is_frozen = is_hopeless if may_move or greenlets.may_yield() else None
         sent = request.method, request.target(), headers, request.body
         try:
             return beside_greenlets(lambda: pool.exchange(*sent, silence_s, check_and_read, is_frozen))
@@ -285,3 +290,5 @@ class Transport:
                 advice = "pass its authority's certificate as ca_file"
                 raise errors.TlsError(f"{url} is not trusted ({cause}); {advice}") from cause
             raise errors.Unavailable(f"no whole reply from {url}: {cause!r}") from cause
+        finally:
+            is_awaited = False  # As after a `gevent.Timeout`.

@@ -9,8 +9,6 @@ Expected: the node is handed over, and the program ends with status 0.
 --control: no patches.
 """
 
-# Open: busy gevent worker drops its hand over
-
 from rig_clients import *
 
 c, url = small_cluster()

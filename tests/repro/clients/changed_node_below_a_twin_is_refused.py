@@ -8,8 +8,6 @@ Expected: one node is added.
 --control: the siblings differ.
 """
 
-# Open: changed node below a twin is refused
-
 from pathlib import Path
 
 import rootline

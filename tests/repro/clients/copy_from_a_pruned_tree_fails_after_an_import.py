@@ -9,8 +9,6 @@ Expected: the crash's path is copied.
 --control: the imported run is another crash, so its root is kept.
 """
 
-# Open: copy from a pruned tree fails after an import
-
 import rootline
 from rig_clients import *
 

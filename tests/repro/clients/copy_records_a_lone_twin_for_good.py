@@ -9,7 +9,6 @@ Expected: the copy is right or refused, and after the whole export the target ha
 --control: no copy comes between the imports.
 """
 
-# Open: copy records a lone twin for good
 # Needs: RELEASE_0_8_0
 
 import rootline

@@ -9,7 +9,6 @@ Expected: nothing is added, or else the command refuses or warns.
 --control: 0.8.0 repeats the command.
 """
 
-# Open: copy repeated after 0.8.0 doubles keys
 # Needs: RELEASE_0_8_0
 
 import rootline

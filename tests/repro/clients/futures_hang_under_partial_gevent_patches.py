@@ -9,8 +9,6 @@ Expected: each program ends with status 0.
 --control: no patches.
 """
 
-# Open: futures hang under partial gevent patches
-
 from rig_clients import *
 
 c, url = small_cluster()

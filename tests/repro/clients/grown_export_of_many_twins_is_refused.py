@@ -9,7 +9,6 @@ Expected: the copy has the source's shape.
 --control: 700 runs.
 """
 
-# Open: grown export of many twins is refused
 # Needs: RELEASE_0_8_0
 
 import rootline

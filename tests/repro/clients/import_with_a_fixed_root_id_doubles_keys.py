@@ -8,8 +8,6 @@ Expected: nothing is added.
 --control: the root's id is drawn anew too.
 """
 
-# Open: import with a fixed root id doubles keys
-
 import uuid
 
 from rig_clients import *

@@ -13,6 +13,7 @@ use super::order::{Fault, NONE};
 use super::source::Row;
 use super::spelling::{is_null_word, whole_float};
 use super::spill::{DAMAGED, Records, Sorter, Spool};
+use super::target::DRAWN_IDS;
 use super::{Lookup, Memory, Options, Progress};
 
 /// The buffers have room for a node up to this size. A larger one is copied this often on its way.
@@ -418,7 +419,7 @@ fn advice_on_missing(parent: &str) -> String {
 /// Another program may have written any text as an id.
 fn id_of(name: &str) -> NodeId {
     let number = name.parse().ok().filter(|&id| itoa::Buffer::new().format::<NodeId>(id) == name);
-    number.unwrap_or_else(|| xxh3_64(name.as_bytes()))
+    number.unwrap_or_else(|| xxh3_64(name.as_bytes()) | DRAWN_IDS.end)
 }
 
 /// A sort key: `key`, then `number`. The length in front keeps the records of one key together.

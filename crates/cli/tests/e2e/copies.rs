@@ -117,7 +117,9 @@ async fn a_node_is_not_taken_for_one_below_its_parents_twin() {
     world.write("file", "depth,id,parent,key\n0,1,,r\n1,2,1,a\n0,3,,r\n1,4,3,b\n");
     program.ok(&["import", "kept", "file"]).await;
     for (leaf, nodes) in [("r", 4), ("b", 4), ("a", 5)] {
-        program.ok(&["copy-paths", "t", "kept", leaf]).await;
+        let ended = program.command(&["copy-paths", "t", "kept", leaf]).output().await.unwrap();
+        let has_warned = String::from_utf8_lossy(&ended.stderr).contains(r#"such as "a""#);
+        assert_eq!((ended.status.success(), has_warned), (true, leaf == "a"));
         assert_eq!(size(&world, "kept").await, nodes, "{leaf}");
     }
     let copies = program.ok(&["copy-paths", "t", "kept", "a", "b"]).await;

@@ -173,3 +173,17 @@ async fn a_copy_knows_a_new_root_from_an_imported_one() {
     source.copy("t", &[3]).await;
     assert_eq!(shape(world, "t").await, shape(world, "s").await);
 }
+
+#[tokio::test]
+async fn a_copy_does_not_take_a_lone_saved_node_for_its_twin() {
+    let world = &World::start().await;
+    let [mut source, mut target] = ["s", "t"].map(|tree| Source::new(world, tree));
+    target.add([None, Some(0), Some(1)].map(|parent| (parent, true))).await;
+    source.add(TWINS).await;
+    world
+        .program()
+        .fails(&["copy-paths", "s", "t", &source.ids(&[4])[0]], 1, &["cannot be told apart"])
+        .await;
+    source.import("t", &[]).await;
+    assert_eq!(shape(world, "t").await, shape(world, "s").await);
+}

@@ -4,7 +4,7 @@
 //! for each pair of nodes.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -74,18 +74,32 @@ pub struct Sorted {
 pub struct Fitting<'a> {
     small: &'a Subtrees<'a>,
     large: &'a Subtrees<'a>,
+    /// For a small node, the only one that it can fit into, if below it lies a history that the large side has once.
+    only_rooms: Vec<Option<u32>>,
     known: FxHashMap<(u32, u32), bool>,
     steps: u64,
 }
 
 impl<'a> Fitting<'a> {
     pub fn new(small: &'a Subtrees<'a>, large: &'a Subtrees<'a>) -> Fitting<'a> {
-        Fitting { small, large, known: FxHashMap::default(), steps: 0 }
+        let (ours, theirs, mut by_history) = (small.families.side, large.families.side, FxHashMap::default());
+        for node in 0..theirs.count() {
+            by_history.entry(theirs.history(node)).and_modify(|only| *only = None).or_insert(Some(node));
+        }
+        let mut only_rooms = vec![None; ours.count() as usize];
+        for node in (0..ours.count()).rev() {
+            let room = only_rooms[node as usize].or_else(|| *by_history.get(&ours.history(node))?);
+            only_rooms[node as usize] = room;
+            if let Some((parent, room)) = ours.parent(node).zip(room) {
+                only_rooms[parent as usize] = theirs.parent(room);
+            }
+        }
+        Fitting { small, large, only_rooms, known: FxHashMap::default(), steps: 0 }
     }
 
     /// Each of the `small` twins with a `large` one of its own into which it fits, if that can be.
     pub fn place(&mut self, small: &[u32], large: &[u32]) -> Result<Option<Vec<(u32, u32)>>, TooMany> {
-        let (mut placed, mut free) = (Vec::<(u32, u32)>::new(), VecDeque::from_iter(large.iter().copied()));
+        let (mut placed, mut free) = (Vec::<(u32, u32)>::new(), BTreeSet::from_iter(large.iter().copied()));
         for &newcomer in small {
             // A search for twins that make room. Each has its place in `placed`, and which of them wants that place.
             let (mut movers, mut next) = (vec![(newcomer, None::<(usize, usize)>)], 0);
@@ -113,10 +127,10 @@ impl<'a> Fitting<'a> {
         Ok(Some(placed))
     }
 
-    fn take_room(&mut self, small: u32, free: &mut VecDeque<u32>) -> Result<Option<u32>, TooMany> {
-        for place in 0..free.len() {
-            if self.fits(small, free[place])? {
-                return Ok(free.swap_remove_front(place));
+    fn take_room(&mut self, small: u32, free: &mut BTreeSet<u32>) -> Result<Option<u32>, TooMany> {
+        for &room in free.range(self.only_rooms[small as usize].map_or(0..=u32::MAX, |only| only..=only)) {
+            if self.fits(small, room)? {
+                return Ok(free.take(&room));
             }
         }
         Ok(None)
@@ -132,8 +146,11 @@ impl<'a> Fitting<'a> {
             let (groups, height) = (self.children(pair), waiting.len());
             let mut fits = groups.iter().all(|group| group.nodes.len() <= group.others.len());
             for group in groups.iter().filter(|_| fits) {
-                for below in group.nodes.iter().flat_map(|&a| group.others.iter().map(move |&b| (a, b))) {
-                    waiting.extend(self.recall(below)?.is_none().then_some(below));
+                for &node in &group.nodes {
+                    let only = self.only_rooms[node as usize];
+                    for &other in if only.is_some() { only.as_slice() } else { &group.others } {
+                        waiting.extend(self.recall((node, other))?.is_none().then_some((node, other)));
+                    }
                     if waiting.len() + self.known.len() > MOST_PAIRS {
                         return Err(TooMany);
                     }
@@ -160,6 +177,7 @@ impl<'a> Fitting<'a> {
         self.steps += 1;
         match self.small.sizes[small as usize] {
             _ if self.steps > MOST_STEPS => Err(TooMany),
+            _ if self.only_rooms[small as usize].is_some_and(|only| only != large) => Ok(Some(false)),
             1 => Ok(Some(true)),
             size if size < self.large.sizes[large as usize] => Ok(self.known.get(&(small, large)).copied()),
             _ => Ok(Some(self.small.hash(small) == self.large.hash(large))),

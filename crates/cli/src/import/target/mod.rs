@@ -17,6 +17,7 @@ mod overlap;
 mod pairing;
 mod records;
 mod side;
+mod unseen;
 mod upload;
 
 use std::time::Duration;
@@ -28,6 +29,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
 pub use self::lookup::Lookup;
+pub(super) use self::origins::DRAWN_IDS;
 use self::origins::Origins;
 use self::overlap::{Clash, Overlap, Twins};
 use self::records::{Record, Records, file_source, saved_nodes};
@@ -184,12 +186,16 @@ impl Target<'_> {
         }
         let find = |candidates| block_in_place(|| overlap::find(plan, candidates, &origins, copied));
         let candidates = candidates::find(tree, plan, self.progress).await?;
-        match (candidates.is_whole, find(candidates)?) {
+        let mut overlap = match (candidates.is_whole, find(candidates)?) {
             (false, Overlap { twins: Some(_), .. }) => {
-                find(candidates::scan(tree, plan, true, self.progress).await?)
+                find(candidates::scan(tree, plan, true, self.progress).await?)?
             }
-            (_, overlap) => Ok(overlap),
+            (_, overlap) => overlap,
+        };
+        if let (Some(paths), None) = (paths, &overlap.twins) {
+            overlap.twins = unseen::find(self.client, paths, &overlap.by_look, self.progress).await?;
         }
+        Ok(overlap)
     }
 
     fn doubt(&self, plan: &Plan, Twins { positions, ids }: &Twins) -> String {
@@ -205,8 +211,8 @@ impl Target<'_> {
             Vec::from_iter(positions.iter().filter_map(|&position| plan.ids.get(position as usize).copied()));
         format!(
             "siblings that look alike cannot be told apart: {} in {}, and {} in the source. No record says which is which, \
-             and neither side has all that lies below the other's. Import a whole export of the tree that they came from \
-             first, or use another target",
+             and what lies below them does not settle it, or takes too long to compare. Use another target, or if only \
+             some paths were given, first import a whole export of their tree",
             list(ids),
             self.tree,
             if ours.is_empty() { "the node with their key".into() } else { list(&ours) },

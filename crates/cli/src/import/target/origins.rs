@@ -1,19 +1,26 @@
 //! Pairs nodes by the ids that earlier imports and copies have recorded.
 //!
-//! A file does not name the tree that it was exported from. Trees draw their ids at random, so a file counts as coming
-//! from a recorded source if the two share an id, and each shared id has the same history and parent in both.
+//! A file does not name the tree that it was exported from. Trees draw their ids at random, so one such id with the
+//! same history shows a recorded source. Other programs may number each file anew, so all their shared ids must agree,
+//! and even then a key counts for more.
+
+use std::ops::Range;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
 use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Code, NodeId, PathQuery};
+use rustc_hash::FxHashSet;
 
 use super::candidates::content_hash;
 use super::pairing::{Origin, Pairs};
 use super::records::{READS_IN_FLIGHT, Record, Run, is_file};
 use super::side::Side;
 use crate::import::Paths;
+
+/// Nearly all ids that a tree gives. Counters lie below, and the hashes of other names above.
+pub const DRAWN_IDS: Range<NodeId> = 1 << 32..1 << 63;
 
 /// What is recorded of one source.
 struct Recorded {
@@ -85,6 +92,7 @@ impl Origins {
         &self,
         ours: &Named<'_>,
         theirs: &Named<'_>,
+        has_key: &[bool],
         copied: Option<Incarnation>,
         pairs: &mut Pairs,
     ) -> Option<Incarnation> {
@@ -92,34 +100,51 @@ impl Origins {
         for recorded in &self.0 {
             let links =
                 if recorded.is_ours == Some(false) { Vec::new() } else { recorded.links(ours, theirs) };
-            let mut agreed = Vec::new();
-            for &(node, other) in links.iter().flatten() {
+            let (mut agreed, mut paired) = (Vec::new(), FxHashSet::default());
+            let (mut is_drawn, mut has_moved) = (false, false);
+            for &(node, other, id) in links.iter().flatten() {
+                if ours.0.history(node) != theirs.0.history(other) {
+                    continue;
+                }
                 let (above, partner) = (ours.0.parent(node), pairs.partners[node as usize]);
-                if ours.0.history(node) == theirs.0.history(other)
-                    && above.map(|parent| pairs.partners[parent as usize]) == theirs.0.parent(other).map(Some)
+                // A copy by 0.8.0 may have put a node below its parent's twin. It is that node all the same.
+                let is_in_place = copied == Some(recorded.source)
+                    || above.map(|parent| pairs.partners[parent as usize])
+                        == theirs.0.parent(other).map(Some);
+                if is_in_place
                     && partner
                         .map_or(pairs.origins[other as usize] != Origin::Taken, |partner| partner == other)
+                    && paired.insert(other)
                 {
                     agreed.push((node as usize, pairs.partners[node as usize].replace(other)));
+                    is_drawn |= DRAWN_IDS.contains(&id);
+                } else {
+                    has_moved = true;
                 }
             }
-            let origin = if recorded.is_ours.unwrap_or(!agreed.is_empty() && agreed.len() == links.len()) {
+            let is_certain = recorded.is_ours.unwrap_or(is_drawn && !has_moved);
+            let origin = if is_certain || (!agreed.is_empty() && agreed.len() == links.len()) {
                 if *name.get_or_insert(recorded.source) == recorded.source {
                     agreed.iter().for_each(|&(node, _)| pairs.skips_record[node] = true);
                 }
                 Origin::Taken
             } else {
                 agreed.iter().rev().for_each(|&(node, former)| pairs.partners[node] = former);
-                // Ids that agree in part were changed or renumbered, and say nothing.
+                // Ids that agree in part were renumbered, and say nothing.
                 if agreed.is_empty() { Origin::Elsewhere } else { Origin::Unknown }
             };
-            for other in recorded
-                .runs
-                .iter()
-                .flat_map(|run| theirs.among(run.target, run.nodes))
-                .flat_map(|named| named.1)
-            {
-                pairs.origins[other as usize] = origin.max(pairs.origins[other as usize]);
+            let others = recorded.runs.iter().flat_map(|run| theirs.among(run.target, run.nodes));
+            let mut others = Vec::from_iter(others.filter_map(|(_, other)| other));
+            others.sort_unstable();
+            for other in others {
+                let goes_by_key = has_key.get(theirs.0.history(other) as usize) == Some(&true)
+                    || theirs
+                        .0
+                        .parent(other)
+                        .is_some_and(|parent| pairs.origins[parent as usize] != Origin::Taken);
+                if origin != Origin::Taken || is_certain || paired.contains(&other) || !goes_by_key {
+                    pairs.origins[other as usize] = origin.max(pairs.origins[other as usize]);
+                }
             }
         }
         name
@@ -127,12 +152,12 @@ impl Origins {
 }
 
 impl Recorded {
-    /// For each of our ids that is recorded, our node and theirs, parents first. `None` where they are not alike.
-    fn links(&self, ours: &Named<'_>, theirs: &Named<'_>) -> Vec<Option<(u32, u32)>> {
+    /// For each of our ids that is recorded, our node, theirs and the id, parents first. `None` where they differ.
+    fn links(&self, ours: &Named<'_>, theirs: &Named<'_>) -> Vec<Option<(u32, u32, NodeId)>> {
         let mut links = Vec::new();
         for run in &self.runs {
             let other = |id: NodeId| theirs.among(run.target + (id - run.source), 1).next()?.1;
-            links.extend(ours.among(run.source, run.nodes).map(|(id, node)| node.zip(other(id))));
+            links.extend(ours.among(run.source, run.nodes).map(|(id, node)| Some((node?, other(id)?, id))));
         }
         links.sort_unstable();
         links
@@ -142,7 +167,7 @@ impl Recorded {
 /// The content of the root with this id, if there is one.
 async fn root(client: &Client, tree: &str, id: NodeId) -> Result<Option<u64>> {
     match client.path(tree, id, &PathQuery { last: Some(1), ..PathQuery::default() }).await {
-        Err(error) if error.code == Code::UnknownNode => Ok(None),
+        Err(error) if matches!(error.code, Code::UnknownNode | Code::Removed) => Ok(None),
         path => Ok(Some(path?.rows)
             .filter(|rows| rows.depths[..] == [0])
             .map(|rows| content_hash(rows.payloads.get(0)))),

@@ -29,10 +29,20 @@ pub struct Overlap {
     pub skip_record: Vec<u32>,
     /// Under which the others are recorded, unless it is a new file's.
     pub source: Option<Incarnation>,
-    /// If so, no node is paired.
+    /// For a copy.
+    pub by_look: Vec<ByLook>,
+    /// If so, the pairs are not to be used.
     pub twins: Option<Twins>,
     /// The first node that the tree lacks, although it has a node with that key which the plan does not have.
     pub clash: Option<Clash>,
+}
+
+/// A pair for which neither a record nor a key speaks.
+pub struct ByLook {
+    pub position: u32,
+    pub parents_position: u32,
+    /// In the tree.
+    pub id: NodeId,
 }
 
 /// Siblings that cannot be told apart.
@@ -105,9 +115,11 @@ pub fn find(
     let source = origins.pair(
         &Named::new(&ours, plan.ids.iter().copied().zip(our_numbers)),
         &Named::new(&theirs, ids.iter().copied().zip((0..).map(Some))),
+        &has_key,
         copied,
         &mut pairs,
     );
+    let recorded = pairs.origins.clone();
     if let Err(doubt) = pair(&ours, &theirs, is_whole, &has_key, &mut pairs) {
         let twins = Twins {
             positions: doubt.ours.iter().map(|&node| positions[node as usize]).collect(),
@@ -125,7 +137,19 @@ pub fn find(
     let skipped = positions.iter().zip(&pairs.skips_record).filter(|(_, skips)| **skips);
     let misplaced = first_misplaced(&ours, &theirs, &has_key, &pairs)
         .map(|(node, other)| (positions[node as usize], ids[other as usize]));
+    let (mut by_look, mut leads_to_key) = (Vec::new(), vec![false; positions.len()]);
+    for node in (0..ours.count()).rev().filter(|_| copied.is_some()) {
+        let at = node as usize;
+        let Some((other, parent)) = pairs.partners[at].zip(ours.parent(node)) else { continue };
+        if leads_to_key[at] || has_key[ours.history(node) as usize] {
+            leads_to_key[parent as usize] = true;
+        } else if recorded[other as usize] == Origin::Unknown && !pairs.skips_record[at] {
+            let (position, parents_position) = (positions[at], positions[parent as usize]);
+            by_look.push(ByLook { position, parents_position, id: ids[other as usize] });
+        }
+    }
     Ok(Overlap {
+        by_look,
         clash: first_clash(plan, saved.iter().map(|&(position, _)| position), &strangers, misplaced)?,
         saved,
         skip_record: skipped.map(|(&position, _)| position).collect(),

@@ -253,6 +253,23 @@ mod tests {
         }
     }
 
+    #[test]
+    fn many_twins_that_differ_further_down_are_not_compared_each_with_each() {
+        const RUNS: u32 = 100_000;
+        let runs = |steps: u32, seed: fn(u32) -> u32| {
+            let mut side = Side::default();
+            for run in 0..RUNS {
+                let start = side.push(None, 0);
+                (1..=steps).fold(start, |parent, step| side.push(Some(parent), step * RUNS + seed(run)));
+            }
+            side
+        };
+        let (ours, theirs) = (runs(2, |run| run), runs(1, |run| RUNS - 1 - run));
+        let mut pairs = Pairs::none(&ours, &theirs);
+        assert!(pair(&ours, &theirs, true, &[], &mut pairs).is_ok());
+        assert!(pairs.origins.iter().all(|&origin| origin == Origin::Taken));
+    }
+
     fn forest() -> impl Strategy<Value = Vec<(Option<u32>, u8)>> {
         prop::collection::vec((any::<u32>(), 0..2u8), 0..200).prop_map(|picks| {
             (0..)

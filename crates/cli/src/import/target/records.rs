@@ -9,9 +9,10 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
 use rootline_protocol::identity::Incarnation;
-use rootline_protocol::{Batch, Event, NodeId, PathQuery, copies_tree};
+use rootline_protocol::{Batch, Code, Event, NodeId, PathQuery, copies_tree};
 use serde::{Deserialize, Serialize};
 
+use crate::exit::has_code;
 use crate::nodes::exists;
 
 /// It names the encoding too: a [`Record`] in postcard, in zstd.
@@ -169,7 +170,10 @@ impl<'a> Records<'a> {
 
 /// At least this many of a stream's first `nodes` are saved; another process may be adding more.
 pub async fn saved_nodes(client: &Client, tree: &str, first_id: NodeId, nodes: u32) -> Result<u32> {
-    let holds = |count: u32| exists(client, tree, first_id + u64::from(count) - 1);
+    let holds = async |count: u32| match exists(client, tree, first_id + u64::from(count) - 1).await {
+        Err(error) if has_code(&error, Code::Removed) => Ok(true),
+        found => found,
+    };
     if nodes == 0 || holds(nodes).await? {
         return Ok(nodes);
     } else if !holds(1).await? {
