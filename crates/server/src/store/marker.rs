@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::{Error as StoreError, ObjectStoreExt, PutMode};
-use rootline_engine::REWRITE_INTERVAL;
+use rootline_engine::{REWRITE_INTERVAL, Throttling};
 use rootline_protocol::{Code, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -201,7 +201,13 @@ impl Striped {
         match within_timeout(put).await? {
             Ok(_) => Ok(true),
             Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(false),
-            Err(error) => Err(diagnose(error)),
+            Err(error) => {
+                // The store may take one write a second to a name, and would refuse an earlier attempt too.
+                if Throttling::of(&error) == Some(Throttling::TooManyRequests) {
+                    tokio::time::sleep(REWRITE_INTERVAL).await;
+                }
+                Err(diagnose(error))
+            }
         }
     }
 }

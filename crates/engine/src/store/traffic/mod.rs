@@ -119,6 +119,10 @@ impl<'a> Request<'a> {
         self.is_write && self.bytes >= LARGE_BYTES
     }
 
+    fn is_probe(self) -> bool {
+        self.path.as_ref().starts_with(PROBES)
+    }
+
     /// Records never wait for the link.
     fn load(self) -> Load {
         let is_record = matches!(self.class, Class::Liveness | Class::Record);
@@ -237,6 +241,9 @@ impl Traffic {
                     End::Answered(answer) => {
                         *self.answered.lock() = Instant::now();
                         quotas.note_success(path, sent.elapsed().min(DELAYS.end));
+                        if is_write {
+                            self.pacer.note_answer(path);
+                        }
                         return Ok(answer);
                     }
                     End::Yielded => continue 'queue,
@@ -297,7 +304,7 @@ impl Traffic {
 
     fn note_stall(&self, request: Request) {
         self.runtime.metrics.store_stalls.inc();
-        if !request.path.as_ref().starts_with(PROBES) {
+        if !request.is_probe() {
             let (stalled, is_commit) = (&mut *self.stalled.lock(), request.class == Class::Commit);
             *stalled =
                 stalled.take().max(Some((request.bytes * usize::from(is_commit), request.path.clone())));

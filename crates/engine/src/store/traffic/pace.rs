@@ -8,8 +8,11 @@ use parking_lot::{Mutex, MutexGuard};
 use rootline_macros::boxed;
 use tokio::time::{Instant, sleep_until};
 
+use crate::base::limits::percent;
+
+const LIMIT: Duration = Duration::from_secs(1);
 /// A tenth more than the limit, since requests do not arrive as evenly as they leave.
-pub const REWRITE_INTERVAL: Duration = Duration::from_millis(1100);
+pub const REWRITE_INTERVAL: Duration = percent(LIMIT, 110);
 
 /// A 429 may also have had another cause. A store that does have the limit refuses one write in this time.
 const LEARNED_FOR: Duration = Duration::from_secs(60);
@@ -22,7 +25,7 @@ pub struct Pacer {
 struct Recent {
     is_ruled_out: bool,
     refused: Option<Instant>,
-    written: BTreeMap<Path, Instant>,
+    next_turns: BTreeMap<Path, Instant>,
     pruned: Instant,
 }
 
@@ -34,7 +37,7 @@ impl Pacer {
             recent: Recent {
                 is_ruled_out: false,
                 refused: None,
-                written: BTreeMap::new(),
+                next_turns: BTreeMap::new(),
                 pruned: Instant::now(),
             }
             .into(),
@@ -67,7 +70,14 @@ impl Pacer {
 
     pub fn note_write(&self, path: &Path) {
         if let Some(mut recent) = self.while_pacing() {
-            recent.note(path);
+            recent.put_off(path, REWRITE_INTERVAL);
+        }
+    }
+
+    /// The store may have taken a slow write only just now.
+    pub fn note_answer(&self, path: &Path) {
+        if let Some(mut recent) = self.while_pacing() {
+            recent.put_off(path, LIMIT);
         }
     }
 
@@ -76,10 +86,10 @@ impl Pacer {
     pub async fn take_turn(&self, path: &Path) -> bool {
         let next_turn = {
             let Some(mut recent) = self.while_pacing() else { return true };
-            match recent.written.get(path) {
-                Some(&last) if last.elapsed() < REWRITE_INTERVAL => last + REWRITE_INTERVAL,
+            match recent.next_turns.get(path) {
+                Some(&turn) if Instant::now() < turn => turn,
                 _ => {
-                    recent.note(path);
+                    recent.put_off(path, REWRITE_INTERVAL);
                     return true;
                 }
             }
@@ -100,11 +110,13 @@ impl Pacer {
 }
 
 impl Recent {
-    fn note(&mut self, path: &Path) {
+    fn put_off(&mut self, path: &Path, by: Duration) {
+        let now = Instant::now();
         if self.pruned.elapsed() > REWRITE_INTERVAL {
-            self.written.retain(|_, last| last.elapsed() < REWRITE_INTERVAL);
-            self.pruned = Instant::now();
+            self.next_turns.retain(|_, turn| now < *turn);
+            self.pruned = now;
         }
-        self.written.insert(path.clone(), Instant::now());
+        let turn = self.next_turns.entry(path.clone()).or_insert(now);
+        *turn = (now + by).max(*turn);
     }
 }

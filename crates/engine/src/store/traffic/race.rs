@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::attempt::{Body, Progress};
 use super::deadline::Deadline;
 use super::hedge::{DELAYS, Schedule};
-use super::{Answer, Attempt, Failure, Request, Sender, Traffic};
+use super::{Answer, Attempt, Failure, REWRITE_INTERVAL, Request, Sender, Traffic};
 use crate::base::limits::{LARGE_BYTES, PROMPT};
 use crate::base::{QUEUED, Transfer, transfer_time};
 
@@ -150,10 +150,12 @@ impl<'a> Race<'a> {
         let (traffic, request @ Request { bytes, path, is_write, .. }) = (self.traffic, self.request);
         let (lane, link, now) = (traffic.lane(request), traffic.link(request), Instant::now());
         let on_the_link = link.delay(bytes);
+        // The probe's writes are what shows whether the store limits them.
+        let spacing = if request.is_probe() { REWRITE_INTERVAL } else { traffic.pacer.interval() };
         let explained = body
             .map_or(2 * on_the_link, |body| PROMPT.max(schedule.last - body.began))
             .max(DELAYS.end * lane.quotas.is_throttled(path).into())
-            .max(traffic.pacer.interval() * is_write.into());
+            .max(spacing * is_write.into());
         // guard hedging: `schedule.due(explained)` -> `$.max(now + PROMPT)`
         let due = schedule.due(explained);
         if now < due {

@@ -14,6 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Attempt, Class, Request, Traffic};
 use crate::base::{Runtime, Settings, Stage, testing};
+use crate::format::names::PROBES;
 
 static KEY: Path = Path::ROOT;
 const READ: Request = Request { class: Class::Lookup, path: &KEY, bytes: 0, is_write: false };
@@ -557,4 +558,23 @@ async fn a_retried_upload_is_not_dropped_for_its_failed_attempt_after_a_pause() 
     };
     let (saved, ()) = tokio::join!(node.run(Request::write(Class::Commit, &KEY, 1 << 20), attempt), pause);
     assert_eq!(saved.unwrap(), Some(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_reached_the_store_late_is_not_followed_within_a_second() {
+    let node = traffic(true);
+    let write = |ms| {
+        let arrival = move || sleep(Duration::from_millis(ms)).map(|()| Ok(Instant::now()));
+        node.run(Request::write(Class::Record, &KEY, 0), arrival)
+    };
+    let (late, next) = (write(400).await.unwrap(), write(0).await.unwrap());
+    assert!(next - late >= Duration::from_secs(1), "{:?}", next - late);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_writes_that_look_for_a_limit_on_rewrites_get_no_hedge_within_a_second() {
+    let (node, probe) = (traffic(false), Path::from(format!("{PROBES}/1")));
+    let slow = || sleep(Duration::from_millis(900)).map(Ok);
+    node.run(Request::write(Class::Record, &probe, 0), slow).await.unwrap();
+    assert_eq!(node.runtime.metrics.store_hedges.get(), 0);
 }
