@@ -360,21 +360,26 @@ async fn accept(listener: &TcpListener) -> (TcpStream, SocketAddr) {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncReadExt;
+    use std::io::{Read, Write};
 
     use super::*;
 
     #[tokio::test]
     async fn a_first_request_that_has_come_is_answered_although_its_connection_is_evicted() {
         let all = Connections::new(Live::default(), Limits::for_memory(1 << 30), &mut Registry::default());
-        let (activity, (mut client, socket)) =
-            (all.keep(0, CancellationToken::new()), tokio::io::duplex(4096));
-        client.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut client = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        client.write_all(b"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+        let (socket, address) = listener.accept().unwrap();
+        socket.peek(&mut [0]).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        // The runtime gets no turn in which to hear that the socket is readable.
+        let (socket, activity) =
+            (TcpStream::from_std(socket).unwrap(), all.keep(0, CancellationToken::new()));
         activity.close.cancel();
-        let router = through(axum::Router::new());
-        all.serve_or_park(socket, [127, 0, 0, 1].into(), router, &activity).await.unwrap();
+        all.converse(socket, address.ip(), through(axum::Router::new()), &activity).await.unwrap();
         let mut reply = String::new();
-        client.read_to_string(&mut reply).await.unwrap();
+        client.read_to_string(&mut reply).unwrap();
         assert!(reply.starts_with("HTTP/1.1 404"), "{reply:?}");
     }
 

@@ -9,7 +9,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use rustix::io::{Errno, writev};
+use rustix::io::{Errno, read, writev};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
@@ -29,11 +29,13 @@ pub struct Patient {
     stall: Option<(Instant, Pin<Box<Sleep>>)>,
     /// The last try succeeded, so there may be more room.
     is_filling: bool,
+    /// The runtime has yet to call the socket readable, although a request may have waited in it for long.
+    is_new: bool,
 }
 
 impl Patient {
     pub fn new(socket: TcpStream, patience: Duration, watch: Watch) -> Self {
-        Patient { socket, patience, watch, stall: None, is_filling: false }
+        Patient { socket, patience, watch, stall: None, is_filling: false, is_new: true }
     }
 }
 
@@ -43,7 +45,16 @@ impl AsyncRead for Patient {
         context: &mut Context<'_>,
         into: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.socket).poll_read(context, into)
+        let polled = Pin::new(&mut self.socket).poll_read(context, into);
+        self.is_new &= polled.is_pending();
+        if !self.is_new {
+            return polled;
+        }
+        // Only the kernel knows, and a full node closes a connection that seems silent.
+        match read(&self.socket, into.initialize_unfilled()) {
+            Err(Errno::AGAIN) => Poll::Pending,
+            bytes => Poll::Ready(bytes.map(|bytes| into.advance(bytes)).map_err(Into::into)),
+        }
     }
 }
 
@@ -57,7 +68,7 @@ impl AsyncWrite for Patient {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let Patient { socket, patience, watch, stall, is_filling } = self.get_mut();
+        let Patient { socket, patience, watch, stall, is_filling, .. } = self.get_mut();
         if let Poll::Ready(written) = Pin::new(&mut *socket).poll_write_vectored(context, slices) {
             (*stall, *is_filling) = (None, false);
             return Poll::Ready(written);
