@@ -430,3 +430,21 @@ The checker then read both, and agrees that they are weaker. It also read these:
 - `a_damaged_manifest_of_the_levels_…` has a slower store, `a_node_that_has_stopped_…` builds less around its store, and `writers_outlive_a_failover` forwards its requests itself. They are as strict.
 
 After the last check, `uploads_and_idle_connections_together…` failed once, when its poll of the metrics lost its connection. A full node closes idle connections by design, which is the likely cause. The tests' rig now repeats that poll. No assertion changed, and nobody else has judged this.
+
+## Since 0.8.0
+
+By the model that made these changes, after it had [traced four chance failures](chance-failures.md). Nobody else has judged them yet.
+
+| test | change |
+|---|---|
+| The HTTP tests' poll of the metrics | It is no longer repeated. `uploads_and_idle_connections_together…` opens a new connection for each request |
+| `idle_connections_make_way…` | Its first workload is back, in `connections_make_way_amid_unread_requests…`. That demands more closings and every reply, but no order among connections that have asked |
+| The HTTP tests' trees | Those of the rig, and of the tests of the API, homes, limits and overload, have eight partitions again |
+| `exercise` in the tests of clouds | It waits for the whole log's merge, and appends one more node before it awaits the collection |
+| `late_upload_corrupts_an_empty_partition` | Delayed requests land before the recovery. The other order is a script of its own, which is expected to fail |
+| `a_first_request_that_has_come_…` | A real socket, in place of a pipe in memory |
+
+Two old demands were tried again, and are still left out:
+
+- `the_levels_keep_up_although_each_job_outlasts_a_window` has one builder where it once wanted three. Its lag holds, and `all_compact_nodes_share_the_jobs_…` counts six on larger windows.
+- `copied_of_one_window` cannot count every upload as it did, since a repeated share's file is deleted before the story reads it. Nothing bounds such copies yet.

@@ -25,16 +25,22 @@ for name in ["store0", *nodes]:
     c.start(name)
 
 uploading, restored = threading.Event(), threading.Event()
+delayed = ThreadPoolExecutor(1000)
 
 
-def answer(method, path, _):
+def deliver_late(method, path, headers):
+    restored.wait(120)
+    time.sleep(2)
+    return call(store, method, path, headers.body, dict(headers))
+
+
+def answer(method, path, headers):
     is_upload = method == "PUT" and "/1/data/" in path
     if is_upload and not restored.is_set():
         uploading.set()
         return s3_error(503, "ServiceUnavailable", "the outage begins")
     if uploading.is_set() and not is_upload:  # so that the upload is the first request that gets through
-        restored.wait()
-        time.sleep(2)
+        return delayed.submit(deliver_late, method, path, headers).result()
 
 
 compact = Node("compact", "s3://rootline", Proxy(store, answer).url)
@@ -52,6 +58,7 @@ c.start("store0")
 restored.set()
 wait_for(lambda: compact.process.poll() is not None, 10)
 compact.process.kill()
+delayed.shutdown()  # receipt_that_lands_after_a_recovery.py has a request that is still under way
 print("partition 1 of the copy has", [key for key in objects(store, "trees/") if "/1/" in key])
 
 code, said = recover(store)

@@ -33,15 +33,23 @@ async fn exercise(command: impl Fn(&str) -> Command) {
     };
     let nodes = join_all(["ingest", "query", "compact"].map(start)).await;
     let leaf = nodes[0].save_path(20).await;
-    eventually("the log is merged and collected", async || {
+    let client = Client::new(&nodes[1].url).unwrap();
+    let is_merged = async || {
         nodes[2].metric("rootline_merges_total").await > 0
-            && nodes[0].metric("rootline_collected_objects_total").await > 0
-    })
-    .await;
-    let path = Client::new(&nodes[1].url).unwrap().path("t", leaf, &PathQuery::default()).await.unwrap();
+            && client.describe_tree("t").await.unwrap().merge_lag_s == 0.0
+    };
+    let is_collected = async || nodes[0].metric("rootline_collected_objects_total").await > 0;
+    let both = async {
+        eventually("the log is merged", is_merged).await;
+        // A log that has rested since before its merge is collected only when its epochs end, minutes later.
+        nodes[0].save_path(1).await;
+        eventually("the log is collected", is_collected).await;
+    };
+    timeout(GIVE_UP, both).await.expect("the log is merged and collected");
+    let path = client.path("t", leaf, &PathQuery::default()).await.unwrap();
     assert_eq!(path.rows.len(), 20);
     let verified = command("verify t").output().await.unwrap();
-    assert!(String::from_utf8(verified.stdout).unwrap().contains("sound: 20 nodes"));
+    assert!(String::from_utf8(verified.stdout).unwrap().contains("sound: 21 nodes"));
 }
 
 /// Google's XML API over the stand-in. Its conditions are on generations, and it ignores S3's.

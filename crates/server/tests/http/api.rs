@@ -13,7 +13,7 @@ use crate::rig::*;
 async fn a_path_larger_than_the_node_comes_whole_and_ends_with_its_cost() {
     let (store, batch_nodes) = (store(), 6);
     let ingest = Rig::start(config(Role::Ingest), &store).await;
-    json(ingest.request(Method::PUT, "/v1/trees/t")).await;
+    json(ingest.request(Method::PUT, "/v1/trees/t?partitions=8")).await;
     // Too large for their owner to send, even when they are compressed.
     let mut body = vec![b'x'; 4 * MIB];
     body[..MIB / 2].fill_with(|| rand::random_range(b'a'..=b'z'));
@@ -253,7 +253,7 @@ async fn appends_and_lag_are_counted_by_tree_until_the_tree_is_gone() {
         rig
     };
     let ingest = start(Role::Ingest).await;
-    json(ingest.request(Method::PUT, "/v1/trees/t")).await;
+    json(ingest.request(Method::PUT, "/v1/trees/t?partitions=8")).await;
     let batch = chain(ingest.open_stream().await, 3, b"x");
     for _ in 0..2 {
         json(ingest.append(Format::Json, &batch)).await;

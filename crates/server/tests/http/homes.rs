@@ -35,7 +35,7 @@ async fn cluster(
         rig
     };
     let (ingest, mut lineages) = (start(Role::Ingest).await, Vec::new());
-    json(ingest.request(Method::PUT, "/v1/trees/t")).await;
+    json(ingest.request(Method::PUT, "/v1/trees/t?partitions=8")).await;
     let queries = [start(Role::Query).await, start(Role::Query).await];
     for _ in 0..LINEAGES {
         let mut batch = chain(ingest.open_stream().await, NODES as _, b"");

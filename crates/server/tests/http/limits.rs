@@ -62,7 +62,7 @@ async fn a_full_batch_passes_as_base64_and_through_another_node() {
     let store = store();
     let _ingest = Rig::start(config(rootline_protocol::Role::Ingest), &store).await;
     let rig = Rig::start(config(rootline_protocol::Role::Query), &store).await;
-    json(rig.request(reqwest::Method::PUT, "/v1/trees/t")).await;
+    json(rig.request(reqwest::Method::PUT, "/v1/trees/t?partitions=8")).await;
     let first_id = rig.open_stream().await;
     let one_past = batch_of_size(first_id, limits::BATCH_BYTES + 1, 0xff);
     refused(rig.append(Format::Json, &one_past), 413, "too_large").await;

@@ -53,7 +53,7 @@ async fn a_greedy_writer_starves_neither_other_writers_nor_other_nodes() {
     small.limits.body_bytes = 8 * MIB as u64;
     let rig = Rig::start(small, &store).await;
     let forwarder = Rig::start(config(Role::Query), &store).await;
-    json(rig.request(Method::PUT, "/v1/trees/t")).await;
+    json(rig.request(Method::PUT, "/v1/trees/t?partitions=8")).await;
     let batch = chain(rig.open_stream().await, 1, &[b'x'; MIB / 2]);
     let append_as = |caller| rig.append(Format::Arrow, &batch).header("rootline-caller", caller);
 
@@ -79,7 +79,7 @@ async fn batches_that_came_early_do_not_keep_out_the_one_that_they_wait_for() {
     let settings = Settings { gap_wait: Duration::from_secs(600), ..Settings::for_memory(64 * MIB as u64) };
     let rig = Rig::listen(config(Role::Ingest));
     rig.server.start(vec![store()], settings).await.unwrap();
-    json(rig.request(Method::PUT, "/v1/trees/t")).await;
+    json(rig.request(Method::PUT, "/v1/trees/t?partitions=8")).await;
     let first_id = rig.open_stream().await;
     let batch = |offset| chain(first_id + offset, 1, &vec![b'x'; 2 * MIB]);
     let mut early = Vec::new();

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
-use reqwest::{Client, Method, RequestBuilder, Response};
+use reqwest::{Client, ClientBuilder, Method, RequestBuilder, Response};
 use rootline_engine::Settings;
 use rootline_protocol::{Batch, Event, Format, NodeId, Role, encode_batch, limits};
 use rootline_server::{Config, Limits, Server, TlsArgs, Tokens};
@@ -46,24 +46,32 @@ pub fn store() -> Arc<dyn ObjectStore> {
     Arc::new(InMemory::new())
 }
 
+fn client() -> ClientBuilder {
+    Client::builder().no_proxy().tls_certs_only([])
+}
+
 pub struct Rig {
     pub server: Server,
     pub client: Client,
 }
 
 impl Rig {
-    /// A lone ingest node that has the tree `t`.
+    /// A lone ingest node that has the tree `t`, in eight partitions.
     pub async fn with_tree(adjust: impl FnOnce(&mut Limits)) -> Rig {
         let mut config = config(Role::Ingest);
         adjust(&mut config.limits);
         let rig = Rig::start(config, &store()).await;
-        json(rig.request(Method::PUT, "/v1/trees/t")).await;
+        json(rig.request(Method::PUT, "/v1/trees/t?partitions=8")).await;
         rig
     }
 
     pub fn listen(config: Config) -> Rig {
-        let client = Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
-        Rig { server: Server::listen(config).unwrap(), client }
+        Rig { server: Server::listen(config).unwrap(), client: client().build().unwrap() }
+    }
+
+    /// Gives each request a new connection. A full node may close a kept one just as a request is sent on it.
+    pub fn without_kept_connections(self) -> Rig {
+        Rig { client: client().pool_max_idle_per_host(0).build().unwrap(), ..self }
     }
 
     pub async fn start(config: Config, store: &Arc<dyn ObjectStore>) -> Rig {
@@ -125,17 +133,7 @@ impl Rig {
     }
 
     pub async fn metric(&self, series: &str) -> Option<f64> {
-        // A node that is full of connections may close this one before it has read the request.
-        let answered = async {
-            loop {
-                match self.get("/metrics").send().await {
-                    Ok(reply) => return reply,
-                    Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
-                }
-            }
-        };
-        let reply = tokio::time::timeout(GIVE_UP, answered).await.expect("the node serves its metrics");
-        let text = reply.text().await.unwrap();
+        let text = self.get("/metrics").send().await.unwrap().text().await.unwrap();
         text.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' ')?.parse().ok())
     }
 

@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use rootline_protocol::{Format, encode_batch};
 use tokio::io::AsyncWriteExt;
 
 use crate::rig::*;
 
 const PATIENCE: Duration = Duration::from_secs(2);
+const HEALTH: &str = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_reader_that_stops_loses_its_place_and_sees_a_broken_transfer() {
@@ -75,6 +78,29 @@ async fn idle_connections_make_way_and_a_reply_in_flight_does_not() {
     assert!(read_until_closed(&mut reader).await.ends_with(b"\r\n0\r\n\r\n"));
 }
 
+/// The server may read these requests in any order, so only the silent connections must go in the order of their age.
+#[tokio::test(flavor = "multi_thread")]
+async fn connections_make_way_amid_unread_requests_and_each_request_is_answered() {
+    let rig = Rig::with_tree(|limits| limits.connections = 32).await;
+    let mut reader = rig.stalled_reader("reader", &rig.large_path().await).await;
+    let (mut idle, and_a_half) = (Vec::new(), format!("{HEALTH}GET /hea"));
+    for sent in ["", &HEALTH[..10], HEALTH, &and_a_half].repeat(30) {
+        idle.push((rig.raw(sent).await, sent.starts_with(HEALTH)));
+    }
+    assert_eq!(read_reply(&mut rig.raw(HEALTH).await).await.0, 200);
+    for (age, (socket, has_asked)) in idle.iter_mut().enumerate() {
+        if *has_asked {
+            assert_eq!(read_reply(socket).await.0, 200);
+        } else if age < 80 {
+            read_until_closed(socket).await;
+        }
+    }
+    let closings = FuturesUnordered::from_iter(idle.iter_mut().map(|(socket, _)| read_until_closed(socket)));
+    closings.take(120 - 32).count().await;
+    assert!(rig.metric("rootline_http_connections").await.unwrap() <= 32.0);
+    assert!(read_until_closed(&mut reader).await.ends_with(b"\r\n0\r\n\r\n"));
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_parked_connection_loses_no_byte_wherever_its_client_pauses() {
     let rig = Rig::with_tree(|_| {}).await;
@@ -96,11 +122,9 @@ async fn a_parked_connection_loses_no_byte_wherever_its_client_pauses() {
     futures::future::join_all((0..sent.len()).map(converse)).await;
 }
 
-const HEALTH: &str = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n";
-
 #[tokio::test(flavor = "multi_thread")]
 async fn uploads_and_idle_connections_together_leave_room_for_healthz() {
-    let rig = Rig::with_tree(|limits| limits.connections = 64).await;
+    let rig = Rig::with_tree(|limits| limits.connections = 64).await.without_kept_connections();
     let mut held = Vec::new();
     for _ in 0..100 {
         held.push(rig.announce("writer", 1000).await);
