@@ -23,8 +23,8 @@
 //! | `query` | paths, search, keys, common ancestors and descriptions |
 //! | `triage` | crashes grouped into bugs, and the table that keeps their counts |
 //! | `verify` | checking a whole tree |
-//! | `recover` | giving up appends that the store has lost |
 //! | `backup` | copying a snapshot of a tree to another bucket, and back |
+//! | `recover` | giving up appends that the store has lost |
 //! | `retention` | pruning closed trees, and expiring idle ones |
 //! | `node` | one of each, behind the engine's public face |
 
@@ -55,7 +55,7 @@ pub use admission::{PATIENCE, Permit, Queue};
 pub use backup::{
     Copied, Records, RestoreOptions, back_up, back_up_with_records, restore, restore_with_records,
 };
-pub use backup::{back_up_project, list_backups, list_trees, restore_project};
+pub use backup::{back_up_project, has_tree, list_backups, list_other_projects, list_trees, restore_project};
 pub use base::{
     Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
     may_be_refused, run_contained,
@@ -69,6 +69,6 @@ pub use project::Author;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
 pub use recover::{GivenUp, RECOVERIES_AT_ONCE, Recovered, recover};
-pub use store::refuse_beside_earlier_release;
+pub use store::refuse_beside_another_release;
 pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, is_urgent, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

@@ -7,14 +7,14 @@ use anyhow::ensure;
 use futures::FutureExt;
 use reqwest::Url;
 use rootline_engine::{
-    Copied, Records, RestoreOptions, back_up_project, back_up_with_records, list_backups, list_trees,
-    restore_with_records,
+    Copied, Records, RestoreOptions, back_up_project, back_up_with_records, list_backups,
+    list_other_projects, list_trees, restore_project, restore_with_records,
 };
 use rootline_macros::boxed;
-use rootline_protocol::{copies_target, copies_tree};
+use rootline_protocol::{Code, copies_target, copies_tree};
 
 use crate::StoreArgs;
-use crate::each_tree::{say, unless_gone, with_each};
+use crate::each_tree::{code, say, unless_gone, with_each};
 use crate::store::{Bucket, Credentials};
 use crate::transport::parse_http_url;
 
@@ -69,16 +69,31 @@ impl BackupArgs {
 
 #[boxed]
 pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
-    match &args.tree {
-        Some(tree) => back_up(&args, tree).await,
-        None => match list_trees(args.store.environment().await?).await {
-            Ok(trees) => {
-                let trees = without_records(trees, "backed up")?;
-                with_each(&trees, 1, "backed up", |tree| back_up(&args, tree).map(unless_gone)).await
-            }
-            Err(failure) => Err(args.store.explain(failure).await),
-        },
+    // Older nodes' own release could not restore what this one saves.
+    let environment = args.store.environment_for(true).await?;
+    if let Some(tree) = &args.tree {
+        return back_up(&args, tree).await;
     }
+    let trees = match list_trees(environment).await {
+        Ok(trees) => trees,
+        Err(failure) => return Err(args.store.explain(failure).await),
+    };
+    let of_trees = async {
+        let trees = without_records(trees, "backed up")?;
+        with_each(&trees, 1, "backed up", |tree| back_up(&args, tree).map(unless_gone)).await
+    };
+    of_trees.await.and(back_up_other_projects(&args).await)
+}
+
+/// Rules and marks outlive their trees. Those of a project with none go where a tree of its name would have them.
+async fn back_up_other_projects(args: &BackupArgs) -> anyhow::Result<()> {
+    let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
+    let trees = list_trees(environment.clone()).await?;
+    for project in list_other_projects(environment.clone(), &trees).await? {
+        back_up_project(environment.clone(), backups.clone(), &project).await?;
+        say(format!("backed up the rules and marks of {project}, which has no trees"));
+    }
+    Ok(())
 }
 
 #[boxed]
@@ -91,7 +106,7 @@ pub async fn run_restore(RestoreArgs { before_pruning, places: args }: RestoreAr
     match list_backups(environment, backups).await {
         Ok(trees) => {
             let trees = without_records(trees, "restored")?;
-            with_each(&trees, 1, "restored", |tree| restore(&args, tree, options).map(unless_gone)).await
+            with_each(&trees, 1, "restored", |tree| restore_listed(&args, tree, options)).await
         }
         Err(failure) => Err(args.backups().explain(failure).await),
     }
@@ -99,11 +114,7 @@ pub async fn run_restore(RestoreArgs { before_pruning, places: args }: RestoreAr
 
 async fn back_up(args: &BackupArgs, tree: &str) -> anyhow::Result<()> {
     let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
-    let back_up = async {
-        let done = back_up_with_records(environment.clone(), backups.clone(), tree).await?;
-        back_up_project(environment, backups, tree).await.map(|()| done)
-    };
-    match back_up.await {
+    match back_up_with_records(environment, backups, tree).await {
         Ok((copied, records)) => report_both("backed up", tree, Some(copied), records),
         Err(failure) => return Err(args.backups().explain(failure).await),
     }
@@ -118,6 +129,18 @@ async fn restore(args: &BackupArgs, tree: &str, options: RestoreOptions) -> anyh
         Err(failure) => return Err(args.store.explain(failure).await),
     }
     Ok(())
+}
+
+/// A folder with no finished backup of a tree may still have a project's.
+async fn restore_listed(args: &BackupArgs, name: &str, options: RestoreOptions) -> anyhow::Result<()> {
+    match restore(args, name, options).await {
+        Err(error) if code(&error) == Some(Code::UnknownTree) => {
+            restore_project(args.store.environment().await?, args.backups().open().await?, name).await?;
+            say(format!("restored only the rules and marks of {name}: {error}"));
+            Ok(())
+        }
+        outcome => outcome,
+    }
 }
 
 /// Records of copies go with their trees.

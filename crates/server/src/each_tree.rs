@@ -3,7 +3,8 @@
 use std::io::{Write, stderr, stdout};
 
 use futures::{StreamExt, stream};
-use rootline_protocol::{Code, Error};
+use rootline_engine::{Environment, has_tree};
+use rootline_protocol::{Code, Error, copies_tree};
 
 /// Does the `work` for so many trees `at_once`. One that fails does not stop the others.
 pub async fn with_each<'a, F: Future<Output = anyhow::Result<()>>>(
@@ -26,7 +27,7 @@ pub async fn with_each<'a, F: Future<Output = anyhow::Result<()>>>(
     worst.map_or(Ok(()), |error| Err(error.context(summary)))
 }
 
-/// For a tree that was listed, and not named. It may have been dropped since, or its first backup never finished.
+/// For a tree that was listed, and not named. It may have been dropped since.
 pub fn unless_gone(outcome: anyhow::Result<()>) -> anyhow::Result<()> {
     match outcome {
         Err(error) if code(&error) == Some(Code::UnknownTree) => {
@@ -37,11 +38,17 @@ pub fn unless_gone(outcome: anyhow::Result<()>) -> anyhow::Result<()> {
     }
 }
 
+/// The tree that holds this one's records of copies, if the store has it.
+pub async fn records_of(environment: &Environment, tree: &str) -> anyhow::Result<Option<String>> {
+    let Some(name) = copies_tree(tree) else { return Ok(None) };
+    Ok(has_tree(environment.clone(), &name).await?.then_some(name))
+}
+
 /// A closed pipe must neither end the work nor decide the exit code.
 pub fn say(line: String) {
     let _unprinted = writeln!(stdout(), "{line}");
 }
 
-fn code(error: &anyhow::Error) -> Option<Code> {
+pub fn code(error: &anyhow::Error) -> Option<Code> {
     error.downcast_ref::<Error>().map(|error| error.code)
 }

@@ -9,7 +9,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, validate_tree_name};
 
 use crate::StoreArgs;
-use crate::each_tree::{say, unless_gone, with_each};
+use crate::each_tree::{records_of, say, unless_gone, with_each};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RecoverArgs {
@@ -28,6 +28,9 @@ pub struct RecoverArgs {
 pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs) -> anyhow::Result<()> {
     trees.iter().try_for_each(|tree| validate_tree_name(tree))?;
     let (environment, are_named) = (store.environment_for(!dry_run).await?, !trees.is_empty());
+    for tree in trees.clone() {
+        trees.extend(records_of(&environment, &tree).await?.filter(|records| !trees.contains(records)));
+    }
     if !are_named {
         trees = rootline_engine::list_trees(environment.clone()).await?;
     }

@@ -1,13 +1,12 @@
 //! `rootline verify`: checks a whole tree straight from the store, with or without a running cluster.
 
-use std::io::Write;
-
 use anyhow::ensure;
-use rootline_engine::{Verification, VerifyOptions};
+use rootline_engine::{Environment, Verification, VerifyOptions};
 use rootline_macros::boxed;
 use rootline_protocol::validate_tree_name;
 
 use crate::StoreArgs;
+use crate::each_tree::{records_of, say};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct VerifyArgs {
@@ -29,10 +28,24 @@ pub struct VerifyArgs {
 #[boxed]
 pub async fn run_verify(VerifyArgs { tree, repair, levels_only, store }: VerifyArgs) -> anyhow::Result<()> {
     validate_tree_name(&tree)?;
+    let environment = store.environment_for(repair).await?;
+    let of_tree = verify(environment.clone(), tree.clone(), repair, levels_only).await;
+    let of_records = async {
+        let Some(records) = records_of(&environment, &tree).await? else { return Ok(()) };
+        verify(environment.clone(), records, repair, levels_only).await
+    };
+    of_tree.and(of_records.await)
+}
+
+async fn verify(
+    environment: Environment,
+    tree: String,
+    repair: bool,
+    levels_only: bool,
+) -> anyhow::Result<()> {
     let options = VerifyOptions { repair, levels_only, ..VerifyOptions::default() };
-    let found = rootline_engine::verify(store.environment_for(repair).await?, &tree, options).await?;
-    // A closed pipe must not hide the exit code.
-    let printed = std::io::stdout().write_all(report(&tree, &found, levels_only).as_bytes());
+    let found = rootline_engine::verify(environment, &tree, options).await?;
+    say(report(&tree, &found, levels_only).trim_end().to_owned());
     let advice =
         if repair { "the repair did not succeed; run it again" } else { "run this again with --repair" };
     let remedy = match found.mendable.len() {
@@ -45,7 +58,7 @@ pub async fn run_verify(VerifyArgs { tree, repair, levels_only, store }: VerifyA
         found.level_problems.is_empty(),
         "the levels of {tree} are damaged, which slows queries but changes no answer; {advice}"
     );
-    Ok(printed?)
+    Ok(())
 }
 
 fn report(tree: &str, found: &Verification, levels_only: bool) -> String {

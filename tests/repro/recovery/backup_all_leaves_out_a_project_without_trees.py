@@ -6,8 +6,6 @@ Cause: crates/server/src/backup.rs, run_backup, reaches a project only through i
 Expected: the restored store has the rule and the later mark, so `bugs --fail-on new` fails when the bug returns.
 --control drops the tree after the second backup."""
 
-# Open: backup all leaves out a project without trees
-
 from rig_recovery import *
 
 CRASH = ("crash", "no quorum")

@@ -5,8 +5,6 @@ Cause: crates/server/src/backup.rs, back_up, commits the snapshot before it copi
 Expected: the restore finds no finished backup, or the restored tree has its rule and its mark.
 --control lets the backup finish."""
 
-# Open: killed backup has a tree without its project
-
 from rig_recovery import *
 
 c = small_cluster()

@@ -7,7 +7,6 @@ store has. That record replaces the one which 0.7.0 could read, with no warning.
 Expected: 0.7.0 can still restore the tree, because the new backup has kept the format or has refused.
 --control takes the second backup with 0.7.0."""
 
-# Open: new backup takes the way back from an upgrade
 # Needs: RELEASE_0_7_0
 
 from rig_recovery import *

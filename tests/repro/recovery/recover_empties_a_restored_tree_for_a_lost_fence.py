@@ -8,8 +8,6 @@ so it could be written again.
 Expected: the tree keeps all its nodes.
 --control loses nothing."""
 
-# Open: recover empties a restored tree for a lost fence
-
 from rig_recovery import *
 
 c = small_cluster()

@@ -7,8 +7,6 @@ and so sees a data file with no manifest. Its empty manifest is refused, but it 
 Expected: the command reports no loss.
 --control answers the listing at once."""
 
-# Open: recover reports a loss for one slow store
-
 from rig_recovery import *
 
 stores = [small_cluster().url("store0") for _ in range(2)]

@@ -6,8 +6,6 @@ crates/server/src/verify.rs does not. By the code, nor does `recover TREE`.
 Expected: `verify` exits with 1, or the tree can be copied into and backed up again.
 --control loses nothing."""
 
-# Open: verify passes over the records of copies
-
 from rig_recovery import *
 
 c = small_cluster()

@@ -65,6 +65,21 @@ pub async fn recent(storage: &Arc<Storage>, partitions: &[PartitionImage]) -> Ou
     Ok(ranked.into_iter().sorted_by_key(|(rank, _)| *rank).map(|(_, listed)| listed).collect())
 }
 
+/// Those of all runs and tables.
+pub async fn data_files(
+    storage: &Arc<Storage>,
+    key: PartitionKey,
+    manifest: Arc<Manifest>,
+) -> Outcome<Vec<FileKey>> {
+    let (mut all, mut slot) = (recent(storage, &[PartitionImage::merged(key, manifest.clone())]).await?, 0);
+    while slot < manifest.archive.end {
+        let (more, end) = archived(storage, (key, &manifest), slot, RUNS_AT_ONCE).await?;
+        all.extend(more);
+        slot = end;
+    }
+    Ok(all.into_iter().map(|listed| listed.file).collect())
+}
+
 async fn of_table<R: Row>(files: &Files, key: PartitionKey, table: &Table<R>) -> Outcome<Vec<Listed>> {
     Ok(table
         .all_segments(files)

@@ -28,9 +28,11 @@ mod save;
 mod shelf;
 mod unfinished;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 pub use copier::copy_fences;
+pub use files::data_files;
 use object_store::ObjectStore;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -41,10 +43,11 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role, validate_tree_name};
 pub use save::back_up;
 
-use crate::base::{Environment, Settings};
+use crate::base::{Environment, Settings, Trace};
 use crate::catalog::Catalog;
 use crate::format::names;
 use crate::lsm::Storage;
+use crate::project::name_of;
 
 const MEMORY_BYTES: u64 = 1 << 30;
 /// Each needs only what was written during the one before, so they get shorter if copying is the faster.
@@ -67,6 +70,28 @@ pub async fn list_trees(environment: Environment) -> Result<Vec<String>> {
     Catalog::new(Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest))
         .live_names()
         .await
+}
+
+/// Also if its descriptor is lost or damaged.
+#[boxed]
+pub async fn has_tree(environment: Environment, name: &str) -> Result<bool> {
+    let catalog = Catalog::new(Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest));
+    match catalog.open(name, &Trace::default()).await {
+        Err(error) if error.code == Code::UnknownTree => Ok(false),
+        Err(error) if error.code != Code::Corrupt => Err(error),
+        _ => Ok(true),
+    }
+}
+
+/// The projects with rules or marks that have none of these `trees`. Each name is that of a tree which the project could have.
+#[boxed]
+pub async fn list_other_projects(environment: Environment, trees: &[String]) -> Result<BTreeSet<String>> {
+    let storage = Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest);
+    let listed = storage.store.list(&names::PROJECTS.into()).await?;
+    let without_suffix = listed.iter().filter_map(|object| object.location.filename()?.split('.').next());
+    let mut others = BTreeSet::from_iter(without_suffix);
+    trees.iter().for_each(|tree| _ = others.remove(name_of(tree)));
+    Ok(others.into_iter().map(String::from).collect())
 }
 
 /// The trees that have a backup, finished or not. It lists one object of each.

@@ -16,7 +16,7 @@ use tokio::time::sleep;
 
 use super::claim::free_name;
 use super::image::Image;
-use super::project::restore_project;
+use super::project::{back_up_project, restore_project};
 use super::restore::{RestoreOptions, restore, restore_after, snapshot};
 use super::save::{overtaken, stage};
 use super::unfinished::load_unless_lost;
@@ -39,6 +39,7 @@ pub enum Records {
     Kept,
 }
 
+/// Also takes the rules and marks of the tree's project.
 #[boxed]
 pub async fn back_up_with_records(
     environment: Environment,
@@ -72,7 +73,7 @@ async fn back_up_both(
     let (mut staged, mut records) = (stage(environment, backups.clone(), tree).await?, Records::None);
     if let Some(name) = copies_tree(tree) {
         let back_up = async {
-            let records = stage(environment, backups, &name).await?;
+            let records = stage(environment, backups.clone(), &name).await?;
             staged.shut_others_out().await?;
             records.commit().await
         };
@@ -87,6 +88,8 @@ async fn back_up_both(
             return Err(unknown_tree(tree));
         }
     }
+    // Before the commit, so that no snapshot lacks them.
+    back_up_project(environment.clone(), backups, tree).await?;
     Ok((staged.commit().await?, records))
 }
 

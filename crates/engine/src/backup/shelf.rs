@@ -148,7 +148,7 @@ impl Shelf {
         // What was found may be a later backup's.
         let record: BackupRecord = store.load(&names::BACKUP_RECORD.into(), &Trace::default()).await?;
         if record.version == committed {
-            store.replace(&path, found, copy.content?).await?;
+            store.replace_unless_changed(&path, found, copy.content?).await?;
         }
         Ok(())
     }

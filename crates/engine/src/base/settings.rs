@@ -320,6 +320,11 @@ impl Settings {
         self.file_bytes as u64 / 4
     }
 
+    /// A manifest that was read longer ago is stale.
+    pub(crate) fn manifest_lifetime(&self) -> Duration {
+        3 * self.manifest_refresh
+    }
+
     pub(crate) fn shares(&self, role: Role) -> Shares {
         let percents: [u64; 11] = match role {
             // Less would not hold the logs of a few partitions, so a small node merges only when no compact node does.

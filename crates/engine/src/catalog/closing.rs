@@ -90,6 +90,9 @@ impl Tree {
             while let Some(open) = partition.known().manifest.log.open().copied().filter(|_| is_ending()) {
                 partition.end_epoch(open.epoch.id).await?;
             }
+            if is_ending() && self.life().appends != Appends::Closed {
+                partition.end_old_log().await?;
+            }
             Ok(())
         };
         try_join_all((0..self.partition_count()).map(end).collect_vec()).await.map(drop)

@@ -26,6 +26,7 @@ pub const CATALOG: &str = "catalog";
 pub const USED_NAMES: &str = "used-names";
 pub const ROSTER: &str = "members/roster";
 pub const TREES: &str = "trees";
+pub const PROJECTS: &str = "projects";
 pub const PROBES: &str = "probes";
 pub const WITNESSES: &str = "witnesses";
 /// The folders of a place's keys.
@@ -135,7 +136,7 @@ pub fn descriptor(tree: &str) -> Path {
 }
 
 pub fn project(name: &str) -> Path {
-    Path::from_iter(["projects", name])
+    Path::from_iter([PROJECTS, name])
 }
 
 pub fn project_copy(name: &str) -> Path {

@@ -57,6 +57,12 @@ impl StoredRoster {
         Some(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION - 1).is_some())
     }
 
+    /// `None` if it fails its checksum.
+    pub fn is_of_later_format(bytes: &[u8]) -> Option<bool> {
+        let is_at_most = |version| Some(after_header(unframe(bytes)?, Self::MAGIC, version).is_some());
+        Some(is_at_most(u16::MAX)? && !is_at_most(Self::VERSION)?)
+    }
+
     pub fn seat(&self, id: MemberId) -> Option<&Seat> {
         self.seats.iter().find(|seat| seat.member.id == id)
     }

@@ -32,7 +32,8 @@ pub fn checked_bytes(prelude: Prelude, index: &Index) -> u64 {
     frames(index).map(|frame| frame.len).chain([prelude.index_end]).map(u64::from).sum()
 }
 
-fn frames(index: &Index) -> impl Iterator<Item = Extent> {
+/// All that follow the index.
+pub fn frames(index: &Index) -> impl Iterator<Item = Extent> {
     let blocks =
         index.blocks.iter().filter(|block| !block.is_seal()).flat_map(|block| [block.head, block.body]);
     let pages = index.pages.iter().map(|page| page.extent);

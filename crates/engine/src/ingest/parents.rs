@@ -190,14 +190,22 @@ fn partitions_of(tree: &Tree, ids: &[NodeId]) -> BTreeSet<u16> {
 /// For each id a field, and the slot and the epoch of its [`Tie`].
 async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Reply> {
     let (answers, given) = ancestries_at_hand(tree, ids);
-    let (mut mark, mut unconfirmed) = (None::<Mark>, Vec::new());
+    let (mut mark, mut checks) = (None::<Mark>, Vec::new());
     for partition in partitions_of(tree, &given).into_iter().map(|number| tree.partition(number)) {
-        match partition.mark().filter(|new| mark.as_ref().is_none_or(|mark| mark.log == new.log)) {
-            None => unconfirmed.push(async move { partition.confirm_view(&Trace::default()).await }),
-            later => mark = later,
-        }
+        let later = partition.mark().filter(|new| mark.as_ref().is_none_or(|mark| mark.log == new.log));
+        let is_marked = later.is_some();
+        mark = later.or(mark);
+        checks.push(async move {
+            let trace = &Trace::default();
+            if !is_marked {
+                return partition.confirm_view(trace).await;
+            }
+            // A recovery leaves the mark's slots where they are, and an idle owner does not meet its fence.
+            partition.renew_manifest(trace);
+            partition.replace_stale_manifest(trace).await
+        });
     }
-    try_join_all(unconfirmed).await?;
+    try_join_all(checks).await?;
     Ok(Reply::Ancestries(answers.into(), mark))
 }
 

@@ -93,14 +93,14 @@ impl Keys {
 }
 
 impl Reader {
-    /// Of those of these slots that are still stored, whether or not they count.
+    /// Of those of these slots that are not lost, whether or not they count.
     pub fn directories(self: &Arc<Self>, slots: Vec<u64>) -> BoxStream<'static, Result<Arc<Directory>>> {
         let reader = self.clone();
         let read = move |slot| {
             let reader = reader.clone();
             async move {
                 match reader.directory(slot, &Trace::default()).await {
-                    Err(Fault::Missing(_)) => None,
+                    Err(Fault::Missing(_) | Fault::Damaged(_)) => None,
                     read => Some(read.map_err(Into::into)),
                 }
             }

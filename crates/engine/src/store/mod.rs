@@ -41,7 +41,7 @@ use suspects::Suspects;
 use tokio::time::Instant;
 use traffic::{Attempt, Class, Request, Traffic};
 pub use traffic::{REWRITE_INTERVAL, is_hedge, is_urgent};
-pub use upgrade::refuse_beside_earlier_release;
+pub use upgrade::refuse_beside_another_release;
 use verdict::READS_BEFORE_DAMAGED;
 pub use verdict::{denied, is_garbled};
 pub use witness::{WITNESSED_AFTER, Witness};

@@ -91,6 +91,29 @@ impl Store {
         Ok(())
     }
 
+    /// As [`Self::replace`], but a write that has only clashed with another is repeated. Says whether the object then has these bytes.
+    pub async fn replace_unless_changed<T: Send>(
+        &self,
+        path: &Path,
+        found: Examined<T>,
+        bytes: Bytes,
+    ) -> Result<bool> {
+        let unchanged = found.unchanged;
+        for _ in 0..super::SWAP_ATTEMPTS {
+            if self
+                .replace(path, Examined { content: Ok(()), unchanged: unchanged.clone() }, bytes.clone())
+                .await?
+            {
+                return Ok(true);
+            }
+            let now = self.examine(path, Some).await?;
+            if now.unchanged != unchanged {
+                return Ok(now.content.is_ok_and(|now| now == bytes));
+            }
+        }
+        Err(super::keeps_changing(path))
+    }
+
     /// False if the object has changed since it was `found`, perhaps by an attempt of this very call.
     #[boxed]
     pub async fn replace<T>(&self, path: &Path, found: Examined<T>, bytes: Bytes) -> Result<bool> {

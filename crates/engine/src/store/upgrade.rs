@@ -17,11 +17,17 @@ use crate::format::roster::StoredRoster;
 /// Twice the time after which any running node of those releases has taken an abandoned roster over.
 const ENDED_AFTER: Duration = Duration::from_millis(6400);
 
-/// For a command that is about to write to the store. It locks nobody out, so it leaves the roster as it is.
+/// For a command that is about to write to the store, or to its backup. It locks nobody out, so it leaves the roster as it is.
 #[boxed]
-pub async fn refuse_beside_earlier_release(environment: Environment) -> Result<()> {
+pub async fn refuse_beside_another_release(environment: Environment) -> Result<()> {
     let (runtime, settings) = (Runtime::new(&environment), Settings::for_command(1 << 30));
     let store = Store::new(environment.store, environment.stripes, runtime, &settings, Role::Ingest);
+    let found = store.examine(&ROSTER.into(), |bytes| StoredRoster::is_of_later_format(&bytes)).await?;
+    if matches!(found.content, Ok(true)) {
+        return Err(Code::Conflict.error(
+            "this store is in a later format, which this command would take for damage; use the nodes' release of it",
+        ));
+    }
     let in_use = async || {
         let earlier = store.roster_of_earlier_format().await?;
         Result::<_>::Ok(earlier.and_then(|(roster, _)| roster.coordinator.map(|_| roster.version)))

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use object_store::ObjectMeta;
 use rootline_protocol::Result;
 use rustc_hash::FxHashMap;
@@ -99,24 +100,29 @@ pub fn epoch_of(slot: Bytes) -> Option<Epoch> {
     Some(Index::decode(&if_sound(slot)?)?.slot?.epoch)
 }
 
-/// Writes the last merged fence again if it is lost or damaged, since the manifest has all that it says.
-pub async fn repair(partition: &Partition) -> Result<Option<String>> {
+/// Writes the fences again of which the manifest has all that they say: the last merged one, and damaged later ones.
+pub async fn repair(partition: &Partition) -> Result<Vec<String>> {
     let (store, manifest) = (&partition.storage.store, partition.known().manifest.clone());
-    if manifest.epoch == Epoch::default() {
-        return Ok(None);
+    let merged = (manifest.epoch, File::fence(manifest.epoch, SlotKind::Fence, manifest.floor_ms()));
+    let later = manifest.log.unmerged.iter().map(|logged| (logged.epoch, logged.receipt()));
+    let known = later.chain([merged]).filter(|(epoch, _)| *epoch != Epoch::default());
+    let mut done = Vec::new();
+    for (epoch, fence) in known.unique_by(|(epoch, _)| epoch.id).collect_vec() {
+        let file = partition.key.slot(epoch.start);
+        let (path, is_merged) = (file.path(), epoch == manifest.epoch);
+        let found = store.examine(&path, epoch_of).await?;
+        let what = match found.content {
+            Ok(found) if found.id == epoch.id => continue,
+            // Its owner or its merge is still to write it.
+            Ok(_) | Err(Fault::Missing(_)) if !is_merged => continue,
+            Ok(_) | Err(Fault::Damaged(_)) => {
+                let aside = partition.key.set_aside(store.runtime().random());
+                store.upload(&aside, store.read_whole(file, Some).await?).await?;
+                format!("the damaged fence {path} has moved to {aside}, and has been written again")
+            }
+            Err(_) => format!("the lost fence {path} has been written again"),
+        };
+        done.extend(store.replace_unless_changed(&path, found, fence.bytes).await?.then_some(what));
     }
-    let file = partition.key.slot(manifest.epoch.start);
-    let path = file.path();
-    let found = store.examine(&path, epoch_of).await?;
-    let done = match found.content {
-        Ok(_) => return Ok(None),
-        Err(Fault::Damaged(_)) => {
-            let aside = partition.key.set_aside(store.runtime().random());
-            store.upload(&aside, store.read_whole(file, Some).await?).await?;
-            format!("the damaged fence {path} has moved to {aside}, and has been written again")
-        }
-        Err(_) => format!("the lost fence {path} has been written again"),
-    };
-    let fence = File::fence(manifest.epoch, SlotKind::Fence, manifest.floor_ms());
-    Ok(store.replace(&path, found, fence.bytes).await?.then_some(done))
+    Ok(done)
 }

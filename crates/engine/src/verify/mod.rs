@@ -13,7 +13,7 @@ mod tables;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, RecoveryStatus, Result, Role};
 
@@ -143,11 +143,12 @@ async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
                 partition.key.manifest()
             )]);
         }
-        let repaired = partition
-            .prove(&Trace::default())
-            .and_then(|_| fences::repair(&partition))
-            .await
-            .map(Vec::from_iter);
+        let repaired = async {
+            let replaced = partition.replace_unmerged_fences(false).await?;
+            partition.prove(&Trace::default()).await?;
+            Ok([replaced, fences::repair(&partition).await?].concat())
+        }
+        .await;
         // The check that follows names what is still damaged.
         repaired.or_else(|error| as_problem(error).map(|_| Vec::new()))
     };
@@ -193,7 +194,7 @@ async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()> {
 }
 
 /// Damage is a finding. Any other error means that the check could not be made.
-fn as_problem(error: Error) -> Result<String> {
+pub fn as_problem(error: Error) -> Result<String> {
     if error.code == Code::Corrupt { Ok(error.message) } else { Err(error) }
 }
 

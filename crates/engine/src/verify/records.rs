@@ -82,7 +82,7 @@ pub async fn repair(tree: &Tree) -> Result<Vec<String>> {
                     if !is_lost && store.find_broken(&path).await?.is_none() {
                         continue;
                     }
-                    store.replace(&path, found, sound).await?;
+                    store.replace_unless_changed(&path, found, sound).await?;
                 }
                 Some(Remedy::NoteName) => note_name(&tree.storage, &tree.name, tree.id).await?,
                 None => continue,

@@ -106,11 +106,11 @@ impl StoreArgs {
         Ok(host::environment(self.open_checked().await?, peers))
     }
 
-    /// The same, for a command that `writes` to it or not.
+    /// The same, for a command that `writes` records or not.
     pub(crate) async fn environment_for(&self, writes: bool) -> anyhow::Result<Environment> {
         let environment = self.environment().await?;
         if writes {
-            rootline_engine::refuse_beside_earlier_release(environment.clone()).await?;
+            rootline_engine::refuse_beside_another_release(environment.clone()).await?;
         }
         Ok(environment)
     }

@@ -9,6 +9,7 @@ mod archive;
 mod backup_mishaps;
 mod backups;
 mod bugs;
+mod careful_recoveries;
 mod causes;
 mod closing;
 mod collection;

@@ -147,7 +147,7 @@ fn a_recovery_gives_up_the_descendants_in_other_logs_and_nothing_before_them() {
         for done in [planned.unwrap(), cluster.recover("main").await.unwrap()] {
             let given_up =
                 Vec::from_iter(done.given_up.iter().map(|end| (end.partition, end.readable_nodes)));
-            assert_eq!((given_up, done.problems), (vec![(0, 0), (1, 3)], vec![]));
+            assert_eq!((given_up, done.problems), (vec![(0, 1), (1, 3)], vec![]));
         }
         tree.model.lock().go_back_to(kept);
         cluster.restart_all().await;

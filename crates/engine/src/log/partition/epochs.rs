@@ -124,6 +124,23 @@ impl Partition {
         self.swap_epochs(&view, seal, None, ready(Ok(()))).await
     }
 
+    /// Ends the slots in the partition's folder, if no takeover has. Its last owner's write may still be on its way.
+    #[boxed]
+    pub async fn end_old_log(self: &Arc<Self>) -> Result<()> {
+        // Each such owner began with a fence.
+        if self.known().manifest.log.folder_end.is_some() || self.prove(&Trace::default()).await?.end() == 0 {
+            return Ok(());
+        }
+        let _turn = self.storage.logs.turn_at_epochs(self.key).await;
+        let Stopped { view, reached, manifest } = self.stop_writer(None).await?;
+        if view.is_closed() || view.manifest.log.folder_end.is_some() {
+            return Ok(());
+        }
+        let seal = self.seal(&view, &reached, manifest).await?;
+        self.confirm_stop(&view, &reached).await?;
+        self.swap_epochs(&view, seal, None, ready(Ok(()))).await
+    }
+
     /// Makes sure that no epoch opens under this seal any more.
     #[boxed]
     pub async fn break_seal(self: &Arc<Self>, seal: u64) -> Result<()> {

@@ -24,7 +24,6 @@ use crate::format::epoch::Epochs;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileName};
-use crate::format::record::Record;
 use crate::format::watermark::Watermark;
 use crate::store::PAGE_OBJECTS;
 
@@ -137,7 +136,7 @@ impl Partition {
     /// Gives a partition an empty manifest if it has only data files, as when a merge's upload has landed in a copy of the
     /// store from before the first append. Says whether it has. A listing decides, since a store may list what it denies.
     #[boxed]
-    pub async fn give_up_stray_files(&self) -> Result<bool> {
+    pub async fn give_up_stray_files(self: &std::sync::Arc<Self>, dry_run: bool) -> Result<bool> {
         let (storage, key, trace) = (&self.storage, self.key, &Trace::default());
         let paths = listed(storage, key.folder().path(), PAGE_OBJECTS, trace).await?;
         // Jobs that are numbered by the clock came with the watermark.
@@ -154,13 +153,9 @@ impl Partition {
         {
             return Ok(false);
         }
-        let last_recovery = Some(self.known().recovery_from(0, storage.runtime.unix_ms()));
+        let last_recovery = Some(self.known().recovery_from(0, storage.runtime.unix_ms(), 0));
         let log = Epochs { folder_end: Some(0), last_recovery, ..Epochs::default() };
-        storage
-            .store
-            .create(&key.manifest(), Manifest { version: 1, log, ..Manifest::default() }.encode())
-            .await?;
-        Ok(true)
+        self.create_manifest(Manifest { version: 1, log, ..Manifest::default() }, dry_run).await
     }
 }
 

@@ -6,6 +6,7 @@ mod folder;
 mod follow;
 mod follower;
 mod give_up;
+mod lost_fence;
 mod lost_manifest;
 mod old_log;
 #[cfg(test)]
@@ -68,6 +69,8 @@ struct State {
     /// `None` until the manifest has been read once.
     manifest_read: Option<Instant>,
     renewing: bool,
+    /// A dry run goes by a manifest that it has not written.
+    is_assumed: bool,
 }
 
 impl Partition {
@@ -80,7 +83,7 @@ impl Partition {
             storage,
             key: view.key,
             tree_name: OnceLock::new(),
-            state: Mutex::new(State { view, manifest_read: None, renewing: false }),
+            state: Mutex::new(State { view, manifest_read: None, renewing: false, is_assumed: false }),
             extended: Notify::new(),
             manifest_reads: Refresher::default(),
             unwritten: Unwritten::default(),
@@ -132,7 +135,7 @@ impl Partition {
     /// The floor of an old manifest would have slots read that are merged by now.
     #[boxed]
     pub async fn replace_stale_manifest(self: &Arc<Self>, trace: &Trace) -> Result<()> {
-        if self.manifest_age() > 3 * self.storage.settings.manifest_refresh {
+        if self.manifest_age() > self.storage.settings.manifest_lifetime() {
             self.load_manifest(trace).await?;
         }
         Ok(())
@@ -221,6 +224,9 @@ impl Partition {
     }
 
     async fn read_manifest(self: Arc<Self>, trace: Trace) -> Outcome<()> {
+        if self.state.lock().is_assumed {
+            return Ok(());
+        }
         let seen = self.known();
         let manifest = lost_manifest::load(&self, &trace).await?;
         self.adopt_manifest(manifest, &seen, &trace).await

@@ -1,57 +1,149 @@
-//! Writes a lost manifest again, as long as nothing of its partition has been collected.
+//! Writes a lost manifest again, or its last versions, as long as nothing that it needs has been collected.
 //!
 //! Until then the logs hold every piece, and the receipts say which logs. A watermark is written before the first delete.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use rootline_macros::boxed;
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Error, Result};
 
 use super::Partition;
 use crate::base::Trace;
 use crate::format::epoch::{Epoch, EpochEnd, Epochs, LoggedEpoch};
 use crate::format::file::{SlotHeader, SlotKind};
 use crate::format::manifest::Manifest;
-use crate::format::names::{FileName, LogId};
+use crate::format::names::{FileName, LogId, is_numbered_by_clock};
 use crate::format::record::Record;
 
 impl Partition {
     /// For a partition of the live tree with this `name`. Says whether it has a manifest again.
     #[boxed]
     pub async fn rebuild_manifest(&self, name: &str) -> Result<bool> {
-        let (storage, path) = (&self.storage, self.key.manifest());
-        if name.is_empty()
-            || storage.store.lists(&path).await?
-            || storage.store.lists(&self.key.watermark()).await?
-        {
-            return Ok(false);
-        }
-        let listed = storage.store.list(&self.key.folder().path()).await?;
-        let files = listed.iter().map(|object| Some(self.key.folder().file_at(&object.location)?.name));
-        let Some(files) = Option::<Vec<_>>::from_iter(files) else { return Ok(false) };
-        let Some(unmerged) = self.epochs_by_receipts(&files).await? else { return Ok(false) };
-        let folder_end = unmerged.first().map(|first| first.epoch.start);
-        // Earlier formats collected the folder's slots with no watermark.
-        let is_whole =
-            folder_end.is_some_and(|end| end == 0 || files.iter().all(|file| file.piece().is_some()));
-        // guard dropped-trees-get-no-manifest: `!self.is_live_as(name, &Trace::default()).await?` -> `false`
-        if !is_whole || !self.is_live_as(name, &Trace::default()).await? {
-            return Ok(false);
-        }
-        let rebuilt_in = unmerged.last().map(|last| last.epoch.id);
-        let log = Epochs { folder_end, unmerged, rebuilt_in, tree: name.to_owned(), ..Epochs::default() };
-        // Versions rise more slowly than the clock, so nodes that have seen the lost one take this one.
-        let manifest = Manifest { version: storage.runtime.unix_ms(), log, ..Manifest::default() };
-        storage.store.create(&path, manifest.encode()).await?;
-        tracing::warn!("something has deleted {path}; it is written again");
+        let Some(manifest) = self.manifest_by_receipts(name).await? else { return Ok(false) };
+        self.storage.store.create(&self.key.manifest(), manifest.encode()).await?;
+        tracing::warn!("something has deleted {}; it is written again", self.key.manifest());
         Ok(true)
     }
 
-    /// The last is left open. `None` unless the receipts follow one another, and the logs have each epoch's start and end.
-    async fn epochs_by_receipts(&self, files: &[FileName]) -> Result<Option<Vec<LoggedEpoch>>> {
+    /// The same, but a `dry_run` keeps it in memory.
+    pub async fn rebuild_or_assume_manifest(self: &Arc<Self>, name: &str, dry_run: bool) -> Result<bool> {
+        let Some(manifest) = self.manifest_by_receipts(name).await? else { return Ok(false) };
+        self.create_manifest(manifest, dry_run).await
+    }
+
+    /// False if another has come first.
+    pub(super) async fn create_manifest(self: &Arc<Self>, manifest: Manifest, dry_run: bool) -> Result<bool> {
+        let (store, path) = (&self.storage.store, self.key.manifest());
+        if !dry_run && store.create(&path, manifest.encode()).await? {
+            return Ok(true);
+        }
+        let stored: Manifest = store.load(&path, &Trace::default()).await?;
+        if dry_run && stored.version == 0 {
+            self.assume(manifest).map(|()| true)
+        } else {
+            Ok(stored == manifest)
+        }
+    }
+
+    fn assume(self: &Arc<Self>, manifest: Manifest) -> Result<()> {
+        self.state.lock().is_assumed = true;
+        self.install_manifest(manifest)
+    }
+
+    #[boxed]
+    async fn manifest_by_receipts(&self, name: &str) -> Result<Option<Manifest>> {
+        let (store, key) = (&self.storage.store, self.key);
+        if name.is_empty() || store.lists(&key.manifest()).await? || store.lists(&key.watermark()).await? {
+            return Ok(None);
+        }
+        let listed = store.list(&key.folder().path()).await?;
+        let files = listed.iter().map(|object| Some(key.folder().file_at(&object.location)?.name));
+        let Some(files) = Option::<Vec<_>>::from_iter(files) else { return Ok(None) };
+        let numbers = Vec::from_iter(files.iter().filter_map(|file| file.piece()));
+        let Some(unmerged) = self.epochs_by_receipts(0, &numbers).await? else { return Ok(None) };
+        let Some(end) = unmerged.first().map(|first| first.epoch.start) else { return Ok(None) };
+        // Jobs that are numbered by the clock came with the watermark. Earlier ones collected the folder's slots with none.
+        let is_old = |file: &FileName| matches!(*file, FileName::Data(name) if !is_numbered_by_clock(name));
+        let is_whole =
+            (0..end).all(|number| numbers.binary_search(&number).is_ok()) && !files.iter().any(is_old);
+        let needs_runs = end > 0 && numbers.len() < files.len() && !is_whole;
+        // guard dropped-trees-get-no-manifest: `!self.is_live_as(name, &Trace::default()).await?` -> `false`
+        if needs_runs || !self.is_live_as(name, &Trace::default()).await? {
+            return Ok(None);
+        }
+        let (folder_end, rebuilt_in) = (Some(end), unmerged.last().map(|last| last.epoch.id));
+        let log = Epochs { folder_end, unmerged, rebuilt_in, tree: name.to_owned(), ..Epochs::default() };
+        // Versions rise more slowly than the clock, so nodes that have seen the lost one take this one.
+        Ok(Some(Manifest { version: self.storage.runtime.unix_ms(), log, ..Manifest::default() }))
+    }
+
+    pub async fn has_a_loss(self: &Arc<Self>) -> Result<bool> {
+        match self.prove(&Trace::default()).await {
+            Err(loss) if loss.code == Code::Corrupt => Ok(true),
+            proven => proven.map(|_| false),
+        }
+    }
+
+    /// For a manifest that has gone back: adds the later epochs, as far as their receipts and logs show them, if they have
+    /// commits. Says whether it has.
+    #[boxed]
+    pub async fn add_lost_epochs(self: &Arc<Self>, name: &str, dry_run: bool) -> Result<bool> {
+        let trace = &Trace::default();
+        if !self.has_a_loss().await? {
+            return Ok(false);
+        }
+        let view = self.prove_up_to_a_hole(trace).await?;
+        let (end, later) = (view.end(), self.epochs_with_commits(view.end()).await?);
+        if later.first().is_none_or(|first| first.epoch.follows != view.epoch().id) {
+            return Ok(false);
+        }
+        let seal = self.storage.runtime.random();
+        let add = |manifest: &mut Manifest| {
+            if view.has_log_of(manifest) {
+                view.cut(manifest, end, seal);
+                manifest.log.unmerged.extend(&later);
+                manifest.log.tree = name.to_owned();
+            }
+            Ok(())
+        };
+        if dry_run {
+            let mut manifest =
+                Manifest { version: view.manifest.version + 1, ..Manifest::clone(&view.manifest) };
+            return add(&mut manifest).and_then(|()| self.assume(manifest)).map(|()| true);
+        }
+        // The store may also have lost what stopped the epoch's writer.
+        self.fence_open_log().await?;
+        if self.prove_up_to_a_hole(trace).await?.end() == end
+            && self.storage.store.swap(&self.key.manifest(), add).await?.log.find(later[0].epoch.id).is_some()
+        {
+            return self.reload_manifest(trace).await.map(|()| true);
+        }
+        Err(Error::unavailable(format!("{} has changed meanwhile", self.key.manifest())))
+    }
+
+    /// Those that follow one another from the piece `start` on, up to the last with a commit.
+    async fn epochs_with_commits(&self, start: u64) -> Result<Vec<LoggedEpoch>> {
+        let numbers = self.list_slots_from(start, usize::MAX, &Trace::default()).await?;
+        if numbers.first() == Some(&start) {
+            for count in (1..=numbers.len()).rev() {
+                if let Some(epochs) = self.epochs_by_receipts(start, &numbers[..count]).await?
+                    && let Some(last) = epochs.last().filter(|_| epochs[0].epoch.start == start)
+                    && self.slots_of(last.epoch, last.log).await?.contains_key(&(last.epoch.start + 1))
+                {
+                    return Ok(epochs);
+                }
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    /// By the slots in the folder that have these `numbers`, from `start` on. The last is left open. `None` unless the receipts
+    /// follow one another, and the logs have each epoch's start and end.
+    async fn epochs_by_receipts(&self, start: u64, numbers: &[u64]) -> Result<Option<Vec<LoggedEpoch>>> {
         let (mut epochs, mut next) = (Vec::new(), None::<Epoch>);
-        for number in files.iter().rev().filter_map(|file| file.piece()) {
+        for &number in numbers.iter().rev() {
             let Some(stored) = self.read_slot(number, &Trace::default()).await? else { return Ok(None) };
             let header @ &SlotHeader { kind, epoch, written_ms: opened_ms, .. } = &stored.slot.header;
             if kind == SlotKind::Void && stored.is_a_repairs_void() {
@@ -71,7 +163,7 @@ impl Partition {
             epochs.insert(0, LoggedEpoch { epoch, opened_ms, log, anchor, end: end.flatten() });
             next = Some(epoch);
         }
-        Ok(next.is_some_and(|first| first.start == 0).then_some(epochs))
+        Ok(next.is_some_and(|first| first.start == start).then_some(epochs))
     }
 
     /// The slot of each of an epoch's pieces, and of its opening.

@@ -1,0 +1,94 @@
+//! Decides where each partition of a tree is to end.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use rootline_protocol::{Code, Result};
+
+use crate::base::Trace;
+use crate::catalog::Tree;
+use crate::format::ties::Tie;
+use crate::lsm::{Partition, View};
+
+/// A partition as far as it can be read, and the first piece that it is not to keep.
+pub struct Ending {
+    pub view: Arc<View>,
+    pub end: u64,
+    /// `None` if it keeps all.
+    pub cause: Option<String>,
+    /// Its own first piece that is lost.
+    lost: Option<u64>,
+}
+
+/// The greatest cut in which no piece is lost, and no unmerged node lacks its parent.
+pub async fn plan(tree: &Tree) -> Result<Vec<Ending>> {
+    let read = |number| up_to_a_loss(tree.partition(number));
+    let mut endings = try_join_all((0..tree.partition_count()).map(read)).await?;
+    while let Some((number, end, parent)) = first_orphan(tree, &endings).await? {
+        endings[number].end = end;
+        endings[number].cause = Some(format!("it has a child of node {parent}, which is lost"));
+    }
+    Ok(endings)
+}
+
+/// Whether the losses on which these `cuts` rest are still there.
+///
+/// The partitions were read at different times. In between, another recovery may have ended one and new nodes followed, or an
+/// object may have been put back. The children of such nodes only look like orphans.
+pub async fn still_holds(tree: &Tree, cuts: &[&Ending]) -> Result<bool> {
+    for Ending { view, lost, .. } in cuts {
+        let now = up_to_a_loss(tree.partition(view.key.number)).await?;
+        // guard stale-recoveries: if false && ($)
+        if now.lost != *lost || !view.has_log_of(&now.view.manifest) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// A read gives `corrupt` only for a loss that the store has confirmed. Any other failure ends the recovery.
+async fn up_to_a_loss(partition: Arc<Partition>) -> Result<Ending> {
+    let trace = &Trace::default();
+    let (view, gap) = match partition.prove(trace).await {
+        Err(loss) if loss.code == Code::Corrupt => {
+            (partition.prove_for_merge(trace).await?, Some(loss.message))
+        }
+        view => (view?, None),
+    };
+    let loss = partition.first_damaged_piece(&view).await?.or(gap.map(|cause| (view.end(), cause)));
+    let (lost, cause) = loss.unzip();
+    Ok(Ending { end: lost.unwrap_or(view.end()), view, cause, lost })
+}
+
+/// A partition, its first piece with a parent that the `endings` do not keep, and that parent.
+async fn first_orphan(tree: &Tree, endings: &[Ending]) -> Result<Option<(usize, u64, u64)>> {
+    for (number, ending) in endings.iter().enumerate() {
+        for piece in ending.view.tail.iter().filter(|piece| piece.header.number < ending.end) {
+            for tie in piece.header.ties.iter() {
+                // guard recovery-follows-ties: if false && $
+                if !keeps_parent(tree, endings, tie).await? {
+                    return Ok(Some((number, piece.header.number, tie.parent)));
+                }
+            }
+        }
+    }
+    Ok(None)
+}
+
+async fn keeps_parent(tree: &Tree, endings: &[Ending], tie: Tie) -> Result<bool> {
+    let Some(partition) = tree.find_partition(tie.parent, &Trace::default()).await? else { return Ok(false) };
+    if let Some(Ending { view, end, cause, .. }) = endings.get(usize::from(partition.key.number)) {
+        let holds = |ids: std::ops::Range<u64>| ids.contains(&tie.parent);
+        let piece = view
+            .tail
+            .iter()
+            .find(|piece| piece.index.around(tie.parent).0.is_some_and(|block| holds(block.ids())));
+        match piece {
+            Some(piece) => return Ok(piece.header.number < *end),
+            None if cause.is_some() => return partition.has_at_hand(tie.parent).await,
+            None => {}
+        }
+    }
+    // It may be younger than the view.
+    Ok(partition.head(tie.parent, &Trace::default()).await?.is_some())
+}
