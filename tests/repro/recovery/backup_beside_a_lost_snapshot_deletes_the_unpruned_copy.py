@@ -10,8 +10,6 @@ Right result: the backup is refused, or leaves the files that it cannot account 
 With --control the object is put back before the nightly backup.
 """
 
-# Open: a backup that finds no `snapshot` deletes the files of the copy from before the pruning
-
 from rig_retention import *
 
 SNAPSHOT = "/rootline/nightly/backups/t/snapshot"

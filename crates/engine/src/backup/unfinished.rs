@@ -11,10 +11,7 @@ use crate::lsm::Storage;
 
 /// For a backup with no snapshot.
 pub async fn mark(backup: &Storage) -> Result<()> {
-    if !has_files(backup).await? {
-        backup.store.create(&UNFINISHED_BACKUP.into(), Beat(0).encode()).await?;
-    }
-    Ok(())
+    backup.store.create(&UNFINISHED_BACKUP.into(), Beat(0).encode()).await.map(drop)
 }
 
 pub async fn unmark(backup: &Storage) -> Result<()> {
@@ -30,7 +27,8 @@ pub async fn load_unless_lost(backup: &Storage, tree: &str) -> Result<(u64, Opti
     // The first backup may have ended meanwhile.
     Some(Image::load(backup).await?).filter(|(_, image)| image.is_some()).ok_or_else(|| {
         Code::Corrupt.error(format!(
-            "the backup of {tree} has files, but has lost {}. Put back the bucket's newest version of that object",
+            "the backup of {tree} has files, but has lost {}. Put back the bucket's newest version of that object, \
+             or use another prefix",
             names::backup_folder(tree).join(BACKUP_RECORD)
         ))
     })

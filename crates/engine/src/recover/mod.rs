@@ -117,6 +117,7 @@ async fn run_round(
     let counts = try_join_all(cuts.iter().map(|ending| count(ending)).collect_vec()).await?;
     if dry_run {
         cuts.iter().zip(counts).for_each(|(ending, nodes)| done.note(ending.given_up(nodes)));
+        done.problems = remains::of_files(tree).await?;
         return Ok(true);
     } else if !still_holds(tree, &cuts).await? {
         return Ok(false);

@@ -20,16 +20,24 @@ use crate::verify::{as_problem, fences};
 const MOST_READ_BYTES: u64 = 64 << 20;
 
 pub async fn problems(tree: &Tree, views: &[Arc<View>]) -> Result<Vec<String>> {
-    let trace = &Trace::default();
-    let is_small = views.iter().map(|view| view.manifest.stored().1).sum::<u64>() <= MOST_READ_BYTES;
-    let of_partition = async |number| {
-        let partition = tree.partition(number);
-        let files = partition.despite_compaction(trace, || check_files(&partition, is_small)).await;
-        Result::<_>::Ok([problem_of(files)?, fences::problems(&partition).await?].concat())
-    };
-    let mut problems =
-        try_join_all((0..tree.partition_count()).map(of_partition).collect_vec()).await?.concat();
+    let (mut problems, trace) = (of_files(tree).await?, &Trace::default());
+    let of_fences = async |number| fences::problems(&tree.partition(number)).await;
+    problems.extend(try_join_all((0..tree.partition_count()).map(of_fences).collect_vec()).await?.concat());
     problems.extend(problem_of(tree.check_ties(views, &Cut::of(views), trace).await)?);
+    Ok(problems)
+}
+
+/// Those that are the same before a recovery as after it.
+pub async fn of_files(tree: &Tree) -> Result<Vec<String>> {
+    let (partitions, trace) =
+        ((0..tree.partition_count()).map(|number| tree.partition(number)).collect_vec(), &Trace::default());
+    let bytes: u64 = partitions.iter().map(|partition| partition.known().manifest.stored().1).sum();
+    let check = async |partition: Arc<Partition>| {
+        problem_of(
+            partition.despite_compaction(trace, || check_files(&partition, bytes <= MOST_READ_BYTES)).await,
+        )
+    };
+    let mut problems = try_join_all(partitions.into_iter().map(check).collect_vec()).await?.concat();
     if triage::has_findings(tree) {
         problems.extend(problem_of(tree.stored_findings().await)?);
     }
