@@ -291,7 +291,7 @@ impl Node {
     ) -> Result<Routed<NodeId>> {
         let batch = Arc::new(batch);
         let append = |tree| self.0.ingest.append_after_parents(tree, &batch, wait);
-        self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), append).await
+        self.0.catalog.with_tree(tree, Freshness::Commits, &Trace::default(), append).await
     }
 
     /// Says that an append was refused before it got here, so that those behind it do not wait for it.
@@ -546,7 +546,7 @@ impl Node {
                     let (incarnation, executed) = (tree.id, self.0.ingest.execute(tree, command.clone()));
                     async move { Ok(Reply::Executed { value: executed.await?, incarnation }) }
                 };
-                self.0.catalog.with_tree(&tree, Freshness::Refusals, &Trace::default(), execute).await
+                self.0.catalog.with_tree(&tree, Freshness::Commits, &Trace::default(), execute).await
             }
             Request::Bundle(bundle) => {
                 Ok(self.0.ingest.bundles.answer(bundle, |request| self.answer_owner(request)).await)
@@ -557,7 +557,7 @@ impl Node {
             }
             Request::ConfirmNewestLog => self.0.storage.logs.confirm_newest().await.map(Reply::LogsBegun),
             Request::Release { partition, epoch } => {
-                Ok(Reply::Released(self.0.storage.logs.release(partition, epoch).await))
+                Ok(Reply::Released(self.0.storage.answer_release(partition, epoch).await))
             }
             Request::Nudges(nudges) => Ok(Reply::Accepted(self.0.compactor.accept_nudges(nudges).await)),
             Request::Offer { nudge, load } => {
@@ -585,7 +585,7 @@ impl Node {
 
     async fn command(&self, tree: &str, command: Command) -> Result<Routed<NodeId>> {
         let route = |tree| self.0.ingest.route(tree, command.clone());
-        self.0.catalog.with_tree(tree, Freshness::Refusals, &Trace::default(), route).await
+        self.0.catalog.with_tree(tree, Freshness::Commits, &Trace::default(), route).await
     }
 
     async fn query<T: Send, F>(

@@ -152,6 +152,10 @@ impl Queue {
         if queue.waiting.is_empty() { (state.limit(self.index) / 2).saturating_sub(queue.bytes) } else { 0 }
     }
 
+    pub fn held_by(&self, caller: Caller) -> u64 {
+        self.pool.state.lock().queues[self.index].holdings.held(caller).1
+    }
+
     pub fn has_waiters(&self) -> bool {
         !self.pool.state.lock().queues[self.index].waiting.is_empty()
     }

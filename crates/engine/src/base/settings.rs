@@ -9,6 +9,10 @@ use super::limits::{COMMAND_DEADLINE, STORE_DEADLINE};
 const MIB: u64 = 1 << 20;
 /// The program, its threads and its connections to the store take this of a query node's caches.
 const QUERY_OVERHEAD: u64 = 128 * MIB;
+/// About what a node holds of each unmerged piece that it knows, however small that is.
+const PIECE_BYTES: u64 = 1536;
+/// An owner's successors read each of its unmerged pieces, and should be done in seconds.
+const MOST_PIECES: u64 = 1 << 17;
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -73,6 +77,8 @@ pub struct Settings {
     pub backlog_bytes: u64,
     pub backlog_runs: usize,
     pub backlog_files: usize,
+    /// The same for the unmerged pieces of all an owner's partitions. It has them merged from half as many on.
+    pub backlog_pieces: usize,
     /// How long a replaced file stays, so that running queries need not look for its replacement.
     pub collection_grace: Duration,
     /// How much older a copy may be that the store fails over to. A delete on its way lands in that copy, so a
@@ -232,6 +238,7 @@ impl Settings {
             backlog_bytes: 512 * MIB,
             backlog_runs: 96,
             backlog_files: 768,
+            backlog_pieces: (bytes / 5 / PIECE_BYTES).min(MOST_PIECES) as usize,
             collection_grace: Duration::from_secs(12),
             replica_lag: Duration::ZERO,
             auto_recover: false,

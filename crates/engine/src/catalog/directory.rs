@@ -2,7 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::{join, try_join};
@@ -41,12 +41,17 @@ struct Opened {
     version: u64,
     /// When the read that last showed it live began.
     confirmed: Instant,
-    renewing: bool,
+    /// When that read ended.
+    answered: Instant,
+    /// It has begun, and is in flight for as long as it can be upgraded.
+    renewal: Option<Weak<()>>,
 }
 
 /// Which answers depend on the descriptor being the newest one.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Freshness {
+    /// Only refusals, and it waits for no slow renewal: a drop or a close stops the owners itself.
+    Commits,
     /// Only refusals: a node that is found is found.
     Refusals,
     /// All: the answer also says what the tree does not hold.
@@ -97,11 +102,11 @@ impl Catalog {
         trace: &Trace,
         operation: impl Fn(Arc<Tree>) -> F,
     ) -> Result<T> {
-        let mut tree = self.open(name, trace).await?;
+        let mut tree = self.open_for(name, freshness, trace).await?;
         loop {
             let seen = (tree.id, tree.bank_count(), tree.life());
             let (result, mut newest) = match freshness {
-                Freshness::Refusals => (operation(tree.clone()).await, None),
+                Freshness::Commits | Freshness::Refusals => (operation(tree.clone()).await, None),
                 Freshness::All => {
                     let beside = trace.fork();
                     let (result, newest) = join(operation(tree.clone()), self.reopen(name, &beside)).await;
@@ -120,10 +125,19 @@ impl Catalog {
     }
 
     /// The tree as of a few seconds ago at most.
-    #[boxed]
     pub async fn open(self: &Arc<Self>, name: &str, trace: &Trace) -> Result<Arc<Tree>> {
+        self.open_for(name, Freshness::Refusals, trace).await
+    }
+
+    #[boxed]
+    async fn open_for(
+        self: &Arc<Self>,
+        name: &str,
+        freshness: Freshness,
+        trace: &Trace,
+    ) -> Result<Arc<Tree>> {
         self.storage.runtime.unless_stopped()?;
-        if let Some(tree) = self.cached(name) {
+        if let Some(tree) = self.cached(name, freshness) {
             return Ok(tree);
         }
         rootline_protocol::validate_tree_name(name)?;
@@ -257,20 +271,33 @@ impl Catalog {
             None => Tree::new(self.storage.clone(), name, descriptor),
         };
         tree.learn(descriptor);
-        let opened =
-            Opened { tree: tree.clone(), version: descriptor.version, confirmed: began, renewing: false };
+        let opened = Opened {
+            tree: tree.clone(),
+            version: descriptor.version,
+            confirmed: began,
+            answered: Instant::now(),
+            renewal: None,
+        };
         open.insert(name.to_owned(), opened);
         Some(tree)
     }
 
     /// Renews a tree in the background while it is in use, so that an idle tree costs no requests.
-    fn cached(self: &Arc<Self>, name: &str) -> Option<Arc<Tree>> {
+    fn cached(self: &Arc<Self>, name: &str, freshness: Freshness) -> Option<Arc<Tree>> {
         let lifetime = self.storage.settings.descriptor_lifetime;
         let mut open = self.open.lock();
-        let opened = open.get_mut(name).filter(|opened| opened.confirmed.elapsed() < lifetime)?;
-        if opened.confirmed.elapsed() > lifetime * 2 / 3 && !std::mem::replace(&mut opened.renewing, true) {
-            let (catalog, name) = (self.clone(), name.to_owned());
-            self.storage.runtime.spawn(async move { catalog.read(&name, &Trace::default()).await });
+        let opened = open.get_mut(name)?;
+        let is_renewing = opened.renewal.as_ref().is_some_and(|renewal| renewal.strong_count() > 0);
+        let is_only_slow = is_renewing || opened.answered.elapsed() < lifetime;
+        let may_be_stale = freshness == Freshness::Commits && !opened.tree.is_closed() && is_only_slow;
+        if opened.confirmed.elapsed() >= lifetime && !may_be_stale {
+            return None;
+        } else if opened.confirmed.elapsed() > lifetime * 2 / 3 && opened.renewal.is_none() {
+            let (catalog, name, renewal) = (self.clone(), name.to_owned(), Arc::new(()));
+            opened.renewal = Some(Arc::downgrade(&renewal));
+            self.storage
+                .runtime
+                .spawn(async move { (catalog.read(&name, &Trace::default()).await, renewal) });
         }
         Some(opened.tree.clone())
     }

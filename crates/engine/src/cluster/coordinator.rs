@@ -10,6 +10,7 @@ use super::balance::Balancer;
 use super::detector::{Detector, Health, Watch, most, peers};
 use super::messages::Plan;
 use super::roster::last_resorts;
+use super::stuck::Rescues;
 use super::timing::{FORGIVEN_AFTER, FORGOTTEN_AFTER, RENEWAL, probation};
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 
@@ -21,11 +22,12 @@ const MOST_SHARED_STRIKES: u8 = 2;
 pub struct Coordinator {
     pub detector: Detector,
     balancer: Balancer,
+    rescues: Rescues,
 }
 
 impl Coordinator {
     pub fn new() -> Self {
-        Coordinator { detector: Detector::default(), balancer: Balancer::new() }
+        Coordinator { detector: Detector::default(), balancer: Balancer::new(), rescues: Rescues::default() }
     }
 
     /// Judges every member anew, and returns those that should lose their work now. Slowness counts only if
@@ -74,7 +76,11 @@ impl Coordinator {
         }
         roster.epoch += u64::from(!roster.serving().eq(stored.serving()));
         let ingest = roster.serving().filter(|member| member.role == Role::Ingest);
-        let loads = ingest.map(|member| Some((member.id, &self.detector.of(member).report.as_ref()?.load)));
+        let owners = ingest.map(|member| self.detector.of(member)).collect_vec();
+        let reports = self.detector.all().filter(|watch| watch.answers()).flat_map(|watch| &watch.report);
+        let stuck = reports.flat_map(|report| &report.stuck).copied().collect();
+        self.rescues.revise(&mut roster, &owners, &stuck);
+        let loads = owners.iter().map(|owner| Some((owner.member.id, &owner.report.as_ref()?.load)));
         if let Some(loads) = loads.collect::<Option<Vec<_>>>() {
             self.balancer.revise(&mut roster, &loads);
         }

@@ -28,7 +28,7 @@ const WORSE: u32 = 3;
 /// A member is stuck if it has passed no probe of the store in this time, which is enough for three.
 pub const STUCK_AFTER: Duration = percent(PROBE_TIME, 270);
 /// A process that uses this share of its cores has no room: the kernel needs the rest.
-const FULL: f64 = 0.75;
+pub const FULL: f64 = 0.75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
@@ -52,6 +52,8 @@ pub struct Watch {
     /// These are as last judged.
     pub health: Health,
     is_serving: bool,
+    /// It is the coordinator, and has no peer. Any member could do that work, so its progress is held against theirs.
+    leads_alone: bool,
     /// `None` until it has been watched for long enough.
     well_since: Option<Instant>,
     was_unseated: Option<Instant>,
@@ -69,6 +71,7 @@ impl Detector {
             report: None,
             health: Health::Well,
             is_serving: false,
+            leads_alone: false,
             well_since: None,
             was_unseated: None,
         })
@@ -83,7 +86,14 @@ impl Detector {
     }
 
     pub fn excuse(&mut self, stall: Duration) {
-        self.0.values_mut().for_each(|watch| watch.pulse.excuse(stall));
+        // An observer that stalls again and again, and hears the others in between, must still find a dead node.
+        let serving = self.all().filter(|watch| watch.is_serving).collect_vec();
+        let hears_others = most(&serving, |watch| watch.pulse.stalls_unheard <= 1);
+        for Watch { pulse, .. } in self.0.values_mut() {
+            // guard silence-across-stalls: `hears_others` -> `$ && false`
+            let is_missed = hears_others && pulse.stalls_unheard >= WORSE;
+            pulse.excuse(stall.saturating_sub(LATE_AFTER * is_missed.into()));
+        }
     }
 
     pub fn is_anyone_late(&self) -> bool {
@@ -99,7 +109,8 @@ impl Detector {
             let is_due = watch.is_serving || wait.as_secs() % STEADY_AFTER.as_secs() < SLOW_WINDOW.as_secs();
             (is_own && wait > PROMPT && is_due).then_some((watch.is_serving, stall))
         };
-        let watches = self.all().filter(|watch| watch.member.role == role && watch.answers());
+        let watches =
+            self.all().filter(|watch| (watch.member.role == role || watch.leads_alone) && watch.answers());
         watches.filter_map(wanted).max().map(|(_, stall)| stall)
     }
 
@@ -111,7 +122,14 @@ impl Detector {
             watch.was_unseated = seat.is_none().then(Instant::now).or(watch.was_unseated);
             seat.is_some() || watch.pulse.silence() < FORGOTTEN_AFTER
         });
-        let judge = |watch: &Watch, ahead| watch.beside(&self.peers(roster, &watch.member), ahead);
+        let is_alone =
+            |member: &&Member| self.peers(roster, member).iter().all(|peer| peer.pulse.is_silent());
+        // guard lone-coordinators: `.filter(is_alone)` -> `$.filter(|_| false)`
+        let alone = roster.coordinator().filter(is_alone);
+        self.0.values_mut().for_each(|watch| watch.leads_alone = Some(&watch.member) == alone);
+        let judge = |watch: &Watch, ahead| {
+            watch.beside(&self.peers(roster, &watch.member), ahead).max(self.as_coordinator(watch))
+        };
         // Owners that fail together were last heard up to a heartbeat apart. Their partitions should move in one step.
         let is_owner = |watch: &&Watch| watch.is_serving && watch.member.role == Role::Ingest;
         let is_one_lost =
@@ -122,6 +140,15 @@ impl Detector {
             let is_well = health == Health::Well && watch.pulse.is_known();
             watch.health = health;
             watch.well_since = is_well.then(|| watch.well_since.unwrap_or_else(Instant::now));
+        }
+    }
+
+    fn as_coordinator(&self, watch: &Watch) -> Health {
+        let others = self.all().filter(|other| other.is_serving && other.member != watch.member);
+        let others = others.filter(|other| !other.pulse.is_silent());
+        match watch.leads_alone && watch.by_progress(&others.collect_vec()) >= Health::Slow {
+            true => Health::WithoutStore,
+            false => Health::Well,
         }
     }
 

@@ -185,8 +185,8 @@ pub enum Liveness {
     Heartbeat { from: Member, version: u64, report: Report, time: Option<Duration> },
     /// Are you at this address?
     Probe,
-    /// Comes on a new connection.
-    Connect,
+    /// Comes on a new connection, and fills a packet.
+    Connect(Bytes),
     /// Have you lost this coordinator too?
     Poll { coordinator: MemberId },
     /// These members are about to be suspended, so their work can move now. The sender knows this `version`.
@@ -208,6 +208,9 @@ pub enum Liveness {
 pub struct Report {
     /// `None` while it has no cause to probe the store.
     pub progress: Option<Progress>,
+    pub has_failed_probes: bool,
+    /// The partitions whose commands keep failing, each with the owner at which they do.
+    pub stuck: Vec<(PartitionKey, MemberId)>,
     pub plan: Plan,
     /// The share of its cores that it has used in the last second or so.
     pub busy: f64,

@@ -33,6 +33,8 @@ const RELAYS_TRIED: usize = 3;
 const SURVEY_TIME: Duration = percent(PROMPT, 200);
 /// A detour in use is surveyed this often, in case the link is back.
 const DETOUR_TIME: Duration = SURVEY_TIME.saturating_mul(10);
+/// Ethernet's. A way that loses full packets still carries heartbeats, but no batch.
+const PACKET_BYTES: usize = 1500;
 /// Longer than any caller waits.
 const RELAY_PATIENCE: Duration = COMMAND_DEADLINE.saturating_add(REFUSAL_DEADLINE);
 
@@ -134,6 +136,10 @@ impl Messenger {
         self.0.forwards.was_slow(&member.url)
     }
 
+    pub(super) fn has_heard(&self, member: &Member, within: Duration) -> bool {
+        self.0.heard.lock().get(&member.url).is_some_and(|heard| heard.elapsed() < within)
+    }
+
     /// Answers [`Liveness::Turn`].
     pub(super) fn give_turn(&self, question: Question) -> Reply {
         Reply::Turn(self.0.turns.lock().answer(question))
@@ -173,7 +179,8 @@ impl Messenger {
 
     /// The same on a new connection.
     pub(super) async fn connect(&self, member: &Member, patience: Duration) -> Result<Reply> {
-        let (url, call) = (&member.url, self.encode(Some(member.id), Request::Liveness(Liveness::Connect)));
+        let connect = Liveness::Connect(Bytes::from_static(&[0; PACKET_BYTES]));
+        let (url, call) = (&member.url, self.encode(Some(member.id), Request::Liveness(connect)));
         decode(url, &self.send(&Way::Direct, url, call, Urgency::Afresh, patience).await?)
     }
 

@@ -9,7 +9,8 @@
 //! ```
 //!
 //! One member is the `coordinator`. It takes each member's `pulse`, suspends those that its `detector` finds
-//! worse than their peers, and moves partitions to `balance` their `load`. If it fails, the others hold an `election`.
+//! worse than their peers, and moves partitions to `balance` their `load`, or because they are `stuck`.
+//! If it fails, the others hold an `election`.
 //! `membership` runs all this in one node, and `roster` turns the result into a node for each partition.
 //! The `messenger` carries the other `messages`, round a broken link if need be, and paces `forwards`, which take `turns` at a
 //! slow owner. The `gate` keeps other clusters' nodes out.
@@ -28,6 +29,7 @@ mod messages;
 mod messenger;
 mod pulse;
 mod roster;
+mod stuck;
 mod timing;
 mod turns;
 
@@ -39,4 +41,5 @@ pub use messages::{
 use messenger::Messenger;
 pub use messenger::ask_from_outside;
 pub use roster::Roster;
+pub use stuck::Outcome;
 pub use timing::SILENT_AFTER;

@@ -13,6 +13,8 @@ pub struct Pulse {
     /// `None` for a node that is known to be gone.
     heard: Option<Instant>,
     pub has_answered: bool,
+    /// How often its observer has stood still since its last answer.
+    pub stalls_unheard: u32,
     answers: VecDeque<Answer>,
     was_late: Option<Instant>,
     called: Option<Instant>,
@@ -38,6 +40,7 @@ impl Pulse {
             began: now,
             heard: Some(now),
             has_answered: false,
+            stalls_unheard: 0,
             answers: VecDeque::new(),
             was_late: None,
             called: None,
@@ -81,6 +84,7 @@ impl Pulse {
         if std::mem::replace(&mut self.has_answered, true) && gap > LATE_AFTER {
             self.was_late = Some(at);
         }
+        self.stalls_unheard = 0;
         self.answers.retain(|answer| answer.at.elapsed() < SLOW_WINDOW);
         self.answers.push_back(Answer { at, is_prompt: took < PROMPT, gap });
     }
@@ -117,6 +121,7 @@ impl Pulse {
     pub fn excuse(&mut self, stall: Duration) {
         self.heard = self.heard.map(|heard| Instant::now().min(heard + stall));
         self.was_late = Some(Instant::now());
+        self.stalls_unheard += 1;
     }
 
     pub fn silence(&self) -> Duration {

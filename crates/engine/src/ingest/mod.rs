@@ -130,7 +130,7 @@ impl Ingest {
         if !self.keeps(&tree, partition) {
             // guard doubts-of-owners: drop
             tree.doubt()?;
-            return Err(Error::unavailable(format!("partition {partition} is moving to another node")));
+            return Err(is_moving(partition));
         }
         self.membership.note_work(tree.key(partition), route::work(&command));
         if let Command::Open { .. } = command {
@@ -194,6 +194,8 @@ impl Ingest {
         self.owners
             .lock()
             .retain(|key, owner| owner.forget_idle_streams() && self.keeps(&owner.tree, key.number));
+        let tails = self.owned().into_iter().map(|(tree, number)| tree.partition(number).known().tail.len());
+        self.room.note_tails(&Vec::from_iter(tails), self.storage.settings.backlog_pieces);
         self.epochs.lock().retain(|_, (own, partition)| {
             let partition = partition.upgrade().inspect(|partition| own.forget_old(partition));
             partition.is_some() && (own.tenure.is_held() || !own.is_empty() && !own.tenure.writer.has_ended())
@@ -202,6 +204,13 @@ impl Ingest {
 
     fn keeps(&self, tree: &Tree, partition: u16) -> bool {
         self.membership.is_me(tree.keeper(&self.membership.roster(), Role::Ingest, partition))
+    }
+
+    async fn until_moved(&self, tree: &Tree, partition: u16) -> Error {
+        while let Some(roster) = Some(self.membership.roster()).filter(|_| self.keeps(tree, partition)) {
+            self.membership.changed_from(&roster).await;
+        }
+        is_moving(partition)
     }
 
     async fn owner(self: &Arc<Self>, tree: Arc<Tree>, number: u16) -> Result<Arc<Owner>> {
@@ -216,8 +225,9 @@ impl Ingest {
             }
             let nudger = Nudger::new(ingest.outbox.clone(), tree.clone(), number);
             let growth = Growth::new(tree.clone(), ingest.membership.clone());
+            let (bundles, moved) = (ingest.bundles.clone(), ingest.until_moved(&tree, number).boxed());
             let owner =
-                Arc::new(Owner::take_over(tree, number, nudger, growth, ingest.bundles.clone()).await?);
+                Arc::new(Owner::take_over(tree.clone(), number, nudger, growth, bundles, moved).await?);
             let epoch = owner.epoch();
             ingest.epochs.lock().insert(epoch.0.tenure.key, epoch);
             ingest.owners.lock().insert(key, owner.clone());
@@ -238,6 +248,10 @@ impl Ingest {
 
 fn in_time<T>(command: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
     timeout(COMMAND_DEADLINE, command).map(|outcome| outcome.map_err(|_| too_slow())?)
+}
+
+fn is_moving(partition: u16) -> Error {
+    Error::unavailable(format!("partition {partition} is moving to another node"))
 }
 
 fn too_slow() -> Error {

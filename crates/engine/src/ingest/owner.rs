@@ -57,12 +57,14 @@ pub fn unopened(id: NodeId) -> Error {
 }
 
 impl Owner {
+    /// It is given up once the partition has `moved` on, or it would stop the next owner.
     pub async fn take_over(
         tree: Arc<Tree>,
         number: u16,
         nudger: Arc<Nudger>,
         growth: Arc<Growth>,
         bundles: Arc<Bundles>,
+        moved: BoxFuture<'_, Error>,
     ) -> Result<Owner> {
         let partition = tree.partition(number);
         let take_over = async {
@@ -75,6 +77,14 @@ impl Owner {
                 if tenure.logged.epoch.start + 1 >= tree.past_restores(number) {
                     return Ok(tenure);
                 }
+            }
+        };
+        let take_over = async {
+            tokio::select! {
+                biased;
+                // guard takeovers-end-with-a-move: `moved` -> `moved, if false`
+                error = moved => Err(error),
+                tenure = take_over => tenure,
             }
         };
         // Trees of release 0.4.0 get the second record of their names here.
@@ -255,7 +265,7 @@ impl Owner {
         self.check_stream_limit(batch).await?;
         self.tree.refuse_if_orphaned().await?;
         // guard backpressure: drop
-        self.check_backlog().await?;
+        self.check_backlog(room)?;
         let memory = room.reserve(batch, asking).await?;
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
@@ -421,7 +431,7 @@ impl Owner {
         }
     }
 
-    async fn check_backlog(&self) -> Result<()> {
+    fn check_backlog(&self, room: &Room) -> Result<()> {
         if self.pieces.is_congested() {
             return Err(Error::overloaded(
                 "appends come faster than this node's link to the store carries them",
@@ -429,7 +439,7 @@ impl Owner {
         }
         let (view, storage) = (self.partition.known(), &self.tree.storage);
         let settings = &storage.settings;
-        if view.tail.len() < settings.backlog_slots
+        if view.tail.len() < settings.backlog_slots.min(room.longest_tail())
             && view.tail_bytes() < settings.backlog_bytes
             && view.manifest.backlog_percent(settings) < 100
         {

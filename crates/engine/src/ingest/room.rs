@@ -1,5 +1,7 @@
 //! The memory of a node's appends in flight.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,7 +21,7 @@ const BYTES_PER_EARLY_BATCH: u64 = 160 << 10;
 /// probably behind a refused one.
 pub const REORDERING: Duration = Duration::from_millis(250);
 
-/// The budget is this many times the memory for late batches, and that for hand-overs.
+/// The budget is this many times the memory for late batches, that for hand-overs, and that for light callers.
 const BUDGET_PER_LATE: u64 = 8;
 
 /// What a request holds besides its batch: a connection's buffers, and its calls to the parents' owners.
@@ -28,6 +30,8 @@ const WAITING_REQUEST_BYTES: u64 = 16 << 10;
 pub struct Room {
     bytes: u64,
     usual: Queue,
+    /// For callers that hold little, since one batch of another may take all the rest.
+    light: Queue,
     /// What an owner's batches wait for once it is too late to refuse them. Forwarded ones never hold it, or two
     /// nodes could wait for each other.
     late: Queue,
@@ -37,6 +41,7 @@ pub struct Room {
     /// the retries that they wait for.
     early: Semaphore,
     last_refusal: Mutex<Option<Instant>>,
+    longest_tail: AtomicUsize,
 }
 
 impl Room {
@@ -45,6 +50,8 @@ impl Room {
         Room {
             bytes,
             usual: Queue::of_bytes(bytes),
+            light: Queue::of_bytes(bytes / BUDGET_PER_LATE),
+            longest_tail: usize::MAX.into(),
             late: Queue::of_bytes(bytes / BUDGET_PER_LATE),
             hand_overs: Queue::of_bytes(bytes / BUDGET_PER_LATE),
             early: Semaphore::new(early.max(rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT)),
@@ -54,7 +61,22 @@ impl Room {
 
     /// For the batch, and for what is made of it: its blocks, or the message that forwards it.
     pub fn try_reserve(&self, batch: &Batch, caller: Caller) -> Option<Permit> {
-        self.usual.try_take(caller, self.bytes.min(2 * memory_bytes(batch)))
+        let bytes = self.bytes.min(2 * memory_bytes(batch));
+        let is_light = || self.usual.held_by(caller) + bytes <= self.bytes / BUDGET_PER_LATE;
+        self.usual
+            .try_take(caller, bytes)
+            .or_else(|| is_light().then(|| self.light.try_take(caller, bytes))?)
+    }
+
+    /// Takes the number of unmerged pieces in each partition. Past `most` in all, only those below the mean may grow.
+    pub fn note_tails(&self, tails: &[usize], most: usize) {
+        let is_full = tails.iter().sum::<usize>() > most;
+        // guard pieces-of-a-node: `is_full` -> `$ && false`
+        self.longest_tail.store(if is_full { (most / tails.len()).max(2) } else { usize::MAX }, Relaxed);
+    }
+
+    pub fn longest_tail(&self) -> usize {
+        self.longest_tail.load(Relaxed)
     }
 
     /// For the owner of a batch. It must not hold the stream's turn.
@@ -125,4 +147,17 @@ async fn a_batch_that_finds_no_room_is_refused_in_time_or_waits_and_no_forwarded
     assert!((&mut second).now_or_never().is_none() && (&mut next).now_or_never().is_none());
     drop((first, forwarded));
     assert!(second.await.is_ok() && next.await.is_ok());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_batch_that_takes_all_the_room_keeps_out_only_its_own_callers() {
+    let [small, large] = [1, 10_000].map(|nodes| {
+        let mut batch = Batch { first_id: 1, parents: vec![None; nodes], payloads: Default::default() };
+        (0..nodes).for_each(|_| batch.payloads.push(Some("key"), []));
+        batch
+    });
+    let (room, [heavy, light]) = (Room::new(1 << 20), [1, 2].map(Caller::named));
+    let _all = room.try_reserve(&large, heavy).unwrap();
+    assert!(room.try_reserve(&small, heavy).is_none() && room.try_reserve(&large, light).is_none());
+    assert!(room.try_reserve(&small, light).is_some());
 }

@@ -9,7 +9,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use super::{COMMAND_DEADLINE, Ingest, Routed, build, in_time, partition_of, too_slow};
 use crate::base::{Backoff, Caller, may_be_refused};
 use crate::catalog::Tree;
-use crate::cluster::{Command, LARGE_FORWARD_BYTES, Reply, Request, Roster};
+use crate::cluster::{Command, LARGE_FORWARD_BYTES, Outcome, Reply, Request, Roster};
 use crate::format::roster::Member;
 
 /// A new roster ends a pause, and makes the next ones short again: the new owner may hear of it a moment later.
@@ -43,7 +43,7 @@ impl Ingest {
                 None => Err(Error::unavailable("no ingest node is running")),
                 Some(owner) => tokio::select! {
                     biased;
-                    result = self.run_at(owner, tree, command) => result,
+                    result = self.run_at(owner, tree, partition, command) => result,
                     error = self.until_moved_or_late(tree, partition, owner, roster.clone(), began) => Err(error),
                 },
             };
@@ -69,14 +69,26 @@ impl Ingest {
         self: &Arc<Self>,
         owner: &Member,
         tree: &Arc<Tree>,
+        partition: u16,
         command: &Command,
     ) -> Result<Routed<NodeId>> {
-        let (value, incarnation) = if self.membership.is_me(Some(owner)) {
-            (self.run_here(tree.clone(), command.clone()).await?, tree.id)
+        let began = Instant::now();
+        let result = if self.membership.is_me(Some(owner)) {
+            self.run_here(tree.clone(), command.clone()).await.map(|value| (value, tree.id))
         } else {
-            Box::pin(again_if_refused_late(|| self.forward(tree, owner, command))).await?
+            Box::pin(again_if_refused_late(|| self.forward(tree, owner, command))).await
         };
-        Ok(Routed { value, owner: owner.url.clone(), tree: incarnation })
+        let note =
+            |outcome| self.membership.note_outcome(tree.key(partition), owner.id, work(command), outcome);
+        match result.as_ref().map_err(|error| error.code) {
+            Ok(_) => note(Outcome::Succeeded),
+            // A slow link may be this node's own, and after a move its batches would have to cross it again.
+            Err(Code::Unavailable) if !self.membership.messenger.was_slow(owner) => {
+                note(Outcome::Failed { began })
+            }
+            Err(_) => {}
+        }
+        result.map(|(value, tree)| Routed { value, owner: owner.url.clone(), tree })
     }
 
     async fn forward(&self, tree: &Tree, owner: &Member, command: &Command) -> Result<(NodeId, u64)> {

@@ -19,6 +19,8 @@ use crate::levels;
 use crate::skiptree::Link;
 
 const PATHS_IN_FLIGHT: usize = 64;
+/// About what is held of each node's block.
+const HEAD_BYTES: usize = 8 << 10;
 
 pub async fn common_ancestor(
     queries: &Arc<Queries>,
@@ -30,6 +32,8 @@ pub async fn common_ancestor(
         return Err(Code::TooLarge.error(format!("ids: at most {} nodes", limits::COMMON_ANCESTOR_IDS)));
     }
     let (tree, admission) = (&tree, Arc::new(queries.limits.admission(Class::Path)));
+    // guard heads-of-common-ancestors: drop
+    admission.hold(ids.len() * HEAD_BYTES).await;
     tree.renew_manifests(trace);
     levels::read_ahead(tree, trace);
     let leaves = try_join_all(

@@ -126,6 +126,11 @@ impl Store {
         *self.0.traffic.prompt_commit.lock()
     }
 
+    /// When a write that a commit waited for was last given up.
+    pub fn last_failed_commit(&self) -> Option<Instant> {
+        *self.0.traffic.failed_commit.lock()
+    }
+
     pub fn uploads_in_flight(&self) -> usize {
         self.0.traffic.links[1].transfers()
     }

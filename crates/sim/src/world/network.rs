@@ -39,6 +39,8 @@ pub struct Network {
     pub unreachable: Mutex<BTreeSet<String>>,
     /// Nodes that take no new connection. Those that are open go on.
     pub shut: Mutex<BTreeSet<String>>,
+    /// Nodes to which no call comes that fills a packet, as with a wrong MTU.
+    pub losing_full_packets: Mutex<BTreeSet<String>>,
     /// The bytes a second that one call carries, however many there are.
     pub connection_rate: Mutex<Option<u64>>,
     /// As with 0.5.1 and earlier, only its reply shows that a batch has arrived.
@@ -132,7 +134,8 @@ impl Peers for PeerClient {
         cross_links(&world, &from, &to, if resets { request.len() } else { 0 }).await;
         let exchange = async move {
             cross_links(&world, &from, &to, if resets { 0 } else { request.len() }).await;
-            let is_blocked = world.network.unreachable.lock().contains(&to);
+            let is_blocked = world.network.unreachable.lock().contains(&to)
+                || request.len() > 1400 && world.network.losing_full_packets.lock().contains(&to);
             travel(&world, &from, &to, request.len(), is_blocked).await?;
             let _until_the_reply = world.network.tells_no_arrival.lock().then_some(on_its_way);
             world.note(format_args!("{from} calls {to} {:x}", xxh3_64(&request)));

@@ -359,6 +359,9 @@ fn a_node_whose_witness_is_damaged_for_good_leaves_its_partitions_to_another() {
 
         let began = world.now();
         pen.write(5).await;
+        while !cluster.has_stopped(&owner) && (world.now() - began).as_secs() < 20 {
+            wait(0.1).await;
+        }
         assert!(pen.owner != owner && (world.now() - began).as_secs() < 20, "{:?}", world.now() - began);
         assert_eq!(
             Vec::from_iter(cluster.named(|_| true).into_iter().filter(|name| cluster.has_stopped(name))),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rootline_engine::{Settings, stripe_of};
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
-use rootline_sim::world::{Mishap, Trap, World};
+use rootline_sim::world::{Mishap, Request, Trap, Verb, World};
 use tokio::time::Instant;
 
 use crate::kit::*;
@@ -209,6 +209,60 @@ fn new_connections_that_fail_everywhere_or_on_one_link_move_nothing() {
                 pen.write(1).await;
                 assert_eq!(pen.owner, "ingest-1");
             }
+        });
+    }
+}
+
+#[test]
+fn an_owner_that_gets_no_full_packets_loses_its_partitions() {
+    for_each_victim(1, |world, mut pen, victim| async move {
+        world.network.losing_full_packets.lock().insert(victim.into());
+        let took = write_noise(&mut pen, 2000).await;
+        assert!(took < 5.0, "{took}");
+        assert_stays_away(&mut pen, victim).await;
+        world.network.losing_full_packets.lock().clear();
+        assert_given_back(&mut pen, victim).await;
+    });
+}
+
+#[test]
+fn an_owner_whose_commits_fail_loses_their_partition_although_its_probes_pass() {
+    for mishap in [Mishap::Error, Mishap::CorruptRead] {
+        for_each_victim(1, |world, mut pen, victim| async move {
+            let fault = world.store.trap_all(mishap, move |request| {
+                request.is_from(victim)
+                    && (mishap == Mishap::CorruptRead || request.uploaded_bytes > 32 << 10)
+            });
+            let took = write_noise(&mut pen, 48 << 10).await;
+            assert!(took < 20.0, "{mishap:?}: {took}");
+            assert_stays_away(&mut pen, victim).await;
+            fault.release();
+            assert_intact(&pen.tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_successor_whose_takeovers_fail_loses_those_partitions_and_no_others() {
+    for mishap in [Mishap::Error, Mishap::SlowRequest] {
+        story(|world| async move {
+            let (cluster, tree) = scene_with(&world, [3, 1, 0], Settings::for_memory(1 << 30)).await;
+            tree.grow_to(24).await;
+            tree.describe("query-0").await.unwrap();
+            let mut pens = Vec::new();
+            for _ in 0..24 {
+                pens.push(Pen::start(&tree, 1).await);
+            }
+            wait(5.0).await;
+            let fault = world.store.trap_all(mishap, move |request @ Request { verb, range, .. }| {
+                let is_large = range.as_ref().is_some_and(|range| range.end - range.start > 1400);
+                request.is_from("ingest-2")
+                    && if mishap == Mishap::Error { *verb == Verb::List } else { is_large }
+            });
+            cluster.kill("ingest-1");
+            let waits = futures::future::join_all(pens.iter_mut().map(|pen| write_noise(pen, 10))).await;
+            assert!(fault.catches() > 0 && waits.iter().all(|&wait| wait < 20.0), "{mishap:?}: {waits:?}");
+            assert!(pens.iter().any(|pen| pen.owner == "ingest-2"));
         });
     }
 }

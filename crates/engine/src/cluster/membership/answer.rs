@@ -61,7 +61,7 @@ impl Membership {
                 let agrees = state.stored.coordinator == Some(coordinator) && state.has_doubts();
                 Ok(Reply::Vote { member: self.me.clone(), agrees })
             }
-            Liveness::Connect => {
+            Liveness::Connect(_) => {
                 if let Some(coordinator) = &mut state.coordinator {
                     coordinator.detector.watch(&self.me).pulse.note_connection();
                 }

@@ -25,6 +25,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use super::gate::Gate;
 use super::load::{Busy, Meter};
 use super::messages::{Liveness, Plan, Report};
+use super::stuck::{Failures, Outcome};
 use super::timing::{ABANDONED_AFTER, HEARTBEAT, RECONNECT, SLOW_WINDOW};
 use super::{Address, Messenger, Reply, Request, Roster};
 use crate::base::id::mix;
@@ -53,6 +54,7 @@ pub struct Membership {
     state: Mutex<State>,
     meter: Mutex<Meter>,
     busy: Mutex<Busy>,
+    failures: Mutex<Failures>,
     client_called: AtomicBool,
     /// Until when it has followed the cluster's time.
     awake: Mutex<Instant>,
@@ -85,6 +87,7 @@ impl Membership {
             state: Mutex::new(State::new()),
             meter: Mutex::new(Meter::new(runtime.busy_time())),
             busy: Mutex::new(Busy::new(runtime.busy_time())),
+            failures: Mutex::default(),
             client_called: false.into(),
             awake: Instant::now().into(),
             waking: Default::default(),
@@ -123,6 +126,12 @@ impl Membership {
         while let Some(roster) = Some(self.roster()).filter(|roster| roster.serves(id)) {
             self.changed_from(&roster).await;
         }
+    }
+
+    /// Whether it serves by a roster that is still being renewed, or serves and has lately answered this node.
+    pub fn is_at_work(&self, member: &Member) -> bool {
+        let is_current = self.state.lock().learned.elapsed() < ABANDONED_AFTER;
+        self.roster().serves(member.id) && (is_current || self.messenger.has_heard(member, SLOW_WINDOW))
     }
 
     /// For work that can wait. In a large cluster, it leaves the logs of owners that have just failed to their successors.
@@ -179,6 +188,11 @@ impl Membership {
 
     pub fn note_work(&self, partition: PartitionKey, work: u64) {
         self.meter.lock().add(partition, work);
+    }
+
+    /// For a command with so much `work` that this node has taken to the partition's `owner`, which may be itself.
+    pub fn note_outcome(&self, partition: PartitionKey, owner: MemberId, work: u64, outcome: Outcome) {
+        self.failures.lock().note((partition, owner), work, outcome);
     }
 
     /// Hands this node's work over, if and when another can do it.
@@ -282,7 +296,9 @@ impl Membership {
         }
         self.ask_if_in_doubt(&mut state);
         let progress = state.probing.report(&self.store);
-        let (report, version) = (Report { progress, plan: state.plan, busy, load }, state.stored.version);
+        let (stuck, has_failed_probes) = (self.failures.lock().stuck(), state.probing.has_lately_failed());
+        let report = Report { progress, has_failed_probes, stuck, plan: state.plan, busy, load };
+        let version = state.stored.version;
         let coordinator = state.stored.coordinator().filter(|&coordinator| *coordinator != self.me).cloned();
         // One stalled heartbeat must not hold up the next.
         for to in coordinator.iter().chain(&any_member).dedup() {

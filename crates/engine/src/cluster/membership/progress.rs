@@ -39,6 +39,11 @@ impl Probing {
         })
     }
 
+    /// For long enough that the commands which have failed with it are forgotten.
+    pub fn has_lately_failed(&self) -> bool {
+        self.failed.is_some_and(|failed| failed.elapsed() < 3 * SLOW_WINDOW)
+    }
+
     pub fn wait(&self) -> Duration {
         self.waiting_since.map_or(Duration::ZERO, |since| since.elapsed())
     }

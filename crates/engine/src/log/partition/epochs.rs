@@ -1,6 +1,6 @@
 //! Ends a partition's epoch, and opens the next in this node's log.
 //!
-//! 1. **Stop** the epoch's writer. It is asked to release the epoch. If it does not, its whole log is fenced.
+//! 1. **Stop** the epoch's writer. It is asked to release the epoch. If it is gone, its whole log is fenced.
 //! 2. **Seal** the manifest with a fresh token.
 //! 3. Look again at what step 1 has found, and meanwhile write the opening into this node's log.
 //! 4. **Swap** the manifest, if it still has the seal. That decides where the epoch ends, and opens the next.
@@ -18,20 +18,22 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::follow::Reached;
-use super::{Partition, View};
+use super::{Partition, Storage, View};
 use crate::base::Trace;
+use crate::base::limits::{COMMAND_DEADLINE, PROMPT};
 use crate::cluster::{Reply, Request};
 use crate::format::epoch::{Epoch, Home, LoggedEpoch};
 use crate::format::manifest::{Manifest, Work};
+use crate::format::names::{LogId, PartitionKey};
 use crate::format::roster::Member;
 use crate::format::slot::EpochKey;
 use crate::log::Writer;
 use crate::store::Held;
 
-/// A writer that is well needs a commit or two. One that is not is soon suspended.
+/// A writer that is well needs a commit or two. It gets longer if it is known to be at work.
 const RELEASE_PATIENCE: Duration = Duration::from_secs(2);
 /// A drop's seal has these bits, so that two nodes can finish one together.
 const CLOSING: u64 = u64::MAX << 32;
@@ -70,6 +72,15 @@ impl<F: Future<Output = Result<()>> + Clone + Send + Sync + 'static> Gate for F 
 
 fn has_moved_on() -> Error {
     Error::unavailable("another node is taking the partition over")
+}
+
+impl Storage {
+    /// A writer whose commits fail is not just slow, so it lets itself be fenced.
+    pub async fn answer_release(&self, partition: PartitionKey, epoch: Option<(LogId, u64)>) -> Option<u64> {
+        let is_failing = self.store.last_failed_commit().is_some_and(|at| at.elapsed() < COMMAND_DEADLINE);
+        let patience = if is_failing { RELEASE_PATIENCE } else { COMMAND_DEADLINE };
+        timeout(patience, self.logs.release(partition, epoch)).await.ok()?
+    }
 }
 
 impl Partition {
@@ -262,13 +273,31 @@ impl Partition {
         if *writer == membership.me {
             return self.storage.logs.release(self.key, epoch).await;
         }
-        match membership
-            .messenger
-            .ask(writer, Request::Release { partition: self.key, epoch }, RELEASE_PATIENCE)
-            .await
-        {
-            Ok(Reply::Released(end)) => end,
-            _ => None,
+        // A fence ends all the writer's partitions. Their takeovers would make more nodes late, and so more fences.
+        let began = Instant::now();
+        // guard late-writers-are-awaited: `membership.is_at_work(writer)` -> `$ && false`
+        let is_awaited = || membership.is_at_work(writer) && began.elapsed() < COMMAND_DEADLINE;
+        let ask = async {
+            loop {
+                let request = Request::Release { partition: self.key, epoch };
+                match membership.messenger.ask(writer, request, COMMAND_DEADLINE).await {
+                    Ok(Reply::Released(end)) => return end,
+                    _ if is_awaited() => sleep(self.storage.runtime.jitter(PROMPT)).await,
+                    _ => return None,
+                }
+            }
+        };
+        let give_up = async {
+            sleep(RELEASE_PATIENCE).await;
+            while is_awaited() {
+                sleep(PROMPT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            end = ask => end,
+            () = membership.until_out(writer.id) => None,
+            () = give_up => None,
         }
     }
 

@@ -24,6 +24,8 @@ use crate::skiptree::Link;
 
 /// What a group takes besides its kind and body, in the table and then in the reply.
 const GROUP_BYTES: usize = 256;
+/// A job gathers so many groups before it asks for their memory.
+const UNCOUNTED_GROUPS: usize = 1024;
 
 /// A kind and a body.
 type Key = (Box<[u8]>, Box<[u8]>);
@@ -148,9 +150,16 @@ impl Counter {
                         .entry((event.kind, body))
                         .and_modify(|group| *group = group.join(one))
                         .or_insert(one);
+                    if groups.len() >= UNCOUNTED_GROUPS {
+                        self.add_groups(groups.drain())?;
+                    }
                 }
             }
         }
+        self.add_groups(groups.drain())
+    }
+
+    fn add_groups<'a>(&self, groups: impl Iterator<Item = ((&'a [u8], &'a [u8]), Members)>) -> Result<()> {
         let (mut all, mut bytes) = (self.groups.lock(), 0);
         for ((kind, body), members) in groups {
             let group =

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use rootline_protocol::{NodeId, Result, Rows};
 use tokio::sync::RwLock;
 
@@ -27,6 +28,8 @@ type PieceKey = (Range<u32>, Option<NodeId>);
 
 pub struct KeptParents {
     survey: Arc<Survey>,
+    /// Then the path that has linked a node also links all above it.
+    are_paths_whole: bool,
     /// Of all the kept nodes.
     parents: Arc<RwLock<BTreeMap<Link, Option<NodeId>>>>,
     /// The first and the last kept node of the pieces that are linked.
@@ -44,11 +47,23 @@ fn key_of(piece: &Piece) -> (PieceKey, usize) {
     ((piece.depths.clone(), below), ID_WORK * nodes)
 }
 
+fn links_at(piece: &Piece, depths: &[u32]) -> Result<Vec<Link>> {
+    let ids = Vec::from_iter(piece.ids()?.iter());
+    let link = |&depth: &u32| Some(Link { depth, id: *ids.get((depth - piece.depths.start) as usize)? });
+    depths.iter().map(link).collect::<Option<_>>().ok_or_else(|| broken_links(0))
+}
+
 impl KeptParents {
-    pub fn new(survey: &Arc<Survey>) -> Arc<Self> {
+    pub fn new(survey: &Arc<Survey>, are_paths_whole: bool) -> Arc<Self> {
         let bytes = survey.admission.most_bytes() / 2;
         let (ends, found) = (Memo::new(bytes, |_| 0), Memo::new(bytes, |_| 0));
-        Arc::new(KeptParents { survey: survey.clone(), parents: Arc::default(), ends, found })
+        Arc::new(KeptParents {
+            survey: survey.clone(),
+            are_paths_whole,
+            parents: Arc::default(),
+            ends,
+            found,
+        })
     }
 
     /// Takes a path's pieces from the leaf up. `below` is the highest kept node so far.
@@ -59,20 +74,21 @@ impl KeptParents {
         }
         let (key, work) = key_of(piece);
         let link = || async move {
-            let (piece, mut parents) = (piece.clone(), self.parents.clone().write_owned().await);
+            let (piece, runtime) = (piece.clone(), &self.survey.queries.runtime);
+            let links = runtime.compute(work, move || links_at(&piece, &all[inside])).await?;
+            let (ends, are_paths_whole) = ((links[0], links[links.len() - 1]), self.are_paths_whole);
+            let (mut parents, work) = (self.parents.clone().write_owned().await, ENTRY_BYTES * links.len());
             let link = move || {
-                let (ids, before) = (Vec::from_iter(piece.ids()?.iter()), parents.len());
-                let mut ends: Option<(Link, Link)> = None;
-                for &depth in &all[inside] {
-                    let id =
-                        *ids.get((depth - piece.depths.start) as usize).ok_or_else(|| broken_links(0))?;
-                    let (link, above) = (Link { depth, id }, ends.map(|(_, last)| last.id));
-                    parents.entry(link).and_modify(|parent| *parent = above.or(*parent)).or_insert(above);
-                    ends = Some((ends.map_or(link, |(first, _)| first), link));
+                let before = parents.len();
+                for (&link, above) in links.iter().rev().tuple_windows() {
+                    if parents.insert(link, Some(above.id)).flatten().is_some() && are_paths_whole {
+                        break;
+                    }
                 }
-                Result::<_>::Ok((ends.expect("it has a match"), parents.len() - before))
+                parents.entry(links[0]).or_default();
+                parents.len() - before
             };
-            let (ends, added) = self.survey.queries.runtime.compute(work, link).await?;
+            let added = runtime.compute(work, link).await;
             self.survey.keep(ENTRY_BYTES * added, FEWER_PATHS).map(|()| ends)
         };
         let (first, last) = self.ends.get(key, link).await?;

@@ -59,8 +59,8 @@ pub async fn union(
     };
     let spare_bytes = survey.begin_to_recall().map_or(0, |_| Recall::SPARE_BYTES);
     let selector = Arc::new(Selector::of(&query.path));
-    let kept_parents =
-        (query.path.kept_parents && query.path.matching_only).then(|| KeptParents::new(&survey));
+    let kept_parents = (query.path.kept_parents && query.path.matching_only)
+        .then(|| KeptParents::new(&survey, query.path.last.is_none()));
     let gathering = Arc::new(Gathering {
         kept_parents: kept_parents.clone(),
         matches: Matches::new(&survey, &selector, survey.admission.most_bytes() + spare_bytes),

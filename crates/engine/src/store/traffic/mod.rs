@@ -151,6 +151,7 @@ pub struct Traffic {
     /// When a request last succeeded.
     pub answered: Mutex<Instant>,
     pub prompt_commit: Mutex<Option<Instant>>,
+    pub failed_commit: Mutex<Option<Instant>>,
     share_of_a_slow_store: AtomicUsize,
 }
 
@@ -186,6 +187,7 @@ impl Traffic {
             next_hedge_on_a_full_link: Instant::now().into(),
             answered: Instant::now().into(),
             prompt_commit: Mutex::default(),
+            failed_commit: Mutex::default(),
             share_of_a_slow_store: MOST_AT_A_SLOW_STORE.into(),
         }
     }
@@ -273,6 +275,9 @@ impl Traffic {
             }
         }
         self.runtime.metrics.store_timeouts.inc();
+        if class == Class::Commit {
+            *self.failed_commit.lock() = Some(Instant::now());
+        }
         Err(given_up(&*cause))
     }
 

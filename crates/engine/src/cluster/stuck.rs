@@ -1,0 +1,99 @@
+//! Judges an owner by its real work. No I/O.
+//!
+//! No probe repeats all that a takeover or a commit needs. So each node reports the partitions whose commands keep failing,
+//! whatever the cause, and the coordinator lets another owner try. The fault may as well be the partition's, so nothing else
+//! moves, and only a few owners try.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use itertools::Itertools;
+use tokio::time::Instant;
+
+use super::detector::{FULL, Health, Watch};
+use super::timing::{FORGOTTEN_AFTER, RENEWAL};
+use crate::base::limits::percent;
+use crate::format::names::PartitionKey;
+use crate::format::roster::{MemberId, StoredRoster};
+
+/// A dead owner is replaced sooner, and a way round a cut is found. A report also lasts this long, so a revision sees it.
+const FAILING_FOR: Duration = percent(RENEWAL, 200);
+/// Of one partition within [`FORGOTTEN_AFTER`].
+const MOST_MOVES: usize = 2;
+/// Keeps heartbeats small. The others follow once these have moved.
+const MOST_REPORTED: usize = 256;
+
+type Placed = (PartitionKey, MemberId);
+
+#[derive(Clone, Copy)]
+pub enum Outcome {
+    Succeeded,
+    Failed { began: Instant },
+}
+
+/// Of the commands that one node has taken to their owners.
+#[derive(Default)]
+pub struct Failures(BTreeMap<Placed, Failing>);
+
+struct Failing {
+    since: Instant,
+    last: Instant,
+    /// The least that has failed. A smaller command's success says nothing.
+    work: u64,
+}
+
+impl Failures {
+    pub fn note(&mut self, placed @ (partition, _): Placed, work: u64, outcome: Outcome) {
+        let has_succeeded = matches!(outcome, Outcome::Succeeded);
+        let is_over =
+            |at: &Placed, failing: &mut Failing| *at != placed || has_succeeded && work >= failing.work;
+        self.0.extract_if((partition, 0)..=(partition, MemberId::MAX), is_over).for_each(drop);
+        if let Outcome::Failed { began } = outcome {
+            let failing = self.0.entry(placed).or_insert(Failing { since: began, last: began, work });
+            (failing.last, failing.work) = (Instant::now(), work.min(failing.work));
+        }
+    }
+
+    pub fn stuck(&mut self) -> Vec<Placed> {
+        self.0.retain(|_, failing| failing.last.elapsed() < FAILING_FOR);
+        let stuck = self.0.iter().filter(|(_, failing)| failing.last - failing.since > FAILING_FOR);
+        stuck.map(|(&placed, _)| placed).take(MOST_REPORTED).collect()
+    }
+}
+
+/// The coordinator's record of when it took each stuck partition from an owner.
+#[derive(Default)]
+pub struct Rescues(BTreeMap<Placed, Instant>);
+
+impl Rescues {
+    /// Pins each stuck partition to another of the serving `owners`.
+    pub fn revise(&mut self, roster: &mut StoredRoster, owners: &[&Watch], stuck: &BTreeSet<Placed>) {
+        self.0.retain(|_, moved| moved.elapsed() < FORGOTTEN_AFTER);
+        let failing: BTreeSet<_> = stuck.iter().map(|&(_, owner)| owner).collect();
+        // An overload and a lost store are held against the peers', by the balancer and the detector.
+        let seems_well = |owner: &&&Watch| {
+            let report = owner.report.as_ref();
+            owner.health == Health::Well && report.is_some_and(|it| it.busy < FULL && !it.has_failed_probes)
+        };
+        let (suspects, sound): (Vec<_>, Vec<_>) = owners
+            .iter()
+            .filter(seems_well)
+            .map(|owner| owner.member.id)
+            .partition(|id| failing.contains(id));
+        // Where most peers do no better the cause is shared, and takeovers would add to it.
+        if 2 * sound.len() + 1 < owners.len() {
+            return;
+        }
+        for (turn, &(partition, owner)) in stuck.iter().filter(|(_, id)| suspects.contains(id)).enumerate() {
+            let tried = self.0.range((partition, 0)..=(partition, MemberId::MAX));
+            let tried = tried.map(|(&(_, id), _)| id).collect_vec();
+            let untried = sound.iter().filter(|id| !tried.contains(id)).collect_vec();
+            // guard stuck-partitions-move: if $ && false
+            if !tried.contains(&owner) && tried.len() < MOST_MOVES && !untried.is_empty() {
+                tracing::warn!(partition = %partition.folder(), "a partition's appends keep failing, so it moves");
+                roster.pins.insert(partition, *untried[turn % untried.len()]);
+                self.0.insert((partition, owner), Instant::now());
+            }
+        }
+    }
+}
