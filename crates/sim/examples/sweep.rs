@@ -14,8 +14,8 @@ use clap::Parser;
 use parking_lot::Mutex;
 use rlimit::Resource;
 use rootline_sim::workload::{
-    FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS,
-    SEEDS_WITH_PRUNING, Tally, run_seed,
+    FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_BAD_READS, FIRST_SEED_WITH_LARGE_EVENTS,
+    FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS, SEEDS_WITH_PRUNING, Tally, run_seed,
 };
 
 #[global_allocator]
@@ -24,12 +24,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const SEEDS_BETWEEN_COUNTS: usize = 1000;
 
 const EXTRAS: [u64; 4] = [0, SEEDS_WITH_BUGS, SEEDS_WITH_PRUNING, SEEDS_WITH_BUGS + SEEDS_WITH_PRUNING];
-/// Of 200 mixed seeds, how many have each of those extras. The dearest families get the fewest.
-const MIX: [(u64, [usize; 4]); 4] = [
+/// Of 240 mixed seeds, how many have each of those extras. The dearest families get the fewest.
+const MIX: [(u64, [usize; 4]); 5] = [
     (0, [28, 12, 6, 3]),
     (FIRST_SEED_WITH_LARGE_EVENTS, [12, 4, 2, 1]),
     (FIRST_SEED_WITH_LOSSES, [60, 20, 7, 3]),
     (FIRST_SEED_THAT_GOES_BACK, [32, 8, 1, 1]),
+    (FIRST_SEED_WITH_BAD_READS, [28, 6, 4, 2]),
 ];
 
 #[derive(Parser)]

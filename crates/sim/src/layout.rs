@@ -11,6 +11,10 @@ pub enum Object {
     Roster,
     Probe,
     Witness,
+    /// It shows that a node has had a witness.
+    Birth,
+    /// A key of the record of how far a log is acknowledged.
+    Acks,
     Descriptor,
     /// It shows that a name has a descriptor.
     UsedName,
@@ -45,6 +49,8 @@ impl Object {
             ["members", ..] => Some(Object::Roster),
             ["probes", ..] => Some(Object::Probe),
             ["witnesses", _] => Some(Object::Witness),
+            ["births", _] => Some(Object::Birth),
+            ["acks", _, _] => Some(Object::Acks),
             ["catalog", _] => Some(Object::Descriptor),
             ["trees", _, "streams", _] => Some(Object::StreamName),
             ["trees", _, "restored"] => Some(Object::RestoreClaim),
@@ -264,7 +270,7 @@ impl World {
     }
 }
 
-fn number_after(text: &str, label: &str) -> u64 {
+pub(crate) fn number_after(text: &str, label: &str) -> u64 {
     let digits =
         text.split_once(label).and_then(|(_, rest)| rest.split(|c: char| !c.is_ascii_digit()).next());
     digits.and_then(|digits| digits.parse().ok()).unwrap_or_default()

@@ -2,7 +2,8 @@
 //! `examples/sweep.rs` runs more.
 
 use rootline_sim::workload::{
-    FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS, SEEDS_WITH_PRUNING,
+    FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_BAD_READS, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS,
+    SEEDS_WITH_PRUNING,
 };
 use rootline_sim::workload::{FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, run_seed};
 use rootline_sim::world::Ending;
@@ -66,6 +67,12 @@ fn seeds_that_lose_objects_of_every_kind_keep_every_promise() {
 fn seeds_whose_store_goes_back_keep_every_promise() {
     let total = run(FIRST_SEED_THAT_GOES_BACK..FIRST_SEED_THAT_GOES_BACK + 42);
     assert!(total.saved_nodes > 800 && total.answered_reads > 400, "{total:?}");
+}
+
+#[test]
+fn seeds_whose_store_denies_and_garbles_objects_keep_every_promise() {
+    let total = run(FIRST_SEED_WITH_BAD_READS..FIRST_SEED_WITH_BAD_READS + 42);
+    assert!(total.saved_nodes > 800 && total.incidents > 120, "{total:?}");
 }
 
 #[test]

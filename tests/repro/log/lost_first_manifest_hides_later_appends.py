@@ -13,8 +13,6 @@ keeps the lost one, and takes the end of the dead owner's log for the partition'
 Right: the append is seen, or the query fails retryably. The control loses nothing.
 """
 
-# Open: after the loss of a first manifest, a query node misses acknowledged appends
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT)

@@ -13,8 +13,6 @@ reread the manifest, and then find the epoch in the one that they remember.
 Right: the first owner acknowledges nothing, or its appends stay. The control loses nothing.
 """
 
-# Open: after the loss of a first manifest, a replaced owner acknowledges appends that are lost
-
 from rig_cut import *
 from rig_store import *
 

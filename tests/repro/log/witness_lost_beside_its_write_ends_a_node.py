@@ -8,8 +8,6 @@ Cause: crates/engine/src/store/witness.rs. `write_again` puts back the last conf
 Right: the node goes on. The control delays the same reply, and loses nothing.
 """
 
-# Open: a witness that is lost beside its own write ends its node
-
 from rig_store import *
 
 c = Cluster(*SMALL, *INSTANT)

@@ -7,8 +7,6 @@ Cause: the writer's witness vouches for a slot only up to 4 s later. A record be
 Expected: all six nodes, or an error.
 --control deletes nothing."""
 
-# Open: The loss of both copies of a log's last slots shows nowhere, if their writer is killed within 4 s of them.
-
 import runpy
 import sys
 from pathlib import Path

@@ -2,11 +2,8 @@
 
 use super::promises::{Findings, Line, Promise};
 use super::service::LOSS_ECHO;
-use crate::history::{Call, Fault, Harm, Problem, Refusal, SECOND, Search};
+use crate::history::{Call, Fault, Harm, Problem, Refusal, Search};
 use crate::questions::Question;
-
-/// How long after corrupt reads stop a failed read may still be answering callers.
-const CORRUPTION_ECHO: u64 = 2 * SECOND;
 
 pub fn check(line: Line, faults: &[&Fault], findings: &mut Findings) {
     let right = match line.outcome.problem() {
@@ -56,14 +53,11 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
 }
 
 pub fn corrupts(fault: &Fault, line: Line) -> bool {
-    let echo = match &fault.harm {
-        // One object can be unlucky on every reread.
-        Harm::Store(faults) if faults.get("corrupt_read_rate").is_some() => CORRUPTION_ECHO,
-        Harm::Lose(loss) if loss.is_needed() => LOSS_ECHO,
-        Harm::RollBack(_) => LOSS_ECHO,
-        _ => return false,
+    let loses = match &fault.harm {
+        Harm::Lose(loss) => loss.is_needed(),
+        harm => matches!(harm, Harm::RollBack(_)),
     };
     let is_struck =
         fault.tree.as_ref().is_none_or(|tree| *tree == line.tree) || matches!(line.call, Call::List);
-    is_struck && fault.start < line.end && line.start < fault.end + echo
+    loses && is_struck && fault.start < line.end && line.start < fault.end + LOSS_ECHO
 }

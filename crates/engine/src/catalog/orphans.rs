@@ -7,12 +7,13 @@
 //! The search reads every partition. Only a rollback makes orphans, so it is repeated only if one cannot be ruled out.
 //! While it cannot read a partition, those merges wait, and appends get a retryable refusal once their log is full.
 
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
@@ -27,9 +28,20 @@ use crate::log::{Partition, Slot};
 pub(super) struct Orphans {
     /// When it began, and its outcome. The lock is held during a search.
     last_search: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
-    /// Appends then wait for a search.
-    pub are_suspected: AtomicBool,
-    were_suspected: AtomicBool,
+    /// Appends wait until a search that began after this has found no orphan.
+    suspected: Mutex<Option<Instant>>,
+    /// The start of the cluster's uptime when this node last took a partition over.
+    up_since_ms: AtomicU64,
+}
+
+impl Orphans {
+    pub fn suspect(&self) {
+        *self.suspected.lock() = Some(Instant::now());
+    }
+
+    fn are_suspected(&self) -> bool {
+        self.suspected.lock().is_some()
+    }
 }
 
 fn have_ties(pieces: &[Arc<Slot>]) -> bool {
@@ -51,40 +63,57 @@ impl Tree {
         self.find_parents(others.flat_map(|piece| piece.header.ties.iter()).collect()).await
     }
 
-    /// For a new owner of this `partition`. Appends do not wait for the search, except for a node's first in a tree that is
-    /// older than the cluster's uptime, which may have begun with a failover.
+    /// For a new owner of this `partition`. Appends wait for a search if the tree is older than the cluster's uptime, which may
+    /// have begun with a failover. A node that meets a lost write ends the uptime.
     pub fn seek_inherited_orphans(self: &Arc<Self>, partition: &Partition) {
-        let membership = self.storage.membership.get().and_then(Weak::upgrade);
-        let is_older = self.life().created_ms < membership.map(|membership| membership.up_since_ms());
+        let Some(membership) = self.storage.membership.get().and_then(Weak::upgrade) else { return };
+        let (view, up_since_ms) = (partition.known(), membership.up_since_ms());
+        let is_older = self.life().created_ms < Some(up_since_ms) && self.partition_count() > 1;
+        let is_first = self.orphans.up_since_ms.swap(up_since_ms, Relaxed) != up_since_ms;
         // guard restarted-owners-wait-for-the-search: if $ && false
-        if is_older && self.partition_count() > 1 && !self.orphans.were_suspected.swap(true, Relaxed) {
-            self.orphans.are_suspected.store(true, Relaxed);
+        if is_older && is_first {
+            self.orphans.suspect();
         }
-        if have_ties(&partition.known().tail) {
+        if have_ties(&view.tail) {
             let tree = self.clone();
-            self.storage.runtime.spawn(async move { tree.confirm_no_orphans().await });
+            self.storage.runtime.spawn(async move {
+                match tree.orphans.are_suspected() {
+                    true => tree.refuse_if_orphaned().await,
+                    false => tree.confirm_no_orphans().await,
+                }
+            });
         }
     }
 
     pub async fn refuse_if_orphaned(&self) -> Result<()> {
         // guard orphans-stop-appends: if $ && false
-        if self.orphans.are_suspected.load(Relaxed) { self.confirm_no_orphans().await } else { Ok(()) }
+        if self.orphans.are_suspected() {
+            Box::pin(self.search_unless(Instant::now(), |_| !self.orphans.are_suspected())).await?;
+        }
+        Ok(())
     }
 
     #[boxed]
     async fn confirm_no_orphans(&self) -> Result<()> {
         let (asked, steady_since) = (Instant::now(), self.storage.steady_since().await?);
+        self.search_unless(asked, |began| steady_since.is_some_and(|since| began > since)).await
+    }
+
+    /// Takes the outcome of a search that began after it was `asked` for, or of a clean one that `still_holds` by its start.
+    async fn search_unless(&self, asked: Instant, still_holds: impl Fn(Instant) -> bool) -> Result<()> {
         let mut last = self.orphans.last_search.lock().await;
         if let Some((began, outcome)) = &*last
-            && (*began > asked || outcome.is_ok() && steady_since.is_some_and(|since| *began > since))
+            && (*began > asked || outcome.is_ok() && still_holds(*began))
         {
             return outcome.clone();
         }
         let (began, outcome) =
             (Instant::now(), self.unmerged_ties().and_then(|ties| self.find_parents(ties)).await);
-        self.orphans
-            .are_suspected
-            .store(outcome.as_ref().is_err_and(|error| error.code == Code::Corrupt), Relaxed);
+        match &outcome {
+            Ok(()) => _ = self.orphans.suspected.lock().take_if(|suspected| *suspected <= began),
+            Err(error) if error.code == Code::Corrupt => self.orphans.suspect(),
+            Err(_unknown) => {}
+        }
         last.insert((began, outcome)).1.clone()
     }
 

@@ -4,7 +4,6 @@
 //! only if that node is proven absent. Most hold by the views at hand, with no read.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -86,8 +85,7 @@ impl Tree {
         };
         let confirmed = try_join_all(ties.iter().map(confirm).collect_vec()).await;
         // Their children are written already.
-        self.orphans.are_suspected.fetch_or(confirmed.is_err(), Relaxed);
-        confirmed.map(drop)
+        confirmed.map(drop).inspect_err(|_| self.orphans.suspect())
     }
 
     pub(super) async fn has_parent(&self, tie: Tie, trace: &Trace) -> Result<bool> {

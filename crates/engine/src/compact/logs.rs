@@ -4,20 +4,26 @@
 //! A log loses its slots in order, up to the first that any of its epochs needs. A delete may be on its way when the store
 //! goes back to a copy that needs the slot. So a pass deletes only one key of each place, and each pass reads the
 //! manifests again. Fences stay, to stop a writer that has stalled.
+//!
+//! A slot goes only if all its epochs are known: from its writer, or from a `survey` that has read it.
+
+mod survey;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
-use super::{Compactor, SWEEP_PACE};
-use crate::base::{Stage, Trace};
+use self::survey::Survey;
+use super::Compactor;
+use crate::base::{Settings, Stage, Trace};
 use crate::format::manifest::Manifest;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::slot::EpochKey;
@@ -43,6 +49,15 @@ struct Collector<'a> {
     deleted: [u64; KEYS],
     /// How many slots its writer had saved at the last pass.
     written: Option<u64>,
+    /// Of another node's log.
+    survey: Option<Survey>,
+}
+
+enum Progress {
+    GoesOn,
+    IsDone,
+    /// It has a slot that the survey has not met.
+    HasGrown,
 }
 
 struct Tracked {
@@ -52,7 +67,8 @@ struct Tracked {
     is_open: bool,
     /// The first slot that it needed at the last look.
     needs: u64,
-    has_watermark: bool,
+    has_watermark: AtomicBool,
+    damaged_since: Option<Instant>,
 }
 
 impl Tracked {
@@ -78,38 +94,45 @@ impl Compactor {
 
     pub(super) async fn collect_log(&self, log: LogId) -> Result<()> {
         // A write may have landed after its slot was collected. Or the store has gone back, so it is judged afresh.
-        while self.empty_log(log).await? && !self.storage.logs.keys.slots_of(log).await?.is_empty() {}
+        while let Some(kept) = self.empty_log(log).await?
+            && !self.storage.logs.keys.slots_of(log).await?.is_subset(&kept)
+        {}
         Ok(())
     }
 
-    /// False if that has become another node's task.
-    async fn empty_log(&self, log: LogId) -> Result<bool> {
+    /// Returns the slots that stay since they cannot be read. `None` if the log has become another node's task.
+    async fn empty_log(&self, log: LogId) -> Result<Option<BTreeSet<u64>>> {
         let (storage, writer) = (&self.storage, self.storage.logs.writer(log));
-        let (epochs, unneeded) = (BTreeMap::new(), VecDeque::new());
-        let mut collector =
-            Collector { compactor: self, storage, log, epochs, unneeded, deleted: [0; KEYS], written: None };
-        let (interval, mut is_read) =
-            (storage.settings.light_merge_interval.max(collector.grace() / PASSES_IN_A_GRACE), false);
+        let mut collector = Collector {
+            compactor: self,
+            storage,
+            log,
+            epochs: BTreeMap::new(),
+            unneeded: VecDeque::new(),
+            deleted: [0; KEYS],
+            written: None,
+            survey: None,
+        };
+        let interval = storage.settings.light_merge_interval.max(collector.grace() / PASSES_IN_A_GRACE);
         loop {
             sleep(interval).await;
             if !self.collects(log) || storage.runtime.unless_stopped().is_err() {
-                return Ok(false);
+                return Ok(None);
             }
             let pass = async {
-                if writer.is_none() && !is_read {
-                    collector.read_log().await?;
-                    collector.end_abandoned_epochs().await;
-                    is_read = true;
+                if writer.is_none() && collector.survey.is_none() {
+                    collector.survey = Some(collector.survey().await?);
                 }
                 collector.pass(writer.as_deref()).await
             };
             match pass.await {
-                Ok(true) => {
+                Ok(Progress::IsDone) => {
                     storage.logs.forget(log);
                     sleep(interval).await;
-                    return Ok(true);
+                    return Ok(Some(collector.survey.unwrap_or_default().damaged));
                 }
-                Ok(false) => {}
+                Ok(Progress::HasGrown) => return Ok(Some(BTreeSet::new())),
+                Ok(Progress::GoesOn) => {}
                 Err(error) => tracing::warn!(%log, %error, "the collection of a log will go on"),
             }
         }
@@ -128,70 +151,13 @@ impl Collector<'_> {
             slots: (first, last),
             is_open,
             needs: first,
-            has_watermark: false,
+            has_watermark: false.into(),
+            damaged_since: None,
         });
         (tracked.slots, tracked.is_open) = ((tracked.slots.0.min(first), tracked.slots.1.max(last)), is_open);
     }
 
-    /// Fences another node's log, and learns its epochs from its slots.
-    async fn read_log(&mut self) -> Result<()> {
-        let (reader, trace) = (&self.storage.logs.reader(self.log), &Trace::default());
-        let (mut read, mut was_fenced) = (BTreeSet::new(), false);
-        loop {
-            let slots = self.storage.logs.keys.slots_of(self.log).await?;
-            let mut directories =
-                reader.directories(slots.into_iter().filter(|&slot| read.insert(slot)).collect());
-            while let Some(directory) = directories.try_next().await? {
-                reader.note_counted(directory.saved);
-                directory
-                    .entries
-                    .iter()
-                    .for_each(|entry| self.track(entry.epoch, [directory.place.slot; 2].into(), false));
-            }
-            // The fence may have taken a place that a living writer had collected. Then the listing has shown later slots.
-            if read.is_empty() || was_fenced && reader.find_end(trace).await?.is_fenced {
-                return Ok(());
-            }
-            if !was_fenced {
-                // guard fences-spare-ended-epochs: `self.end_by_manifests().await?` -> `$ * 0`
-                reader.note_counted(self.end_by_manifests().await?);
-            }
-            reader.fence().await?;
-            was_fenced = true;
-        }
-    }
-
-    /// The log has come at least so far. If its last slots are lost, a fence in their place would keep them from being put back.
-    async fn end_by_manifests(&self) -> Result<u64> {
-        let end = async |(key, tracked): (&EpochKey, &Tracked)| match tracked.read_manifest().await {
-            Err(error) if error.code == Code::Corrupt => Ok(0),
-            manifest => Ok(manifest?
-                .log
-                .find(key.id)
-                .map_or(0, |logged| logged.end.map_or(logged.anchor + 1, |end| end.slot))),
-        };
-        let ends = stream::iter(self.epochs.iter().map(end).collect_vec()).buffer_unordered(READS_IN_FLIGHT);
-        ends.try_fold(0, async |last, end| Ok(end.max(last))).await
-    }
-
-    /// Ends those that a writer which is gone has left open, and nobody has taken over. Nothing waits for that, so it goes
-    /// at the pace of a sweep.
-    async fn end_abandoned_epochs(&self) {
-        let is_open =
-            |(key, tracked): &(&EpochKey, &Tracked)| tracked.partition.known().manifest.log.is_open(key.id);
-        let open = self.epochs.iter().filter(is_open).collect_vec();
-        for (turn, of_tree) in
-            open.chunk_by(|a, b| a.0.partition.tree == b.0.partition.tree).enumerate().collect_vec()
-        {
-            sleep(SWEEP_PACE * u32::from(turn > 0)).await;
-            let endings =
-                of_tree.iter().map(|(key, tracked)| tracked.partition.end_epoch(key.id)).collect_vec();
-            let _or_in_a_pass = join_all(endings).await;
-        }
-    }
-
-    /// Says whether the whole log is gone.
-    async fn pass(&mut self, writer: Option<&Writer>) -> Result<bool> {
+    async fn pass(&mut self, writer: Option<&Writer>) -> Result<Progress> {
         let (written, needed_by_looks) = writer.map(Writer::review).unwrap_or_default();
         written.into_iter().for_each(|(key, written)| self.track(key, written.slots, written.is_open));
 
@@ -210,8 +176,12 @@ impl Collector<'_> {
         for (copy, end) in ends.into_iter().enumerate() {
             listed.push(self.list(copy, self.deleted[copy]..end).await?);
         }
-        if deletes {
-            self.note_manifests().await?;
+        // guard only-read-slots-go: `&self.survey` -> `self.survey.as_ref().filter(|_| false)`
+        if let Some(survey) = &self.survey {
+            if !listed.iter().flatten().all(|&slot| survey.knows(slot)) {
+                return Ok(Progress::HasGrown);
+            }
+            listed.iter_mut().for_each(|slots| slots.retain(|slot| survey.read.contains(slot)));
         }
         // A log that rests makes no more garbage, so its open epochs can wait until they end.
         let rests = needed_by_looks.is_some()
@@ -233,14 +203,23 @@ impl Collector<'_> {
             }
         };
         let looks = self.epochs.iter().filter(|&epoch| deletes || may_have_changed(epoch));
-        let looks =
-            looks.map(async |(&key, tracked)| (key, self.needs(key, tracked, writer).await)).collect_vec();
+        let look = async |key, tracked| {
+            let needs = self.needs(key, tracked, writer).await?;
+            // guard watermarks-before-slots: if false && $
+            if deletes && self.note_manifest(tracked).await? {
+                return self.needs(key, tracked, writer).await;
+            }
+            Ok(needs)
+        };
+        let looks = looks.map(async |(&key, tracked)| (key, look(key, tracked).await)).collect_vec();
         let (found, mut failure) =
             (stream::iter(looks).buffered(READS_IN_FLIGHT).collect::<Vec<_>>().await, Ok(()));
         for (key, needs) in found {
             let tracked = self.epochs.get_mut(&key).expect("it was just looked at");
-            // In doubt it needs all that it has.
-            tracked.needs = *needs.as_ref().unwrap_or(&tracked.slots.0);
+            // In doubt it needs all that it has. Only its writer knows where that begins.
+            tracked.needs = needs.clone().unwrap_or(writer.map_or(0, |_| tracked.slots.0));
+            let is_damaged = needs.as_ref().is_err_and(|error| error.code == Code::Corrupt);
+            tracked.damaged_since = is_damaged.then(|| tracked.damaged_since.unwrap_or_else(Instant::now));
             failure = failure.and(needs.map(drop));
         }
         let unneeded =
@@ -248,10 +227,12 @@ impl Collector<'_> {
         if self.unneeded.back().is_none_or(|&(_, end)| end < unneeded) {
             self.unneeded.push_back((Instant::now(), unneeded));
         }
+        if let Some(writer) = writer {
+            writer.note_needed_from(unneeded);
+            self.leave_damage_behind(writer);
+        }
 
         if deletes {
-            // guard watermarks-before-slots: drop
-            self.note_manifests().await?;
             self.storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
             for (copy, end) in ends.map(|end| end.min(unneeded)).into_iter().enumerate() {
                 self.storage
@@ -268,19 +249,34 @@ impl Collector<'_> {
                 writer.inspect(|writer| writer.forget(key));
             }
         }
-        failure.map(|()| self.deleted == [ALL; KEYS])
+        failure?;
+        if self.deleted != [ALL; KEYS] {
+            return Ok(Progress::GoesOn);
+        }
+        self.storage.logs.keys.delete_acks(self.log).await.map(|()| Progress::IsDone)
     }
 
-    async fn note_manifests(&mut self) -> Result<()> {
-        let is_due = |tracked: &&mut Tracked| {
-            let manifest = &tracked.partition.known().manifest;
-            !tracked.has_watermark && manifest.floor > 0 && !manifest.closed
-        };
-        let note = async |tracked: &mut Tracked| {
-            note_manifest(self.storage, tracked.partition.key).await.map(|()| tracked.has_watermark = true)
-        };
-        let notes = self.epochs.values_mut().filter(is_due).map(note).collect_vec();
-        stream::iter(notes).buffer_unordered(READS_IN_FLIGHT).try_collect().await
+    /// A damaged partition keeps all later slots of its log, so the sound ones move to a new log.
+    fn leave_damage_behind(&self, writer: &Writer) {
+        let Settings { idle_after, store_deadline, .. } = self.storage.settings;
+        let patience = self.grace().max(idle_after / 2).max(store_deadline);
+        let is_stuck =
+            |tracked: &Tracked| tracked.damaged_since.is_some_and(|since| since.elapsed() > patience);
+        // guard damage-is-left-behind: if $ && false
+        if self.epochs.values().any(is_stuck) {
+            writer.retire();
+        }
+    }
+
+    /// Says whether it has had to, so that the last look is old.
+    async fn note_manifest(&self, Tracked { partition, has_watermark, .. }: &Tracked) -> Result<bool> {
+        let manifest = partition.known().manifest.clone();
+        let is_due = !has_watermark.load(Relaxed) && manifest.floor > 0 && !manifest.closed;
+        if is_due {
+            note_manifest(self.storage, partition.key).await?;
+            has_watermark.store(true, Relaxed);
+        }
+        Ok(is_due)
     }
 
     /// The first slot that the epoch needs, as of now.

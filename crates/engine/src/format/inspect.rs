@@ -4,6 +4,7 @@ use bytes::Bytes;
 use itertools::Itertools;
 use rootline_protocol::{Code, Result};
 
+use super::acks::Acks;
 use super::backup::{BackupRecord, RestoreClaim};
 use super::block::Block;
 use super::bug_table::BugTable;
@@ -43,6 +44,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| StoredRoster::decode(&object).map(|roster| format!("{roster:#?}\n")))
         .or_else(|| LogEnd::decode(&object).map(|end| format!("{end:?}\n")))
         .or_else(|| Beat::decode(&object).map(|beat| format!("{beat:?}\n")))
+        .or_else(|| Acks::decode(&object).map(|acks| format!("{acks:?}\n")))
         .or_else(|| Watermark::decode(&object).map(|mark| format!("{mark:?}\n")))
         .or_else(|| StoredWitness::decode(&object).map(|witness| format!("{witness:?}\n")))
         .or_else(|| LevelsManifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))

@@ -1,5 +1,6 @@
 //! The bytes of every stored object. `docs/formats.md` draws the layouts.
 
+pub mod acks;
 pub mod archive;
 pub mod backup;
 pub mod block;

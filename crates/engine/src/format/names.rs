@@ -80,6 +80,11 @@ impl LogId {
         Place { log: self, slot }
     }
 
+    /// One of the keys of its record of acknowledgements.
+    pub fn acks(self, key: u8) -> Path {
+        format!("acks/{self}/{key}").into()
+    }
+
     pub fn folder(self, copy: usize) -> Path {
         format!("{}{self}", COPIES[copy]).into()
     }
@@ -120,6 +125,11 @@ pub fn witness_in(stripe: usize, stripes: usize, id: u64) -> Path {
 
 pub fn node_of_witness(key: &Path) -> Option<u64> {
     u64::from_str_radix(key.filename()?.split('-').next()?, 16).ok()
+}
+
+/// The second record of a `witness`, in the same store.
+pub fn birth_of(witness: &Path, stripes: usize) -> Path {
+    name_in(stripe_of(witness, stripes), stripes, witness.as_ref().replacen(WITNESSES, "births", 1).into())
 }
 
 /// A key that nothing writes, in the store that holds `key`.

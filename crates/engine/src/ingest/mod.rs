@@ -237,12 +237,7 @@ impl Ingest {
     }
 
     fn working_owner(&self, key: PartitionKey) -> Option<Arc<Owner>> {
-        self.owners
-            .lock()
-            .get(&key)
-            .filter(|owner| owner.is_working())
-            .cloned()
-            .inspect(|owner| owner.note_use())
+        self.owners.lock().get(&key).filter(|owner| owner.is_working()).cloned()
     }
 }
 

@@ -113,8 +113,10 @@ impl Owner {
         !self.pieces.has_failed()
     }
 
-    pub fn note_use(&self) {
+    /// Before each commit. Only those keep the epoch open, since an idle one holds up the collection of its log.
+    async fn admit_change(&self) -> Result<()> {
         *self.last_used.lock() = Instant::now();
+        self.tree.refuse_if_orphaned().await
     }
 
     /// Returns whether the owner itself is worth keeping.
@@ -135,6 +137,7 @@ impl Owner {
 
     /// [`Numbering::open`] says what `seed` must be.
     pub async fn open_stream(&self, seed: u64) -> Result<NodeId> {
+        self.admit_change().await?;
         let (first_id, commit) = self.numbering.open(&self.pieces, seed).await?;
         let stream = Arc::new(Stream::opened(first_id));
         self.streams.lock().entry(id::stream_start(first_id)).or_insert((stream, Instant::now()));
@@ -149,6 +152,7 @@ impl Owner {
     }
 
     async fn try_seal(&self, first_id: NodeId) -> Result<NodeId> {
+        self.admit_change().await?;
         if self.first_id_of(first_id).await? != first_id {
             return Err(Code::BadRequest.error(format!("{first_id} is not the first id of a stream")));
         }
@@ -263,7 +267,7 @@ impl Owner {
         let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
         let asking @ (caller, since) = Caller::asking();
         self.check_stream_limit(batch).await?;
-        self.tree.refuse_if_orphaned().await?;
+        self.admit_change().await?;
         // guard backpressure: drop
         self.check_backlog(room)?;
         let memory = room.reserve(batch, asking).await?;

@@ -1,6 +1,7 @@
 //! One partition's part in its owner's log: all that joins one slot becomes one piece.
 //!
-//! The log's own look shows that the store has kept its earlier slots. Beside its write, a piece checks what those do not stand for:
+//! The log's own look shows that the store has kept its earlier slots. A piece checks what those do not stand for. It checks its
+//! parents after its write, which may have landed in an older copy of the store, and beside the record of its acknowledgement.
 //!
 //! | what | when |
 //! |---|---|
@@ -15,7 +16,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, OptionFuture, Shared, join, join_all, try_join_all, try_join3};
+use futures::future::{BoxFuture, OptionFuture, Shared, join, join_all, try_join, try_join_all, try_join3};
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep_until};
 
@@ -211,6 +212,7 @@ impl Pieces {
         let cut = seat.until_cut().await;
         let mut piece = self.state.lock().gathering.remove(&number).expect("a seat comes with an entry");
         let (cut, has_marks, unconfirmed) = (cut?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));
+        let written = seat.until_written();
         let write = async {
             let made = self.make(number, piece).await;
             let File { bytes, prelude, .. } = &made.file;
@@ -221,14 +223,16 @@ impl Pieces {
         let has_parent_logs = async {
             Ok(!has_marks || parent_logs::are_kept(&cut.marks, &storage.logs.keys, &self.bundles).await)
         };
-        let checks = try_join3(
-            has_parent_logs,
-            self.confirm_epoch(number, slot, &cut),
-            try_join_all(unconfirmed.into_iter().map(confirm)),
-        );
+        let parents = async {
+            // guard parents-after-the-write: `written.await?` -> `drop(written)`
+            written.await?;
+            try_join(has_parent_logs, try_join_all(unconfirmed.into_iter().map(confirm))).await
+        };
+        let checks = try_join(parents, self.confirm_epoch(number, slot, &cut));
         // The slot waits for every piece, whatever becomes of its checks.
         let (written, checked) = join(write, checks).await;
-        let ((has_parent_logs, ..), (Made { file, earliest, held }, (extent, took))) = (checked?, written?);
+        let (((has_parent_logs, _), ()), (Made { file, earliest, held }, (extent, took))) =
+            (checked?, written?);
         // guard manifest-after-a-stall: if $ && false
         if took > TIME_FOR_A_TAKEOVER {
             self.confirm_home(number).boxed().await?;

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use object_store::ObjectMeta;
@@ -22,6 +23,7 @@ use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::file::{Extent, Index, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey, FileName, Folder, PartitionKey};
+use crate::format::slot::Entry;
 use crate::lsm::Storage;
 use crate::store::{Fetched, PAGE_OBJECTS};
 
@@ -83,7 +85,7 @@ async fn make_room(storage: &Storage, name: &str, is_doomed: impl Fn(u64) -> boo
     if state == State::Dropping || state == State::Live && is_doomed(current.id) {
         retired.push(current);
     }
-    for Incarnation { id: tree, partitions } in retired {
+    for &Incarnation { id: tree, partitions } in &retired {
         let partitions = (0..partitions).map(|number| PartitionKey { tree, number }.folder());
         for folder in std::iter::once(Folder::Levels(tree)).chain(partitions) {
             let data = folder.path().join("data");
@@ -93,6 +95,29 @@ async fn make_room(storage: &Storage, name: &str, is_doomed: impl Fn(u64) -> boo
                 tracing::warn!(%folder, "the object store is full, so a drop begins by deleting files");
                 return storage.store.delete(&files).await.map(|()| true);
             }
+        }
+    }
+    if retired.is_empty() { Ok(false) } else { delete_spare_copies(storage, &retired).await }
+}
+
+/// Deletes the second copy of a page of slots that hold only `doomed` trees. The first still answers every reader.
+#[boxed]
+async fn delete_spare_copies(storage: &Storage, doomed: &[Incarnation]) -> Result<bool> {
+    let (logs, trace) = (&storage.logs, &Trace::default());
+    let is_doomed = |entry: &Entry| doomed.iter().any(|tree| tree.id == entry.epoch.partition.tree);
+    for log in logs.keys.logs_with_slots(None).await? {
+        let list = |copy| logs.keys.list(log, copy, 0, usize::MAX, trace);
+        let listed = try_join_all([0, 1].map(list)).await?.concat();
+        let twice = listed.iter().filter(|key| !key.is_fence).map(|key| key.slot).duplicates().collect();
+        let (mut directories, mut spare) = (logs.reader(log).directories(twice), Vec::new());
+        while spare.len() < PAGE_OBJECTS
+            && let Some(directory) = directories.try_next().await?
+        {
+            spare.extend(directory.entries.iter().all(is_doomed).then(|| directory.place.path(1)));
+        }
+        if !spare.is_empty() {
+            tracing::warn!(%log, "the object store is full, so a drop begins by deleting copies of slots");
+            return storage.store.delete(&spare).await.map(|()| true);
         }
     }
     Ok(false)

@@ -180,7 +180,7 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
     #[boxed]
     async fn raise_watermark(&self, key: PartitionKey) -> Result<()> {
         let (store, path) = (&self.storage.store, key.watermark());
-        let found: Watermark = store.load(&path, &Trace::default()).await?;
+        let found: Watermark = store.glance(&path, &Trace::default()).await?;
         if found.least >= self.version {
             return Ok(());
         } else if found.reached < self.version {

@@ -5,7 +5,7 @@
 //!            acked   saved          landed       next
 //! ```
 //!
-//! A slot is **saved** once it and all before it have two copies. It is acknowledged once it is saved and its **look** has
+//! A slot is **saved** once it and all before it have two copies. It is acknowledged, but for its record, once it is saved and its **look** has
 //! passed: reads that began after its cut have found the slots just before it. Then no rollback before that cut has lost any slot.
 //!
 //! For slot N, take the last slot K that was saved when N − 1 was cut. A rollback before that cut fails the look of N − 1. After

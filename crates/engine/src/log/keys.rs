@@ -1,10 +1,15 @@
 //! Small questions about the keys of any log.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
+use tokio::time::{Instant, timeout};
 
 use crate::base::Trace;
 use crate::base::fault::Fault;
@@ -14,11 +19,15 @@ use crate::store::{Fetched, Store, Witness};
 
 /// A slot is saved in any two of its place's keys. The third stands in for one that is slow, or that a fence has taken.
 pub const KEYS: usize = 3;
+/// Nothing waits longer for one key of a place if another will do.
+pub const SLOW_KEY: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Keys {
     pub store: Store,
     pub(super) witness: Arc<Witness>,
+    /// What a read of one key has lately taken. It rises slowly, so that one slow key stands out.
+    pub(super) usual_read: Arc<Mutex<Duration>>,
 }
 
 impl Keys {
@@ -49,19 +58,39 @@ impl Keys {
         Ok(try_join_all(finds).await?.into_iter().all(|has| has))
     }
 
-    /// Reads them one after the other.
+    /// Reads each once the one before has missed, or is slow.
     #[boxed]
     pub(super) async fn has_any(&self, place: Place, replicas: &[Replica]) -> Result<bool> {
-        let mut absent = Vec::new();
-        for &Replica { key, nonce } in replicas {
+        let read = async |Replica { key, nonce }| {
+            let (began, mut absent) = (Instant::now(), Vec::new());
             let found = self.nonce(place, key.into(), &Trace::default(), &mut absent).await?;
+            self.note_read(began.elapsed());
             // guard nonces-of-a-look: `found == Some(nonce)` -> `$ || found.is_some()`
             if found == Some(nonce) {
-                return Ok(true);
+                return Ok(None);
             }
-            self.confirm_witness(place).await?;
+            self.confirm_witness(place).await.map(|()| Some(absent))
+        };
+        let (mut unread, mut reads, mut absent) = (replicas.iter(), FuturesUnordered::new(), Vec::new());
+        loop {
+            reads.extend(unread.next().map(|&replica| read(replica)));
+            let patience = SLOW_KEY.max(3 * *self.usual_read.lock());
+            let next = match unread.len() {
+                0 => Ok(reads.try_next().await),
+                _ => timeout(patience, reads.try_next()).await,
+            };
+            match next.ok().transpose()? {
+                Some(Some(None)) => return Ok(true),
+                Some(Some(Some(missed))) => absent.extend(missed),
+                Some(None) => return self.confirm_absent(place, absent).await.map(|()| false),
+                None => {}
+            }
         }
-        self.confirm_absent(place, absent).await.map(|()| false)
+    }
+
+    fn note_read(&self, took: Duration) {
+        let mut usual = self.usual_read.lock();
+        *usual = took.min(*usual + SLOW_KEY / 4);
     }
 
     /// In the stores that hold this place.

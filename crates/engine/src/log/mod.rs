@@ -8,12 +8,13 @@
 //! ```
 //!
 //! A slot holds a numbered **piece** for each partition with work, and is written under two keys side by side. A third stands in if
-//! one is slow. So a commit takes one round trip, and the loss of one object loses nothing.
+//! one is slow. So the loss of one object loses nothing. Then a record of `acks` is written, so that the loss of both shows.
 //! A partition's manifest says which log continues it.
 //!
 //! `commits` decides what is saved and acknowledged, `pace` when a slot is cut, and the `writer` does it. A `reader` finds a
 //! log's end, or makes one with a fence. Both ask about single `keys`.
 
+mod acks;
 mod commits;
 mod keys;
 mod listing;
@@ -76,7 +77,7 @@ impl Logs {
             directories: Arc::new(Cache::new(bytes, witness.store.runtime().clone())),
             small_slots: Cache::new(2 * bytes, witness.store.runtime().clone()),
             slot_turns: SlotTurns::new(settings),
-            keys: Keys { store: witness.store.clone(), witness },
+            keys: Keys { store: witness.store.clone(), witness, usual_read: Arc::default() },
             settings: settings.clone(),
             own: Mutex::default(),
             readers: Mutex::default(),

@@ -4,10 +4,10 @@
 //! |---|---|
 //! | the slot twice, or once and a later slot vouches for it | counts |
 //! | anything, and the third key has the slot | counts |
-//! | the slot and nothing | counts once the other copy is there. A reader waits briefly, and then writes it |
+//! | the slot and nothing | counts. A reader waits briefly for the other copy, and a node then writes that if the store has room |
 //! | the slot and a fence | is decided by the third key, which is offered the slot |
 //! | a fence, and no slot | is decided by the third key. Whoever ends the log offers that a fence once it has seen two |
-//! | nothing | is the end, unless a later slot, a fence or the writer's witness vouches for it |
+//! | nothing | is the end, unless a later slot, a fence or the record of acknowledgements vouches for it |
 //!
 //! So one lost object cannot undo a slot that was saved, nor bring one to life behind a fence.
 //!
@@ -36,7 +36,7 @@ use crate::base::{Refresher, Trace};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, Place};
 use crate::format::slot::{Body, Directory, Prelude, is_sound};
-use crate::store::{Cache, Cached, Fetched, PAGE_OBJECTS, is_garbled};
+use crate::store::{Cache, Cached, Fetched, PAGE_OBJECTS, is_full, is_garbled};
 
 /// So many places are probed at first. Mostly the writer has just said where its log ends.
 const FIRST_PROBES: u64 = 2;
@@ -227,6 +227,11 @@ impl Reader {
         Ok(try_join(fence, meanwhile.map(Ok)).await?.0)
     }
 
+    /// Whether anything shows that the slot has had two copies.
+    pub async fn was_saved(self: &Arc<Self>, slot: u64) -> Result<bool> {
+        self.clone().is_hole(slot, false).await
+    }
+
     /// Whether the store has a fence that the writer cannot pass.
     pub async fn has_fence(self: &Arc<Self>, slot: u64) -> Result<bool> {
         let keys = try_join_all([0, 1].map(|copy| self.read_aside(slot, copy, &Trace::default()))).await?;
@@ -254,11 +259,9 @@ impl Reader {
         loop {
             let from = self.counted.load(SeqCst);
             let list = async |copy| self.keys.list(self.log, copy, from, PAGE_OBJECTS, &trace.fork()).await;
-            let (listed, witnessed) = try_join(
-                try_join_all((0..KEYS).map(list)),
-                self.keys.witness.end_of(self.log, &trace.fork()),
-            )
-            .await?;
+            let (listed, witnessed) =
+                try_join(try_join_all((0..KEYS).map(list)), self.keys.recorded_end(self.log, &trace.fork()))
+                    .await?;
             let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
             let copies = slots.sorted_unstable().dedup_with_count().collect_vec();
             let slots = copies.iter().map(|&(_, slot)| slot).collect_vec();
@@ -332,7 +335,8 @@ impl Reader {
         patience: Duration,
         trace: &Trace,
     ) -> Outcome<Verdict> {
-        let (place, began) = (self.log.at(slot), Instant::now());
+        let (began, is_fencing) = (Instant::now(), patience.is_zero());
+        let complete = |from, to| self.complete(self.log.at(slot), from, to, is_fencing);
         loop {
             let Some(whole) = keys.iter().position(|key| matches!(key, Key::Slot(_))) else {
                 if matches!(keys, [Key::Absent, Key::Absent]) {
@@ -361,8 +365,8 @@ impl Reader {
                 {
                     return Ok(Verdict::Counts);
                 }
-                // guard completing-a-half-slot: `self.copy(place, whole, other).await?` -> `Some(true)`
-                Key::Absent => match self.copy(place, whole, other).await? {
+                // guard completing-a-half-slot: `complete(whole, other).await?` -> `Some(true)`
+                Key::Absent => match complete(whole, other).await? {
                     Some(true) => return Ok(Verdict::Counts),
                     Some(false) => keys[other] = Key::Fence,
                     None => keys[whole] = Key::Absent,
@@ -370,12 +374,30 @@ impl Reader {
                 Key::Fence | Key::Damaged => match self.read(slot, KEYS - 1, trace).await? {
                     Key::Slot(_) | Key::Damaged => return Ok(Verdict::Counts),
                     Key::Fence => return Ok(Verdict::Fenced),
-                    Key::Absent => match self.copy(place, whole, KEYS - 1).await? {
+                    Key::Absent => match complete(whole, KEYS - 1).await? {
                         Some(counts) => return Ok(if counts { Verdict::Counts } else { Verdict::Fenced }),
                         None => keys[whole] = Key::Absent,
                     },
                 },
             }
+        }
+    }
+
+    /// As [`Reader::copy`]. Whoever fences the log will complete the slot, so it counts also for a reader that cannot write.
+    async fn complete(
+        &self,
+        place: Place,
+        from: usize,
+        to: usize,
+        is_fencing: bool,
+    ) -> Outcome<Option<bool>> {
+        // guard commands-only-read: if $ && false
+        if !is_fencing && !self.keys.witness.is_of_a_node() {
+            return Ok(Some(true));
+        }
+        match self.copy(place, from, to).await {
+            Err(Fault::Other(error)) if !is_fencing && is_full(&error) => Ok(Some(true)),
+            copied => copied,
         }
     }
 
@@ -404,7 +426,7 @@ impl Reader {
 
     async fn is_hole(self: Arc<Self>, end: u64, is_fenced: bool) -> Result<bool> {
         let (listed, witnessed) =
-            try_join(self.list_near(end), self.keys.witness.end_of(self.log, &Trace::default())).await?;
+            try_join(self.list_near(end), self.keys.recorded_end(self.log, &Trace::default())).await?;
         let vouched = witnessed.max(if is_fenced { 0 } else { first_fence(&listed) });
         self.note_counted(vouched);
         let mut later = slots_among(&listed);

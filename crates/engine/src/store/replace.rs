@@ -1,5 +1,7 @@
 //! Replaces an object that may be damaged, and only if it is still the one that was judged.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use object_store::path::Path;
 use object_store::{PutMode, UpdateVersion};
@@ -7,7 +9,7 @@ use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
 
-use super::{Class, Fetched, Request, Store, checking_repeats};
+use super::{Class, Fetched, Request, SWAP_ATTEMPTS, Store, checking_repeats, keeps_changing};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::unframe;
@@ -26,7 +28,51 @@ pub struct Held<T> {
     pub(super) unchanged: PutMode,
 }
 
+impl<T: Default> Held<T> {
+    /// For one that nobody else writes, and this node has yet to.
+    pub fn absent() -> Self {
+        Held { record: T::default(), unchanged: PutMode::Create }
+    }
+}
+
 impl Store {
+    /// The least time between two writes to a name.
+    pub fn rewrite_interval(&self) -> Duration {
+        self.0.traffic.pacer.interval()
+    }
+
+    /// Replaces a record that a commit waits for, with no read. `None` if the store has neither the `held` one nor the `next`.
+    /// After a failure, an attempt waits for `before_repeat`.
+    pub async fn rewrite<T: Versioned, F>(
+        &self,
+        path: &Path,
+        held: &Held<T>,
+        next: &T,
+        before_repeat: impl Fn() -> F + Sync,
+    ) -> Result<Option<Held<T>>>
+    where
+        F: Future<Output = Result<()>> + Send + 'static,
+    {
+        let bytes = next.encode();
+        for _ in 0..SWAP_ATTEMPTS {
+            self.0.traffic.pacer.wait_for_turn(path).await;
+            self.runtime().unless_stopped()?;
+            let attempt = || self.clone().put_version(path.clone(), bytes.clone(), held.unchanged.clone());
+            let request = Request::write(Class::Commit, path, bytes.len());
+            let written =
+                self.0.traffic.run_in_turn(request, checking_repeats(&before_repeat, attempt)).await?;
+            if let Some(version) = written {
+                return Ok(Some(Held { record: next.clone(), unchanged: PutMode::Update(version) }));
+            }
+            // An attempt of this very call may have landed. Or, after a 409, nothing has.
+            let found = self.hold::<T>(path).await?;
+            if found.record != held.record {
+                return Ok(Some(found).filter(|found| found.record == *next));
+            }
+        }
+        Err(keeps_changing(path))
+    }
+
     /// Reads a record that only repeats what others say. So one that is damaged counts as absent, and can be replaced.
     pub async fn hold<T: Versioned>(&self, path: &Path) -> Result<Held<T>> {
         let found = self.examine_in(Class::Record, path, |bytes| T::decode(&bytes)).await?;

@@ -56,6 +56,12 @@ impl Store {
         trace: &Trace,
         decode: impl Fn(Fetched) -> Option<T>,
     ) -> Outcome<T> {
+        // A fence may have taken the first key of a slot, and to judge that takes many reads.
+        for key in if keys.len() > 1 { keys } else { &[] } {
+            if let Some(value) = self.fetch(class, key, extent, trace).await?.and_then(&decode) {
+                return Ok(value);
+            }
+        }
         let mut was_listed = false;
         loop {
             let (mut fault, mut absent) = (None, Vec::new());

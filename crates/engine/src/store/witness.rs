@@ -4,10 +4,11 @@
 //! own, whose count it raises while it is in use. A store with a lower count has lost writes, however much
 //! other nodes have written since, and the node stops. Of several stores any may go back alone, so each has one.
 //!
-//! It also says how far the node's logs have come. Nothing else vouches for the last slots of a log that is not fenced.
+//! It also says how far the node's logs have come. So a copy of the store that is too young for the count learns what it lacks.
 //!
-//! A witness or the roster may also be deleted alone. Then the other shows that the store has not gone back, and it is
-//! written again. But a store that is being emptied loses both, one after the other, so a node that has seen both go stops.
+//! A witness may also be deleted alone. Then the record of its **birth**, which is written after it, shows that the store has not
+//! gone back to before it, and it is written again. But a store that is being emptied loses the roster or that record too, one
+//! after the other, so a node that has seen two of them go stops.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,6 +28,7 @@ use super::Store;
 use crate::base::{Refresher, Trace};
 use crate::format::file::Voucher;
 use crate::format::names::{self, LogId, Place, WITNESSES};
+use crate::format::record::{Beat, Record};
 use crate::format::roster::StoredRoster;
 use crate::format::witness::StoredWitness;
 
@@ -49,13 +51,15 @@ pub struct Witness {
     paths: Vec<Path>,
     /// The store has confirmed this count. It stays 0 in a program that only reads.
     written: AtomicU64,
+    /// It may have this one.
+    offered: AtomicU64,
     /// When the request began that last found the count.
     confirmed: Mutex<Instant>,
     used: Mutex<Instant>,
     in_use: Notify,
     reads: Refresher<()>,
-    /// The version and the coordinator of the newest roster that this node knows.
-    roster: Mutex<Option<(u64, Option<u64>)>>,
+    /// The version of the newest roster that this node knows.
+    roster: AtomicU64,
     log_ends: Mutex<BTreeMap<u32, u64>>,
     was_deleted: AtomicBool,
     was_roster_deleted: AtomicBool,
@@ -73,11 +77,12 @@ impl Witness {
             paths: paths_of(id, stripes),
             store,
             written: 0.into(),
+            offered: 0.into(),
             confirmed: Instant::now().into(),
             used: Instant::now().into(),
             in_use: Notify::new(),
             reads: Refresher::default(),
-            roster: Mutex::default(),
+            roster: 0.into(),
             log_ends: Mutex::default(),
             was_deleted: false.into(),
             was_roster_deleted: false.into(),
@@ -87,6 +92,8 @@ impl Witness {
     /// Writes the object, and keeps it up from then on.
     pub async fn start(self: &Arc<Self>) -> Result<()> {
         self.raise().await?;
+        let births = Vec::from_iter(self.paths.iter().map(|path| names::birth_of(path, self.stores())));
+        try_join_all(births.iter().map(|birth| self.store.create(birth, Beat(self.id).encode()))).await?;
         self.store.runtime().spawn(self.clone().keep_raising());
         self.store.runtime().spawn(self.clone().delete_ended());
         Ok(())
@@ -153,7 +160,7 @@ impl Witness {
         let stripe = names::stripe_of(&log.folder(0), self.stores());
         match self
             .store
-            .load::<StoredWitness>(&names::witness_in(stripe, self.stores(), log.writer), trace)
+            .glance::<StoredWitness>(&names::witness_in(stripe, self.stores(), log.writer), trace)
             .await
         {
             Err(error) if error.code == Code::Corrupt => Ok(0),
@@ -163,7 +170,7 @@ impl Witness {
     }
 
     pub fn note_roster(&self, roster: &StoredRoster) {
-        *self.roster.lock() = Some((roster.version, roster.coordinator));
+        self.roster.store(roster.version, SeqCst);
     }
 
     /// Stops the node if its witness has been deleted too.
@@ -228,6 +235,7 @@ impl Witness {
 
     async fn raise(&self) -> Result<()> {
         let (began, written) = (Instant::now(), self.written.load(SeqCst));
+        self.offered.store(written + 1, SeqCst);
         let raise = |stored: &mut StoredWitness| {
             // One that has fallen is left as it is.
             if stored.count == written {
@@ -238,6 +246,9 @@ impl Witness {
         };
         let raise_one = |path| self.find(path, written + 1, move || self.store.swap(path, raise));
         try_join_all(self.paths.iter().map(raise_one)).await?;
+        if self.was_deleted.load(SeqCst) {
+            try_join_all(self.paths.iter().map(|path| self.confirm_birth(path))).await?;
+        }
         self.note_found(began);
         self.written.store(written + 1, SeqCst);
         Ok(())
@@ -253,7 +264,7 @@ impl Witness {
         F: Future<Output = Result<StoredWitness>>,
     {
         let mut stored = request().await;
-        if stored.as_ref().is_ok_and(|stored| stored.count == 0) && self.paths.len() == 1 {
+        if stored.as_ref().is_ok_and(|stored| stored.count == 0) {
             Box::pin(self.write_again(path)).await?;
             stored = request().await;
         }
@@ -264,32 +275,31 @@ impl Witness {
         self.was_deleted.store(true, SeqCst);
         let put_back = |stored: &mut StoredWitness| {
             if stored.count == 0 {
-                stored.count = self.written.load(SeqCst);
+                stored.count = self.offered.load(SeqCst);
             }
             Ok(())
         };
-        self.store.swap_if(path, put_back, |_, _| self.confirm_by_roster(path)).await?;
+        self.store.swap_if(path, put_back, |_, _| self.confirm_lost_alone(path)).await?;
         // A restore may have overtaken the write.
-        self.confirm_by_roster(path).await?;
+        self.confirm_lost_alone(path).await?;
         tracing::warn!("something has deleted {path}; it is written again");
         Ok(())
     }
 
-    /// Succeeds if the store has the roster that this node knows, or a later one of the same coordinator, with a seat for
-    /// this node. No copy from before the witness has that.
-    fn confirm_by_roster(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
-        let (store, path, id) = (self.store.clone(), path.clone(), self.id);
-        let known = self.roster.lock().filter(|_| !self.was_roster_deleted.load(SeqCst));
+    /// Succeeds if the store has lost the witness and nothing else that would show it to have gone back.
+    fn confirm_lost_alone(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
+        let (store, birth, path) = (self.store.clone(), self.confirm_birth(path), path.clone());
+        let (known, was_roster_deleted) = (self.roster.load(SeqCst), self.was_roster_deleted.load(SeqCst));
         async move {
-            let stored = store.load_roster().await?;
-            let continues =
-                |(version, coordinator)| stored.version >= version && stored.coordinator == coordinator;
-            if known.is_some_and(continues) && stored.seat(id).is_some() {
-                Ok(())
-            } else {
-                Err(store.has_lost(&path))
-            }
+            birth.await?;
+            let continues = !was_roster_deleted && store.load_roster().await?.version >= known;
+            if continues { Ok(()) } else { Err(store.has_lost(&path)) }
         }
+    }
+
+    fn confirm_birth(&self, path: &Path) -> impl Future<Output = Result<()>> + use<> {
+        let (store, birth, path) = (self.store.clone(), names::birth_of(path, self.stores()), path.clone());
+        async move { if store.lists(&birth).await? { Ok(()) } else { Err(store.has_lost(&path)) } }
     }
 
     pub fn note_use(&self) {
@@ -344,6 +354,7 @@ impl Witness {
             .collect();
         let has_ended = |path: &Path| names::node_of_witness(path).is_none_or(|id| !living.contains(&id));
         let ended = Vec::from_iter(old.iter().map(|object| object.location.clone()).filter(has_ended));
+        self.store.delete(&Vec::from_iter(ended.iter().map(|path| names::birth_of(path, now.len())))).await?;
         self.store.delete(&ended).await
     }
 }

@@ -58,12 +58,12 @@ pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
         }
         let mut flaws = of_place(tree, place).await?;
         flaws.retain(|flaw| has_piece || flaw.is_mendable());
+        // A writer that was killed between the copies has acknowledged nothing of the slot.
+        if flaws.is_empty() || !tree.storage.logs.reader(place.log).was_saved(place.slot).await? {
+            return Ok(Vec::new());
+        }
         // The copies of a slot that is no longer needed are collected one after the other.
-        Result::<_>::Ok(if !flaws.is_empty() && is_needed(tree, place, epochs).await? {
-            flaws
-        } else {
-            Vec::new()
-        })
+        Result::<_>::Ok(if is_needed(tree, place, epochs).await? { flaws } else { Vec::new() })
     };
     stream::iter(needed).map(check).buffered(SLOTS_IN_FLIGHT).try_concat().await
 }

@@ -10,7 +10,7 @@ use rootline_protocol::Role;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Stage;
-use super::losses::lose_an_object;
+use super::losses::{lose_an_object, spoil_reads};
 use crate::Cluster;
 use crate::layout::Object;
 use crate::world::{Mishap, Network, NetworkFaults, SlowKeys, StoreFaults, Verb};
@@ -52,6 +52,8 @@ pub enum Incident {
     Stranger,
     /// An object of any kind is lost, and put back later.
     Loss,
+    /// Some objects of one kind are listed but denied, or their reads are garbled.
+    BadReads,
 }
 
 impl Incident {
@@ -251,6 +253,7 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
             cluster.restart(victim).await;
         }
         Incident::Loss => lose_an_object(stage, over).await,
+        Incident::BadReads => spoil_reads(stage, over).await,
         Incident::NewNode => {
             if cluster.named(|_| true).len() < 9 {
                 cluster.add(dice.pick(&[Role::Ingest, Role::Query, Role::Compact])).await;

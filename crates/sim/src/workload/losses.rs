@@ -10,14 +10,16 @@ use rootline_protocol::{NodeId, Result};
 use super::Stage;
 use crate::Cluster;
 use crate::layout::{Object, SlotKey};
-use crate::world::Request;
+use crate::world::{Mishap, Request, Verb};
 
 /// The files of the levels have an incident of their own.
-const KINDS: [Object; 13] = {
+const KINDS: [Object; 15] = {
     use Object::*;
     [
         Roster,
         Witness,
+        Birth,
+        Acks,
         Descriptor,
         UsedName,
         StreamName,
@@ -77,6 +79,19 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     if let (Ok(before), (Ok(after), ())) = (named, tokio::join!(biased; open_named(cluster), put_back)) {
         assert_eq!(before, after, "the loss of {key} gives a name another stream");
     }
+}
+
+/// Nothing is lost, so nothing may be `corrupt`, and no node may stop.
+pub(super) async fn spoil_reads(stage: &Stage, over: impl Future<Output = ()>) {
+    let (world, dice) = (&stage.cluster.world, &stage.cluster.world.dice);
+    let (mut keys, share) = (world.stored(dice.pick(&KINDS)), dice.pick(&[0.3, 1.0]));
+    keys.retain(|_| dice.chance(share));
+    let spoils = move |request: &Request| {
+        request.verb == Verb::Get && keys.iter().any(|key| key == request.key.as_ref())
+    };
+    let trap = world.store.trap_all(dice.pick(&[Mishap::Denial, Mishap::CorruptRead]), spoils);
+    over.await;
+    trap.release();
 }
 
 async fn open_named(cluster: &Cluster) -> Result<NodeId> {

@@ -15,13 +15,14 @@ mod writer;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use futures::future::{OptionFuture, join_all};
 use parking_lot::Mutex;
 use rootline_engine::Settings;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub use audit::{assert_no_garbage, assert_verified, fall_silent, read_back};
 pub use plan::random_settings;
@@ -57,10 +58,14 @@ pub const FIRST_SEED_WITH_LARGE_EVENTS: u64 = 1_000_000_000_000;
 pub const FIRST_SEED_WITH_LOSSES: u64 = 2_000_000_000_000;
 /// From here on the store goes back to an older copy instead.
 pub const FIRST_SEED_THAT_GOES_BACK: u64 = 3_000_000_000_000;
-/// So far past 0 or any of the last three, bugs are asked for too, and a few crashes make a table of them due.
+/// From here on it denies or garbles objects that it has instead, and every other seed has the shipped `--replica-lag`.
+pub const FIRST_SEED_WITH_BAD_READS: u64 = 4_000_000_000_000;
+/// So far past 0 or any of the last four, bugs are asked for too, and a few crashes make a table of them due.
 pub const SEEDS_WITH_BUGS: u64 = 500_000_000_000;
-/// So far past 0 or any of the last four, a second tree is pruned or expires while the faults strike.
+/// So far past 0 or any of the last five, a second tree is pruned or expires while the faults strike.
 pub const SEEDS_WITH_PRUNING: u64 = 250_000_000_000;
+
+const SHIPPED_REPLICA_LAG: Duration = Duration::from_secs(900);
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
     simulate(seed, |world| story(world, seed))
@@ -118,8 +123,9 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
     let has_large_events = (FIRST_SEED_WITH_LARGE_EVENTS..FIRST_SEED_WITH_LOSSES).contains(&seed);
     let (has_losses, goes_back) = (
         (FIRST_SEED_WITH_LOSSES..FIRST_SEED_THAT_GOES_BACK).contains(&seed),
-        seed >= FIRST_SEED_THAT_GOES_BACK,
+        (FIRST_SEED_THAT_GOES_BACK..FIRST_SEED_WITH_BAD_READS).contains(&seed),
     );
+    *world.store.checks_deletes.lock() = !goes_back;
     let mut plan = Plan::draw(&world.dice, has_large_events);
     if seed >= FIRST_SEED_WITH_STRANGERS {
         plan.incidents.push(Incident::Stranger);
@@ -133,10 +139,17 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
         plan.incident_gap_ms = 3000;
         plan.loses_only_copies = seed % 4 == 3;
     }
+    if seed >= FIRST_SEED_WITH_BAD_READS {
+        plan.incidents.extend(vec![Incident::BadReads; plan.incidents.len()]);
+        plan.incident_gap_ms = 3000;
+    }
     plan.has_operator &= !goes_back;
     let has_pruning = seed % SEEDS_WITH_BUGS >= SEEDS_WITH_PRUNING;
     plan.has_ending = has_pruning && !goes_back;
-    let settings = random_settings(&world.dice);
+    let mut settings = random_settings(&world.dice);
+    if seed >= FIRST_SEED_WITH_BAD_READS && seed % 2 == 1 {
+        settings.replica_lag = SHIPPED_REPLICA_LAG;
+    }
     let settings = if has_large_events { Settings { excerpt_bytes: 8 << 10, ..settings } } else { settings };
     plan.has_triager = seed % FIRST_SEED_WITH_LARGE_EVENTS >= SEEDS_WITH_BUGS;
     let settings = match plan.has_triager {
@@ -188,6 +201,13 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
         fall_silent(&cluster).await;
         read_back(&trees[0]).await;
         assert_verified(&trees[0]).await;
+    } else if cluster.settings.lock().replica_lag == SHIPPED_REPLICA_LAG {
+        // Each round of garbage waits so long, so only the first is awaited.
+        sleep(SHIPPED_REPLICA_LAG * 3 / 2).await;
+        for tree in stage.live_trees() {
+            read_back(&tree).await;
+            assert_verified(&tree).await;
+        }
     } else {
         audit::audit(&cluster, &trees).await;
     }

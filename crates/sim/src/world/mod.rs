@@ -4,6 +4,7 @@
 //! comes from one seeded generator, so a seed names one exact history.
 
 mod bucket;
+mod deletes;
 mod dice;
 mod links;
 mod network;

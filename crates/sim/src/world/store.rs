@@ -88,6 +88,8 @@ pub struct Store {
     pub faults: Mutex<StoreFaults>,
     /// How far its clock is ahead.
     pub clock_error_ms: Mutex<u64>,
+    /// Whether a delete of anything that is needed fails the story.
+    pub checks_deletes: Mutex<bool>,
     traps: Mutex<Vec<Trap>>,
     /// The keys of writes that were held back. One may land after all work on its tree has ended.
     pub stragglers: Mutex<BTreeSet<String>>,
@@ -203,6 +205,9 @@ impl Trip {
         let outcome = match mishap {
             Some(Mishap::Error) => Err(failure("500 Internal Server Error")),
             Some(Mishap::Throttle) => Err(failure("503 Service Unavailable: SlowDown")),
+            Some(Mishap::Denial) => {
+                Err(Error::NotFound { path: request.key.to_string(), source: "404".into() })
+            }
             // `object_store` reports every 409 this way, although nothing need exist.
             Some(Mishap::Clash) if matches!(request.verb, Verb::Create | Verb::Swap) => {
                 Err(Error::AlreadyExists { path: request.key.to_string(), source: "409 Conflict".into() })

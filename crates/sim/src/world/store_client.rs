@@ -12,6 +12,7 @@ use object_store::{CopyOptions, Error, GetOptions, GetRange, GetResult, GetResul
 use object_store::{MultipartUpload, ObjectMeta, ObjectStore, PutMode, PutMultipartOptions, PutOptions};
 use object_store::{PutPayload, PutResult, Result};
 
+use super::deletes::assert_unneeded;
 use super::links::Direction;
 use super::store::{failure, send};
 use super::{Request, Verb, World};
@@ -117,6 +118,9 @@ impl ObjectStore for StoreClient {
         let client = self.clone();
         let deletions = keys.map_ok(move |key| {
             send(client.world.clone(), client.request(Verb::Delete, &key), move |world, _| {
+                if *world.store.checks_deletes.lock() {
+                    assert_unneeded(&world.store.bucket.lock(), key.as_ref());
+                }
                 world.store.bucket.lock().delete(key.as_ref());
                 Ok(key)
             })

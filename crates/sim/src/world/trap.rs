@@ -27,6 +27,8 @@ pub enum Mishap {
     SlowReply,
     /// A read has one bit flipped.
     CorruptRead,
+    /// A read is told that the object is absent.
+    Denial,
 }
 
 /// Holds last until [`Trap::release`].

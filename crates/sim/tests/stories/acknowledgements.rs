@@ -18,6 +18,8 @@ use crate::parents::fork;
 
 const PARTITIONS: usize = 8;
 const BATCH_INTERVAL: Duration = Duration::from_millis(250);
+/// What a write takes on average, and so the record before an acknowledgement.
+const RECORD_MS: u128 = 50;
 
 /// Writers that each have a batch due every 250 ms, on a store with S3's latencies. Its parents are the batches of the
 /// next so many `others`, from `before` turns earlier. Returns the mean time from sending one to its acknowledgement.
@@ -63,7 +65,7 @@ fn assert_ring_within(others: usize, before: usize, most_ms: u128) {
     stories(0..1, |world| async move {
         let mean = ring(&world, others, before).await;
         println!("with {others} parents: {mean:?}");
-        assert!(mean.as_millis() < most_ms, "{mean:?} with {others} parents");
+        assert!(mean.as_millis() < most_ms + RECORD_MS, "{mean:?} with {others} parents");
     });
 }
 
@@ -101,7 +103,7 @@ async fn time_of_fork(tree: &Tree, pen: &Pen, parents: &[&Pen]) -> Duration {
 }
 
 #[test]
-fn a_commit_takes_one_round_wherever_its_parents_are() {
+fn a_commit_takes_two_rounds_wherever_its_parents_are() {
     const ROUND: Duration = Duration::from_millis(200);
     story(|world| async move {
         let (tree, pens) = two_owners(&world).await;
@@ -116,8 +118,8 @@ fn a_commit_takes_one_round_wherever_its_parents_are() {
             }
             least.div_duration_f64(ROUND).round()
         };
-        assert_eq!(least_rounds(&[&pens[0]]).await, 1.0);
-        assert_eq!(least_rounds(&Vec::from_iter(&pens)).await, 1.0);
+        assert_eq!(least_rounds(&[&pens[0]]).await, 2.0);
+        assert_eq!(least_rounds(&Vec::from_iter(&pens)).await, 2.0);
     });
 }
 

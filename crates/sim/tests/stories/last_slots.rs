@@ -1,4 +1,4 @@
-//! Both copies of a log's last slots are lost, and no fence or manifest vouches for them. The writer's witness does.
+//! Both copies of a log's last slots are lost, and no fence or manifest vouches for them. The record of acknowledgements does.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,6 +13,7 @@ use crate::restores::recover;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Writer {
+    IsKilled,
     IsKilledWhenIdle,
     Leaves,
     NoticesAndExits,
@@ -28,6 +29,7 @@ fn lose_the_last_slots(writer: Writer) {
                 pen.write(2).await;
             }
             match writer {
+                Writer::IsKilled => cluster.kill_all(),
                 Writer::IsKilledWhenIdle => wait(4.5).await,
                 Writer::Leaves => cluster.drain("ingest-0").await,
                 Writer::NoticesAndExits => cluster.excuses_stops.store(true, Relaxed),
@@ -76,6 +78,11 @@ fn lose_the_last_slots(writer: Writer) {
             assert_intact(&tree).await;
         });
     }
+}
+
+#[test]
+fn the_loss_shows_if_the_writer_is_killed_at_once() {
+    lose_the_last_slots(Writer::IsKilled);
 }
 
 #[test]
@@ -156,5 +163,16 @@ fn a_recovery_finds_a_late_slot_that_has_reached_only_the_third_key() {
         assert_eq!(tree.cluster.recover("main").await.unwrap().given_up.len(), 1);
         tree.cluster.add(Role::Compact).await;
         assert_intact(&tree).await;
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "reports damage where there is none")]
+fn a_late_slot_leaves_a_sound_copy_readable() {
+    story(|world| async move {
+        let (tree, _) = tree_with_a_lone_copy(&world, 20, 0).await;
+        tree.cluster.restart("query-0").await;
+        tree.describe("query-0").await.unwrap();
     });
 }

@@ -115,8 +115,12 @@ fn a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected() {
         fall_silent(&cluster).await;
         let first = world.store.trap_next(Mishap::SlowRequest, |request| request.writes(Object::Data));
         let hold_listings = || {
-            world.store.trap_all(Mishap::SlowReply, |request| {
-                request.verb == Verb::List && request.key.filename() == Some("0")
+            // A watermark is created only after a listing of its own.
+            let site = world.clone();
+            world.store.trap_all(Mishap::SlowReply, move |request| {
+                request.verb == Verb::List
+                    && request.key.filename() == Some("0")
+                    && !site.stored(Object::Watermark).is_empty()
             })
         };
         let earlier = hold_listings();

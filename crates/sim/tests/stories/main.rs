@@ -67,6 +67,7 @@ mod resends;
 mod restores;
 mod rival_restores;
 mod second_records;
+mod shared_logs;
 mod slow_appends;
 mod slow_commits;
 mod slow_links;

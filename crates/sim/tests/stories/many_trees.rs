@@ -66,7 +66,7 @@ fn a_light_tree_among_many_adds_a_few_dollars_a_month() {
             simulate(0, |world| async move { Bill::of(&cluster_of(&world, [1, 1, 2]).await, load).await });
         let bill = bill.unwrap_or_else(|failure| panic!("{failure}")).value;
         println!("{bill}");
-        assert!(bill.acknowledgement(0.99) < Duration::from_millis(300));
+        assert!(bill.acknowledgement(0.99) < Duration::from_millis(370));
         bill.dollars_a_month()
     };
     let each = (dollars(40) - dollars(1)) / 40.0;

@@ -206,6 +206,8 @@ fn a_merge_of_slots_that_were_given_up_is_not_published() {
             if is_gap {
                 assert_eq!(cluster.recover("main").await.unwrap().given_up.len(), 1);
                 assert!(!world.inspect(&world.stored(Object::Manifest)[0]).contains("Merge("));
+            } else {
+                world.stored(Object::Acks).iter().for_each(|record| world.lose(record));
             }
             for name in ["ingest-0", "query-0"] {
                 cluster.restart(name).await;

@@ -290,6 +290,7 @@ fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
                 let copy = Backup::of(&tree);
                 spared.tip = Some(other.write(5).await);
 
+                *cluster.excuses_corrupt.lock() = true;
                 let is_first = AtomicBool::new(lands_early);
                 let held = hold(&world, &spared.owner, move |request| {
                     request.writes(Object::Slot) && !is_first.swap(false, Relaxed)

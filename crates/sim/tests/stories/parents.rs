@@ -124,7 +124,7 @@ async fn calls_and_reads_of_each(world: &Arc<World>, owners: usize) -> [f64; 2] 
     };
     let (bill, counts) = join(Bill::of(&cluster, load), count).await;
     println!("{owners} owners: {counts:?}\n{bill}");
-    assert!(bill.acknowledgement(0.99) < Duration::from_millis(350), "{bill}");
+    assert!(bill.acknowledgement(0.99) < Duration::from_millis(420), "{bill}");
     counts
 }
 

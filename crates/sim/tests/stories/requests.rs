@@ -25,7 +25,7 @@ const TRICKLE: Load = Load {
 #[test]
 fn a_trickle_in_two_partitions_is_cheap_and_prompt() {
     for (interval_ms, most_dollars, most_ms) in
-        [(70, 1150.0, 250), (Settings::DEFAULT_COMMIT_INTERVAL_MS, 700.0, 330)]
+        [(70, 1570.0, 325), (Settings::DEFAULT_COMMIT_INTERVAL_MS, 880.0, 400)]
     {
         stories(0..1, |world| async move {
             let settings = Settings {
@@ -52,8 +52,8 @@ fn a_writer_that_waits_for_each_acknowledgement_is_not_paced() {
             pen.write(1).await;
         }
         let each = (world.now() - began) / 200;
-        // The slowest of two writes and a look.
-        assert!(each < Duration::from_millis(95), "{each:?} each");
+        // The slowest of two writes and a look, and then the record.
+        assert!(each < Duration::from_millis(150), "{each:?} each");
     });
 }
 

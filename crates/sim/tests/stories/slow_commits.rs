@@ -7,7 +7,7 @@ use futures::future::join;
 use rootline_engine::Settings;
 use rootline_sim::Cluster;
 use rootline_sim::bill::{Bill, Load};
-use rootline_sim::layout::SlotKey;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::world::{Mishap, Request, SlowKeys, World};
 use tokio::time::timeout;
 
@@ -68,6 +68,7 @@ fn a_takeover_does_not_wait_long_for_an_unanswered_read_of_a_half_written_slot()
         let (mut pen, last) = quiet_log(&world).await;
         pen.tree.cluster.kill("ingest-0");
         last.keys()[1..].iter().for_each(|key| world.store.bucket.lock().delete(key));
+        world.stored(Object::Acks).iter().for_each(|record| world.lose(record));
         let is_whole = |request: &Request| request.range.as_ref().is_some_and(|range| range.end > 1 << 30);
         let _never = world.store.trap_next(Mishap::SlowRequest, is_whole);
         pen.tree.cluster.restart("ingest-0").await;
@@ -106,7 +107,7 @@ const A_FEW: SlowKeys = SlowKeys { one_in: 50, salt: 0, delay: Duration::from_se
 fn a_few_slow_keys_leave_most_appends_fast() {
     stories(0..2, |world| async move {
         let [median, _] = waits_with(&world, A_FEW).await;
-        assert!(median < 150, "{median}");
+        assert!(median < 200, "{median}");
     });
 }
 
@@ -121,10 +122,10 @@ fn a_few_slow_keys_hold_few_appends_up() {
 }
 
 #[test]
-fn a_store_that_is_slow_for_all_keys_takes_the_whole_load_in_two_requests_time() {
+fn a_store_that_is_slow_for_all_keys_takes_the_whole_load_in_three_requests_time() {
     stories(0..2, |world| async move {
         let waits = waits_with(&world, SlowKeys { one_in: 1, salt: 0, delay: Duration::from_secs(1) }).await;
-        // A write and a read. If slots queued, the waits would keep growing.
-        assert!(waits[1] < 2500.min(waits[0] * 5 / 4), "{waits:?}");
+        // A write, a read and the record. If slots queued, the waits would keep growing.
+        assert!(waits[1] < 3500.min(waits[0] * 5 / 4), "{waits:?}");
     });
 }

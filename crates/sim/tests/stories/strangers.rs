@@ -156,9 +156,7 @@ fn a_node_stops_whichever_of_several_stores_is_emptied() {
     }
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a lost witness stops nobody")]
 fn a_witness_that_one_of_several_stores_has_lost_stops_nobody() {
     story(|world| async move {
         let (cluster, tree) = striped_scene(&world).await;
@@ -169,6 +167,7 @@ fn a_witness_that_one_of_several_stores_has_lost_stops_nobody() {
             let _either_way = cluster.call(name, |node| async move { node.incarnation("other").await }).await;
             assert!(!cluster.has_stopped(name), "a lost witness stops nobody");
         }
+        cluster.add(rootline_protocol::Role::Compact).await;
         Pen::start(&tree, 3).await;
         assert_intact(&tree).await;
     });

@@ -40,11 +40,9 @@ async fn put_in_place(tree: &Tree, copy: &Bucket) {
     let children = Vec::from_iter(
         world.commits().iter().filter(has_children).filter_map(|slot| Some(SlotKey::parse(slot)?.log)),
     );
-    let goes_back = |key: &str| {
-        SlotKey::parse(key)
-            .map_or(is_of_the_parents(key) || Object::at(key) == Some(Object::Witness), |slot| {
-                !children.contains(&slot.log)
-            })
+    let goes_back = |key: &str| match Object::at(key) {
+        Some(Object::Slot | Object::Acks) => !children.iter().any(|log| key.contains(&format!("/{log}/"))),
+        sort => is_of_the_parents(key) || sort == Some(Object::Witness),
     };
     for key in copy_of(world).keys().filter(|key| goes_back(key)) {
         world.store.bucket.lock().delete(key);

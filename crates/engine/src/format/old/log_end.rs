@@ -1,4 +1,5 @@
-//! Where the slots in a partition's folder end. Formats 5 to 7 wrote it for each commit, and a restore still writes it once.
+//! Where the slots in a partition's folder end. Formats 5 to 7 wrote it for each commit, and a restore or a partition's
+//! first commit still writes it once.
 
 use serde::{Deserialize, Serialize};
 

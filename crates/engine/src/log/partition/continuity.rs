@@ -183,6 +183,11 @@ impl Partition {
             // guard manifests-go-forward: `false` -> `true`
             return Ok(false);
         }
+        // One that was lost, and begun again by another owner, may have come to the same version.
+        // guard manifests-of-one-version: if $ && false
+        if manifest.version == view.manifest.version && manifest.log != view.manifest.log {
+            return Ok(false);
+        }
         // guard manifests-keep-the-pieces: `< view.end_of_commits()` -> `$ && false`
         if !manifest.closed && view.under(manifest.clone()).end() < view.end_of_commits() {
             return Ok(false);

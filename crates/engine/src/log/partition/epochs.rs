@@ -13,11 +13,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::future::{join_all, ready, try_join, try_join3};
+use futures::future::{ready, try_join, try_join_all, try_join3};
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, Result, Role};
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::follow::Reached;
@@ -69,6 +69,10 @@ struct Stopped {
 trait Gate: Future<Output = Result<()>> + Clone + Send + Sync + 'static {}
 
 impl<F: Future<Output = Result<()>> + Clone + Send + Sync + 'static> Gate for F {}
+
+fn unless_damaged(fenced: Result<()>) -> Result<()> {
+    fenced.or_else(|error| if error.code == Code::Corrupt { Ok(()) } else { Err(error) })
+}
 
 fn has_moved_on() -> Error {
     Error::unavailable("another node is taking the partition over")
@@ -203,17 +207,28 @@ impl Partition {
         if let Some(open) = self.known().manifest.log.open()
             && self.release(open).await.is_none()
         {
-            match self.cursor(open, |_| {}).reader.fence().await {
-                Err(error) if error.code != Code::Corrupt => return Err(error),
-                _ => {}
-            }
+            unless_damaged(self.cursor(open, |_| {}).reader.fence().await)?;
         }
-        if is_damaged && let Some(membership) = self.storage.membership.get().and_then(Weak::upgrade) {
-            let roster = membership.roster();
-            let owners = roster.serving().iter().filter(|member| member.role == Role::Ingest);
-            join_all(owners.map(|owner| self.ask_to_release(owner, None))).await;
+        // Another node may have closed a lost manifest, which then names no epoch although there are receipts.
+        let was_lost = self.known().manifest.log.folder_end.is_none()
+            && !self.list_slots_from(0, 1, &Trace::default()).await?.is_empty();
+        if is_damaged || was_lost {
+            let logs = self.storage.logs.keys.logs_with_slots(None).await?;
+            try_join_all(logs.into_iter().map(|log| self.stop_any_epoch_in(log))).await?;
         }
         Ok(())
+    }
+
+    async fn stop_any_epoch_in(&self, log: LogId) -> Result<()> {
+        let roster =
+            self.storage.membership.get().and_then(Weak::upgrade).map(|membership| membership.roster());
+        if let Some(writer) = roster.as_ref().and_then(|roster| roster.member(log.writer))
+            && self.ask_to_release(writer, None).await.is_some()
+        {
+            return Ok(());
+        }
+        // guard drops-fence-unknown-writers: `self.storage.logs.reader(log).fence().await` -> `Ok(())`
+        unless_damaged(self.storage.logs.reader(log).fence().await)
     }
 
     /// With `only`, it stops the writer of no other epoch.

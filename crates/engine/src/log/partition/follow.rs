@@ -249,7 +249,7 @@ impl Partition {
         try_join(hole, receipt).await.map(|(hole, receipt)| hole.or(receipt))
     }
 
-    async fn read_to_end(self: &Arc<Self>, trace: &Trace) -> Result<Reached> {
+    pub(super) async fn read_to_end(self: &Arc<Self>, trace: &Trace) -> Result<Reached> {
         loop {
             let view = self.known();
             let home = if view.is_closed() { Home::Nowhere } else { view.manifest.log.home_of(view.end()) };

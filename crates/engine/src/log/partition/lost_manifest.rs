@@ -7,6 +7,7 @@
 //! A job is claimed in the manifest before it writes, so a data file and *then* no manifest says the same, also where the
 //! watermark is lost or format 4 kept none. Unless nothing was collected: then the log alone holds every node.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
@@ -17,7 +18,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::time::Instant;
 
-use super::{Partition, Storage};
+use super::{Partition, Storage, View};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::format::epoch::Epochs;
@@ -68,6 +69,37 @@ async fn load_stored(partition: &Partition, trace: &Trace) -> Outcome<Manifest> 
             "the stored object {path} has gone back to version {version}, and files that it needs were collected \
              under version {least}; put its newest version back"
         )))),
+    }
+}
+
+/// Whether it was lost and written again, without the merges that the view has `seen`.
+pub(super) fn is_rebuilt_since(manifest: &Manifest, seen: &View) -> bool {
+    let is_later = manifest.version > seen.manifest.version && !manifest.closed;
+    is_later && manifest.log.rebuilt_in.is_some() && manifest.floor < seen.manifest.floor
+}
+
+impl Partition {
+    /// Reads the merged pieces again. The store has gone back only if its logs lack some that were `seen`.
+    #[boxed]
+    pub(super) async fn adopt_rebuilt(
+        self: &Arc<Self>,
+        manifest: Manifest,
+        seen: &View,
+        trace: &Trace,
+    ) -> Outcome<()> {
+        let (afresh, end) = (Partition::new(self.storage.clone(), self.key), seen.end_of_commits());
+        afresh.install_manifest(manifest)?;
+        afresh.read_to_end(trace).await?;
+        let mut view = View::clone(&afresh.known());
+        if afresh.epoch_before(&view, end, trace).await? != seen.epoch_before(end) {
+            return Err(self.storage.store.has_lost(&self.key.manifest()).into());
+        }
+        let mut state = self.state.lock();
+        if view.manifest.version > state.view.manifest.version {
+            state.view.tail.iter().for_each(|piece| _ = view.extend(piece));
+            (state.view, state.manifest_read) = (Arc::new(view), Some(Instant::now()));
+        }
+        Ok(())
     }
 }
 

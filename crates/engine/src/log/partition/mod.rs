@@ -240,7 +240,9 @@ impl Partition {
         seen: &View,
         trace: &Trace,
     ) -> Outcome<()> {
-        if !self.continues(&manifest, seen, trace).await? {
+        if lost_manifest::is_rebuilt_since(&manifest, seen) {
+            return self.adopt_rebuilt(manifest, seen, trace).await;
+        } else if !self.continues(&manifest, seen, trace).await? {
             return Err(self.storage.store.has_lost(&self.key.manifest()).into());
         } else if manifest.version == 0 {
             manifest = self.unwritten.confirm(self, trace).await?;

@@ -36,6 +36,10 @@ impl Partition {
         if (record.end > view.end() || has_departed)
             && !self.storage.witness.refutes(record.voucher, trace).await?
         {
+            if record.end == 1 && view.end() == 0 {
+                self.unwritten.note_receipt();
+                return Ok(Some(self.lacks_epoch(0)));
+            }
             return lost(view.end().min(record.end - 1));
         }
         let is_unacknowledged =

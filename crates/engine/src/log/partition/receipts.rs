@@ -11,6 +11,9 @@ use super::Partition;
 use crate::base::Trace;
 use crate::format::epoch::LoggedEpoch;
 use crate::format::file::{File, Index, SlotKind};
+use crate::format::manifest::Manifest;
+use crate::format::old::log_end::LogEnd;
+use crate::format::record::Record;
 
 impl Partition {
     /// For an epoch that the manifest has. A reader looks for a receipt only where its manifest ends, so earlier epochs
@@ -23,8 +26,23 @@ impl Partition {
         let earlier = try_join_all(earlier.map(|earlier| self.ensure_receipt(earlier)));
         try_join(self.store_receipt(logged), earlier).await?;
         // The manifest may have been lost meanwhile, and written again from the other receipts.
-        // guard manifest-after-a-receipt: `self.confirm_epoch(logged).await` -> `if false { $ } else { Ok(()) }`
-        if self.unwritten.may_be_rebuilt() { self.confirm_epoch(logged).await } else { Ok(()) }
+        let confirm = async {
+            // guard manifest-after-a-receipt: `self.confirm_epoch(logged).await` -> `if false { $ } else { Ok(()) }`
+            if self.unwritten.may_be_rebuilt() { self.confirm_epoch(logged).await } else { Ok(()) }
+        };
+        try_join(confirm, self.note_first_epoch(&manifest)).await.map(drop)
+    }
+
+    /// Outside the partition's folder, so that one which has lost all of that does not pass for one that was never written.
+    async fn note_first_epoch(&self, manifest: &Manifest) -> Result<()> {
+        // guard written-partitions-are-noted: `== 0` -> `$ && false`
+        if let Some(first) = manifest.log.unmerged.first().filter(|first| first.epoch.start == 0)
+            && self.known().end_of_commits() == 0
+        {
+            let record = LogEnd { version: 1, end: 1, epoch: first.epoch, ..LogEnd::default() };
+            self.storage.store.create(&self.key.log_end(), record.encode()).await?;
+        }
+        Ok(())
     }
 
     async fn confirm_epoch(self: &Arc<Self>, logged: &LoggedEpoch) -> Result<()> {

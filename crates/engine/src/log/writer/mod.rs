@@ -3,6 +3,7 @@
 //! A partition takes a [`Seat`] in the slot that is being gathered, and fills it once that is cut. A fence or an outage ends the
 //! log for good, since a write that was given up may still land.
 
+mod recorder;
 mod requests;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -19,6 +20,7 @@ use rootline_protocol::{Error, Result};
 use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep_until};
 
+use self::recorder::Recorder;
 use super::commits::Commits;
 use super::keys::Keys;
 use super::pace::{Load, Pace, Waiting};
@@ -56,9 +58,12 @@ struct State {
     pace: Pace,
     /// The slots that are not cut yet.
     waiting: VecDeque<Group>,
-    /// Those that are cut and not acknowledged.
+    /// Those that are cut, until they wait only for their record.
     sent: VecDeque<Sent>,
+    recorder: Recorder,
     epochs: BTreeMap<EpochKey, Written>,
+    /// It opens no more epochs.
+    is_retired: bool,
     has_ended: bool,
 }
 
@@ -83,20 +88,24 @@ struct Group {
     /// Of the other logs that hold its nodes' parents.
     marks: BTreeMap<LogId, Mark>,
     cut: (oneshot::Sender<Cut>, Signal<Cut>),
+    written: (oneshot::Sender<()>, Signal<()>),
     acknowledged: (oneshot::Sender<Acknowledged>, Signal<Acknowledged>),
 }
 
 struct Sent {
     cut: Instant,
     stage_began: Instant,
+    /// From its cut until it was saved.
+    took: Duration,
     /// When it began to be gathered, if it is full.
     full_since: Option<Instant>,
+    written: Option<oneshot::Sender<()>>,
     acknowledged: oneshot::Sender<Acknowledged>,
     /// Once it is written twice.
     directory: Option<Directory>,
 }
 
-/// With the time from the slot's cut until it was saved.
+/// With the time that it took to be saved, or to be recorded if that is longer.
 type Acknowledged = (Arc<Directory>, Duration);
 
 /// Room for one piece in one slot.
@@ -106,6 +115,7 @@ pub struct Seat {
     position: usize,
     cut: Signal<Cut>,
     piece: oneshot::Sender<(Entry, Bytes)>,
+    written: Signal<()>,
     acknowledged: Signal<Acknowledged>,
 }
 
@@ -140,7 +150,12 @@ impl Seat {
         self.cut.clone().await.map_err(|_| has_changed_hands())
     }
 
-    /// Returns where the piece lies in its slot, and how long that took to be saved. Success also proves that the epoch had
+    /// Ends once the slot has both its copies.
+    pub fn until_written(&self) -> impl Future<Output = Result<()>> + use<> {
+        self.written.clone().map(|written| written.map_err(|_| has_changed_hands()))
+    }
+
+    /// Returns where the piece lies in its slot, and how long its slowest write took. Success also proves that the epoch had
     /// not ended when the seat was taken.
     pub async fn fill(
         self,
@@ -164,6 +179,8 @@ impl Writer {
             waiting: VecDeque::new(),
             sent: VecDeque::new(),
             epochs: BTreeMap::new(),
+            recorder: Recorder::new(),
+            is_retired: false,
             has_ended: false,
         };
         let writer = Arc::new(Writer {
@@ -184,7 +201,7 @@ impl Writer {
     /// Takes a seat for an epoch's opening. `None` if the log has ended.
     pub(super) fn open(&self, epoch: EpochKey) -> Option<Seat> {
         let mut state = self.state.lock();
-        if state.has_ended {
+        if state.has_ended || state.is_retired {
             return None;
         }
         let slot = self.gather(&mut state, 0, &[], true);
@@ -263,13 +280,21 @@ impl Writer {
     pub fn review(&self) -> (BTreeMap<EpochKey, Written>, Option<u64>) {
         let mut state = self.state.lock();
         let is_unused = state.epochs.values().all(|written| !written.is_open);
-        if is_unused && state.sent.is_empty() && state.waiting.is_empty() {
+        if is_unused && state.sent.is_empty() && state.waiting.is_empty() && state.recorder.waiting.is_empty()
+        {
             state.has_ended = true;
             self.woken.notify_one();
         }
         let mut epochs = state.epochs.clone();
         epochs.values_mut().for_each(|written| written.is_open &= !state.has_ended);
         (epochs, (!state.has_ended).then(|| state.commits.mark().first))
+    }
+
+    /// Closes every epoch, so that their partitions go on in another log.
+    pub fn retire(&self) {
+        let mut state = self.state.lock();
+        state.is_retired = true;
+        state.epochs.values_mut().for_each(|written| written.is_open = false);
     }
 
     pub fn forget(&self, epoch: EpochKey) {
@@ -288,6 +313,7 @@ impl Writer {
                 pieces: Vec::new(),
                 marks: BTreeMap::new(),
                 cut: signal(),
+                written: signal(),
                 acknowledged: signal(),
             });
         }
@@ -318,6 +344,7 @@ impl Writer {
         state.has_ended = true;
         state.waiting.clear();
         state.sent.clear();
+        state.recorder.waiting.clear();
     }
 
     async fn commit_until_ended(self: &Arc<Self>) -> Result<()> {
@@ -345,16 +372,21 @@ impl Writer {
         state: &mut State,
         start: impl Fn(BoxFuture<'static, Result<()>>),
     ) -> Option<Instant> {
-        while let Some(slot) = state.commits.next_acknowledgement() {
-            self.keys.witness.vouch_for(self.id.at(slot));
+        while state.commits.next_acknowledgement().is_some() {
             let mut sent = state.sent.pop_front().expect("it was sent");
-            let took = sent.stage_began - sent.cut;
+            sent.took = sent.stage_began - sent.cut;
             self.end_stage(&mut sent, "look");
-            self.keys.store.note_commit(sent.cut.elapsed());
             state.pace.note_acknowledgement();
-            let _or_nobody_waits =
-                sent.acknowledged.send((sent.directory.expect("it is saved").into(), took));
+            state.recorder.waiting.push_back((sent.directory.take().expect("it is saved"), sent));
         }
+        while let Some((directory, mut sent)) = state.recorder.next_acknowledgement() {
+            self.keys.witness.vouch_for(directory.place);
+            let took = sent.took.max(sent.stage_began.elapsed());
+            self.end_stage(&mut sent, "record");
+            self.keys.store.note_commit(sent.cut.elapsed());
+            let _or_nobody_waits = sent.acknowledged.send((directory.into(), took));
+        }
+        let next_record = self.record_waiting(&mut state.recorder, &start);
         let due = loop {
             let due = state.waiting.front().and_then(|group| state.pace.due(group.waiting.load));
             if due.is_none_or(|due| due > Instant::now()) {
@@ -365,13 +397,14 @@ impl Writer {
         while let Some(read) = state.commits.next_read() {
             start(self.clone().read(read).boxed());
         }
-        due
+        due.into_iter().chain(next_record).min()
     }
 
     /// Cuts the first waiting slot, and returns its write.
     fn cut(self: &Arc<Self>, state: &mut State) -> BoxFuture<'static, Result<()>> {
-        let Group { bytes, began, waiting, pieces, marks, cut, acknowledged: (acknowledged, _), .. } =
-            state.waiting.pop_front().expect("it waits");
+        let Group {
+            bytes, began, waiting, pieces, marks, cut, written, acknowledged: (acknowledged, _), ..
+        } = state.waiting.pop_front().expect("it waits");
         let (saved, reach, silence) =
             (state.commits.saved(), state.commits.mark().first, state.pace.note_cut(waiting));
         let directory =
@@ -379,8 +412,15 @@ impl Writer {
         let marks = Arc::new(Marks { by_log: marks, are_kept: OnceCell::new() });
         let _or_nobody_waits = cut.0.send(Cut { saved, silence, marks });
         let full_since = (bytes >= self.full_bytes).then_some(began);
-        let mut sent =
-            Sent { cut: Instant::now(), stage_began: began, full_since, acknowledged, directory: None };
+        let mut sent = Sent {
+            cut: Instant::now(),
+            stage_began: began,
+            took: Duration::ZERO,
+            full_since,
+            written: Some(written.0),
+            acknowledged,
+            directory: None,
+        };
         self.end_stage(&mut sent, "gather");
         state.sent.push_back(sent);
         self.clone().write(directory, pieces, silence).boxed()
@@ -390,6 +430,7 @@ impl Writer {
         let (state, slot) = (&mut *self.state.lock(), directory.place.slot);
         self.end_stage(state.sent(slot), "write");
         state.sent(slot).directory = Some(directory);
+        let _or_nobody_waits = state.sent(slot).written.take().map(|written| written.send(()));
         let saved = state.commits.saved();
         state.commits.note_written(slot, replica);
         // Slots take turns at the key that is read, so that both stores are looked at. But no look waits for a slow key.
@@ -418,9 +459,10 @@ impl State {
         let (position, cut, acknowledged) =
             (group.pieces.len(), group.cut.1.clone(), group.acknowledged.1.clone());
         group.pieces.push(filled);
+        let written = group.written.1.clone();
         let first = self.epochs.get(&epoch).map_or(slot, |written| written.slots.0);
         self.epochs
             .insert(epoch, Written { slots: (first, slot), is_open: true, last: acknowledged.clone() });
-        Seat { slot, epoch, position, cut, piece, acknowledged }
+        Seat { slot, epoch, position, cut, piece, written, acknowledged }
     }
 }

@@ -18,14 +18,13 @@ use crate::base::Trace;
 use crate::format::slot::{Body, Directory, Entry, Replica};
 use crate::log::KEYS;
 use crate::log::commits::Read;
+use crate::log::keys::SLOW_KEY;
 
 /// After this long without a slot, the store may have lost much else and no slot, so the witness is read too.
 const SILENCE: Duration = Duration::from_millis(400);
 /// The third key is offered the slot if the second copy takes this much longer than the first, and three times as long. Until
 /// then a hedge for the same key gains more for its bytes.
-const SECOND_COPY_PATIENCE: Duration = Duration::from_millis(60);
-/// A write that the third key has overtaken goes on for this long, since readers try its key first.
-const OVERTAKEN_PATIENCE: Duration = Duration::from_millis(250);
+pub(super) const SECOND_COPY_PATIENCE: Duration = Duration::from_millis(60);
 
 impl Writer {
     /// Completes the `directory` with its `pieces`, and writes the slot.
@@ -65,7 +64,8 @@ impl Writer {
         offers.push(sleep_until(due).then(|()| third).boxed());
         let second = offers.select_next_some().await?;
         if usize::from(second.key) == KEYS - 1 {
-            self.keys.store.runtime().spawn(timeout(OVERTAKEN_PATIENCE, offers.count()));
+            // The write that it has overtaken goes on, since readers try that key first.
+            self.keys.store.runtime().spawn(timeout(SLOW_KEY, offers.count()));
         }
         Ok((second, Instant::now() < due))
     }
@@ -87,7 +87,7 @@ impl Writer {
 
     /// A failure may be a restore under way, and the slot would prove a loss in the copy.
     #[boxed]
-    async fn look_before_repeat(self: Arc<Self>, slot: u64) -> Result<()> {
+    pub(super) async fn look_before_repeat(self: Arc<Self>, slot: u64) -> Result<()> {
         let mark = self.mark();
         let find = async |(slot, replicas): (u64, [Replica; 2])| self.find(slot, &replicas).await;
         let finds = Vec::from_iter((mark.first..).zip(mark.replicas).map(find));
@@ -133,15 +133,18 @@ impl Writer {
         } else if replicas.len() < 2 {
             return Ok(false);
         }
-        let later = keys.list(self.id, KEYS - 1, slot, usize::MAX, &Trace::default()).await?;
-        Err(match later.iter().any(|key| key.is_fence) || self.state.lock().has_ended {
+        let listed = keys.list(self.id, KEYS - 1, 0, usize::MAX, &Trace::default()).await?;
+        Err(match listed.iter().any(|key| key.is_fence) || self.state.lock().has_ended {
             true => Error::unavailable("its slots have been collected"),
             false => keys.store.has_lost(&place.path(0)),
         })
     }
 
     /// Repeats a request that has run out of time while others of this log succeeded. So only an outage ends the log.
-    async fn persist<T, F: Future<Output = Result<T>>>(&self, mut request: impl FnMut() -> F) -> Result<T> {
+    pub(super) async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut request: impl FnMut() -> F,
+    ) -> Result<T> {
         loop {
             let (began, successes) = (Instant::now(), self.successes.load(Relaxed));
             let outcome = request().await;
