@@ -6,8 +6,6 @@ Cause: `exception` in crates/protocol/src/signature/runtime/exceptions.rs looks 
 Right: two causes are two bugs. In the control the cause has a frame.
 """
 
-# Open: a Java cause without frames of its own is dropped
-
 from rig_triage import CONTROL, java, judge
 
 

@@ -7,8 +7,6 @@ the rule does not match keeps that signature.
 Right: the gate fails. In the control the rule matches both parts.
 """
 
-# Open: known goes to a part of a split bug that the marked tree lacks
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

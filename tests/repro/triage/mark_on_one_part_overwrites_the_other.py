@@ -7,8 +7,6 @@ signature. So it means the whole bug from before the split, although the signatu
 Right: a mark on one listed bug changes no other. In the control the rule gives both parts new signatures.
 """
 
-# Open: a mark on one part of a split bug overwrites the other part's
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

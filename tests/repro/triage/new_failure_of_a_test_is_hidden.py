@@ -7,8 +7,6 @@ does not ask it once a runtime's reader has found a panic, and runtime/rust.rs k
 Right: each new failure fails the gate. The control has no log line and no other failures.
 """
 
-# Open: a log line or an old panic hides a test's new failure
-
 from rig_triage import CONTROL, go, judge, rust
 
 

@@ -6,8 +6,6 @@ Cause: `is_code` in crates/protocol/src/signature/mask.rs keeps any number of 32
 Right: one bug each. The control has other words before the numbers.
 """
 
-# Open: a duration, date or checksum is taken for an exit status or a signal
-
 from rig_triage import CONTROL, judge
 
 EXITED, SIG = ("stopped", "digest") if CONTROL else ("exited", "sig")

@@ -7,8 +7,6 @@ log's prefix, even if no other line has it.
 Right: two messages are two bugs. In the control one space stands before each `at`.
 """
 
-# Open: a stack on one line loses its message
-
 import json
 
 from rig_triage import CONTROL, judge

@@ -7,8 +7,6 @@ crates/engine/src/triage/marks.rs then prefers any status to a later `none`, unl
 Right: the bug stays without a status. In the control the second change of rules matches nothing.
 """
 
-# Open: a withdrawn mark comes back after a change of rules
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -53,6 +53,11 @@ pub struct Summary {
 /// A signature that some crashes had under other rules, and the one that they have now.
 pub type Renamings = BTreeSet<(Signature, Signature)>;
 
+/// Stands for a signature under one naming. Under another, the same signature may mean more crashes or fewer.
+pub fn under(naming: u64, signature: Signature) -> Signature {
+    Signature(mix(naming) ^ signature.0)
+}
+
 /// The crashes of one bug.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Group {

@@ -56,6 +56,8 @@ pub struct StoredMark {
     pub namings: BTreeSet<u64>,
     /// Of a fixed bug, if its tree had it.
     pub text: Option<String>,
+    /// The signatures of the marks that the bug had inherited. For its crashes, this one takes their place.
+    pub replaces: BTreeSet<Signature>,
     pub order: u64,
 }
 
@@ -115,7 +117,13 @@ impl ProjectRecord {
             std::mem::take(&mut self.marks).iter().merge_by(others, |own, other| own.order <= other.order)
         {
             let earlier = by_bug.entry(mark.signature).or_default();
-            earlier.retain(|earlier| !mark.hides(earlier));
+            earlier.retain(|earlier: &StoredMark| {
+                !mark.hides(earlier) || !mark.namings.is_superset(&earlier.namings)
+            });
+            // One that was made under other rules may mean further crashes, so a withdrawal frees only its link.
+            for kept in earlier.iter_mut().filter(|kept| mark.status == Status::None && mark.hides(kept)) {
+                kept.link = None;
+            }
             earlier.push(mark.clone());
         }
         self.marks =

@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::base::Runtime;
 use crate::catalog::Tree;
+use crate::format::bug_table::under;
 use crate::project::{self, Project};
 
 #[derive(Clone, Default)]
@@ -56,10 +57,11 @@ impl Grouping {
         Ok(())
     }
 
-    /// Those of the followed signatures that are this crash's.
+    /// Those of the followed signatures that are this crash's, each also as it is `under` its naming.
     pub fn former_signatures(&self, crash: &RawEvent) -> impl Iterator<Item = Signature> {
-        self.followed.values().filter_map(|(rules, signatures)| {
-            signatures.get(&Signature::of(&rules.text_of_crash(crash.kind, crash.body))).copied()
+        self.followed.iter().flat_map(|(&naming, (rules, signatures))| {
+            let own = signatures.get(&Signature::of(&rules.text_of_crash(crash.kind, crash.body)));
+            own.into_iter().flat_map(move |&own| [own, under(naming, own)])
         })
     }
 

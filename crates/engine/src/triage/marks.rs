@@ -6,16 +6,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::future::OptionFuture;
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Mark, MarkQuery, Result, Signature, Status, Trees};
+use rootline_protocol::{Code, Mark, MarkQuery, Result, Rule, Signature, Status, Trees};
 
 use super::bugs::Comparison;
 use super::{Grouping, Triage};
 use crate::base::MOST_SKEW;
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
-use crate::format::bug_table::{Group, Summary};
+use crate::format::bug_table::{Group, Summary, under};
 use crate::format::file::SlotKind;
 use crate::format::project::StoredMark;
 use crate::lsm::View;
@@ -38,53 +39,53 @@ impl Triage {
         query.validate()?;
         let (runtime, project) = (&tree.storage.runtime, Project::of(&tree).await?);
         let earlier = project.marks_for(readable).filter(|mark| mark.signature == signature).collect_vec();
-        // The signature may come from a ticket that is older than the rules.
-        let namings =
-            earlier.iter().flat_map(|mark| &mark.namings).filter_map(|naming| project.namings.get(naming));
-        let namings = namings.cloned().chain([project.naming()]).collect_vec();
-        let (fixed_after_ms, text) = match query.status {
-            Status::Fixed => {
-                self.last_sight(&tree, &Grouping::by(&project, &query.kinds, runtime).await?, signature)
-                    .await?
+        let grouping = Grouping::by(&project, &query.kinds, runtime).await?;
+        let is_fixed = query.status == Status::Fixed;
+        let found = OptionFuture::from(
+            (is_fixed || !grouping.followed.is_empty()).then(|| self.findings(&tree, &grouping)),
+        );
+        let summary = match found.await {
+            Some(Err(error)) if !is_fixed && matches!(error.code, Code::Removed | Code::TooLarge) => {
+                Summary::default()
             }
-            _ => (0, None),
+            found => found.transpose()?.map(|found| found.summary).unwrap_or_default(),
         };
-        let mark = StoredMark {
+        // The signature may come from a ticket that is older than the rules.
+        let is_outdated = |mark: &&&StoredMark| {
+            !summary.groups.contains_key(&signature) && !heirs_in(&summary, mark).is_empty()
+        };
+        let namings = earlier
+            .iter()
+            .filter(is_outdated)
+            .flat_map(|mark| &mark.namings)
+            .filter_map(|naming| project.namings.get(naming));
+        let namings = namings.cloned().chain([project.naming()]).collect_vec();
+        let inherited =
+            project.marks_for(readable).filter(|mark| heirs_in(&summary, mark).contains(&signature));
+        let replaces =
+            inherited.map(|mark| mark.signature).chain(earlier.iter().flat_map(|mark| mark.replaces.clone()));
+        let replaces = replaces.filter(|&other| other != signature).collect();
+        let mut mark = StoredMark {
             signature,
             status: query.status,
             link: query.link.clone().or((query.status == Status::None).then(String::new)),
             tree: tree.name.clone(),
             scope: author.scope.clone(),
             marked_ms: runtime.unix_ms(),
-            fixed_after_ms,
+            fixed_after_ms: 0,
             namings: namings.iter().map(|naming| naming.fingerprint()).collect(),
-            text,
+            text: summary.groups.get(&signature).filter(|_| is_fixed).map(|bug| bug.text.clone()),
+            replaces,
             order: earlier.last().map_or(0, |last| last.order + 1).max(runtime.unix_ms()),
         };
+        // The next campaign may have run already, so the time of the mark would miss its crashes.
+        mark.fixed_after_ms =
+            match heirs_in(&summary, &mark).iter().map(|heir| summary.groups[heir].newest.ms).max() {
+                None if is_fixed => last_commit_ms(&tree).await?,
+                last_crash_ms => last_crash_ms.unwrap_or(0),
+            };
         project::set_mark(&tree, author, &mark, &namings).await?;
         Ok(project::shown(&[&earlier[..], &[&mark]].concat()).expect("there is a mark"))
-    }
-
-    /// The time of the bug's last crash, and its text; or else the time of the tree's last commit. The next campaign may
-    /// have run already, so the time of the mark would miss its crashes.
-    async fn last_sight(
-        self: &Arc<Self>,
-        tree: &Arc<Tree>,
-        grouping: &Grouping,
-        bug: Signature,
-    ) -> Result<(u64, Option<String>)> {
-        let summary = self.findings(tree, grouping).await?.summary;
-        if let Some(last_ms) = summary.heirs(bug).iter().map(|heir| summary.groups[heir].newest.ms).max() {
-            return Ok((last_ms, summary.groups.get(&bug).map(|group| group.text.clone())));
-        }
-        let last_commit_ms = |view: &Arc<View>| {
-            let last = view.tail.iter().rfind(|slot| slot.header.kind == SlotKind::Commit);
-            last.map_or(view.manifest.floor_ms(), |slot| slot.header.written_ms)
-        };
-        Ok((
-            tree.snapshot(&Trace::default()).await?.views.iter().map(last_commit_ms).max().unwrap_or(0),
-            None,
-        ))
     }
 
     #[boxed]
@@ -97,11 +98,14 @@ impl Triage {
     ) -> Result<MarksByBug> {
         let (mut by_bug, mut marked_trees) = (MarksByBug::new(), BTreeMap::new());
         for mark in project.marks_for(readable).collect_vec() {
-            let mut heirs =
-                BTreeSet::from_iter(compared.both().flat_map(|found| found.summary.heirs(mark.signature)));
+            let mut heirs = BTreeSet::from_iter(
+                compared.both().flat_map(|found| heirs_in(&found.summary, mark)).chain([mark.signature]),
+            );
             if mark.status == Status::Fixed {
                 heirs.extend(heirs_by_text(mark, compared));
-            } else if mark.status == Status::Known && heirs.iter().any(|&heir| heir != mark.signature) {
+            } else if mark.status == Status::Known
+                && (heirs.len() > 1 || may_mean_another_bug(mark, compared))
+            {
                 // Finer rules may show a bug that the mark's author has never seen.
                 if !marked_trees.contains_key(&mark.tree) {
                     marked_trees
@@ -114,10 +118,9 @@ impl Triage {
                         .as_ref()
                         .map(|earlier| earlier.remaining.as_ref().unwrap_or(&earlier.summary)),
                 ];
-                let mut seen = seen.into_iter().flatten().map(|summary| summary.heirs(mark.signature));
+                let mut seen = seen.into_iter().flatten().map(|summary| heirs_in(summary, mark));
                 heirs = seen.find(|heirs| !heirs.is_empty()).unwrap_or(heirs);
             }
-            heirs.insert(mark.signature);
             heirs.into_iter().for_each(|heir| by_bug.entry(heir).or_default().push(mark.clone()));
         }
         Ok(by_bug)
@@ -136,6 +139,33 @@ impl Triage {
             found => found.map(|found| found.remaining.unwrap_or(found.summary)),
         }
     }
+}
+
+fn heirs_in(summary: &Summary, mark: &StoredMark) -> BTreeSet<Signature> {
+    let renamed = mark.namings.iter().flat_map(|&naming| summary.heirs(under(naming, mark.signature)));
+    renamed.chain(summary.groups.contains_key(&mark.signature).then_some(mark.signature)).collect()
+}
+
+/// A later `keep` rule may have renamed the marked crashes, and left their signature to others.
+fn may_mean_another_bug(mark: &StoredMark, compared: &Comparison) -> bool {
+    let Comparison { grouping, found, earlier } = compared;
+    let is_later = |rule: &Rule| {
+        let lacks_it = |naming| {
+            grouping.followed.get(naming).is_some_and(|(rules, _)| !rules.naming().rules.contains(rule))
+        };
+        matches!(rule, Rule::Keep(_)) && mark.namings.iter().all(lacks_it)
+    };
+    found.summary.groups.contains_key(&mark.signature)
+        && earlier.as_ref().is_none_or(|earlier| !earlier.summary.groups.contains_key(&mark.signature))
+        && grouping.rules.naming().rules.iter().any(is_later)
+}
+
+async fn last_commit_ms(tree: &Tree) -> Result<u64> {
+    let of_partition = |view: &Arc<View>| {
+        let last = view.tail.iter().rfind(|slot| slot.header.kind == SlotKind::Commit);
+        last.map_or(view.manifest.floor_ms(), |slot| slot.header.written_ms)
+    };
+    Ok(tree.snapshot(&Trace::default()).await?.views.iter().map(of_partition).max().unwrap_or(0))
 }
 
 /// Where no crash is at hand: the bug that later rules make of the mark's text, and pruned bugs whose texts differ from
@@ -158,7 +188,13 @@ fn heirs_by_text(mark: &StoredMark, compared: &Comparison) -> Vec<Signature> {
 pub fn verdict(bug: Signature, crashes: Option<&Group>, marks: &[StoredMark]) -> Option<(Mark, bool)> {
     // Where rules have joined several bugs, only a mark on the whole replaces those on the others.
     let on_the_whole = marks.iter().rposition(|mark| mark.signature == bug).unwrap_or(0);
-    let standing = marks[on_the_whole..].iter().rev().unique_by(|mark| mark.signature).collect_vec();
+    let mut replaced = BTreeSet::new();
+    let stands = |mark: &&StoredMark| {
+        let stands = replaced.insert(mark.signature);
+        replaced.extend(&mark.replaces);
+        stands
+    };
+    let standing = marks[on_the_whole..].iter().rev().filter(stands).collect_vec();
     let broken = standing.iter().find(|mark| crashes.is_some_and(|crashes| has_returned(crashes, mark)));
     let deciding = broken.or(standing.iter().find(|mark| mark.status != Status::None)).or(standing.first())?;
     let until_then = marks.iter().take_while_inclusive(|mark| mark != deciding).collect_vec();

@@ -7,7 +7,7 @@ use rootline_protocol::{Naming, Result, Signature, Steps};
 
 use super::{Findings, Grouping};
 use crate::catalog::Tree;
-use crate::format::bug_table::{Commit, Group, Sample, Summary};
+use crate::format::bug_table::{Commit, Group, Sample, Summary, under};
 use crate::format::findings::{StoredBug, StoredFindings};
 use crate::project::Project;
 
@@ -62,7 +62,9 @@ impl Regrouping<'_> {
         let now = Signature::of(&text);
         found.of_other_rules.extend((has_other_rules && heirs.len() != 1).then_some(now));
 
-        let names = BTreeSet::from_iter(heirs.into_iter().chain([former]));
+        let present = heirs.iter().flat_map(|&heir| [heir, under(rules.naming().fingerprint(), heir)]);
+        let stored = self.made_by.iter().map(|naming| under(naming.fingerprint(), former));
+        let names = BTreeSet::from_iter(present.chain(stored).chain([former]));
         let renamings = self.stored.renamings.iter().chain(&self.remaining.renamings);
         let earlier = renamings.filter(|(_, to)| names.contains(to)).map(|(from, _)| from);
         found

@@ -113,21 +113,30 @@ fn text_of(lines: &[&str]) -> String {
 }
 
 /// All of them, so that a new failure shows beside an old one. Each has its message.
-fn failed_tests(log: &str) -> Option<String> {
+pub fn failed_tests(log: &str) -> Option<String> {
     let failed = pattern!(r"^ *(--- FAIL: |(FAILED|ERROR) [^ ]+::|not ok [0-9])");
     let (of_go, of_pytest) = (pattern!(r"^ +[^ ]+\.go:[0-9]+: "), |line: &str| line.starts_with("E   "));
     let lines = Vec::from_iter(log.lines().map(without_origin));
     lines.iter().find(|line| failed.is_match(line))?;
     let texts = lines.iter().enumerate().filter_map(|(at, line)| {
-        let [before, after] =
-            [at.wrapping_sub(1), at + 1].map(|at| lines.get(at).copied().unwrap_or_default());
+        let before = lines[..at].last().copied().unwrap_or_default();
         if of_pytest(line) && !of_pytest(before) {
             return Some(mask(&line[1..]));
         }
+        failed.find(line)?;
         // pytest cuts the message in its summary to the terminal's width.
         let test = line.split_once(" - ").filter(|_| line.ends_with("...") || log.contains("E   "));
-        let message = [after, before].into_iter().find(|line| of_go.is_match(line)).unwrap_or_default();
-        failed.is_match(line).then(|| mask(&[test.map_or(*line, |(test, _)| test), message].concat()))
+        // Go prints a test's log and its failures alike: below its name, or with `-v` above.
+        let [below, above] = [
+            &lines[at + 1..][..lines[at + 1..].iter().take_while(|line| of_go.is_match(line)).count()],
+            &lines[at - lines[..at].iter().rev().take_while(|line| of_go.is_match(line)).count()..at],
+        ];
+        let messages =
+            distinct(if below.is_empty() { above } else { below }.iter().map(|line| mask(line)), " ");
+        Some(
+            Vec::from_iter([mask(test.map_or(*line, |(test, _)| test))].into_iter().chain(messages))
+                .join(" "),
+        )
     });
     distinct(texts, "; ")
 }

@@ -41,8 +41,8 @@ const CODES: [&str; 20] = [
     "dumpedstatus",
 ];
 
-/// Whether a word that follows this masked text is kept as it is.
-type IsCode = fn(&str, &str) -> bool;
+/// Whether a word is kept as it is, given the masked text before it and the rest after it.
+type IsCode = fn(&str, &str, &str) -> bool;
 
 pub fn mask(line: &str) -> String {
     all_but(is_code, line)
@@ -55,7 +55,7 @@ pub fn all_but(is_code: IsCode, line: &str) -> String {
         let length = rest.find(|next: char| !is_of_word(next)).unwrap_or(rest.len());
         let (word, after) = rest.split_at(length.max(first.len_utf8()));
         match first {
-            _ if length > 0 && is_code(&masked, word) => masked.push_str(word),
+            _ if length > 0 && is_code(&masked, word, after) => masked.push_str(word),
             _ if length > 0 => push_word(&mut masked, word, after),
             _ if first.is_whitespace() || first.is_control() => {
                 masked.extend((!masked.ends_with(' ')).then_some(' '))
@@ -91,9 +91,20 @@ fn push_word(masked: &mut String, word: &str, after: &str) {
     }
 }
 
-fn is_code(before: &str, word: &str) -> bool {
+fn is_code(before: &str, word: &str, after: &str) -> bool {
     let code = word.strip_prefix("0x").map_or_else(|| word.parse(), |digits| u32::from_str_radix(digits, 16));
-    code.is_ok() && names_code(before.trim_end_matches([' ', ':', '=', '-', '(', '"', '\'']))
+    let Ok(code) = code else { return false };
+    let name = before.trim_end_matches([' ', ':', '=', '-', '(', '"', '\'']);
+    let is_a_measure = || {
+        let unit = after.strip_prefix(' ').and_then(|rest| rest.split(|next| !is_of_word(next)).next());
+        pattern!(r"^[.:-][0-9]").is_match(after)
+            || unit.is_some_and(|unit| {
+                UNITS.contains(&unit) || pattern!("^(time|minute|[a-z]*second)s$").is_match(unit)
+            })
+    };
+    // These words also come before other numbers, which are mostly larger.
+    let is_doubtful = || code > 255 && pattern!(r"(?i-u)(exit|exited|sig)$").is_match(name);
+    names_code(name) && !is_a_measure() && !is_doubtful()
 }
 
 /// Whether the text ends with the name of a signal's number, an `errno` or an exit status.

@@ -17,12 +17,15 @@ pub fn strip(log: &str) -> Cow<'_, str> {
         let prefix_of = |start: regex::Match| log[..start.start()].rsplit('\n').next().unwrap_or_default();
         // Within an exception group, later tracebacks have its frame before them.
         let most = if log.contains("Exception Group") { 1 } else { usize::MAX };
-        match start.find_iter(&log).take(most).last().map(prefix_of) {
-            None | Some("") => log,
-            Some(prefix) => {
-                Vec::from_iter(log.lines().map(|line| after(prefix, line).unwrap_or(line))).join("\n").into()
-            }
-        }
+        let begins_other_lines = |prefix: &&str| {
+            !prefix.is_empty()
+                && log.lines().any(|line| after(prefix, line).is_some() && !start.is_match(line))
+        };
+        let Some(prefix) = start.find_iter(&log).take(most).last().map(prefix_of).filter(begins_other_lines)
+        else {
+            return log;
+        };
+        Vec::from_iter(log.lines().map(|line| after(prefix, line).unwrap_or(line))).join("\n").into()
     })
 }
 

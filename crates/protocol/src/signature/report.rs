@@ -35,6 +35,10 @@ fn of_runtimes(output: &str) -> Option<String> {
     }
     let last = kept.last()?;
     let went_on = matches!(last.ending, Ending::PerhapsHandled | Ending::Warning);
-    let later = went_on.then(|| log::fatal_line(&output[last.end..])).flatten();
-    Some(Vec::from_iter(kept.into_iter().map(|report| report.text).chain(later)).join("; "))
+    let others = match output[..last.end].rsplit_once("--- FAIL: ") {
+        _ if went_on => log::fatal_line(&output[last.end..]),
+        // Go's last test is the one that has panicked.
+        tests => tests.and_then(|(earlier, _)| log::failed_tests(earlier)),
+    };
+    Some(Vec::from_iter(kept.into_iter().map(|report| report.text).chain(others)).join("; "))
 }

@@ -60,6 +60,7 @@ impl From<OldProject> for ProjectRecord {
                 fixed_after_ms,
                 namings: [naming.fingerprint()].into(),
                 text: None,
+                replaces: [].into(),
                 order: marked_ms,
             });
             namings.insert(naming.fingerprint(), naming);
@@ -90,6 +91,7 @@ fn a_project_of_format_8_stays_readable() {
         fixed_after_ms: 8,
         namings: [naming.fingerprint()].into(),
         text: None,
+        replaces: [].into(),
         order: 9,
     };
     let known = StoredMark { status: Status::Known, link: Some(String::new()), ..fixed.clone() };

@@ -20,10 +20,12 @@ pub fn exception(output: &str) -> Option<Report> {
     let (mut all, mut read) = (Vec::<Thrown>::new(), 0);
     for frames in pattern!(r"(?mR)(^[ \t]+at [^ \n].*(\r?\n|$))+").find_iter(output) {
         let above = &output[std::mem::replace(&mut read, frames.end())..frames.start()];
+        add_bare_cause(&mut all, &above[..above.len() - heading(above).map_or(0, str::len)]);
         let Some(heading) = heading(above).filter(|_| !frames.as_str().contains(".rs:")) else { continue };
         add(&mut all, above, heading, frames.as_str());
         all.last_mut()?.end = frames.end();
     }
+    add_bare_cause(&mut all, &output[read..]);
     let last = all.last()?;
     let uncaught = first_and_last(all.iter().filter(|thrown| thrown.is_uncaught));
     let (text, ending) = match distinct(uncaught.flat_map(|thrown| thrown.texts.clone()), "; ") {
@@ -31,6 +33,15 @@ pub fn exception(output: &str) -> Option<Report> {
         None => (distinct(last.texts.clone(), "; ")?, Ending::PerhapsHandled),
     };
     Some(Report { text, end: last.end, ending })
+}
+
+/// A cause may have no frames of its own.
+fn add_bare_cause(all: &mut Vec<Thrown>, below: &str) {
+    if let Some(cause) =
+        pattern!(r"(?m)^ *(Caused by|\[cause\]): [^\s]").find_iter(below).last().filter(|_| !all.is_empty())
+    {
+        add(all, "", &below[cause.start()..], "");
+    }
 }
 
 /// From the last line that names an exception.

@@ -1,7 +1,7 @@
 //! Rust's panics. The file tells them apart, and so does the function where the message is a library's.
 
 use super::{Ending, Report};
-use crate::signature::message::{beginning, distinct, end_in, first_and_last, located};
+use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
 
 pub fn panic(output: &str) -> Option<Report> {
@@ -11,7 +11,7 @@ pub fn panic(output: &str) -> Option<Report> {
         r"PoisonError|JoinError|RecvError|SendError|Any \{|scoped thread panicked|in a destructor|cannot unwind"
     );
     let causes = texts.iter().filter(|text| !follows_another.is_match(text)).cloned();
-    let text = distinct(first_and_last(causes), "; ").or(texts.first().cloned())?;
+    let text = distinct(causes, "; ").or(texts.first().cloned())?;
     Some(Report { text, end: end_in(output, before), ending: Ending::Fatal })
 }
 

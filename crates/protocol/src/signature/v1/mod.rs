@@ -19,7 +19,7 @@ fn mask(line: &str) -> String {
     super::mask::all_but(is_code, line)
 }
 
-fn is_code(before: &str, word: &str) -> bool {
+fn is_code(before: &str, word: &str, _after: &str) -> bool {
     let before = before.trim_end_matches([' ', ':', '=']).as_bytes();
     let ends_with =
         |name: &&str| before[before.len().saturating_sub(name.len())..].eq_ignore_ascii_case(name.as_bytes());
