@@ -21,7 +21,7 @@ A scan now records pairs of an old and a new signature. It keeps only those whos
 ## Wrong guesses
 
 - **Every part of a split bug inherits every status.** Then a `known` on 0.8.0's one bug for all of libFuzzer's aborts would excuse every future abort. `known` goes only to the parts that the marked tree has.
-- **The marked tree can always be asked.** After any change of rules that would scan every marked tree for every question. It is asked only where a `known` has been renamed.
+- **The marked tree can always be asked.** After any change of rules that would scan every marked tree for every question. It is asked only where later rules [may have split or joined](bugs/marks-reached-the-wrong-part.md) the bug.
 - **Crashes are enough.** If a rule joins `alice` and `bob`, and only `bob` is left, no crash links the two. A fixed mark also stores its text, to which later rules are applied.
 - **A pruned bug can be split by its sample.** The counts of its parts would be invented. It stays whole, and its remaining crashes only show which parts are not new.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Rules had no time, so the first restored won. The backup had one copy, and `verify` read none.
 
-**Fix.** Rules and their removals have times, and merge by them. Backups store the record twice, by the same code as the store. `verify` checks both copies, and `--repair` writes one from the other. Rules in backups of 0.8.0 have no time, so they go only to scopes that have none.
+**Fix.** Rules and their removals have times, and merge by them. Backups store the record twice, by the same code as the store. `verify` checks both copies, and `--repair` writes one from the other. Rules in backups of 0.8.0 have no time, so they go only to scopes for which 0.8.0 had no list. Going by the entries instead brought back an emptied list (`backup_of_0_8_0_restores_the_wrong_rules`).
 
 **Cost.** None.
 

@@ -7,7 +7,6 @@ crates/engine/src/format/project.rs takes rules without a time only if their sco
 Right: the removed rule stays away, and the saved one arrives. The control removes after the upgrade, and adds after the restore.
 """
 
-# Open: a backup by 0.8.0 brings back a removed rule, or leaves out its own
 # Needs: RELEASE_0_8_0
 
 import os

@@ -7,8 +7,6 @@ there. `heirs_by_text` serves only `fixed`, and applies the rule to a text whose
 Right: one signature has one status in the whole project. In the control the later night also has the marked crash.
 """
 
-# Open: a joined bug has its mark only in trees with the marked crash
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -7,8 +7,6 @@ Cause: `of_runtimes` in crates/protocol/src/signature/report.rs reads the log on
 Right: two failures are two bugs. The control leaves the other report out.
 """
 
-# Open: a logged stack or an older report displaces the failure's message
-
 from rig_triage import CONTROL, java, judge, python
 
 

@@ -7,8 +7,6 @@ Cause: `worst_lines` in crates/protocol/src/signature/log.rs adds the last line 
 Right: one bug each. In the control the state does not vary.
 """
 
-# Open: the state that is printed beside a message splits its bug
-
 import json
 
 from rig_triage import CONTROL, judge

@@ -26,6 +26,7 @@ pub async fn back_up_project(
             let mut both = live.clone();
             both.merge(saved);
             (saved.rules, saved.marks, saved.namings) = (both.rules, both.marks, both.namings);
+            saved.old_scopes = both.old_scopes;
             Ok(())
         };
         swap(&backup.store, name, add).await?;

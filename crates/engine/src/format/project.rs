@@ -19,6 +19,8 @@ use crate::base::wire::unframe;
 pub struct ProjectRecord {
     pub(super) version: u64,
     pub rules: Vec<StoredRule>,
+    /// Those for which format 8 had a list of rules, even an empty one.
+    pub old_scopes: Vec<Trees>,
     pub marks: Vec<StoredMark>,
     /// Those of the marks, by their fingerprints.
     pub namings: BTreeMap<u64, Naming>,
@@ -133,13 +135,16 @@ impl ProjectRecord {
         self.namings.retain(|fingerprint, _| used.contains(fingerprint));
     }
 
-    /// Adds the entries of another copy of this record. Rules without a time go only to scopes that have none.
+    /// Adds the entries of another copy of this record. Format 8's lists have no time, so of two for one scope this one's stays.
     pub fn merge(&mut self, other: &ProjectRecord) {
         let own = std::mem::take(&mut self.rules);
-        let is_taken =
-            |entry: &&StoredRule| entry.order > 0 || own.iter().all(|own| own.scope != entry.scope);
-        let others = other.rules.iter().filter(is_taken).cloned();
-        self.add_rules(others.merge_by(own.iter().cloned(), |other, own| other.order <= own.order));
+        let is_taken = |entry: &&StoredRule| entry.order > 0 || !self.old_scopes.contains(&entry.scope);
+        let others = other.rules.iter().filter(is_taken).cloned().collect_vec();
+        let scopes = other.old_scopes.iter().filter(|scope| !self.old_scopes.contains(scope));
+        self.old_scopes.extend(scopes.cloned().collect_vec());
+        self.add_rules(
+            others.into_iter().merge_by(own.iter().cloned(), |other, own| other.order <= own.order),
+        );
         self.add_marks(&other.marks, other.namings.values().cloned());
     }
 }

@@ -101,24 +101,27 @@ impl Triage {
             let mut heirs = BTreeSet::from_iter(
                 compared.both().flat_map(|found| heirs_in(&found.summary, mark)).chain([mark.signature]),
             );
-            if mark.status == Status::Fixed {
-                heirs.extend(heirs_by_text(mark, compared));
-            } else if mark.status == Status::Known
-                && (heirs.len() > 1 || may_mean_another_bug(mark, compared))
-            {
-                // Finer rules may show a bug that the mark's author has never seen.
+            let may_be_split =
+                mark.status == Status::Known && (heirs.len() > 1 || may_mean_another_bug(mark, compared));
+            if may_be_split || may_be_joined(mark, &compared.grouping) {
                 if !marked_trees.contains_key(&mark.tree) {
                     marked_trees
                         .insert(&mark.tree, self.summary_of(catalog, &mark.tree, &compared.grouping).await?);
                 }
-                let seen = [
-                    Some(&marked_trees[&mark.tree]),
-                    compared
-                        .earlier
-                        .as_ref()
-                        .map(|earlier| earlier.remaining.as_ref().unwrap_or(&earlier.summary)),
-                ];
-                let mut seen = seen.into_iter().flatten().map(|summary| heirs_in(summary, mark));
+                heirs.extend(heirs_in(&marked_trees[&mark.tree], mark));
+            }
+            if mark.status == Status::Fixed {
+                heirs.extend(heirs_by_text(mark, compared));
+            } else if may_be_split {
+                // Finer rules may show a bug that the mark's author has never seen.
+                let earlier = compared
+                    .earlier
+                    .iter()
+                    .map(|earlier| earlier.remaining.as_ref().unwrap_or(&earlier.summary));
+                let mut seen = [&marked_trees[&mark.tree]]
+                    .into_iter()
+                    .chain(earlier)
+                    .map(|summary| heirs_in(summary, mark));
                 heirs = seen.find(|heirs| !heirs.is_empty()).unwrap_or(heirs);
             }
             heirs.into_iter().for_each(|heir| by_bug.entry(heir).or_default().push(mark.clone()));
@@ -144,6 +147,16 @@ impl Triage {
 fn heirs_in(summary: &Summary, mark: &StoredMark) -> BTreeSet<Signature> {
     let renamed = mark.namings.iter().flat_map(|&naming| summary.heirs(under(naming, mark.signature)));
     renamed.chain(summary.groups.contains_key(&mark.signature).then_some(mark.signature)).collect()
+}
+
+/// Later rules may have joined the marked crashes with others, which only the marked tree shows.
+fn may_be_joined(mark: &StoredMark, grouping: &Grouping) -> bool {
+    let now = &grouping.rules.naming().rules;
+    mark.namings.iter().filter_map(|naming| grouping.followed.get(naming)).any(|(rules, _)| {
+        let (then, splits) = (&rules.naming().rules, |rule: &Rule| matches!(rule, Rule::Keep(_)));
+        now.iter().any(|rule| !splits(rule) && !then.contains(rule))
+            || then.iter().any(|rule| splits(rule) && !now.contains(rule))
+    })
 }
 
 /// A later `keep` rule may have renamed the marked crashes, and left their signature to others.

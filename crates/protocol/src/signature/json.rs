@@ -77,6 +77,8 @@ impl Fields {
         match role {
             _ if !text.contains(char::is_alphabetic) => {}
             Role::Failure | Role::Unknown => self.keep(name, text),
+            // One plain word is a value, and not a failure's name.
+            Role::Container if role_of(name) == role && text.chars().all(char::is_lowercase) => {}
             Role::Container => _ = self.spare.insert((name.to_owned(), text)),
             Role::Circumstance => {}
         }
@@ -107,7 +109,7 @@ fn role_of(name: &str) -> Role {
     );
     let failure = pattern!(
         r"(?i-u)^(err|msg|type|kind|cause|checks?|property|properties|code|title|test)$|"
-        "error|message|reason|panic|exception|assert|invariant|violat|fail"
+        "error|message|reason|panic|exception|assert|invariant|violat|fail(ed|ing|ure|s?$)"
     );
     let container = pattern!(r"(?i-u)(^|[_.@-])(context|ctx|data|payload|logs?)$");
     match name {

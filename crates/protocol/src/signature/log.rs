@@ -28,6 +28,16 @@ pub fn fatal_line(log: &str) -> Option<String> {
     failed_tests(log).or((rank == Rank::Fatal).then_some(text))
 }
 
+/// What the log says around an exception that may have been handled, which ends at `end`.
+pub fn around_exception(log: &str, end: usize) -> Option<String> {
+    let announces =
+        |line: &&str| pattern!(r"(?-u)\b(FATAL|CRITICAL)\b").is_match(line) && !line.starts_with(' ');
+    let before = log[..end].lines().rfind(announces).map(mask);
+    let (rank, after) = worst_lines(&log[end..]);
+    failed_tests(log)
+        .or_else(|| distinct(before.into_iter().chain((rank >= Rank::Error).then_some(after)), "; "))
+}
+
 fn worst_lines(log: &str) -> (Rank, String) {
     let lines = Vec::from_iter(log.lines().filter(|line| line.contains(char::is_alphabetic)));
     let ranks = Vec::from_iter(lines.iter().map(|line| rank(line, lines[0])));
@@ -39,7 +49,8 @@ fn worst_lines(log: &str) -> (Rank, String) {
     let mut chosen = Vec::from_iter(opening);
     match worst {
         Rank::Plain => {}
-        Rank::Routine | Rank::Hint => chosen.extend(of_rank(worst).next_back()),
+        Rank::Routine => chosen.extend(of_rank(worst).next_back()),
+        Rank::Hint => chosen.extend(of_rank(worst).next()),
         Rank::Error | Rank::Fatal => chosen.extend(first_and_last(of_rank(worst))),
     }
     let (mut texts, mut read) = (Vec::new(), 0);
@@ -82,7 +93,11 @@ fn rank(line: &str, first_line: &str) -> Rank {
         _ if fatal.is_match(message) => Rank::Fatal,
         Some(b'E' | b'S') => Rank::Error,
         _ if error.is_match(message) => Rank::Error,
-        _ if hint.is_match(message) => Rank::Hint,
+        _ if hint.is_match(message)
+            && !pattern!(r"(?i-u)^(last|recent) |retry|try again").is_match(message) =>
+        {
+            Rank::Hint
+        }
         _ => Rank::Plain,
     }
 }

@@ -36,7 +36,7 @@ fn of_runtimes(output: &str) -> Option<String> {
     let last = kept.last()?;
     let went_on = matches!(last.ending, Ending::PerhapsHandled | Ending::Warning);
     let others = match output[..last.end].rsplit_once("--- FAIL: ") {
-        _ if went_on => log::fatal_line(&output[last.end..]),
+        _ if went_on => log::around_exception(output, last.end),
         // Go's last test is the one that has panicked.
         tests => tests.and_then(|(earlier, _)| log::failed_tests(earlier)),
     };

@@ -37,6 +37,7 @@ impl From<OldProject> for ProjectRecord {
         let (mut record, mut namings) =
             (ProjectRecord { version: old.version, ..Self::default() }, BTreeMap::new());
         for (scope, list) in &old.rules {
+            record.old_scopes.push(scope.clone());
             let earlier = record.rules.iter().map(|entry| (entry.rule.clone(), true)).collect_vec();
             let entries = earlier.into_iter().chain(list.iter().map(|rule| (rule.clone(), false)));
             record.add_rules(entries.map(|(rule, is_removed)| StoredRule {

@@ -51,7 +51,14 @@ fn heading(above: &str) -> Option<&str> {
         r"([A-Za-z0-9_.$]*(Exception|Error)|[a-z][a-z0-9_.]*\.[A-Z][A-Za-z0-9_$]*)(:|$| \[))"
     );
     let within_line = pattern!(r"(?mR)[A-Za-z0-9_.$]*(Exception|Error)(:|$| \[).*");
-    Some(&above[sure.find_iter(above).last().or_else(|| within_line.find_iter(above).last())?.start()..])
+    let starts = Vec::from_iter(sure.find_iter(above));
+    // A message's next line may look like another exception.
+    let goes_on = |a: &regex::Match, b: &regex::Match| {
+        above[a.end()..b.start()].matches('\n').count() == 1
+            && pattern!(r"^[A-Za-z]*(Exception|Error):").is_match(b.as_str())
+    };
+    let last = starts.chunk_by(goes_on).last().map(|lines| lines[0]);
+    Some(&above[last.or_else(|| within_line.find_iter(above).last())?.start()..])
 }
 
 fn add(all: &mut Vec<Thrown>, above: &str, heading: &str, frames: &str) {

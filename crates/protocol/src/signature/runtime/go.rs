@@ -18,7 +18,8 @@ pub fn panic(output: &str) -> Option<Report> {
 /// Which of the two accesses came last is chance.
 pub fn race(output: &str) -> Option<Report> {
     const WARNING: &str = "WARNING: DATA RACE";
-    let report = output.split_once(WARNING)?.1.split("\n======").next()?;
+    let races = output.split_once(WARNING)?.1;
+    let report = races.rsplit_once("\n======").map_or(races, |(all, _)| all);
     let accesses = pattern!(r"(?m)^.*([Rr]ead|[Ww]rite) at 0x").split(report).skip(1);
     let text = located(WARNING, distinct(accesses.filter_map(first_own), " and "));
     Some(Report { text, end: end_in(output, report), ending: Ending::Warning })
