@@ -7,3 +7,4 @@
 - **Cost.** A recovery reads all unmerged pieces, and trees of up to 64 MiB. Larger ones are listed, which finds a lost file but no damaged one.
 - **Tried or weighed.** A whole `verify` at the end would find all. But a failover waits for the command, and 2 TB take over half an hour at 1 GB/s.
 - **Tests.** `the_nodes_behind_a_lost_or_damaged_slot_are_counted_and_set_aside`, `copies_that_are_damaged_in_different_places_cost_nothing`, `a_recovery_names_a_file_that_is_lost_or_damaged`; the scripts `recovery/recover_cannot_give_up_a_damaged_slot`, `recovery/recover_overlooks_a_slots_damaged_events` and `recovery/recover_succeeds_beside_a_lost_file`.
+- **Still open.** `recovery/recover_overlooks_damage_in_a_large_tree`.
