@@ -144,6 +144,14 @@ pub enum Call {
     Retain {
         after_s: u64,
     },
+    /// One whose caller saw the tree before any policy. It comes after the withdrawal, and must be refused.
+    RetainLate {
+        incarnation: String,
+    },
+    /// A policy that prunes a closed tree.
+    PruneAfter {
+        after_s: u64,
+    },
     /// Removes the policy.
     Withdraw,
     /// The mark's link holds the version.
@@ -208,7 +216,9 @@ impl Call {
         match self {
             Self::Create { .. } => "create",
             Self::Drop | Self::DropEarlier { .. } => "drop",
-            Self::Retain { .. } | Self::Withdraw => "retain",
+            Self::Retain { .. } | Self::RetainLate { .. } | Self::PruneAfter { .. } | Self::Withdraw => {
+                "retain"
+            }
             Self::Mark { .. } => "mark",
             Self::SetRules { .. } => "rules",
             Self::Get(_) => "project",

@@ -42,6 +42,8 @@ impl Right {
             | Call::Close
             | Call::Prune
             | Call::Retain { .. }
+            | Call::RetainLate { .. }
+            | Call::PruneAfter { .. }
             | Call::Withdraw
             | Call::SetRules { .. } => Self::Admin,
         }

@@ -74,6 +74,11 @@ impl<'a> Judge<'a> {
                 self.refused_cursor(line, search)
             }
             (Call::Ancestor { ids }, &Outcome::Ok(Reply::Ancestor(found))) => self.ancestor(line, ids, found),
+            (Call::RetainLate { .. }, outcome) => {
+                let is_refused = !matches!(outcome, Outcome::Ok(_));
+                self.findings
+                    .require(Promise::Policies, is_refused, line, || "it has undone a withdrawal".into());
+            }
             (Call::Prune, outcome) if outcome.is_refused_as("bad_request") => {
                 let is_empty = self.tree.pruning.as_ref().is_some_and(|pruning| pruning.kept.is_empty());
                 self.findings.require(Promise::Prunes, is_empty, line, || format!("{outcome:?}"));

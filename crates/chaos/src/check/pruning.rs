@@ -9,7 +9,7 @@ use super::model::Tree;
 use super::presence::shown;
 use super::promises::{Line, Promise};
 use crate::content::{Id, KEPT_KIND};
-use crate::history::{Call, Micros, Outcome, Reply};
+use crate::history::{Call, Micros, Outcome, Reply, SECOND};
 use crate::questions::{Answer, Question};
 
 pub struct Pruning {
@@ -22,8 +22,12 @@ pub struct Pruning {
 
 impl Pruning {
     pub fn of(tree: &Tree) -> Option<Self> {
-        let requests = tree.lines.iter().filter(|line| matches!(line.call, Call::Prune));
-        let began = requests.map(|line| line.start).min()?;
+        let earliest = |line: &Line| match line.call {
+            Call::Prune => Some(line.start),
+            Call::PruneAfter { after_s } => Some(line.start + after_s * SECOND),
+            _ => None,
+        };
+        let began = tree.lines.iter().filter_map(earliest).min()?;
         let done = tree.lines.iter().find(|line| matches!(line.outcome, Outcome::Ok(Reply::Pruned { .. })));
         let mut kept = HashSet::new();
         for (leaf, _) in

@@ -135,6 +135,7 @@ pub fn decode_reply(call: &Call, body: &[u8]) -> anyhow::Result<Reply> {
         Call::DropEarlier { .. } | Call::Retain { .. } | Call::Mark { .. } | Call::SetRules { .. } => {
             Reply::Done
         }
+        Call::RetainLate { .. } | Call::PruneAfter { .. } => Reply::Done,
         Call::Incarnation => Reply::Incarnation(field(body, "incarnation")?),
         Call::Get(setting) => decode_version(setting, body)?.map_or(Reply::Done, Reply::Version),
         Call::List => Reply::Trees(field(body, "trees")?),

@@ -27,6 +27,13 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
         Call::Retain { after_s } => {
             at(Method::PUT, "/policy".into()).json(&serde_json::json!({"after_s": after_s, "drop": true}))
         }
+        // A new tree's revision is 0, and no other policy has this time.
+        Call::RetainLate { incarnation } => {
+            at(Method::PUT, format!("/policy?incarnation={incarnation}&revision={:016}", 0))
+                .json(&serde_json::json!({"after_s": 4, "drop": true}))
+        }
+        Call::PruneAfter { after_s } => at(Method::PUT, "/policy".into())
+            .json(&serde_json::json!({"after_s": after_s, "keep": {"kinds": [KEPT_KIND]}})),
         Call::Withdraw => at(Method::DELETE, "/policy".into()),
         Call::Mark { signature, version } => {
             let query = query

@@ -7,7 +7,7 @@ use rand::Rng;
 use super::Client;
 use super::surveyor::UNPAGED;
 use crate::campaign::SUFFIX;
-use crate::history::Call;
+use crate::history::{Call, Reply};
 
 impl Client {
     /// Each tree has runs, levels and several partitions. Every other one is a campaign with planted bugs.
@@ -29,6 +29,12 @@ impl Client {
             let stop = self.api.give_up.child_token();
             let asker =
                 tokio::spawn(Client { stop: stop.clone(), ..self.fork() }.ask_through_a_pruning(is_campaign));
+            if self.rng.random_bool(0.5) {
+                // The request that follows may come first, join the policy's pruning, or find it done.
+                let (after_s, time) = (self.rng.random_range(2..=5), self.rng.random_range(0..12_000));
+                self.api.insist(self.request(Call::PruneAfter { after_s })).await.ok();
+                self.rest(Duration::from_millis(time)).await;
+            }
             self.prune().await;
             stop.cancel();
             super::join([asker]).await;
@@ -78,13 +84,18 @@ impl Client {
             self.turn_to(format!("{prefix}-w{lane}-{number}"), Vec::new());
             self.api.insist(self.request(Call::Create { partitions: 1 })).await.ok();
             self.grow_deep_trunks(1, 1).await;
+            let seen = self.api.insist(self.request(Call::Incarnation)).await;
             let after_s = self.rng.random_range(1..=3);
             self.api.insist(self.request(Call::Retain { after_s })).await.ok();
             let time = Duration::from_millis(self.rng.random_range(0..2_000 * after_s));
-            for call in [Call::Withdraw, Call::Open] {
-                self.rest(time).await;
-                self.api.insist(self.request(call)).await.ok();
+            self.rest(time).await;
+            if self.api.insist(self.request(Call::Withdraw)).await.is_ok()
+                && let Ok(Reply::Incarnation(incarnation)) = seen
+            {
+                self.api.insist(self.request(Call::RetainLate { incarnation })).await.ok();
             }
+            self.rest(time).await;
+            self.api.insist(self.request(Call::Open)).await.ok();
         }
     }
 }

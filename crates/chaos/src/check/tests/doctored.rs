@@ -292,6 +292,15 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Policies, "withdrawn late, and dropped", |s| {
         with_policy(s).wait(9 * SECOND).call(Call::Withdraw, DONE).call(Call::Describe, unknown_tree())
     }),
+    (Policies, "a late request", |s| {
+        with_policy(s).call(Call::Withdraw, DONE).call(Call::RetainLate { incarnation: "a".into() }, DONE)
+    }),
+    (Prunes, "before its policy's time", |s| {
+        s.call(Call::Close, DONE)
+            .call(Call::PruneAfter { after_s: 5 }, DONE)
+            .wait(4 * SECOND)
+            .call(path(204), removed())
+    }),
     (Rights, "a reader drops the tree", |s| {
         s.note(Entry::Unentitled { call: "drop".into(), right: Right::Read, outcome: DONE })
     }),
