@@ -181,9 +181,10 @@ async fn resume_policies(client: &Client, only: Option<String>, yes: bool) -> Re
             Err(error) => outcome = Err(error),
         }
     }
-    print_table(
+    // A reader such as `head` must not end the command before its work.
+    let _fails_again_below = print_table(
         held.iter().map(|(tree, (_, policy))| [tree.to_string(), describe_policy(Some(policy), false)]),
-    )?;
+    );
     let question = "Let the cluster delete nodes of these trees for good?";
     ensure!(held.is_empty() || yes || !is_interactive() || is_confirmed(question)?, "no policy was resumed");
     let mut resumed = 0;

@@ -67,7 +67,7 @@ pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionK
 /// one that is not collected yet, and says whether any were left. With `only`, another live tree is left alone.
 #[boxed]
 pub async fn make_room_to_drop(storage: &Storage, name: &str, only: Option<u64>) -> Result<bool> {
-    make_room(storage, name, |live| only.is_none_or(|only| only == live)).await
+    make_room(storage, name, |live| only.is_none_or(|only| live.is_or_was(only))).await
 }
 
 /// The same for trees whose drop is written.
@@ -78,11 +78,11 @@ pub async fn make_room_to_collect(storage: &Storage, name: &str) -> Result<bool>
 
 /// The levels go first, since they are derived. A tree without some of its runs gives `corrupt` and no wrong answer,
 /// which a tree without its last slots might. So those stay until the drop is written.
-async fn make_room(storage: &Storage, name: &str, is_doomed: impl Fn(u64) -> bool) -> Result<bool> {
+async fn make_room(storage: &Storage, name: &str, is_doomed: impl Fn(&Descriptor) -> bool) -> Result<bool> {
     storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
-    let Descriptor { state, current, mut retired, .. } =
-        storage.store.load(&names::descriptor(name), &Trace::default()).await?;
-    if state == State::Dropping || state == State::Live && is_doomed(current.id) {
+    let found: Descriptor = storage.store.load(&names::descriptor(name), &Trace::default()).await?;
+    let Descriptor { state, current, mut retired, .. } = found.clone();
+    if state == State::Dropping || state == State::Live && is_doomed(&found) {
         retired.push(current);
     }
     for &Incarnation { id: tree, partitions } in &retired {
