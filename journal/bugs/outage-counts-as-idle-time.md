@@ -8,6 +8,9 @@ Scripts: `retention/paused_cluster_counts_as_idle_time`, `retention/ingest_outag
 **Fix.** Each node notes when it was on duty. After a wait, the keeper asks the tree's owners how much of it they can vouch for, and books the least. Each owner also tries a write, since an idle one would not know that it cannot.
 It says when a batch last came, so a writer that is refused starts the time anew.
 
+**The first fix missed two cases,** which a new tester, a model, found: batches that get 429 at the door, and hand-overs that wait. Both were refused before the owner's code noted them.
+Any node now notes a batch by its tree's name as it comes and for as long as it has it, and the keeper asks all members once the policy is due. The scripts are the tests: `retention/policy_drops_a_tree_whose_owner_is_overloaded`, `retention/policy_drops_a_tree_whose_hand_overs_wait`.
+
 **Rejected.** Looking at the roster: the last ingest node stays in it, and it says nothing of the store. Probing with a commit: that takes every idle partition over 64 times.
 Dropping a whole wait for any stall: waits last up to an hour, so a busy cluster would never finish one. Reading a counter before and after: the owners may change between.
 

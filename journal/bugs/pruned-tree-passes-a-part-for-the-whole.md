@@ -7,6 +7,6 @@ Scripts: `retention/pruned_tree_gives_short_lists_in_silence`, `retention/pruned
 
 **Fix.** The findings list the kinds, and `Tree::has_thinned` answers for every caller. Searches and children say `thinned`, and so do keys, exports and paths by key, which had the same defect. Refusing them would have made a sample useless.
 
-**Cost.** One read of the findings for each node and pruned tree. A tree that 0.8.0 pruned has no list, so it calls no kind unknown. The clients' `paths` by key do not pass the header on.
+**Cost.** One read of the findings for each node and pruned tree. A tree that 0.8.0 pruned has no list, so it calls no kind unknown. Python's `paths` ignored the header until a new tester, a model, showed it (`retention/paths_by_key_are_short_in_silence`). The Rust client's still does.
 
 **Tests.** `pruned_answers::a_pruned_tree_remembers_its_kinds_and_marks_its_short_lists`, and the first and last scripts.

@@ -8,6 +8,7 @@ The leader was finding the causes of 32 bugs, one after another, at 5 to 80 s ea
 **Fix.** After the first bug, which finds the controls, eight are asked side by side. One that fails in company is tried again alone, so a small node fails no pruning that it used to finish.
 In the story, the findings took 58.7 s one by one, and take 17.6 s.
 
-**Left.** The third seed's nodes have 1 MiB, where admission may let few run at once. The old seeds do other things on today's engine, so their passing proves nothing.
+**Still open.** The third seed still runs out of patience. Its nodes have 1 MiB, where admission probably lets one search run at a time. I had wrongly put it among the seeds that must pass, before running it.
+That guess is unproved: the story still passes with 1 MiB. So the seed itself is the test, `a_pruning_on_tiny_nodes_ends_in_time`. Sharing the bugs among all compact nodes is the next thing to try.
 
 **Test.** `pruned_answers::a_pruning_without_a_cache_on_a_slow_store_finds_the_causes_of_many_bugs_side_by_side`.

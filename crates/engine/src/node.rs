@@ -541,6 +541,8 @@ impl Node {
         match request {
             Request::Again(_) => Err(Error::unavailable("the owner no longer has the forwarded batch")),
             Request::Command { tree, command } => {
+                let is_of_a_batch = !matches!(command, Command::Open { .. } | Command::Seal { .. });
+                let _at_hand = is_of_a_batch.then(|| self.note_batch(&tree));
                 turn.await.inspect_err(|error| self.note_refusal(error))?;
                 let execute = |tree: Arc<Tree>| {
                     let (incarnation, executed) = (tree.id, self.0.ingest.execute(tree, command.clone()));

@@ -123,6 +123,13 @@ fn a_seed_replays_exactly_on_any_thread() {
 /// Any change to the engine may lead these seeds elsewhere, so one that passes proves no fix.
 mod known_issues {
     #[test]
+    #[ignore = "it shows its bug for certain only at 4b942d6d and dad7cf21"]
+    #[should_panic(expected = "does not end")]
+    fn a_pruning_on_tiny_nodes_ends_in_time() {
+        super::run([3750900052199]);
+    }
+
+    #[test]
     #[ignore = "it shows its bug for certain only at 4b942d6d"]
     #[should_panic(expected = "service resumed only after")]
     fn many_tiny_files_on_a_slow_store_are_verified_in_time() {

@@ -27,17 +27,19 @@ def read(read_into: ReadInto, url: str) -> pa.Table:
         raise IncompleteReply(f"the reply from {url} {error}") from error.__cause__
 
 
-def union(transport: Transport, path: str, leaves: list[int] | list[str], query: Parameters) -> pa.Table:
-    """`leaves` are all ids or all keys."""
+def union(
+    transport: Transport, path: str, leaves: list[int] | list[str], query: Parameters
+) -> tuple[pa.Table, bool]:
+    """`leaves` are all ids or all keys. Also says whether a pruning may have removed nodes of those keys."""
     ids = [leaf for leaf in leaves if not isinstance(leaf, str)]
     body = json.dumps({"ids" if len(ids) == len(leaves) else "keys": list(map(str, leaves))}).encode()
     headers = {"Accept": ARROW, "Content-Type": "application/json"}
 
-    def read_and_check(reply: Reply) -> pa.Table:
+    def read_and_check(reply: Reply) -> tuple[pa.Table, bool]:
         nodes = read(reply.read_into, reply.url)
         if flaw := _flaw(nodes, ids, query):
             raise IncompleteReply(f"the paths from {reply.url} {flaw}")
-        return nodes
+        return nodes, "Rootline-Thinned" in reply.headers
 
     return transport.call(
         Request("POST", f"{path}/paths", query, headers, body, only_reads=True), read_and_check

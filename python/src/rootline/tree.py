@@ -145,10 +145,10 @@ class Tree:
         """
         names = kind_names(kinds)
         query = {**of_filter(names, where), **narrowing(matching_only, from_depth, to_depth, last, keys)}
-        table = forest.union(
+        table, is_thinned = forest.union(
             self._transport, self._path, self._ids_or_keys(leaves), query | {"parents": parents}
         )
-        self._warn(self._unknown_among(names, table))
+        self._warn(self._unknown_among(names, table), is_thinned)
         return table
 
     def search(

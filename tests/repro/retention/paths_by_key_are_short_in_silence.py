@@ -8,8 +8,6 @@ Cause: `POST /paths` has the header `Rootline-Thinned`, but `forest.union` in py
 Right result: it warns, as `find_key` does. With --control the tree is not pruned.
 """
 
-# Open: `Tree.paths` gives no warning if a pruning has removed nodes of a key
-
 import warnings
 
 import rootline

@@ -10,8 +10,6 @@ batch that is refused while it waits for its parents has only caused an `AwaitSa
 Right result: the tree stays while such batches come. With --control the batch gets `sequence_gap` instead.
 """
 
-# Open: batches that get `parent_pending` do not start a policy's time anew
-
 from rig_retention import *
 
 AFTER = 8

@@ -10,8 +10,6 @@ and `Membership::is_on_duty_since` does not ask whether the node has refused app
 Right result: the tree keeps its nodes. With --control nobody else uploads.
 """
 
-# Open: time in which the owner answers a tree's batches with 429 counts as idle, and the policy drops the tree
-
 import socket
 
 from rig_retention import *

@@ -9,8 +9,6 @@ read. If that first read is the request that is held up, the pruning is before i
 Right result: the command fails, or says that the tree was pruned. With --control the gateway works.
 """
 
-# Open: a withdrawal whose first request is held up succeeds, although the policy has pruned the tree meanwhile
-
 from rig_retention import *
 
 c = small_cluster()

@@ -3,6 +3,7 @@
 use super::judge::Judge;
 use super::promises::{Line, Promise};
 use crate::campaign::{PLANTED, fault_text, text_of};
+use crate::content::Id;
 use crate::history::Filter;
 use crate::questions::{Cause, Causes};
 
@@ -16,10 +17,19 @@ impl Judge<'_> {
         crashes.retain(|crash| text_of(&crash.event.body) == text);
         let certain = crashes.iter().filter(|crash| crash.is_certain).count();
         let explained: usize = got.causes.iter().map(|cause| cause.crashes).sum();
+        let has_removed_one_at = |depth| {
+            let mut places = crashes.iter().map(|crash| &forest.places[crash.position]);
+            self.tree
+                .pruning_by(line.end)
+                .is_some_and(|pruning| places.any(|it| it.depth == depth && !pruning.kept.contains(&it.id)))
+        };
         let adds_up = (certain..=crashes.len()).contains(&got.total)
             && got.sampled <= got.total
             && explained + got.unexplained == got.sampled
-            && got.causes.iter().all(|cause| self.is_example_true(line, text, cause));
+            && got.causes.iter().all(|cause| match cause.example {
+                Some(example) => self.is_example_true(line, text, cause, example),
+                None => has_removed_one_at(cause.example_depth),
+            });
         let is_found = |&(_, needs): &(&str, &[&str])| {
             let mut named = got.causes.first().map(|cause| cause.events.clone()).unwrap_or_default();
             named.sort();
@@ -32,8 +42,7 @@ impl Judge<'_> {
     }
 
     /// It is a crash of that bug, and has the cause's events on its path.
-    fn is_example_true(&self, line: Line, text: &str, cause: &Cause) -> bool {
-        let Some(example) = cause.example else { return self.tree.pruning_by(line.end).is_some() };
+    fn is_example_true(&self, line: Line, text: &str, cause: &Cause, example: Id) -> bool {
         let path = self.tree.path(line, example).unwrap_or_default();
         let bodies = |depth: u32, id| {
             let node = path.get(depth as usize).filter(|(on_path, _)| *on_path == id);

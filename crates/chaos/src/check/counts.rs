@@ -23,7 +23,7 @@ const PATH_NODE_BYTES: usize = 16;
 
 /// A selected event that the call may have seen.
 pub struct Hit<'a> {
-    position: usize,
+    pub position: usize,
     pub event: &'a Event,
     pub is_certain: bool,
 }

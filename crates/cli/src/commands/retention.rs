@@ -158,6 +158,9 @@ pub async fn retain(
         ensure!(yes || !is_interactive() || is_confirmed(&question)?, "the policy was not set");
     }
     client.retain_incarnation(&tree, seen, policy.as_ref()).await?;
+    if policy.is_none() && client.describe_tree(&tree).await.is_ok_and(|found| found.pruned.is_some()) {
+        note(format!("warning: {tree} has been pruned already, and this brings no node back"));
+    }
     print(format!("The policy of {tree} is: {plan}."))
 }
 

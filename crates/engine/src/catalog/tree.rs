@@ -50,8 +50,6 @@ pub struct Tree {
     life: RwLock<(u64, Arc<Life>)>,
     staged: Mutex<Option<Arc<Tree>>>,
     pub(super) closing: tokio::sync::Mutex<()>,
-    /// When a batch last came to this node as an owner, whether or not it was saved.
-    pub last_batch: Mutex<Option<Instant>>,
     /// From the findings of a pruned tree.
     pub(super) earlier_kinds: tokio::sync::OnceCell<Option<BTreeSet<String>>>,
     pub(super) spread: Spread,
@@ -102,7 +100,6 @@ impl Tree {
             life: RwLock::new((descriptor.version, descriptor.life.clone().into())),
             staged: Mutex::default(),
             closing: Default::default(),
-            last_batch: Mutex::default(),
             earlier_kinds: Default::default(),
             spread: Spread::default(),
             doubt: Mutex::default(),

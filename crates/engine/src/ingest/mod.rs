@@ -136,9 +136,6 @@ impl Ingest {
         if let Command::Open { .. } = command {
             return self.open_here(tree, partition).boxed().await;
         }
-        if let Command::Append(_) | Command::HandOver(_) = command {
-            *tree.last_batch.lock() = Some(tokio::time::Instant::now());
-        }
         let owner = self.owner(tree, partition).await?;
         let outcome = match command {
             Command::Append(ref batch) | Command::HandOver(ref batch) => {

@@ -20,7 +20,7 @@ use crate::format::descriptor::Descriptor;
 use crate::format::life::{Appends, KeptKinds, Phase, Policy, Pruning, Step, Subject};
 use crate::format::names;
 use crate::query::describe::prune_status;
-use crate::retention::{refuse_unknown_kinds, request_pruning};
+use crate::retention::{BatchAtHand, refuse_unknown_kinds, request_pruning};
 use crate::store::WITNESSED_AFTER;
 
 impl Node {
@@ -102,6 +102,11 @@ impl Node {
             }
             (None, None) => Ok(None),
         }
+    }
+
+    /// For a batch that has just come, before it can be refused. No policy takes its tree for idle while the result is held.
+    pub fn note_batch(&self, tree: &str) -> BatchAtHand {
+        self.0.retention.batches.note(tree)
     }
 
     /// Ends once this node can vouch for the uptime, so that the next may restart and no policy be held. It gives up on a

@@ -66,7 +66,10 @@ impl Retention {
             return Err(Error::unavailable(format!("{} cannot write to the store", self.membership.me.url)));
         }
         self.storage.runtime.unless_stopped()?;
-        Ok(Attendance { on_duty, since_last_batch: tree.last_batch.lock().map(|came| came.elapsed()) })
+        Ok(Attendance {
+            on_duty,
+            since_last_batch: self.batches.since_last(&tree.name).filter(|_| !tree.is_closed()),
+        })
     }
 
     /// That of this node and the tree's owners together. A closed tree has none.

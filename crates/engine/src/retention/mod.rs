@@ -12,6 +12,7 @@
 //! collected like a dropped tree. All compact nodes share the `tasks`.
 
 mod attendance;
+mod batches;
 mod blocks;
 mod marking;
 mod outline;
@@ -28,6 +29,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use attendance::Shifts;
+pub use batches::BatchAtHand;
+use batches::LastBatches;
 use parking_lot::Mutex;
 pub use pruning::{refuse_unknown_kinds, request_pruning};
 use rootline_protocol::Result;
@@ -59,6 +62,7 @@ pub struct Retention {
     /// Each tree with work and the keeper that this node has told of it, and each held policy that it has logged.
     told: Mutex<BTreeSet<(u64, MemberId)>>,
     shifts: Mutex<Shifts>,
+    pub batches: LastBatches,
 }
 
 impl Retention {
@@ -82,6 +86,7 @@ impl Retention {
             chores,
             told: Mutex::default(),
             shifts: Shifts::new().into(),
+            batches: LastBatches::default(),
         })
     }
 
@@ -89,6 +94,7 @@ impl Retention {
     /// learn of it only from its slow sweep of all trees.
     pub fn keep_up(self: &Arc<Self>) {
         self.note_duty();
+        self.batches.forget_old();
         let (roster, mut told) = (self.membership.roster(), self.told.lock());
         let told_before = std::mem::take(&mut *told);
         let (opened, up_since_ms) = (self.catalog.all_opened(), self.membership.up_since_ms());

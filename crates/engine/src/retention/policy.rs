@@ -71,6 +71,16 @@ impl Retention {
     /// For one that is due.
     #[boxed]
     pub(super) async fn expire(self: &Arc<Self>, tree: &Arc<Tree>, policy: &Policy) -> Result<()> {
+        // Any member may be refusing batches, or holding them, so that no owner sees them.
+        let roster = self.membership.roster();
+        let all =
+            self.ask_for_attendance(Vec::from_iter(roster.serving()), &tree.name, Duration::ZERO).await?;
+        let quiet_ms = all.iter().filter_map(|each| Some(each.since_last_batch?.as_millis() as u64)).min();
+        if let Some(ms) = quiet_ms.filter(|&ms| ms < policy.after_ms) {
+            let (idle, anew) =
+                (Idle { ms, ..policy.idle }, policy.started_anew(self.storage.runtime.random()));
+            return replace(tree, policy, Policy { idle, ..anew }).await;
+        }
         tree.end_epochs().await?;
         // guard last-count-of-a-policy: if $ && false
         if count_nodes(tree).await? != policy.idle.nodes {

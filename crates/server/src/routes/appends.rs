@@ -87,6 +87,7 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
         return Err(Code::BadRequest.error(message).into());
     }
     let (format, caller, since) = (Format::from_content_type(&call.headers), call.caller(), call.since);
+    let _at_hand = node.note_batch(&tree);
     let received = call.app.bodies.receive_batch(caller, format, body).await;
     // Its headers lie in the connection's buffer, and hyper would take a second one.
     drop(call);

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use rootline_engine::Settings;
 use rootline_protocol::{
-    Bugs, BugsQuery, Code, CountsQuery, Event, ExportQuery, Format, Keep, Payloads, Policy, Result, Role,
+    BugsQuery, Code, CountsQuery, Event, ExportQuery, Format, Keep, Payloads, Policy, Result, Role,
     TreeState, Trees,
 };
 use rootline_sim::layout::Object;
@@ -317,15 +317,17 @@ fn bugs_outlive_their_crashes_also_in_a_backup_that_meets_the_switch() {
 
         cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
         cluster.restore("main").await.unwrap();
-        let without_nodes = |mut found: Bugs| {
-            for bug in &mut found.bugs {
-                (bug.first, bug.newest, bug.shallowest, bug.shallowest_depth) = Default::default();
+        // The model checks the shallowest that is left.
+        let (after, mut expected) = (tree.bugs(&BugsQuery::default()).await.unwrap(), before);
+        let is_removed = |id: &mut u64| tree.model.lock().removed.contains(id);
+        for (bug, left) in expected.bugs.iter_mut().zip(&after.bugs) {
+            bug.first.take_if(is_removed);
+            bug.newest.take_if(is_removed);
+            if bug.shallowest.take_if(is_removed).is_some() {
+                (bug.shallowest, bug.shallowest_depth) = (left.shallowest, left.shallowest_depth);
             }
-            found
-        };
-        // The model checks the nodes.
-        let after = tree.bugs(&BugsQuery::default()).await.unwrap();
-        assert!(before.total > 0 && without_nodes(after) == without_nodes(before));
+        }
+        assert!(expected.total > 0 && after == expected);
         tree.assert_removed().await;
         assert_intact(&tree).await;
     });
