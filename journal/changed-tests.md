@@ -433,15 +433,17 @@ After the last check, `uploads_and_idle_connections_together…` failed once, wh
 
 ## Since 0.8.0
 
-By the model that made these changes, after it had [traced four chance failures](chance-failures.md). Nobody else has judged them yet.
+By the model that made these changes, after it had [traced four chance failures](chance-failures.md).
+A tester, a model, read them, and found two **weaker**: `exercise` no longer demanded that a resting log is collected within 60 s, and no request at all could land after the script's recovery.
+The first demand is now a script that is expected to fail, and the second change was undone for all but receipts. Nobody else has judged those two answers.
 
 | test | change |
 |---|---|
 | The HTTP tests' poll of the metrics | It is no longer repeated. `uploads_and_idle_connections_together…` opens a new connection for each request |
 | `idle_connections_make_way…` | Its first workload is back, in `connections_make_way_amid_unread_requests…`. That demands more closings and every reply, but no order among connections that have asked |
 | The HTTP tests' trees | Those of the rig, and of the tests of the API, homes, limits and overload, have eight partitions again |
-| `exercise` in the tests of clouds | It waits for the whole log's merge, and appends one more node before it awaits the collection |
-| `late_upload_corrupts_an_empty_partition` | Delayed requests land before the recovery. The other order is a script of its own, which is expected to fail |
+| `exercise` in the tests of clouds | It waits for the whole log's merge, and appends one more node before it awaits the collection. `resting_log_is_collected_late` has the old demand |
+| `late_upload_corrupts_an_empty_partition` | Delayed receipts land before the recovery. The other order is a script of its own, which is expected to fail |
 | `a_first_request_that_has_come_…` | A real socket, in place of a pipe in memory |
 
 Two old demands were tried again, and are still left out:

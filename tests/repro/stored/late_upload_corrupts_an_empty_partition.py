@@ -25,7 +25,7 @@ for name in ["store0", *nodes]:
     c.start(name)
 
 uploading, restored = threading.Event(), threading.Event()
-delayed = ThreadPoolExecutor(1000)
+delayed_receipts = ThreadPoolExecutor(1000)
 
 
 def deliver_late(method, path, headers):
@@ -40,7 +40,9 @@ def answer(method, path, headers):
         uploading.set()
         return s3_error(503, "ServiceUnavailable", "the outage begins")
     if uploading.is_set() and not is_upload:  # so that the upload is the first request that gets through
-        return delayed.submit(deliver_late, method, path, headers).result()
+        if method == "PUT" and folder_slots_among([path.removeprefix("/rootline/")]):
+            return delayed_receipts.submit(deliver_late, method, path, headers).result()
+        return deliver_late(method, path, headers)
 
 
 compact = Node("compact", "s3://rootline", Proxy(store, answer).url)
@@ -58,7 +60,7 @@ c.start("store0")
 restored.set()
 wait_for(lambda: compact.process.poll() is not None, 10)
 compact.process.kill()
-delayed.shutdown()  # receipt_that_lands_after_a_recovery.py has a request that is still under way
+delayed_receipts.shutdown()  # receipt_that_lands_after_a_recovery.py has the other order
 print("partition 1 of the copy has", [key for key in objects(store, "trees/") if "/1/" in key])
 
 code, said = recover(store)
