@@ -11,3 +11,4 @@
 **Cost.** One read of the roster, when there is something to delete.
 
 **Tests.** `a_node_that_starts_after_a_leap_of_the_stores_clocks_ends_no_member` and `a_node_that_starts_compares_no_times_of_different_stores`. Both failed before.
+The second first held the new node's listing. Once a start needed a listing of its own, that hung the story, so it now ages the witnesses before the node starts.
