@@ -276,6 +276,17 @@ fn garbage_waits_for_a_replica_at_no_cost_in_requests_and_is_then_collected() {
 /// either before it hears of that or only later. The parent comes from its cache, from a peer's, or from the store.
 #[test]
 fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
+    overtake_a_childs_commit(true);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "acknowledged on a lost parent")]
+fn no_commit_that_a_very_short_rollback_overtakes_is_acknowledged() {
+    overtake_a_childs_commit(false);
+}
+
+fn overtake_a_childs_commit(may_be_acknowledged: bool) {
     for (owners, is_cached) in [(1, true), (2, true), (1, false)] {
         for (lands_early, is_killed) in [(false, false), (false, true), (true, false), (true, true)] {
             story(|world| async move {
@@ -307,6 +318,10 @@ fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
                     copy.restore_unwitnessed(&tree);
                     held.release();
                 });
+                assert!(
+                    may_be_acknowledged || appended.is_err(),
+                    "an append is acknowledged on a lost parent"
+                );
                 wait(0.5).await;
                 assert!(
                     recover(&tree).await || appended.is_err(),

@@ -190,3 +190,15 @@ fn a_drop_stops_a_cut_off_owner_whose_manifest_is_lost() {
         deaf.release();
     });
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "reports damage where there is none")]
+fn a_tree_with_nothing_in_or_after_the_lost_slots_goes_on() {
+    story(|world| async move {
+        let (short, _, long) = short_and_long_tree(&world, true).await;
+        world.lose(world.slots().last().unwrap());
+        long.cluster.restart_all().await;
+        read_back(&short).await;
+    });
+}

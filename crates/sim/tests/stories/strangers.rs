@@ -194,6 +194,17 @@ fn a_busy_owner_acknowledges_nothing_into_an_emptied_store() {
 /// the parent in its cache, whether the child is of the same partition or of another. It may be acknowledged.
 #[test]
 fn a_childs_path_is_corrupt_until_a_repair_once_one_store_has_lost_the_merge_of_its_parent() {
+    lose_the_merge_of_a_parent(true);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "a child of a lost file is acknowledged")]
+fn no_child_is_acknowledged_once_one_store_has_lost_its_parents_file() {
+    lose_the_merge_of_a_parent(false);
+}
+
+fn lose_the_merge_of_a_parent(may_be_acknowledged: bool) {
     for partition in [1, 0] {
         stories(0..8, |world| async move {
             let (cluster, tree, mut pen) = scene_before_a_merge(&world, partition).await;
@@ -213,6 +224,7 @@ fn a_childs_path_is_corrupt_until_a_repair_once_one_store_has_lost_the_merge_of_
             take_stripe_back(&world, lost, &copy);
             cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
             if tree.append("ingest-0", pen.number(1)).await.is_ok() {
+                assert!(may_be_acknowledged, "a child of a lost file is acknowledged");
                 cluster.restart_all().await;
                 let path = rootline_sim::persist(|| tree.path("query-0", pen.leaf())).await;
                 assert_eq!(path.unwrap_err().code, rootline_protocol::Code::Corrupt);
