@@ -450,3 +450,21 @@ Two old demands were tried again, and are still left out:
 
 - `the_levels_keep_up_although_each_job_outlasts_a_window` has one builder where it once wanted three. Its lag holds, and `all_compact_nodes_share_the_jobs_…` counts six on larger windows.
 - `copied_of_one_window` cannot count every upload as it did, since a repeated share's file is deleted before the story reads it. Nothing bounds such copies yet.
+
+## The record of acknowledgements
+
+An acknowledgement now takes [a second round trip](record-of-acknowledgements.md). These stories allow for it. Each old bound stays as a story named `one_round_trip_bound_of_…`, which is expected to fail.
+
+| story | before | now |
+|---|---|---|
+| the rings in `acknowledgements` | 120 and 130 ms | 170 and 180 |
+| rounds of a commit | 1 | 2 |
+| p99 of light trees, and of many owners | 300 and 350 ms | 370 and 420 |
+| a trickle, at two intervals | $1,150 and 250 ms; $700 and 330 ms | $1,570 and 325 ms; $880 and 400 ms |
+| a writer that waits | 95 ms | 150 |
+| the median beside slow keys, and the p90 on a slow store | 150 and 2,500 ms | 200 and 3,500 |
+
+- `no_commit_that_a_restore_overtakes_…` and `a_child_that_lands_during_a_failover_…` let their append get `corrupt`. It used to be acknowledged behind its lost parent, which was the bug. Both stories have always demanded that the tree is `corrupt` at that point.
+- `a_merge_of_slots_that_were_given_up_…`, `a_takeover_does_not_wait_long_…` and `ties::put_in_place` also remove the record or take it back, so that they reach their old case.
+- `a_write_that_lands_just_after_the_last_listing_…` does not hold the listing that precedes a watermark.
+- Two seeds that were expected to fail became stories in `shared_logs`. The others run only by hand, since any change of the engine flips them.

@@ -7,8 +7,6 @@ store has never saved.
 Expected: the first backup leaves the unacknowledged slot out, and the second succeeds.
 --control loses nothing."""
 
-# Open: a backup takes a half-written slot, whose loss then stops all later backups
-
 from rig_log import *
 from rig_recovery import at, backup, do, show
 

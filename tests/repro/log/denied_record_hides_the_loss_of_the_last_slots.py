@@ -6,8 +6,6 @@ Cause: crates/engine/src/log/acks.rs, read_acks, takes each 404 for an absence w
 Expected: all six nodes, or an error.
 --control denies nothing."""
 
-# Open: a denied record of acknowledgements counts as absent, so lost last slots go unnoticed
-
 from rig_log import *
 
 c = small_cluster()

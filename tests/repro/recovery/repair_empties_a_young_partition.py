@@ -8,8 +8,6 @@ lost_fence.rs, epoch_that_begins_after, takes that for the record of a restored 
 Expected: all nodes, `corrupt`, or a recovery that says what it gave up.
 --control loses only the manifest."""
 
-# Open: a repair silently empties a young partition that has lost its manifest and its receipt
-
 from rig_log import *
 from rig_recovery import at, show
 

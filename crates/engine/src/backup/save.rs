@@ -35,6 +35,7 @@ pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tr
 
 pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Staged> {
     let [source, backup] = storages(environment, backups, tree)?;
+    source.logs.keys.omit_unsaved_slots();
     let (catalog, trace) = (Catalog::new(source), &Trace::default());
     let mut tree = catalog.open(tree, trace).await?;
     loop {

@@ -48,7 +48,7 @@ impl Keys {
     }
 
     async fn read_acks(&self, log: LogId, keys: Range<u8>, trace: &Trace) -> Result<Vec<Acks>> {
-        let read = async |key| match self.store.glance(&log.acks(key), &trace.fork()).await {
+        let read = async |key| match self.store.load(&log.acks(key), &trace.fork()).await {
             Err(damage) if damage.code == Code::Corrupt => Ok(Acks::default()),
             read => read,
         };

@@ -1,6 +1,8 @@
 //! Small questions about the keys of any log.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::TryStreamExt;
@@ -28,9 +30,21 @@ pub struct Keys {
     pub(super) witness: Arc<Witness>,
     /// What a read of one key has lately taken. It rises slowly, so that one slow key stands out.
     pub(super) usual_read: Arc<Mutex<Duration>>,
+    pub(super) omits_unsaved: Arc<AtomicBool>,
 }
 
 impl Keys {
+    /// For a backup, which must hold nothing that the loss of one object could undo.
+    pub fn omit_unsaved_slots(&self) {
+        self.omits_unsaved.store(true, SeqCst);
+    }
+
+    /// Whether a slot that has one copy, and that no later one vouches for, is left out.
+    pub(super) async fn omits(&self, Place { log, slot }: Place, trace: &Trace) -> Result<bool> {
+        Ok(self.omits_unsaved.load(SeqCst)
+            && self.acks(log, trace).await?.is_some_and(|acks| acks.end <= slot))
+    }
+
     /// Whether any key holds the slot.
     #[boxed]
     pub async fn has(&self, place: Place, trace: &Trace) -> Result<bool> {

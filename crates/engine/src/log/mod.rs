@@ -77,7 +77,12 @@ impl Logs {
             directories: Arc::new(Cache::new(bytes, witness.store.runtime().clone())),
             small_slots: Cache::new(2 * bytes, witness.store.runtime().clone()),
             slot_turns: SlotTurns::new(settings),
-            keys: Keys { store: witness.store.clone(), witness, usual_read: Arc::default() },
+            keys: Keys {
+                store: witness.store.clone(),
+                witness,
+                usual_read: Arc::default(),
+                omits_unsaved: Arc::default(),
+            },
             settings: settings.clone(),
             own: Mutex::default(),
             readers: Mutex::default(),

@@ -365,6 +365,7 @@ impl Reader {
                 {
                     return Ok(Verdict::Counts);
                 }
+                Key::Absent if self.keys.omits(self.log.at(slot), trace).await? => return Ok(Verdict::Open),
                 // guard completing-a-half-slot: `complete(whole, other).await?` -> `Some(true)`
                 Key::Absent => match complete(whole, other).await? {
                     Some(true) => return Ok(Verdict::Counts),

@@ -65,20 +65,42 @@ fn assert_ring_within(others: usize, before: usize, most_ms: u128) {
     stories(0..1, |world| async move {
         let mean = ring(&world, others, before).await;
         println!("with {others} parents: {mean:?}");
-        assert!(mean.as_millis() < most_ms + RECORD_MS, "{mean:?} with {others} parents");
+        assert!(mean.as_millis() < most_ms, "over its bound: {mean:?} with {others} parents");
     });
 }
 
 #[test]
 fn parents_in_other_partitions_add_little_to_an_acknowledgement() {
-    assert_ring_within(0, 1, 120);
-    assert_ring_within(8, 2, 130);
+    rings_with_old_parents(RECORD_MS);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "over its bound")]
+fn one_round_trip_bound_of_rings_with_old_parents() {
+    rings_with_old_parents(0);
+}
+
+fn rings_with_old_parents(more_ms: u128) {
+    assert_ring_within(0, 1, 120 + more_ms);
+    assert_ring_within(8, 2, 130 + more_ms);
 }
 
 /// Where each batch waits for the last one of another writer, a mean of 250 ms is too slow.
 #[test]
 fn a_parent_that_was_just_acknowledged_adds_little_to_an_acknowledgement() {
-    assert_ring_within(1, 1, 130);
+    ring_with_new_parents(RECORD_MS);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "over its bound")]
+fn one_round_trip_bound_of_ring_with_new_parents() {
+    ring_with_new_parents(0);
+}
+
+fn ring_with_new_parents(more_ms: u128) {
+    assert_ring_within(1, 1, 130 + more_ms);
 }
 
 /// A pen in each of four partitions, which has written. The first two have one owner, and the last two the other.
@@ -104,6 +126,17 @@ async fn time_of_fork(tree: &Tree, pen: &Pen, parents: &[&Pen]) -> Duration {
 
 #[test]
 fn a_commit_takes_two_rounds_wherever_its_parents_are() {
+    commit_rounds(2.0);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "over its bound")]
+fn one_round_trip_bound_of_commit_rounds() {
+    commit_rounds(1.0);
+}
+
+fn commit_rounds(rounds: f64) {
     const ROUND: Duration = Duration::from_millis(200);
     story(|world| async move {
         let (tree, pens) = two_owners(&world).await;
@@ -118,8 +151,8 @@ fn a_commit_takes_two_rounds_wherever_its_parents_are() {
             }
             least.div_duration_f64(ROUND).round()
         };
-        assert_eq!(least_rounds(&[&pens[0]]).await, 2.0);
-        assert_eq!(least_rounds(&Vec::from_iter(&pens)).await, 2.0);
+        assert_eq!(least_rounds(&[&pens[0]]).await, rounds, "over its bound");
+        assert_eq!(least_rounds(&Vec::from_iter(&pens)).await, rounds, "over its bound");
     });
 }
 

@@ -51,6 +51,17 @@ fn an_append_to_a_light_tree_costs_compact_nodes_few_requests() {
 
 #[test]
 fn a_light_tree_among_many_adds_a_few_dollars_a_month() {
+    bill_of_light_trees(370);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "over its bound")]
+fn one_round_trip_bound_of_bill_of_light_trees() {
+    bill_of_light_trees(300);
+}
+
+fn bill_of_light_trees(most_ms: u64) {
     let dollars = |trees| {
         let load = Load {
             trees,
@@ -66,7 +77,7 @@ fn a_light_tree_among_many_adds_a_few_dollars_a_month() {
             simulate(0, |world| async move { Bill::of(&cluster_of(&world, [1, 1, 2]).await, load).await });
         let bill = bill.unwrap_or_else(|failure| panic!("{failure}")).value;
         println!("{bill}");
-        assert!(bill.acknowledgement(0.99) < Duration::from_millis(370));
+        assert!(bill.acknowledgement(0.99) < Duration::from_millis(most_ms), "over its bound");
         bill.dollars_a_month()
     };
     let each = (dollars(40) - dollars(1)) / 40.0;

@@ -103,7 +103,7 @@ fn many_batches_share_a_call_to_their_parents_owner_and_read_no_block() {
 }
 
 /// Each ingest node's calls and reads of slots a second, while 800 batches a second at each fork from any other's.
-async fn calls_and_reads_of_each(world: &Arc<World>, owners: usize) -> [f64; 2] {
+async fn calls_and_reads_of_each(world: &Arc<World>, owners: usize, most_ms: u64) -> [f64; 2] {
     let load = Load {
         trees: 1,
         partitions: Some(2 * owners as u16),
@@ -124,16 +124,27 @@ async fn calls_and_reads_of_each(world: &Arc<World>, owners: usize) -> [f64; 2] 
     };
     let (bill, counts) = join(Bill::of(&cluster, load), count).await;
     println!("{owners} owners: {counts:?}\n{bill}");
-    assert!(bill.acknowledgement(0.99) < Duration::from_millis(420), "{bill}");
+    assert!(bill.acknowledgement(0.99) < Duration::from_millis(most_ms), "over its bound: {bill}");
     counts
 }
 
 /// Were each to read the last slots of all the others, that would be about 3,000 reads.
 #[test]
 fn an_owner_among_many_makes_few_calls_and_reads_for_parents() {
+    many_owners(420);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "over its bound")]
+fn one_round_trip_bound_of_many_owners() {
+    many_owners(350);
+}
+
+fn many_owners(most_ms: u64) {
     let mean_calls = &parking_lot::Mutex::new(0.0);
     stories(0..4, |world| async move {
-        let [calls, reads] = calls_and_reads_of_each(&world, 32).await;
+        let [calls, reads] = calls_and_reads_of_each(&world, 32, most_ms).await;
         assert!(reads < 500.0, "{reads} reads");
         *mean_calls.lock() += calls / 4.0;
     });

@@ -24,8 +24,19 @@ const TRICKLE: Load = Load {
 
 #[test]
 fn a_trickle_in_two_partitions_is_cheap_and_prompt() {
-    for (interval_ms, most_dollars, most_ms) in
-        [(70, 1570.0, 325), (Settings::DEFAULT_COMMIT_INTERVAL_MS, 880.0, 400)]
+    trickle([(1570.0, 325), (880.0, 400)]);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "over its bound")]
+fn one_round_trip_bound_of_trickle() {
+    trickle([(1150.0, 250), (700.0, 330)]);
+}
+
+fn trickle(bounds: [(f64, u128); 2]) {
+    for (interval_ms, (most_dollars, most_ms)) in
+        [70, Settings::DEFAULT_COMMIT_INTERVAL_MS].into_iter().zip(bounds)
     {
         stories(0..1, |world| async move {
             let settings = Settings {
@@ -36,7 +47,7 @@ fn a_trickle_in_two_partitions_is_cheap_and_prompt() {
             println!("{bill}");
             assert!(
                 bill.dollars_a_month() < most_dollars && bill.acknowledgement(0.99).as_millis() < most_ms,
-                "{bill}"
+                "over its bound: {bill}"
             );
         });
     }
@@ -44,6 +55,17 @@ fn a_trickle_in_two_partitions_is_cheap_and_prompt() {
 
 #[test]
 fn a_writer_that_waits_for_each_acknowledgement_is_not_paced() {
+    waiting_writer(150);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "over its bound")]
+fn one_round_trip_bound_of_waiting_writer() {
+    waiting_writer(95);
+}
+
+fn waiting_writer(most_ms: u64) {
     story(|world| async move {
         let (_, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
         world.store.faults.lock().is_like_s3 = true;
@@ -53,7 +75,7 @@ fn a_writer_that_waits_for_each_acknowledgement_is_not_paced() {
         }
         let each = (world.now() - began) / 200;
         // The slowest of two writes and a look, and then the record.
-        assert!(each < Duration::from_millis(150), "{each:?} each");
+        assert!(each < Duration::from_millis(most_ms), "over its bound: {each:?} each");
     });
 }
 

@@ -105,9 +105,20 @@ const A_FEW: SlowKeys = SlowKeys { one_in: 50, salt: 0, delay: Duration::from_se
 
 #[test]
 fn a_few_slow_keys_leave_most_appends_fast() {
+    median_beside_slow_keys(200);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "over its bound")]
+fn one_round_trip_bound_of_median_beside_slow_keys() {
+    median_beside_slow_keys(150);
+}
+
+fn median_beside_slow_keys(most_ms: u128) {
     stories(0..2, |world| async move {
         let [median, _] = waits_with(&world, A_FEW).await;
-        assert!(median < 200, "{median}");
+        assert!(median < most_ms, "over its bound: {median}");
     });
 }
 
@@ -123,9 +134,20 @@ fn a_few_slow_keys_hold_few_appends_up() {
 
 #[test]
 fn a_store_that_is_slow_for_all_keys_takes_the_whole_load_in_three_requests_time() {
+    slow_store(3500);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "over its bound")]
+fn one_round_trip_bound_of_slow_store() {
+    slow_store(2500);
+}
+
+fn slow_store(most_ms: u128) {
     stories(0..2, |world| async move {
         let waits = waits_with(&world, SlowKeys { one_in: 1, salt: 0, delay: Duration::from_secs(1) }).await;
         // A write, a read and the record. If slots queued, the waits would keep growing.
-        assert!(waits[1] < 3500.min(waits[0] * 5 / 4), "{waits:?}");
+        assert!(waits[1] < most_ms.min(waits[0] * 5 / 4), "over its bound: {waits:?}");
     });
 }

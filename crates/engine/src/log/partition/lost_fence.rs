@@ -54,6 +54,9 @@ impl Partition {
             .map(|next| next.follows())
         } else if let Home::Log(next) = view.manifest.log.home_of(start + 1) {
             Some(next.epoch.follows)
+        } else if recorded.end == 1 {
+            // A first commit has written that, so the slot was a receipt, and pieces follow it in a log.
+            None
         } else {
             ((recorded.epoch.start, recorded.epoch.follows) == (start, follows)).then_some(recorded.epoch.id)
         };
