@@ -468,3 +468,4 @@ An acknowledgement now takes [a second round trip](record-of-acknowledgements.md
 - `a_merge_of_slots_that_were_given_up_…`, `a_takeover_does_not_wait_long_…` and `ties::put_in_place` also remove the record or take it back, so that they reach their old case.
 - `a_write_that_lands_just_after_the_last_listing_…` does not hold the listing that precedes a watermark.
 - Two seeds that were expected to fail became stories in `shared_logs`. The others run only by hand, since any change of the engine flips them.
+- The audit of garbage leaves out a slot whose directory is damaged, on which it used to panic. The collector keeps such a slot on purpose.

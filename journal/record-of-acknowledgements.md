@@ -39,3 +39,6 @@ An append that is in flight can still be acknowledged in a copy that lacks only 
 
 A slot that lands in a replica behind a gap still makes the tree `corrupt` until `recover`. The record now shows that nothing from the gap on was acknowledged in that copy, so a fence could go into the gap.
 But a writer that has passed the gap must be stopped too, so the fence would first have to replace every key of the record. That is not built.
+
+A tester then found a cost that I had missed. MinIO with versioning rewrites all versions of a key in one file, so its drive writes for each append grew from 12 to 173 KiB over 1,100 appends.
+The keys need new names now and then. That is open, as `log/versioned_minio_writes_more_for_each_append`.

@@ -193,9 +193,12 @@ impl World {
         exists && self.inspect(&manifest).contains("closed: true")
     }
 
-    /// The keys that hold slots of logs, and commits in partitions' folders.
+    /// The keys that hold slots of logs, and commits in partitions' folders. No collector deletes a slot that it cannot read.
     pub fn uncollected_slots(&self) -> Vec<String> {
-        let slots = self.stored(Object::Slot).into_iter().chain(self.stored(Object::FolderSlot));
+        let is_readable =
+            |key: &String| inspect(self.store.bucket.lock().get(key).expect("it was listed").1).is_ok();
+        let slots =
+            self.stored(Object::Slot).into_iter().filter(is_readable).chain(self.stored(Object::FolderSlot));
         slots
             .filter(|key| ["slot ", "kind: Commit"].iter().any(|text| self.inspect(key).contains(text)))
             .collect()
