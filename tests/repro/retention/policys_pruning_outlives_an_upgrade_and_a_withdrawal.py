@@ -10,7 +10,6 @@ gives a pruning that looks like an administrator's.
 Right result: the tree keeps its nodes, or the withdrawal fails. With --control the first nodes are of this release.
 """
 
-# Open: neither the upgrade's restart nor a withdrawal ends a pruning that a policy began under 0.8.0
 # Needs: RELEASE_0_8_0
 
 import rig

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::life::{Life, Phase, Policy, Pruning};
+use super::life::{Life, Phase, Policy, Pruning, Step};
 use super::old::life::OldLife;
 use super::record::{Record, Versioned, framed};
 use super::{after_header, old};
@@ -119,6 +119,14 @@ impl Descriptor {
         self.retired.extend(abandoned.map(|id| Incarnation { id, ..self.current }));
     }
 
+    /// Format 8 did not record whether a policy had begun it, and that policy would be held by now.
+    fn give_up_old_pruning(&mut self) {
+        if let Some(pruning) = self.life.running().filter(|pruning| !pruning.is_dry_run).cloned() {
+            let message = "an upgrade has interrupted the pruning; ask for it again".to_owned();
+            self.set_pruning(Some(Pruning { step: Step::Failed { is_damage: false, message }, ..pruning }));
+        }
+    }
+
     /// Adds partitions, each with a bank, until there are `wanted` or no bank is left.
     pub fn grow_to(&mut self, wanted: u16) {
         let added = self.current.partitions..wanted.min(self.current.partitions + self.banks.unused());
@@ -153,6 +161,7 @@ impl Record for Descriptor {
         } else if !is_before(8) {
             let (restores, life): (_, OldLife) = old::extended(rest, None::<u64>)?;
             (descriptor.restores, descriptor.life) = (restores, life.into());
+            descriptor.give_up_old_pruning();
         } else if !rest.is_empty() {
             descriptor.restores = postcard::from_bytes(rest).ok()?;
         }
@@ -171,7 +180,7 @@ mod tests {
     use super::*;
     use crate::base::wire::frame;
     use crate::format::changes::Change;
-    use crate::format::life::{Appends, Idle, KeptKinds, Pruned, Sizes, Step, Subject};
+    use crate::format::life::{Appends, Idle, KeptKinds, Pruned, Sizes, Subject};
 
     #[test]
     fn restores_follow_the_fields_of_format_6() {
@@ -213,7 +222,13 @@ mod tests {
                 of_step,
                 &[1, 10, 1, 1, b'a', 9, 11, 12, 13, 14, 15, 1, 1, 16],
             ];
-            assert_eq!(Descriptor::decode(&frame(parts.concat())).as_ref(), Some(&descriptor));
+            let mut old = Descriptor::decode(&frame(parts.concat())).unwrap();
+            if descriptor.life.running().is_some() {
+                assert!(matches!(old.life.pruning, Some(Pruning { step: Step::Failed { .. }, .. })));
+                assert_eq!(old.retired.pop().map(|staged| staged.id), descriptor.life.staged());
+                old.life.pruning.clone_from(&descriptor.life.pruning);
+            }
+            assert_eq!(old, descriptor);
 
             let life = &mut descriptor.life;
             life.policy =
