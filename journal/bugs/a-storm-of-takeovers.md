@@ -19,3 +19,16 @@
 **Cost.** A partition that moves from a slow owner waits longer, and so do a close and a drop. An owner of 4,000 small batches a second merges each of 1,000 logs about twice a minute, where it was once in one or two. Whether this was the only cause of the collapse on 51 machines is not known.
 
 **Tests.** In `standstills`: `an_owner_that_is_late_to_release_some_partitions_keeps_its_log`, `a_takeover_ends_once_the_partition_has_moved_on` and `many_takeovers_on_a_slow_store_take_turns_and_none_runs_out_of_time`.
+
+## Both scripts still fail
+
+Each ran once after all of that, in a release build, on a machine with a load of 70 to 120.
+
+- The restart took 20 s, where 15 are allowed. The new owner made about 130,000 reads.
+- After the pause, appends ran at 16% of their rate for 135 s, which is no better than before. There were 3,708 takeovers and 8 fenced logs.
+
+So the guess that fences were the main loop was wrong. Throughout, the ingest nodes made 17,000 to 21,000 reads a second, 2.5 million in all, where the moved partitions held perhaps 140,000 pieces. What they read was not traced. Suspects are slots' directories that no longer fit their cache now that readers take turns, and nodes that read a live owner's log for parents once it is 80 ms late.
+
+## A lead on very slow links
+
+In seed 1000000810447, a log on a link of 20 kB/s was given up six times in 90 s for "no reply", and each time its uploads began again. `Writer::persist` could repeat a request while other uploads are in flight. That was written but never built or run.
