@@ -6,3 +6,4 @@
 - **Fix.** It is rebuilt if the folder has all its slots, and no run is from format 4. A recovery adds the later epochs to an older manifest, as far as their receipts and logs go. It refuses to cut a partition that has runs and no manifest.
 - **Cost.** None.
 - **Tests.** `a_restored_tree_that_has_been_merged_once_gets_its_lost_manifest_back`, `a_manifest_that_is_lost_or_has_gone_back_costs_no_append`; the script `recovery/recover_gives_up_merged_nodes_of_a_restored_tree`.
+- **A changed check.** The seeds whose store goes back demanded that a tree was `corrupt` exactly if its recovery gave something up. In seed 3000000000028 the recovery now adds the missing epoch and gives up nothing. The check now demands `corrupt` exactly if it did either.

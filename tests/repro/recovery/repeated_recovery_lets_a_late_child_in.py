@@ -6,8 +6,6 @@ Cause: crates/engine/src/recover/mod.rs, run_round, calls stop_late_children onl
 Expected: the child is refused, or else its path is whole.
 --control lets the first run finish."""
 
-# Open: after a recovery that was killed and run again, a child of a given-up node is acknowledged
-
 from rig_log import reroute
 from rig_recovery import *
 

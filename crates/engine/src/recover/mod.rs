@@ -70,7 +70,7 @@ async fn run_rounds(
     dry_run: bool,
     done: &mut Recovered,
 ) -> Result<()> {
-    let mut has_cut = false;
+    let mut has_cut = None;
     for _ in 0..MOST_ROUNDS {
         // Afresh, since a node that remembers what it has given up takes that for a loss.
         let storage = Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest);
@@ -88,18 +88,18 @@ async fn run_rounds(
     Err(Error::unavailable("the tree keeps changing; stop the ingest nodes, and run this again"))
 }
 
-/// Says whether it was the last. `has_cut` passes from each round to the next.
+/// Says whether it was the last. `has_cut` passes from each round to the next, and is `None` until one has settled it.
 #[boxed]
 async fn run_round(
     tree: &Tree,
     environment: &Environment,
     dry_run: bool,
-    has_cut: &mut bool,
+    has_cut: &mut Option<bool>,
     done: &mut Recovered,
 ) -> Result<bool> {
-    if *has_cut {
+    if *has_cut == Some(true) {
         stop_late_children(tree).await?;
-        *has_cut = false;
+        *has_cut = Some(false);
     }
     mend(tree, dry_run, done).await?;
     let endings = plan(tree).await?;
@@ -131,12 +131,16 @@ async fn run_round(
             false => uncut.push(number),
         }
     }
-    *has_cut = uncut.len() < cuts.len();
+    // An earlier recovery may have been killed just after its cut.
+    let was_cut = endings.iter().any(|ending| ending.view.manifest.log.last_recovery.is_some());
+    if uncut.len() < cuts.len() || has_cut.is_none() && was_cut && tree.partition_count() > 1 {
+        *has_cut = Some(true);
+    }
     // A stray may be all that shows a loss, until the manifest records it.
     let numbers = (0..tree.partition_count()).filter(|number| !uncut.contains(number));
     let set_aside = async |number| tree.partition(number).set_strays_aside().await;
     done.set_aside.extend(try_join_all(numbers.map(set_aside).collect_vec()).await?.concat());
-    if !cuts.is_empty() {
+    if !cuts.is_empty() || *has_cut == Some(true) {
         return Ok(false);
     }
     finish(tree, &endings, environment, done).await?;

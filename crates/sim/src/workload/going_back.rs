@@ -111,9 +111,15 @@ async fn recover(tree: &Tree, has_lost_a_file: bool) -> Vec<GivenUp> {
     }
     let done = persist(|| cluster.recover(name)).await;
     if !has_lost_a_file {
-        let Recovered { given_up, problems, .. } = done.clone().expect("recovering");
+        let Recovered { given_up, replaced, problems, .. } = done.clone().expect("recovering");
         assert_eq!(problems, [""; 0], "a recovery leaves damage");
-        assert!(is_corrupt != Some(given_up.is_empty()), "corrupt: {is_corrupt:?}, given up: {given_up:?}");
+        // A copy whose logs have all the commits of the epochs that its manifest lacks gets those back.
+        let is_mended = replaced.iter().any(|what| what.ends_with("written again from the logs"));
+        let was_whole = given_up.is_empty() && !is_mended;
+        assert!(
+            is_corrupt != Some(was_whole),
+            "corrupt: {is_corrupt:?}, given up: {given_up:?}, {replaced:?}"
+        );
     }
     done.unwrap_or_default().given_up
 }
