@@ -93,7 +93,7 @@ def test_an_empty_list_of_bugs_shows_what_comes(visit: Visit, tree: rootline.Tre
         with tree.writer() as w:
             w.append(None, [("panic", f"bad index {index}")])
         expect(page.locator(".amount")).to_have_text([amount])
-    expect(page.locator(".bug-text")).to_have_text("bad index N")
+    expect(page.locator(".bug-text")).to_have_text("bad index N (panic)")
 
 
 @pytest.mark.parametrize("kept", ["crash", "milestone"])

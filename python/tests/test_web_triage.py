@@ -166,7 +166,7 @@ def test_a_tree_opens_on_all_its_kinds_of_crash(visit: Visit, tree: rootline.Tre
     page.get_by_label("Filter by name").fill(tree.name)
     expect(page.locator(".tree-card .chip").first).to_have_text("crash20")
     page.get_by_role("link", name=tree.name).click()
-    expect(page.locator(".results h2")).to_have_text("32 crashes, 1 bug")
+    expect(page.locator(".results h2")).to_have_text("32 crashes, 13 bugs")
     page.get_by_role("link", name="By message").click()
     expect(page.locator(".results h2")).to_have_text("32 crashes, 13 messages")
 
