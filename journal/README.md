@@ -151,3 +151,13 @@ Each file records one design decision: the problem, the options with their numbe
 - [The new write path against 0.3.0, run by run](against-0.3.0.md)
 - [What the fixes since 0.4.0 cost, run by run](cost-of-the-fixes.md)
 - [What 0.7.0 costs, run by run](cost-of-0.7.0.md)
+
+## Safety
+
+- [A read has three outcomes](three-outcomes.md)
+- [A record before each acknowledgement](record-of-acknowledgements.md)
+- [Judging an owner by its real work](judging-by-real-work.md)
+- [Telling twins apart in an import or a copy](telling-twins-apart.md)
+- [The Python client under gevent](python-under-gevent.md)
+- [The Python client at C's `exit`](python-at-the-exit-of-c.md)
+- [A test for each guard, and tests that failed by chance](tests-for-guards.md)
