@@ -123,6 +123,12 @@ fn a_seed_replays_exactly_on_any_thread() {
 /// Any change to the engine may lead these seeds elsewhere, so one that passes proves no fix.
 mod known_issues {
     #[test]
+    #[should_panic(expected = "service did not resume")]
+    fn a_log_on_a_very_slow_link_is_not_given_up_again_and_again() {
+        super::run([1000000810447]);
+    }
+
+    #[test]
     #[ignore = "it shows its bug for certain only at 4b942d6d and dad7cf21"]
     #[should_panic(expected = "does not end")]
     fn a_pruning_on_tiny_nodes_ends_in_time() {
