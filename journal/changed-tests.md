@@ -469,3 +469,15 @@ An acknowledgement now takes [a second round trip](record-of-acknowledgements.md
 - `a_write_that_lands_just_after_the_last_listing_…` does not hold the listing that precedes a watermark.
 - Two seeds that were expected to fail became stories in `shared_logs`. The others run only by hand, since any change of the engine flips them.
 - The audit of garbage leaves out a slot whose directory is damaged, on which it used to panic. The collector keeps such a slot on purpose.
+
+`nor_does_one_that_was_paused_or_cut_off_for_only_seconds` failed although its policy was held. An idle query node noticed the rollback at the story's last question, and rightly stopped, but nothing started it again by then. The story now does, with the same seeds, waits and demand.
+
+These changes were judged weaker, and are still so:
+
+| test | what it should demand |
+|---|---|
+| The simulation's audit of garbage | It should pass over a slot only if all its copies were damaged |
+| `exercise` in the tests of other clouds | That a resting log is collected within 60 s, with no further append |
+| The trap in `late_writes` | A variant that holds every listing |
+| The bytes of a descriptor of format 8 | The whole of a pruning that was given up |
+| The simulation's check of a pruned tree's bugs | A `first` and a `newest` wherever those nodes remain |

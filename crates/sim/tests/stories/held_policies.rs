@@ -205,7 +205,11 @@ fn nor_does_one_that_was_paused_or_cut_off_for_only_seconds() {
             cluster.restart(name).await;
         }
         restart_each_that_stops(&cluster).await;
-        assert_held(&cluster, TreeState::Open).await;
+        // An idle query node notices the loss only when it is asked, and stops then.
+        tokio::join!(biased; assert_held(&cluster, TreeState::Open), async {
+            wait(150.0).await;
+            restart_each_that_stops(&cluster).await;
+        });
     });
 }
 
