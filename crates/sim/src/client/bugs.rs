@@ -36,9 +36,12 @@ impl Tree {
                     id.map_or(left.len() < most.len(), |id| left.iter().any(|it| it.1 == id))
                 };
                 [bug.first, bug.newest].iter().all(is_member)
-                    && bug.shallowest_depth.zip(bug.shallowest).map_or(least.is_empty(), |shallowest| {
-                        left.contains(&&shallowest) && least.iter().all(|&&other| shallowest <= other)
-                    })
+                    && bug.shallowest_depth.zip(bug.shallowest).map_or(
+                        least.is_empty() && left.len() < most.len(),
+                        |shallowest| {
+                            left.contains(&&shallowest) && least.iter().all(|&&other| shallowest <= other)
+                        },
+                    )
             };
             let is_right = bug.signature == Signature::of(&bug.text)
                 && (least.len()..=most.len()).contains(&(bug.count as usize))

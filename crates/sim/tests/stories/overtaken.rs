@@ -318,6 +318,7 @@ fn overtake_a_childs_commit(may_be_acknowledged: bool) {
                     copy.restore_unwitnessed(&tree);
                     held.release();
                 });
+                *cluster.excuses_corrupt.lock() = false;
                 assert!(
                     may_be_acknowledged || appended.is_err(),
                     "an append is acknowledged on a lost parent"

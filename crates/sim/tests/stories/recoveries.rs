@@ -146,6 +146,7 @@ fn a_child_that_lands_during_a_failover_is_not_merged_without_its_parent() {
                 copy.restore_unwitnessed(&tree);
                 held.release();
             });
+            *cluster.excuses_corrupt.lock() = false;
             let refusal = appended.expect_err("its parent is checked after its write");
             assert!(refusal.is_retryable() || refusal.message.contains("rootline recover"), "{refusal}");
             cluster.resume("compact-0");
