@@ -42,3 +42,17 @@ But a writer that has passed the gap must be stopped too, so the fence would fir
 
 A tester then found a cost that I had missed. MinIO with versioning rewrites all versions of a key in one file, so its drive writes for each append grew from 12 to 173 KiB over 1,100 appends.
 The keys need new names now and then. That is open, as `log/versioned_minio_writes_more_for_each_append`.
+
+## The main job, with all of format 9's fixes
+
+`journal/compare-reads target/release/rootline 8467 search` ran 4b942d6d and a98a8bef in turn, on a 32-core AMD EPYC that ran nothing else. Both kept 1.5M nodes/s beside 200 queriers. Times are in ms, one for each run.
+
+| | 4b942d6d | a98a8bef |
+|---|---|---|
+| warm p99 | 489, 367, 528 | 444, 422, 452 |
+| cold p99 | 515, 504, 532 | 657, 662, 654 |
+| acknowledgement, median | 166, 153, 158 | 219, 219, 227 |
+| acknowledgement, p99 | 636, 308, 306 | 379, 360, 393 |
+| the same during the cold burst | 217, 329, 257 | 366, 577, 932 |
+
+The second round trip explains the acknowledgements' median. The slower cold queries, and the acknowledgements beside them, were not traced.
