@@ -8,3 +8,5 @@
 - **Tried or weighed.** Looking for a fence behind the mark costs a read for each commit and foreign log. New nonces in the mark's slots cost nothing. But both checks run beside the child's write, so the child would be stored unacknowledged, and the tree be `corrupt` again. Neither was built.
 - **Tests.** `no_child_of_a_node_that_was_given_up_is_acknowledged`; the script `recovery/child_of_a_given_up_node_is_acknowledged`.
 - **The first fix had a hole,** which a tester of the fixes, a model, showed: a recovery that was killed after its cut and run again skipped the fences (`recovery/repeated_recovery_lets_a_late_child_in`). Now every recovery of a tree that has ever been cut waits and fences once.
+
+**Still open.** In one of two later runs of `repeated_recovery_lets_a_late_child_in`, the child was not acknowledged, but its slot landed and the tree was `corrupt` again. That is not traced.
