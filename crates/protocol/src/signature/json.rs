@@ -2,9 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use serde::de::IgnoredAny;
 use serde_json::{Map, Value};
 
-use super::mask::{mask, names_code};
+use super::mask::{mask, mask_place, names_code};
 use super::message::{distinct, says_nothing};
 use super::{pattern, report, runtime};
 
@@ -24,6 +25,10 @@ enum Role {
 struct Fields {
     telling: BTreeSet<(String, String)>,
     spare: BTreeSet<(String, String)>,
+}
+
+pub fn is_structured(body: &[u8]) -> bool {
+    matches!(body.trim_ascii_start(), [b'{' | b'[', ..]) && serde_json::from_slice::<IgnoredAny>(body).is_ok()
 }
 
 /// `name=value` for each such field, in the order of names. `None` if the body is neither an object nor a list.
@@ -133,7 +138,7 @@ fn top_of(stack: &[Value]) -> String {
     }
     let name = |frame: &Value| {
         let named = ["function", "func", "fn", "method", "name"].iter().find_map(|name| frame[name].as_str());
-        frame.as_str().or(named).filter(|name| runtime::may_be_own(name)).map(mask)
+        frame.as_str().or(named).filter(|name| runtime::may_be_own(name)).map(mask_place)
     };
     stack.iter().find_map(name).unwrap_or_default()
 }

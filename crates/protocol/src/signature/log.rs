@@ -1,7 +1,8 @@
-//! Picks the lines that name the failure from the output of a logger or a test runner.
+//! Picks the lines that name the failure from the output of a logger.
 
-use super::mask::mask;
+use super::mask::{mask, mask_place};
 use super::message::{distinct, end_in, first_and_last, says_nothing};
+use super::test_runners::failed_tests;
 use super::{json, pattern, runtime};
 
 /// How surely a line names the failure.
@@ -28,6 +29,29 @@ pub fn fatal_line(log: &str) -> Option<String> {
     failed_tests(log).or((rank == Rank::Fatal).then_some(text))
 }
 
+/// The line with which a program has ended after it went on. Rust's `main` prints its error so.
+pub fn last_words(log: &str) -> Option<String> {
+    let ends = |line: &&str| rank(line, "") == Rank::Fatal || without_origin(line).starts_with("Error: ");
+    let lines = Vec::from_iter(log.lines().filter(|line| !line.trim().is_empty()));
+    let rest = &lines[lines.iter().rposition(ends)?..];
+    Some(text_of(&rest[..length_of_message(rest)]))
+}
+
+/// Of a program that may also have ended well. Its last line needs no mark.
+pub fn reason_to_exit(log: &str) -> Option<String> {
+    let (worst, text) = worst_lines(log);
+    let is_a_tools = |line| pattern!(r"^==|^[A-Za-z]+Sanitizer:").is_match(without_origin(line));
+    let last = log.lines().rfind(|line| line.contains(char::is_alphabetic) && !is_a_tools(line));
+    failed_tests(log)
+        .or((worst > Rank::Plain).then_some(text))
+        .or(last.filter(|line| is_prose(line)).map(mask))
+}
+
+/// Whether it is neither a logger's line, nor a count or a frame.
+pub fn is_prose(line: &str) -> bool {
+    line.starts_with(char::is_alphabetic) && rank(line, line) != Rank::Routine && !runtime::begins_trace(line)
+}
+
 /// What the log says around an exception that may have been handled, which ends at `end`.
 pub fn around_exception(log: &str, end: usize) -> Option<String> {
     let announces =
@@ -48,10 +72,18 @@ fn worst_lines(log: &str) -> (Rank, String) {
     let of_rank = |rank| (0..lines.len()).zip(&ranks).filter(move |(_, its)| **its == rank).map(|(at, _)| at);
     let mut chosen = Vec::from_iter(opening);
     match worst {
-        Rank::Plain => {}
+        // Lines that have times are a log, which ends with its failure.
+        Rank::Plain => {
+            chosen.extend(of_rank(worst).next_back().filter(|&at| without_origin(lines[at]) != lines[at]))
+        }
         Rank::Routine => chosen.extend(of_rank(worst).next_back()),
         Rank::Hint => chosen.extend(of_rank(worst).next()),
-        Rank::Error | Rank::Fatal => chosen.extend(first_and_last(of_rank(worst))),
+        Rank::Error | Rank::Fatal => {
+            // UndefinedBehaviorSanitizer goes on after each error.
+            let undefined = of_rank(worst).filter(|&at| lines[at].contains(": runtime error: "));
+            chosen.extend(first_and_last(of_rank(worst)).chain(undefined));
+            chosen.sort_unstable();
+        }
     }
     let (mut texts, mut read) = (Vec::new(), 0);
     for &at in &chosen {
@@ -62,7 +94,7 @@ fn worst_lines(log: &str) -> (Rank, String) {
     }
     texts.dedup();
     let place = runtime::first_own(&log[end_in(log, lines[chosen[0]])..]);
-    (worst, texts.join("; ") + &place.map(|place| format!(" in {}", mask(&place))).unwrap_or_default())
+    (worst, texts.join("; ") + &place.map(|place| format!(" in {}", mask_place(&place))).unwrap_or_default())
 }
 
 fn rank(line: &str, first_line: &str) -> Rank {
@@ -72,7 +104,7 @@ fn rank(line: &str, first_line: &str) -> Rank {
         r"\[(trace|debug|info|warn|warning|error|fatal|critical)\]"
     );
     let fatal = pattern!(
-        r"(?i-u)assert[ -~]*fail|check failed|violat|terminate called|runtime error: |^(fatal|panic|assertion)\b|"
+        r"(?i-u)assert[ -~]*fail|check failed|violat|terminate called|runtime error: |fatal python error: |^(fatal|panic|assertion)\b|"
         r"^(exception in thread|unhandled exception|uncaught) "
     );
     let error = pattern!(r"(?-u)^(?i:error)\b|: error: |^[A-Za-z0-9_.$]*(Exception|Error)(:|$| \[)");
@@ -103,7 +135,7 @@ fn rank(line: &str, first_line: &str) -> Rank {
 }
 
 /// Without a container's name, a time, or the head of a line of the system's log.
-fn without_origin(line: &str) -> &str {
+pub fn without_origin(line: &str) -> &str {
     let origin = pattern!(
         r"^([^ ]+ +\| |\[?[0-9][0-9:.,/TZ+-]{7,}\]? |[A-Z][a-z]{2} +[0-9]+ [0-9:.]+ [^ ]+ [^ ]+: )+"
     );
@@ -125,33 +157,4 @@ fn length_of_message(lines: &[&str]) -> usize {
 
 fn text_of(lines: &[&str]) -> String {
     json::summary(without_origin(lines[0])).unwrap_or_else(|| mask(runtime::without_thread(&lines.join(" "))))
-}
-
-/// All of them, so that a new failure shows beside an old one. Each has its message.
-pub fn failed_tests(log: &str) -> Option<String> {
-    let failed = pattern!(r"^ *(--- FAIL: |(FAILED|ERROR) [^ ]+::|not ok [0-9])");
-    let (of_go, of_pytest) = (pattern!(r"^ +[^ ]+\.go:[0-9]+: "), |line: &str| line.starts_with("E   "));
-    let lines = Vec::from_iter(log.lines().map(without_origin));
-    lines.iter().find(|line| failed.is_match(line))?;
-    let texts = lines.iter().enumerate().filter_map(|(at, line)| {
-        let before = lines[..at].last().copied().unwrap_or_default();
-        if of_pytest(line) && !of_pytest(before) {
-            return Some(mask(&line[1..]));
-        }
-        failed.find(line)?;
-        // pytest cuts the message in its summary to the terminal's width.
-        let test = line.split_once(" - ").filter(|_| line.ends_with("...") || log.contains("E   "));
-        // Go prints a test's log and its failures alike: below its name, or with `-v` above.
-        let [below, above] = [
-            &lines[at + 1..][..lines[at + 1..].iter().take_while(|line| of_go.is_match(line)).count()],
-            &lines[at - lines[..at].iter().rev().take_while(|line| of_go.is_match(line)).count()..at],
-        ];
-        let messages =
-            distinct(if below.is_empty() { above } else { below }.iter().map(|line| mask(line)), " ");
-        Some(
-            Vec::from_iter([mask(test.map_or(*line, |(test, _)| test))].into_iter().chain(messages))
-                .join(" "),
-        )
-    });
-    distinct(texts, "; ")
 }

@@ -2,12 +2,24 @@
 
 use std::collections::BTreeSet;
 
-use super::mask::mask;
-use super::pattern;
+use super::mask::{mask, mask_place};
+use super::{log, pattern};
+
+/// Of a longer text, only so much of each end is read. Some formats have their message first, and others last.
+const END_BYTES: usize = 32 << 10;
+
+/// `None` for a text that is read whole. The two lines that are cut are left out, where there are others.
+pub fn ends(text: &[u8]) -> Option<String> {
+    let second = text.len().checked_sub(END_BYTES).filter(|&second| second > END_BYTES)?;
+    let [start, end] = [&text[..END_BYTES], &text[second..]].map(String::from_utf8_lossy);
+    let start = start.rsplit_once('\n').map_or(&*start, |(whole, _)| whole);
+    Some([start, end.split_once('\n').map_or(&*end, |(_, whole)| whole)].join("\n"))
+}
 
 /// Masked.
 pub fn located(message: &str, place: Option<impl AsRef<str>>) -> String {
-    place.map_or_else(|| mask(message), |place| format!("{} in {}", mask(message), mask(place.as_ref())))
+    place
+        .map_or_else(|| mask(message), |place| format!("{} in {}", mask(message), mask_place(place.as_ref())))
 }
 
 /// The first line of `text`, with the next ones while it only announces them.
@@ -15,12 +27,17 @@ pub fn beginning(text: &str) -> String {
     let mut lines = text.trim_start().lines();
     let mut message = lines.next().unwrap_or_default().trim_end().to_owned();
     for line in lines.filter(|line| !line.trim().is_empty()).take(2) {
-        if !(message.ends_with(':') || line.starts_with([' ', '\t']) && says_nothing(&message)) {
+        let may_go_on = line.starts_with([' ', '\t']) || message.contains(' ') && log::is_prose(line);
+        if !(message.ends_with(':') || may_go_on && says_nothing(without_class(&message))) {
             break;
         }
         message = format!("{message} {}", line.trim());
     }
     message
+}
+
+fn without_class(message: &str) -> &str {
+    &message[pattern!("(Error|Exception): ").find(message).map_or(0, |class| class.end())..]
 }
 
 /// Whether it says only that something has failed.

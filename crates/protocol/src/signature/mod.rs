@@ -15,6 +15,7 @@ mod prefix;
 mod report;
 mod rules;
 mod runtime;
+mod test_runners;
 #[cfg(test)]
 mod tests;
 mod v1;

@@ -8,12 +8,13 @@ use super::pattern;
 pub fn strip(log: &str) -> Cow<'_, str> {
     let starts = [
         pattern!(r"(  \+ Exception Group )?Traceback \(most recent call last\):"),
+        pattern!(r"(Current thread|Thread|Stack) (0x.* )?\(most recent call first\):|={5,} FAILURES ="),
         pattern!(r"goroutine [0-9]+ (gp=.*)?\[|WARNING: DATA RACE"),
         pattern!(r"thread '.*' (\([0-9]+\) )?panicked at "),
         pattern!(r"    #[0-9]+ (0x|[A-Za-z_])"),
         pattern!(r"(\t+| {3,})at [^ \n].*[)0-9]"),
     ];
-    starts.into_iter().fold(log.into(), |log: Cow<str>, start| {
+    starts.into_iter().fold(of_docker(log).map_or(log.into(), Cow::from), |log: Cow<str>, start| {
         let prefix_of = |start: regex::Match| log[..start.start()].rsplit('\n').next().unwrap_or_default();
         // Within an exception group, later tracebacks have its frame before them.
         let most = if log.contains("Exception Group") { 1 } else { usize::MAX };
@@ -29,12 +30,23 @@ pub fn strip(log: &str) -> Cow<'_, str> {
     })
 }
 
-/// Any number matches any other. An empty line may have lost the prefix's last spaces.
+/// Docker's files have an object for each line.
+fn of_docker(file: &str) -> Option<String> {
+    #[derive(serde::Deserialize)]
+    struct Line {
+        log: String,
+    }
+    let lines = file.starts_with("{\"log\"").then(|| file.lines())?;
+    lines.map(|line| Some(serde_json::from_str::<Line>(line).ok()?.log)).collect()
+}
+
+/// Any number matches any other, however it is padded. An empty line may have lost the prefix's last spaces.
 fn after<'a>(mut prefix: &str, mut line: &'a str) -> Option<&'a str> {
     let is_digit = |letter: char| letter.is_ascii_digit();
     while let Some(first) = prefix.chars().next() {
-        (prefix, line) = match is_digit(first) && line.starts_with(is_digit) {
-            true => (prefix.trim_start_matches(is_digit), line.trim_start_matches(is_digit)),
+        let (number, other) = (prefix.trim_start_matches(' '), line.trim_start_matches(' '));
+        (prefix, line) = match number.starts_with(is_digit) && other.starts_with(is_digit) {
+            true => (number.trim_start_matches(is_digit), other.trim_start_matches(is_digit)),
             false if line.is_empty() && prefix.trim().is_empty() => break,
             false => (&prefix[first.len_utf8()..], line.strip_prefix(first)?),
         };

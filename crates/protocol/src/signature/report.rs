@@ -1,11 +1,13 @@
 //! Finds the crash within a program's output, and leaves out the logs, values and callers around it.
 
+use super::message::{distinct, ends};
 use super::runtime::{self, Ending, Report};
-use super::{log, prefix};
+use super::{log, prefix, test_runners};
 
 /// Masked.
 pub fn summary(output: &str) -> String {
-    let output = &*prefix::strip(output);
+    let ends = ends(output.as_bytes());
+    let output = &*prefix::strip(ends.as_deref().unwrap_or(output));
     of_runtimes(output).unwrap_or_else(|| log::summary(output))
 }
 
@@ -14,7 +16,7 @@ pub fn of_stack(stack: &str) -> String {
     let is_bare = stack.lines().find(|line| !line.trim().is_empty()).is_some_and(runtime::begins_trace);
     runtime::first_own(stack)
         .filter(|_| is_bare)
-        .map_or_else(|| summary(stack), |place| super::mask::mask(&place))
+        .map_or_else(|| summary(stack), |place| super::mask::mask_place(&place))
 }
 
 /// Where several reports may each be the bug, the text has them all.
@@ -25,20 +27,33 @@ fn of_runtimes(output: &str) -> Option<String> {
     for report in all {
         let ends_the_last = kept.last().is_some_and(|last| match report.ending {
             Ending::Exit => true,
-            Ending::Abort => last.ending == Ending::Fatal,
+            Ending::Abort => matches!(last.ending, Ending::Fatal | Ending::Thread),
             _ => false,
         });
         if !ends_the_last {
-            kept.retain(|earlier| earlier.ending != Ending::PerhapsHandled);
+            kept.retain(|earlier| {
+                earlier.ending != Ending::PerhapsHandled || report.ending == Ending::Afterwards
+            });
             kept.push(report);
         }
     }
-    let last = kept.last()?;
-    let went_on = matches!(last.ending, Ending::PerhapsHandled | Ending::Warning);
-    let others = match output[..last.end].rsplit_once("--- FAIL: ") {
-        _ if went_on => log::around_exception(output, last.end),
-        // Go's last test is the one that has panicked.
-        tests => tests.and_then(|(earlier, _)| log::failed_tests(earlier)),
-    };
+    let last = kept.iter().rfind(|report| report.ending != Ending::Afterwards).or(kept.first())?;
+    let others = beside(last, output);
     Some(Vec::from_iter(kept.into_iter().map(|report| report.text).chain(others)).join("; "))
+}
+
+/// What the log says of the failure, besides the last report.
+fn beside(last: &Report, output: &str) -> Option<String> {
+    let (before, after) = output.split_at(last.end);
+    match last.ending {
+        Ending::PerhapsHandled | Ending::Warning => log::around_exception(output, last.end),
+        Ending::Thread => log::last_words(after),
+        Ending::Afterwards => {
+            distinct(log::reason_to_exit(before).into_iter().chain(log::last_words(after)), "; ")
+        }
+        // Go's last test is the one that has panicked.
+        _ => test_runners::failed_tests(
+            &[before.rsplit_once("--- FAIL: ").map_or("", |(earlier, _)| earlier), after].join("\n"),
+        ),
+    }
 }

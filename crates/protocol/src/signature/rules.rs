@@ -8,13 +8,12 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::mask::MASK;
+use super::message::ends;
 use super::{Signature, json, pattern, report, v1};
 use crate::error::bad_request;
 use crate::rules::at_most;
 use crate::{Pattern, Result, limits};
 
-/// Of a longer body, only so much of each end is read. Some formats have their message first, and others last.
-const END_BYTES: usize = 32 << 10;
 const TEXT_BYTES: usize = 1024;
 
 /// Each has a regular expression, which is sought in the whole body.
@@ -100,7 +99,7 @@ impl Rules {
     /// One line that says what went wrong, with `N` for each number, address, id or time, and `…` for a list.
     pub fn text(&self, body: &[u8]) -> String {
         // A digit, since the body may be JSON and must stay so.
-        let (body, kept) = apply(self.in_order(), readable(body), "0");
+        let (body, kept) = apply(self.in_order(), readable(body, self.naming().steps), "0");
         match self.naming().steps {
             Steps::Format8 => [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
             Steps::Latest => {
@@ -145,20 +144,15 @@ fn apply<'a, 'r>(
     (body, kept)
 }
 
-fn readable(body: &[u8]) -> Cow<'_, str> {
-    let text = if body.len() > 2 * END_BYTES { ends(body).into() } else { String::from_utf8_lossy(body) };
+/// JSON would not survive a cut, so each of its texts is cut by itself.
+fn readable(body: &[u8], steps: Steps) -> Cow<'_, str> {
+    let is_json = || steps != Steps::Format8 && json::is_structured(body);
+    let text = ends(body).filter(|_| !is_json()).map_or_else(|| String::from_utf8_lossy(body), Cow::from);
     if !text.contains('\x1b') {
         return text;
     }
     let colours = pattern!(r"\x1b\[[0-9;]*[A-Za-z]");
     colours.replace_all(&text, "").into_owned().into()
-}
-
-/// Without the two lines that are cut, where there are others.
-fn ends(body: &[u8]) -> String {
-    let [start, end] = [&body[..END_BYTES], &body[body.len() - END_BYTES..]].map(String::from_utf8_lossy);
-    let start = start.rsplit_once('\n').map_or(&*start, |(whole, _)| whole);
-    [start, end.split_once('\n').map_or(&*end, |(_, whole)| whole)].join("\n")
 }
 
 fn clipped(text: &str) -> &str {

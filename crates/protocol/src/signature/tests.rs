@@ -94,9 +94,14 @@ fn a_logs_prefix_changes_no_text_of_a_trace() {
         ["Traceback", "goroutine", "panicked", "#0 ", "\tat ", "  at "].iter().any(|mark| form.contains(mark))
     };
     for (expected, form) in bugs().filter(|(_, form)| is_trace(form) && !form.starts_with('{')) {
-        for prefix in
-            ["    ", "sim-3  | ", "2027-01-08T02:14:«n»Z ", "Jan 08 02:14:«n» runner sim[41]: ", "[pod/a] "]
-        {
+        for prefix in [
+            "    ",
+            "sim-3  | ",
+            "2027-01-08T02:14:«n»Z ",
+            "Jan 08 02:14:«n» runner sim[41]: ",
+            "[pod/a] ",
+            "[«  9¦ 10¦100».5] ",
+        ] {
             let report = fill(form, &mut random);
             let logged = String::from_iter(
                 report.lines().map(|line| format!("{}{line}\n", fill(prefix, &mut random))),
@@ -191,4 +196,20 @@ fn the_message_is_found_after_a_very_long_traceback() {
     let report =
         format!("Traceback (most recent call last):\n{}RecursionError: too deep", frame.repeat(9000));
     assert_eq!(Rules::default().text(report.as_bytes()), "RecursionError: too deep in tree.walk");
+}
+
+#[test]
+fn long_json_keeps_its_fields() {
+    let log = vec!["INFO step done"; 9000];
+    for log in [serde_json::json!(log), log.join("\n").into()] {
+        let body = serde_json::json!({"context": log, "error": "two leaders", "log": log});
+        assert!(Rules::default().text(body.to_string().as_bytes()).contains("error=two leaders"));
+    }
+}
+
+#[test]
+fn dockers_file_of_a_log_has_the_logs_text() {
+    let line = |line| format!("{}\n", serde_json::json!({"log": line, "stream": "stderr"}));
+    let file = ["panic: lost\n", "\n", "goroutine 1 [running]:\n", "main.vote()\n"].map(line).concat();
+    assert_eq!(Rules::default().text(file.as_bytes()), "panic: lost in main.vote");
 }

@@ -1,7 +1,8 @@
 //! The exceptions of Java, JavaScript and C#, whose frames all begin with `at`.
 
 use super::{Ending, Report};
-use crate::signature::message::{beginning, distinct, first_and_last, located};
+use crate::signature::mask::mask;
+use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
 
 /// An exception with its causes.
@@ -27,12 +28,25 @@ pub fn exception(output: &str) -> Option<Report> {
     }
     add_bare_cause(&mut all, &output[read..]);
     let last = all.last()?;
-    let uncaught = first_and_last(all.iter().filter(|thrown| thrown.is_uncaught));
+    let uncaught = all.iter().filter(|thrown| thrown.is_uncaught);
     let (text, ending) = match distinct(uncaught.flat_map(|thrown| thrown.texts.clone()), "; ") {
-        Some(text) => (text, Ending::Fatal),
+        Some(text) => (text, Ending::Thread),
         None => (distinct(last.texts.clone(), "; ")?, Ending::PerhapsHandled),
     };
     Some(Report { text, end: last.end, ending })
+}
+
+/// Node.js prints no frames for a value that is no `Error`.
+pub fn thrown_value(output: &str) -> Option<Report> {
+    let value =
+        below_source(output.rsplit_once("\nNode.js v")?.0).filter(|value| !value.contains("    at "))?;
+    let value = value.split("(Use `node").next()?;
+    Some(Report { text: mask(value), end: end_in(output, value), ending: Ending::Fatal })
+}
+
+/// Node.js shows the line that has thrown, and then what was thrown, whatever its name.
+fn below_source(output: &str) -> Option<&str> {
+    Some(&output[pattern!(r"(?mR):[0-9]+\r?\n.*\r?\n[ \t]*\^+ *(\r?\n)+").find_iter(output).last()?.end()..])
 }
 
 /// A cause may have no frames of its own.
@@ -51,6 +65,8 @@ fn heading(above: &str) -> Option<&str> {
         r"([A-Za-z0-9_.$]*(Exception|Error)|[a-z][a-z0-9_.]*\.[A-Z][A-Za-z0-9_$]*)(:|$| \[))"
     );
     let within_line = pattern!(r"(?mR)[A-Za-z0-9_.$]*(Exception|Error)(:|$| \[).*");
+    let thrown = below_source(above);
+    let above = thrown.unwrap_or(above);
     let starts = Vec::from_iter(sure.find_iter(above));
     // A message's next line may look like another exception.
     let goes_on = |a: &regex::Match, b: &regex::Match| {
@@ -58,7 +74,7 @@ fn heading(above: &str) -> Option<&str> {
             && pattern!(r"^[A-Za-z]*(Exception|Error):").is_match(b.as_str())
     };
     let last = starts.chunk_by(goes_on).last().map(|lines| lines[0]);
-    Some(&above[last.or_else(|| within_line.find_iter(above).last())?.start()..])
+    last.or_else(|| within_line.find_iter(above).last()).map(|found| &above[found.start()..]).or(thrown)
 }
 
 fn add(all: &mut Vec<Thrown>, above: &str, heading: &str, frames: &str) {
@@ -115,7 +131,7 @@ fn own_function(frame: &str) -> Option<String> {
         return None;
     }
     // It names a plain function after whatever called it.
-    let name = pattern!(r"^(Object|Timeout|Immediate|Module|Array)\.").replace(name, "");
+    let name = pattern!(r"^(Object|Timeout|Immediate|Module|Array|EventEmitter)\.").replace(name, "");
     let file = file.rsplit(['/', '\\']).find(|name| !name.starts_with("index.")).unwrap_or(file);
     Some(if name.contains('.') { name.into_owned() } else { format!("{name} ({file})") })
 }

@@ -4,15 +4,26 @@ use super::{Ending, Report};
 use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
 
+/// `go test` runs a program for each package.
 pub fn panic(output: &str) -> Option<Report> {
+    let programs = output.split("\nFAIL\t");
+    let (texts, ends): (Vec<_>, Vec<_>) = programs.filter_map(last_panic).unzip();
+    Some(Report { text: distinct(texts, "; ")?, end: end_in(output, ends.last()?), ending: Ending::Fatal })
+}
+
+/// With the words that begin it.
+fn last_panic(output: &str) -> Option<(String, &str)> {
     let last_trace = output.rfind("\ngoroutine ")?;
     let start = pattern!(r"(?m)^(panic|fatal error): ").find_iter(&output[..last_trace]).last()?;
     let (head, trace) = output[start.start()..].split_once("\ngoroutine ")?;
     let message = beginning(head);
     let message = message.split(" [recovered").next()?;
+    // A deferred function that panics again is listed above the first panic's.
+    let own_frames = trace.split("\ngoroutine ").next()?;
+    let trace = &trace[own_frames.rfind("\npanic(").unwrap_or(0)..];
     // In a deadlock, which goroutine is listed first says nothing.
     let function = first_own(trace).filter(|_| !message.contains("all goroutines are asleep"));
-    Some(Report { text: located(message, function), end: start.end(), ending: Ending::Fatal })
+    Some((located(message, function), start.as_str()))
 }
 
 /// Which of the two accesses came last is chance.

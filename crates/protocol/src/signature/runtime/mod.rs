@@ -11,13 +11,22 @@ pub use exceptions::without_thread;
 
 use super::pattern;
 
-pub const READERS: [fn(&str) -> Option<Report>; 6] =
-    [rust::panic, python::exception, native::sanitizer, go::panic, go::race, exceptions::exception];
+pub const READERS: [fn(&str) -> Option<Report>; 9] = [
+    rust::panic,
+    python::exception,
+    native::errors,
+    native::warnings,
+    native::leaks,
+    go::panic,
+    go::race,
+    exceptions::exception,
+    exceptions::thrown_value,
+];
 
 pub struct Report {
     /// Masked.
     pub text: String,
-    /// Where its message ends in the output, or a later place within it.
+    /// Where its message ends in the output, or a later place within it. One that comes at the exit has its start.
     pub end: usize,
     pub ending: Ending,
 }
@@ -26,6 +35,10 @@ pub struct Report {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Ending {
     Fatal,
+    /// A thread has died, and the program perhaps with it.
+    Thread,
+    /// It was printed once the program had begun to end, for whatever reason.
+    Afterwards,
     /// It is a bug, but the program goes on.
     Warning,
     PerhapsHandled,

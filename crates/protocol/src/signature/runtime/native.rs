@@ -1,14 +1,60 @@
 //! The reports of sanitizers and libFuzzer, and the frames that they and debuggers print.
 
+use regex::Regex;
+
 use super::{Ending, Report, rust};
 use crate::signature::message::{distinct, end_in, located};
 use crate::signature::{log, pattern};
 
-/// The tool, the sort of error, and the function. An abort also has the message that came before it.
-pub fn sanitizer(output: &str) -> Option<Report> {
-    let error = pattern!(r"(?-u)ERROR: ([A-Za-z]+Sanitizer|libFuzzer): ").find(output);
-    let found = error.or_else(|| pattern!(r"(?-u)WARNING: [A-Za-z]+Sanitizer: ").find(output))?;
-    let report = output[found.start()..].split_once(' ')?.1.split("\nSUMMARY: ").next()?;
+const LEAKS: &str = "LeakSanitizer: detected memory leaks";
+
+/// An abort has the message that came before it, and counts only if no other error explains it.
+pub fn errors(output: &str) -> Option<Report> {
+    let all = Vec::from_iter(reports(output, pattern!(r"(?-u)ERROR: ([A-Za-z]+Sanitizer|libFuzzer): ")));
+    let fatal = all.iter().filter(|(_, report)| report.ending == Ending::Fatal);
+    let fatal = distinct(fatal.map(|(_, report)| report.text.clone()), "; ");
+    let (start, first) = all.into_iter().next()?;
+    Some(match fatal {
+        Some(text) => Report { text, ending: Ending::Fatal, ..first },
+        None => {
+            let is_a_helper =
+                pattern!(r"(?i-u) in [ -~]*(die|fatal|panic|abort|fail|check|assert|bug|crash|exit)");
+            let read = if is_a_helper.is_match(&first.text) { log::reason_to_exit } else { log::fatal_line };
+            let reason = read(&output[..start]);
+            Report { text: Vec::from_iter(reason.into_iter().chain([first.text])).join("; "), ..first }
+        }
+    })
+}
+
+pub fn warnings(output: &str) -> Option<Report> {
+    let all = Vec::from_iter(reports(output, pattern!(r"(?-u)WARNING: [A-Za-z]+Sanitizer: ")));
+    let end = all.last()?.1.end;
+    let text = distinct(all.into_iter().map(|(_, report)| report.text), "; ")?;
+    Some(Report { text, end, ending: Ending::Warning })
+}
+
+/// An indirect leak follows from a direct one, unless they form a cycle.
+pub fn leaks(output: &str) -> Option<Report> {
+    let (before, report) = output.split_once(LEAKS)?;
+    let places = |sort| distinct(report.split(sort).skip(1).filter_map(first_own), " and ");
+    let text = located(LEAKS, places("Direct leak").or_else(|| places("Indirect leak")));
+    Some(Report { text, end: before.rfind('\n').unwrap_or(0), ending: Ending::Afterwards })
+}
+
+/// Each comes with its start.
+fn reports(output: &str, heading: &Regex) -> impl Iterator<Item = (usize, Report)> {
+    let mut headings = heading.find_iter(output).peekable();
+    let parts = std::iter::from_fn(move || {
+        Some(headings.next()?.start()..headings.peek().map_or(output.len(), |next| next.start()))
+    });
+    parts.filter_map(move |part| {
+        let report = output[part.clone()].split_once(' ')?.1.split("\nSUMMARY: ").next()?;
+        Some((part.start, read(output, report).filter(|_| !report.starts_with(LEAKS))?))
+    })
+}
+
+/// The tool, the sort of error, and the function.
+fn read(output: &str, report: &str) -> Option<Report> {
     let line = report.lines().next()?;
     let sort =
         &line[..pattern!(r" on | \(|: [0-9]| 0x").find(line).map_or(line.len(), |details| details.start())];
@@ -20,17 +66,10 @@ pub fn sanitizer(output: &str) -> Option<Report> {
     let ending = match sort.rsplit(": ").next()? {
         "fuzz target exited" => Ending::Exit,
         "deadly signal" | "ABRT" | "ILL" | "TRAP" => Ending::Abort,
-        _ if error.is_some() => Ending::Fatal,
-        _ => Ending::Warning,
+        _ => Ending::Fatal,
     };
     let text = located(if function.is_none() && line.contains(" in ") { line } else { sort }, function);
-    let was_deliberate = matches!(ending, Ending::Abort | Ending::Exit);
-    let reason = was_deliberate.then(|| log::fatal_line(&output[..found.start()])).flatten();
-    Some(Report {
-        text: Vec::from_iter(reason.into_iter().chain([text])).join("; "),
-        end: end_in(output, report),
-        ending,
-    })
+    Some(Report { text, end: end_in(output, report), ending })
 }
 
 pub fn first_own(trace: &str) -> Option<String> {
@@ -88,7 +127,7 @@ fn name_in(call: &str) -> String {
 /// Of C, C++ and the tools, and the helpers that only raise an error.
 pub fn is_library(name: &str) -> bool {
     let libraries = pattern!(
-        r"^($|\?\?|__|_IO_|_Unwind_|std::|fuzzer::|google::Log|absl::.*log_internal|operator (new|delete)|"
+        r"^($|\?\?|__|_IO_|_Unwind_|std::|fuzzer::|google::Log|absl::.*log_internal|operator (new|delete)|operator\(\)$|"
         "(malloc|calloc|realloc|free|mem(cpy|move|set|cmp|r?chr|mem)|bcmp|strn?(cpy|cat|cmp|casecmp|len|dup)|strr?chr|strstr|"
         "v?(f|s|sn)?printf|printf_common|f?puts|[A-Za-z]+InterceptorCommon|raise|gsignal|abort|_?exit|pthread_[a-z_]+)$)"
     );

@@ -1,5 +1,9 @@
 //! Python's tracebacks, with their chains and groups.
 
+use std::ops::Range;
+
+use regex::Regex;
+
 use super::{Ending, Report};
 use crate::signature::mask::mask;
 use crate::signature::message::{beginning, distinct, end_in, located};
@@ -7,14 +11,46 @@ use crate::signature::pattern;
 
 const TRACEBACK: &str = "Traceback (most recent call last):";
 
-/// The last exception. Of a group, that is its members.
+/// The last exception, and each that has ended a thread or a test. One that Python ignores counts only alone.
 pub fn exception(output: &str) -> Option<Report> {
+    let ignored = pattern!(r"(?mR)^(Exception ignored |Error in atexit\.).*\s+Traceback");
+    let skipped = Vec::from_iter(chains_under(ignored, output));
+    let mut starts = output.rmatch_indices(TRACEBACK).map(|(start, _)| start);
+    let Some(last) = starts.find(|start| !skipped.iter().any(|part| part.contains(start))) else {
+        let text = distinct(skipped.iter().filter_map(|part| chain(&output[part.clone()])), "; ")?;
+        return Some(Report { text, end: skipped[0].start, ending: Ending::Afterwards });
+    };
+    let end = skipped.iter().map(|part| part.start).find(|&start| start > last).unwrap_or(output.len());
+    let (text, end) = last_exception(&output[..end])?;
+    let end = last_exception(output).map_or(end, |(_, with_ignored)| with_ignored);
+    let uncaught = pattern!(
+        r"(?mR)^(Exception in thread .*|Process [^ ]+:|future: <.*|(FAIL|ERROR): [^ ]+ \(.*(\r?\n.*)?\s+-{20,})\s+Traceback"
+    );
+    let uncaught = Vec::from_iter(chains_under(uncaught, output).filter_map(|part| chain(&output[part])));
+    let ending = if uncaught.is_empty() { Ending::PerhapsHandled } else { Ending::Warning };
+    Some(Report { text: distinct(uncaught.into_iter().chain([text]), "; ")?, end, ending })
+}
+
+/// From each heading to the first traceback after it that is not chained to it.
+fn chains_under(heading: &Regex, output: &str) -> impl Iterator<Item = Range<usize>> {
+    heading.find_iter(output).map(move |found| {
+        let mut later = output[found.end()..].match_indices(TRACEBACK).map(|(at, _)| found.end() + at);
+        found.start()..later.find(|&next| !leads_on(&output[..next])).unwrap_or(output.len())
+    })
+}
+
+fn leads_on(traceback: &str) -> bool {
+    let links = ["cause of the following exception:", "another exception occurred:"];
+    links.iter().any(|link| traceback.trim_end().ends_with(link))
+}
+
+/// Of a group, that is its members.
+fn last_exception(output: &str) -> Option<(String, usize)> {
     let (before, last) = output.rsplit_once(TRACEBACK)?;
-    let (text, end) = match before.ends_with("| ") || before.ends_with("Exception Group ") {
+    Some(match before.ends_with("| ") || before.ends_with("Exception Group ") {
         true => (group(output)?, output.rfind("+---").unwrap_or(output.len())),
         false => (chain(output)?, end_in(output, message_line(last)?)),
-    };
-    Some(Report { text, end, ending: Ending::PerhapsHandled })
+    })
 }
 
 fn group(output: &str) -> Option<String> {
@@ -35,8 +71,7 @@ fn group(output: &str) -> Option<String> {
 fn chain(output: &str) -> Option<String> {
     let tracebacks = Vec::from_iter(output.split(TRACEBACK).skip(1));
     let (last, earlier) = tracebacks.split_last()?;
-    let link = pattern!(r"(cause of the following exception|another exception occurred):\s*$");
-    let first = earlier.iter().rev().take_while(|traceback| link.is_match(traceback)).last();
+    let first = earlier.iter().rev().take_while(|traceback| leads_on(traceback)).last();
     Some(match first.and_then(|first| one(first)) {
         Some(first) => format!("{}, from {first}", one(last)?),
         None => one(last)?,

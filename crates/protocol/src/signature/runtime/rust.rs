@@ -5,14 +5,16 @@ use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
 
 pub fn panic(output: &str) -> Option<Report> {
-    let (before, panics) = output.split_once("panicked at ")?;
+    let panics = output.split_once("panicked at ")?.1;
     let texts = Vec::from_iter(panics.split("panicked at ").filter_map(text));
     let follows_another = pattern!(
         r"PoisonError|JoinError|RecvError|SendError|Any \{|scoped thread panicked|in a destructor|cannot unwind"
     );
     let causes = texts.iter().filter(|text| !follows_another.is_match(text)).cloned();
     let text = distinct(causes, "; ").or(texts.first().cloned())?;
-    Some(Report { text, end: end_in(output, before), ending: Ending::Fatal })
+    let last = panics.rsplit("panicked at ").next()?;
+    let message = last.lines().find(|line| !line.ends_with(':')).unwrap_or(last);
+    Some(Report { text, end: end_in(output, message), ending: Ending::Thread })
 }
 
 fn text(panic: &str) -> Option<String> {
