@@ -7,7 +7,6 @@ Cause: `heading` in crates/protocol/src/signature/runtime/exceptions.rs knows an
 Right: the line above the frames is the message. In the control the names end in "Error".
 """
 
-# Open: a JavaScript error with a name of its own loses its message
 # Needs: node
 
 import subprocess

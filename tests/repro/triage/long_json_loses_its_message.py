@@ -7,8 +7,6 @@ such as INFO in each, and takes the last.
 Right: two errors are two bugs. In the control the log is shorter.
 """
 
-# Open: a JSON body of over 64 KiB loses its message
-
 import json
 
 from rig_triage import CONTROL, judge

@@ -9,8 +9,6 @@ Right: each new failure fails the gate. In the control the case has no number, a
 side of the old one.
 """
 
-# Open: a newly failing test beside an old one is left out of the signature
-
 from rig_runtimes import output_of
 from rig_triage import CONTROL, go, judge
 

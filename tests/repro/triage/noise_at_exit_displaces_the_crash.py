@@ -7,8 +7,6 @@ Cause: in crates/protocol/src/signature, `python::exception` takes the last trac
 Right: the crashes stay apart. The control has no such destructor, hook or leak.
 """
 
-# Open: an ignored exception or a leak at a program's exit hides its crash
-
 from rig_runtimes import output_of
 from rig_triage import CONTROL, judge, native_frames
 

@@ -6,8 +6,6 @@ Cause: `sanitizer` in crates/protocol/src/signature/runtime/native.rs reads the 
 Right: a run that also has a new race or leak fails the gate. In the control the new one is printed first.
 """
 
-# Open: a sanitizer's second race or leak is left out of the signature
-
 from rig_triage import CONTROL, judge, native_frames
 
 

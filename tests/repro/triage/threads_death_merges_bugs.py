@@ -7,8 +7,6 @@ and `rust::panic` call any thread's death `Fatal`, so `report::of_runtimes` read
 Right: the bugs stay apart. The control has only the part that tells them apart.
 """
 
-# Open: a thread's death hides the crash, or is hidden by it
-
 from rig_runtimes import output_of
 from rig_triage import CONTROL, java, judge, rust
 
