@@ -195,13 +195,15 @@ impl World {
 
     /// The keys that hold slots of logs, and commits in partitions' folders. No collector deletes a slot that it cannot read.
     pub fn uncollected_slots(&self) -> Vec<String> {
-        let is_readable =
-            |key: &String| inspect(self.store.bucket.lock().get(key).expect("it was listed").1).is_ok();
-        let slots =
-            self.stored(Object::Slot).into_iter().filter(is_readable).chain(self.stored(Object::FolderSlot));
-        slots
-            .filter(|key| ["slot ", "kind: Commit"].iter().any(|text| self.inspect(key).contains(text)))
-            .collect()
+        let read = |key: &String| inspect(self.store.bucket.lock().get(key).ok()?.1).ok();
+        // The collector keeps a slot of which no copy can be read.
+        let is_commit = |key: &String| {
+            let text = read(key).or_else(|| self.copies_of(key).iter().find_map(read));
+            text.is_some_and(|text| text.contains("slot "))
+        };
+        let (slots, in_folders) = (self.stored(Object::Slot), self.stored(Object::FolderSlot));
+        let in_folders = in_folders.into_iter().filter(|key| self.inspect(key).contains("kind: Commit"));
+        slots.into_iter().filter(is_commit).chain(in_folders).collect()
     }
 
     /// One key for each slot with a commit that is not merged yet, oldest first.

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use rootline_engine::Node;
-use rootline_protocol::{Bugs, BugsQuery, NodeId, Result, Rules, Signature, Trees};
+use rootline_protocol::{Bug, Bugs, BugsQuery, NodeId, Result, Rules, Signature, Trees};
 
 use super::Tree;
 use super::across::bounds;
@@ -49,6 +49,9 @@ impl Tree {
                     || model.to_be_kept.as_ref().is_some_and(|kept| has_nodes_of(&|id| kept.contains(&id))))
                 && bug.first_ms <= bug.newest_ms;
             assert!(is_right, "{what:?} has {bug:?}, which is not from {least:?} to {most:?}");
+            if bug.count as usize == most.len() {
+                assert_same_ends(&mut model, most, bug);
+            }
             [bug.first, bug.newest, bug.shallowest]
                 .into_iter()
                 .flatten()
@@ -57,6 +60,19 @@ impl Tree {
         assert!(least.is_empty(), "{what:?} lacks {least:?}");
         Ok(bugs)
     }
+}
+
+/// The same crashes keep their first and their newest, until a pruning removes that node.
+fn assert_same_ends(model: &mut Model, crashes: &[(u32, NodeId)], bug: &Bug) {
+    let ends = [bug.first, bug.newest];
+    let earlier = *model.ends_of_crashes.entry(crashes.to_vec()).or_insert(ends);
+    let may_be_gone =
+        |id| model.removed.contains(&id) || model.to_be_kept.as_ref().is_some_and(|kept| !kept.contains(&id));
+    let agree = |pair| match pair {
+        (Some(id), None) | (None, Some(id)) => may_be_gone(id),
+        (before, now) => before == now,
+    };
+    assert!(std::iter::zip(earlier, ends).all(agree), "{bug:?} had {earlier:?} as its first and newest");
 }
 
 /// The depth and the node of each.

@@ -52,6 +52,8 @@ pub struct Model {
     pub to_be_kept: Option<BTreeSet<NodeId>>,
     /// In a pruned tree, only these can be counted.
     pub whole_kinds: Option<BTreeSet<String>>,
+    /// The first and the newest that an answer has named among exactly these crashes.
+    pub ends_of_crashes: BTreeMap<Vec<(u32, NodeId)>, [Option<NodeId>; 2]>,
 }
 
 impl Model {

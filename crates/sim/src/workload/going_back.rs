@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::join_all;
-use rootline_engine::{GivenUp, Node, Recovered};
+use rootline_engine::{Node, Recovered};
 use rootline_protocol::{Code, NodeId};
 use tokio::time::{sleep, sleep_until};
 
@@ -58,19 +58,9 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
 
     // The copy is older than the replica's lag, so a delete may have taken one of its files.
     let has_lost_a_file = overtakes && files.iter().any(|file| world.store.bucket.lock().get(file).is_err());
-    let given_up = recover(&tree, has_lost_a_file).await;
-    for (id, parent) in late.into_iter().flatten() {
-        // It must last, with its ancestors, unless the recovery reports that it followed or descended from an orphan.
-        let old_parent = parent.filter(|parent| streams.iter().any(|ids| ids.contains(parent)));
-        let is_named = |GivenUp { partition, cause, .. }: &GivenUp| {
-            u64::from(*partition) == world.partition_of(tree.name, id)
-                && cause.starts_with("it has a child")
-                && old_parent.is_none_or(|parent| !cause.contains(&parent.to_string()))
-        };
-        if !given_up.iter().any(is_named) {
-            tree.model.lock().learn_saved(id);
-        }
-    }
+    recover(&tree, has_lost_a_file).await;
+    // What was acknowledged after the store went back must last, with its ancestors.
+    late.into_iter().flatten().for_each(|id| tree.model.lock().learn_saved(id));
     cluster.restart_all().await;
     cluster.excuses_stops.store(false, Relaxed);
     // It may also have taken one copy of a slot.
@@ -100,7 +90,7 @@ pub(super) async fn play_and_go_back(stage: &Arc<Stage>) -> Option<Arc<Tree>> {
 }
 
 /// A write that has landed in the copy may prove the loss. Until the operator comes, the nodes may run again.
-async fn recover(tree: &Tree, has_lost_a_file: bool) -> Vec<GivenUp> {
+async fn recover(tree: &Tree, has_lost_a_file: bool) {
     let (cluster, name) = (&tree.cluster, tree.name);
     let mut is_corrupt = None;
     if tree.dice().chance(0.5) {
@@ -111,7 +101,7 @@ async fn recover(tree: &Tree, has_lost_a_file: bool) -> Vec<GivenUp> {
     }
     let done = persist(|| cluster.recover(name)).await;
     if !has_lost_a_file {
-        let Recovered { given_up, replaced, problems, .. } = done.clone().expect("recovering");
+        let Recovered { given_up, replaced, problems, .. } = done.expect("recovering");
         assert_eq!(problems, [""; 0], "a recovery leaves damage");
         // A copy whose logs have all the commits of the epochs that its manifest lacks gets those back.
         let is_mended = replaced.iter().any(|what| what.ends_with("written again from the logs"));
@@ -121,11 +111,10 @@ async fn recover(tree: &Tree, has_lost_a_file: bool) -> Vec<GivenUp> {
             "corrupt: {is_corrupt:?}, given up: {given_up:?}, {replaced:?}"
         );
     }
-    done.unwrap_or_default().given_up
 }
 
-/// Returns the node and its parent if it is acknowledged. Any refusal may be right.
-async fn append_to(tree: &Tree, stream: NodeId) -> Option<(NodeId, Option<NodeId>)> {
+/// Returns the node if it is acknowledged. Any refusal may be right.
+async fn append_to(tree: &Tree, stream: NodeId) -> Option<NodeId> {
     let batch = {
         let mut model = tree.model.lock();
         let parent = tree.dice().pick(&model.streams()).last();
@@ -133,7 +122,7 @@ async fn append_to(tree: &Tree, stream: NodeId) -> Option<(NodeId, Option<NodeId
         model.stream_of(stream).batch_ends.insert(id + 1);
         model.batch(id..id + 1)
     };
-    let (name, node) = (tree.name, (batch.first_id, batch.parents[0]));
+    let (name, node) = (tree.name, batch.first_id);
     let append = |node: Node| async move { node.append(name, batch).await.map(drop) };
     tree.cluster.call(&tree.cluster.any(), append).await.ok().map(|()| node)
 }

@@ -1,7 +1,5 @@
-//! The store loses one object for a while. Calls may get `corrupt` and nodes may stop, but no answer is wrong, and all
+//! The store loses one object for a while. Calls may get `corrupt`, but no node stops, no answer is wrong, and all
 //! is well once the object is put back. A slot may lose both copies, if a later slot vouches for it.
-
-use std::sync::atomic::Ordering::Relaxed;
 
 use object_store::PutMode;
 use rootline_engine::Node;
@@ -37,7 +35,7 @@ const KINDS: [Object; 15] = {
 pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>) {
     let (cluster, world) = (&stage.cluster, &stage.cluster.world);
     // The loss of an object together with its second record need not show.
-    let Ok(mut rewritten) = stage.loss.try_lock() else { return };
+    let Ok(_alone) = stage.loss.try_lock() else { return };
     let named = open_named(cluster).await;
     let stored =
         world.stored(if stage.plan.loses_only_copies { Object::Slot } else { world.dice.pick(&KINDS) });
@@ -49,12 +47,6 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
         !stage.plan.loses_only_copies && SlotKey::parse(&key).is_some_and(|slot| world.is_vouched(&slot));
     let keys =
         if may_lose_both && world.dice.chance(0.5) { world.copies_of(&key) } else { vec![key.clone()] };
-    // A writer that finds neither of its own copies of a slot cannot tell that from a rollback.
-    if SlotKey::parse(&key).is_some()
-        && world.copies_of(&key).iter().any(|copy| *copy != key && rewritten.contains(copy))
-    {
-        cluster.excuses_stops.store(true, Relaxed);
-    }
     world.note(format_args!("== {keys:?} are lost"));
     let sound = world.store.bucket.lock().clone();
     keys.iter().for_each(|key| world.store.bucket.lock().delete(key));
@@ -67,7 +59,6 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
             // A request from before the loss may have landed in its place. What nodes have written since must stay.
             let writes_it = |request: &Request| request.is_write() && request.key.as_ref() == key;
             let is_rewritten = world.store.history.lock()[earlier_requests..].iter().any(writes_it);
-            rewritten.extend(is_rewritten.then(|| key.clone()));
             let mode = if is_rewritten { PutMode::Create } else { PutMode::Overwrite };
             let (mut bucket, (_, bytes)) =
                 (world.store.bucket.lock(), sound.get(key).expect("it was listed"));

@@ -79,8 +79,8 @@ struct Stage {
     trees: Mutex<Vec<Arc<Tree>>>,
     curtain: Instant,
     has_damaged_levels: Mutex<bool>,
-    /// Held while an object is lost. It has the lost keys that nodes have written again.
-    loss: tokio::sync::Mutex<Vec<String>>,
+    /// Held while an object is lost.
+    loss: tokio::sync::Mutex<()>,
     /// Told when the last incident has ended.
     calm: Notify,
 }
@@ -175,7 +175,6 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
         *stage.has_damaged_levels.lock() = true;
     }
     let is_harmed = has_losses && !plan.loses_only_copies;
-    cluster.excuses_stops.store(is_harmed, Relaxed);
     cluster.loses_objects.store(is_harmed, Relaxed);
     *cluster.excuses_corrupt.lock() = is_harmed;
     let (incidents, answered_reads) = play(stage.clone()).await;

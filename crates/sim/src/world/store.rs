@@ -1,6 +1,6 @@
 //! A store request's trip to the bucket and back, and all that can go wrong on the way.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::sync::{Arc, Weak};
@@ -10,7 +10,7 @@ use object_store::path::Path;
 use object_store::{Error, Result};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::{Bucket, Dice, Mishap, Network, Trap, World};
@@ -93,6 +93,8 @@ pub struct Store {
     traps: Mutex<Vec<Trap>>,
     /// The keys of writes that were held back. One may land after all work on its tree has ended.
     pub stragglers: Mutex<BTreeSet<String>>,
+    /// When each key was last created.
+    creations: Mutex<BTreeMap<Path, Instant>>,
     /// Each ends when a held write has.
     writes: Mutex<Vec<oneshot::Receiver<()>>>,
     /// Every request so far.
@@ -166,7 +168,8 @@ pub(super) async fn send<T: Send + 'static>(
     world.store.history.lock().push(request.clone());
     let (mishap, trap) = world.store.fate(&request, &world.dice);
     let waiting = Arc::new(());
-    let trip = Trip { world: world.clone(), request, mishap, trap, caller: Arc::downgrade(&waiting) };
+    let (caller, sent) = (Arc::downgrade(&waiting), Instant::now());
+    let trip = Trip { world: world.clone(), request, mishap, trap, caller, sent };
     if mishap == Some(Mishap::LandsLate) {
         world.spawn(trip.run(effect));
         sleep(world.dice.delay(100)).await;
@@ -186,6 +189,7 @@ struct Trip {
     trap: Option<Trap>,
     /// Gone once the caller has given up.
     caller: Weak<()>,
+    sent: Instant,
 }
 
 impl Trip {
@@ -214,7 +218,8 @@ impl Trip {
             }
             _ => effect(world, *mishap == Some(Mishap::CorruptRead)),
         };
-        if straggles && outcome.is_ok() && (held || self.caller.strong_count() == 0 || self.has_twin()) {
+        let is_overtaken = request.verb == Verb::Create && outcome.is_ok() && self.lands_after_its_twin();
+        if straggles && outcome.is_ok() && (held || self.caller.strong_count() == 0 || is_overtaken) {
             world.store.stragglers.lock().insert(request.key.to_string());
         }
         let status = match &outcome {
@@ -229,11 +234,9 @@ impl Trip {
     }
 
     /// A hedged upload goes on after its twin has won.
-    fn has_twin(&self) -> bool {
-        let Request { caller, key, .. } = &self.request;
-        let is_same =
-            |other: &&Request| other.verb == Verb::Create && other.key == *key && other.caller == *caller;
-        self.world.store.history.lock().iter().filter(is_same).count() > 1
+    fn lands_after_its_twin(&self) -> bool {
+        let earlier = self.world.store.creations.lock().insert(self.request.key.clone(), Instant::now());
+        earlier.is_some_and(|landed| landed >= self.sent)
     }
 
     fn slowness(&self) -> Option<Duration> {
