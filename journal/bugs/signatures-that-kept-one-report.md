@@ -23,8 +23,8 @@ The 225 programs had 135 signatures after the first six fixes, and 164 after the
 **Wrong guess.** The first pass followed the tester's scripts alone. The masked numbers in names, which merged most pairs, were in none of them.
 
 **Still merged:** Go's deadlocks, an assertion in a shared helper with one message, and two like errors of UndefinedBehaviorSanitizer in one file.
-**Still split:** a stack overflow through two functions that call each other, and one whose stack the sanitizer could not print.
+**Still split:** a stack overflow whose stack the sanitizer could not print.
 
-**Cost.** An old race or leak that comes and goes now splits the crashes beside it. The steps changed in place, since no release has them.
+**Cost.** An old race or leak that comes and goes now splits the crashes beside it. No release had the steps before these, so they are not kept exactly: a mark that was made under them follows its crashes only if no more than the names' numbers differ. Otherwise the bug shows as new.
 
 **Tests.** The end of `signature/reports/tangled.txt`, `long_json_keeps_its_fields` and `dockers_file_of_a_log_has_the_logs_text`.

@@ -26,6 +26,8 @@ pub struct Cluster {
     pub excuses_corrupt: Mutex<bool>,
     /// Whether the store has lost writes, so that a node may say so and stop.
     pub excuses_stops: Arc<AtomicBool>,
+    /// Lost objects that a node may take for a rollback, if it names them.
+    pub(crate) grounds_to_stop: Arc<Mutex<Vec<String>>>,
     /// Whether objects are being lost and put back, which writers wait for.
     pub(crate) loses_objects: AtomicBool,
     /// Whether the store may go back under a node that starts.
@@ -41,6 +43,7 @@ impl Cluster {
             settings: Mutex::new(settings),
             excuses_corrupt: Mutex::new(false),
             excuses_stops: Arc::default(),
+            grounds_to_stop: Arc::default(),
             loses_objects: AtomicBool::new(false),
             goes_back: AtomicBool::new(false),
             members: Mutex::default(),
@@ -253,7 +256,8 @@ impl Cluster {
             let settings = self.settings.lock().clone();
             match process.call(Node::start(role, url.to_owned(), process.environment(), settings)).await {
                 Ok(node) => {
-                    process.spawn(assert_no_false_alarm(node.clone(), self.excuses_stops.clone()).boxed());
+                    let (is_excused, grounds) = (self.excuses_stops.clone(), self.grounds_to_stop.clone());
+                    process.spawn(assert_no_false_alarm(node.clone(), is_excused, grounds).boxed());
                     return self.world.network.plug_in(process, node);
                 }
                 // The store has gone back between two writes of its probe.
@@ -267,7 +271,8 @@ impl Cluster {
     }
 }
 
-async fn assert_no_false_alarm(node: Node, is_excused: Arc<AtomicBool>) {
+async fn assert_no_false_alarm(node: Node, is_excused: Arc<AtomicBool>, grounds: Arc<Mutex<Vec<String>>>) {
     let cause = node.stopped().await;
-    assert!(is_excused.load(Ordering::Relaxed), "{cause}");
+    let has_grounds = grounds.lock().iter().any(|key| cause.message.contains(key));
+    assert!(has_grounds || is_excused.load(Ordering::Relaxed), "{cause}");
 }

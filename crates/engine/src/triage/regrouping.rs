@@ -27,7 +27,7 @@ pub async fn follow_stored(
         }
     };
     let namings = lists.into_iter().flat_map(|rules| {
-        [Steps::Latest, Steps::Format8].map(|steps| Naming { steps, rules: rules.clone() })
+        [Steps::Latest, Steps::Format9, Steps::Format8].map(|steps| Naming { steps, rules: rules.clone() })
     });
     let Some(naming) =
         Vec::from_iter(namings).into_iter().find(|naming| naming.fingerprint() == stored.rules)

@@ -7,7 +7,7 @@ use regex::Regex;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::mask::MASK;
+use super::mask::{MASK, mask};
 use super::message::ends;
 use super::{Signature, json, pattern, report, v1};
 use crate::error::bad_request;
@@ -32,8 +32,10 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Steps {
     Format8 = 1,
+    /// No release had these. They are taken for the latest with the numbers in names masked, as they nearly were.
+    Format9 = 2,
     #[default]
-    Latest = 2,
+    Latest = 3,
 }
 
 /// All that decides which signature a crash has. Its serde form is stored.
@@ -102,8 +104,9 @@ impl Rules {
         let (body, kept) = apply(self.in_order(), readable(body, self.naming().steps), "0");
         match self.naming().steps {
             Steps::Format8 => [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
-            Steps::Latest => {
+            steps => {
                 let text = json::summary(&body).unwrap_or_else(|| report::summary(&body));
+                let text = if steps == Steps::Format9 { mask(&text.replace(MASK, "0")) } else { text };
                 shortened(text.replace(MASK, "N")) + &shortened(kept)
             }
         }

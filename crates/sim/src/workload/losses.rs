@@ -1,4 +1,4 @@
-//! The store loses one object for a while. Calls may get `corrupt`, but no node stops, no answer is wrong, and all
+//! The store loses one object for a while. Calls may get `corrupt`, but no answer is wrong, and all
 //! is well once the object is put back. A slot may lose both copies, if a later slot vouches for it.
 
 use object_store::PutMode;
@@ -35,7 +35,7 @@ const KINDS: [Object; 15] = {
 pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>) {
     let (cluster, world) = (&stage.cluster, &stage.cluster.world);
     // The loss of an object together with its second record need not show.
-    let Ok(_alone) = stage.loss.try_lock() else { return };
+    let Ok(mut earlier_losses) = stage.loss.try_lock() else { return };
     let named = open_named(cluster).await;
     let stored =
         world.stored(if stage.plan.loses_only_copies { Object::Slot } else { world.dice.pick(&KINDS) });
@@ -50,6 +50,8 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     world.note(format_args!("== {keys:?} are lost"));
     let sound = world.store.bucket.lock().clone();
     keys.iter().for_each(|key| world.store.bucket.lock().delete(key));
+    allow_stops(cluster, &key, &earlier_losses);
+    earlier_losses.extend(Object::at(&key));
     let earlier_requests = world.store.history.lock().len();
     let put_back = async {
         over.await;
@@ -69,6 +71,23 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     };
     if let (Ok(before), (Ok(after), ())) = (named, tokio::join!(biased; open_named(cluster), put_back)) {
         assert_eq!(before, after, "the loss of {key} gives a name another stream");
+    }
+}
+
+/// For the losses that a node takes for a rollback. It must name the object.
+fn allow_stops(cluster: &Cluster, lost: &str, earlier: &[Object]) {
+    let mut grounds = cluster.grounds_to_stop.lock();
+    match Object::at(lost) {
+        Some(Object::Slot) if cluster.world.copies_of(lost).is_empty() => {
+            grounds.extend(lost.split('/').nth(1).map(|log| format!("/{log}/")));
+        }
+        // Each vouches for the other.
+        Some(Object::Roster) if !earlier.contains(&Object::Witness) => {}
+        Some(Object::Witness) if !earlier.contains(&Object::Roster) => {}
+        Some(Object::Roster | Object::Witness) => grounds.extend(["witnesses/", "roster"].map(String::from)),
+        // A known issue, which `no_lost_manifest_ends_a_node` shows.
+        Some(Object::Manifest) => grounds.push(lost.to_owned()),
+        _ => {}
     }
 }
 

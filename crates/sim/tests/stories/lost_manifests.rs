@@ -1,14 +1,17 @@
 //! A partition loses its manifest while its logs still hold every piece.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use object_store::PutMode;
 use rootline_engine::Settings;
 use rootline_protocol::{Code, Role, SearchQuery};
 use rootline_sim::Tree;
-use rootline_sim::layout::{Object, SlotKey};
+use rootline_sim::layout::{Object, SlotKey, partition_folder};
 use rootline_sim::workload::{assert_verified, read_back};
-use rootline_sim::world::{Mishap, World};
+use rootline_sim::world::{Mishap, Verb, World};
 
 use crate::kit::*;
 
@@ -75,7 +78,44 @@ fn a_manifest_that_is_lost_before_anything_is_collected_is_written_again_by_node
 }
 
 #[test]
+fn a_manifest_that_is_put_back_while_a_node_sets_out_to_write_it_again_stops_nobody() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 5).await;
+        tree.describe("query-0").await.unwrap();
+        cluster.kill("ingest-0");
+        let sound = world.store.bucket.lock().clone();
+        let key = lose_the_manifest(&world);
+        // The second listing of the manifest is the rebuilding's.
+        let (folder, listings) = (partition_folder(&key), AtomicUsize::new(0));
+        let listing = hold(&world, "query-0", move |request| {
+            request.verb == Verb::List
+                && request.key.as_ref() == folder
+                && listings.fetch_add(1, Relaxed) == 1
+        });
+        let asked = tree.clone();
+        let asked = world.spawn(async move { asked.describe("query-0").await.map(drop) });
+        listing.sprung().await;
+        let bytes = sound.get(&key).unwrap().1;
+        world.store.bucket.lock().put(&key.into(), bytes, &PutMode::Create, world.unix_ms()).unwrap();
+        listing.release();
+        assert_eq!(asked.await.unwrap(), Ok(()));
+    });
+}
+
+#[test]
 fn a_dropped_trees_lost_manifest_is_not_written_again() {
+    lose_a_dropped_trees_manifest(true);
+}
+
+/// A known issue: a node that has seen a manifest which it cannot write again takes its absence for a rollback.
+#[test]
+#[should_panic(expected = "has lost a write")]
+fn no_lost_manifest_ends_a_node() {
+    lose_a_dropped_trees_manifest(false);
+}
+
+fn lose_a_dropped_trees_manifest(excuses_stops: bool) {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 2, 1]).await;
         Pen::start(&tree, 5).await;
@@ -90,7 +130,7 @@ fn a_dropped_trees_lost_manifest_is_not_written_again() {
             asked.call("query-1", |node| async move { node.describe_tree("main").await }).await
         });
         read.sprung().await;
-        cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
+        cluster.excuses_stops.store(excuses_stops, Relaxed);
         tree.drop_tree().await;
         wait(3.0).await;
         world.stored(Object::Watermark).iter().for_each(|key| world.lose(key));

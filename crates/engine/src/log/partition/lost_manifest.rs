@@ -30,10 +30,17 @@ use crate::store::PAGE_OBJECTS;
 
 /// The manifest as of now. A node writes a lost one again if it can.
 pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
-    let was_seen = partition.known().manifest.version > 0;
+    let seen = partition.known();
     let manifest = load_stored(partition, trace).await?;
-    let is_lost = manifest.version == 0 && (was_seen || partition.unwritten.has_receipt.load(SeqCst));
-    if is_lost && rebuild(partition).await? { load_stored(partition, trace).await } else { Ok(manifest) }
+    let was_written = seen.manifest.version > 0 || partition.unwritten.has_receipt.load(SeqCst);
+    if manifest.version > 0 || !was_written {
+        return Ok(manifest);
+    } else if seen.manifest.closed {
+        return Ok(Manifest::clone(&seen.manifest));
+    }
+    // It may also have been put back meanwhile, or written by another node.
+    rebuild(partition).await?;
+    load_stored(partition, trace).await
 }
 
 async fn rebuild(partition: &Partition) -> Result<bool> {

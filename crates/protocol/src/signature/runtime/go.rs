@@ -1,6 +1,6 @@
 //! Go's panics, and the reports of its race detector.
 
-use super::{Ending, Report};
+use super::{Ending, Report, culprit};
 use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
 
@@ -22,7 +22,8 @@ fn last_panic(output: &str) -> Option<(String, &str)> {
     let own_frames = trace.split("\ngoroutine ").next()?;
     let trace = &trace[own_frames.rfind("\npanic(").unwrap_or(0)..];
     // In a deadlock, which goroutine is listed first says nothing.
-    let function = first_own(trace).filter(|_| !message.contains("all goroutines are asleep"));
+    let function =
+        culprit(message, trace, first_own).filter(|_| !message.contains("all goroutines are asleep"));
     Some((located(message, function), start.as_str()))
 }
 

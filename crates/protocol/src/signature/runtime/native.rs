@@ -2,7 +2,7 @@
 
 use regex::Regex;
 
-use super::{Ending, Report, rust};
+use super::{Ending, Report, culprit, rust};
 use crate::signature::message::{distinct, end_in, located};
 use crate::signature::{log, pattern};
 
@@ -61,7 +61,7 @@ fn read(output: &str, report: &str) -> Option<Report> {
     let function = match sort.ends_with("data race") {
         // Which of the two accesses came last is chance.
         true => distinct(report.split(" of size ").skip(1).take(2).filter_map(first_own), " and "),
-        false => first_own(report),
+        false => culprit(sort, report, first_own),
     };
     let ending = match sort.rsplit(": ").next()? {
         "fuzz target exited" => Ending::Exit,

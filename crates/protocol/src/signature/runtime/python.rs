@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use regex::Regex;
 
-use super::{Ending, Report};
+use super::{Ending, Report, culprit};
 use crate::signature::mask::mask;
 use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
@@ -86,7 +86,7 @@ fn one(traceback: &str) -> Option<String> {
         Some(statement) => format!("{line}: {statement}"),
         None => beginning(message),
     };
-    Some(located(&message, place(frames)))
+    Some(located(&message, culprit(&message, frames, place)))
 }
 
 /// Another thread's log may come between the frames.
