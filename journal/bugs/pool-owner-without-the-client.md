@@ -18,3 +18,6 @@ Only a process can set its own status, and this one runs none of the client's co
 **On the way.** These were dropped before they were built. Sending only after a loss is too late, since a pool stops reading before it ends its workers. Importing the client in the
 owner would happen on a pool's thread, while another may fork. A signal to the owner would cut off its own work. An executor takes a worker for idle at each result, so there
 the lookout rides on a true one.
+
+**Later: `Pool` is fixed.** The lookout rides on a true result there too, inside the queue's own `send_bytes`. That runs under the queue's lock, so it can ask how much the pipe holds, and adds nothing past 4 KiB.
+So the lookouts can no longer fill it. The test has six more cases with a loss, and `pool_join_hangs_on_late_workers` still passes. A plain `Process` has no fix, for the reason above, and is in `test_limits.py`.

@@ -78,6 +78,49 @@ def test_a_child_runs_nothing_of_its_parents_writer(tree: Tree, proxy: Proxy) ->
     assert tree.describe().nodes == 3
 
 
+WAITING_CALLBACKS = """
+w, has_begun = tree.writer(linger=3600), gevent.event.Event()
+def judge(saved):
+    has_begun.set(), tree.path(saved.result()), time.sleep(0.5)
+    os.write(2, b"."), w.append(saved.result())
+for _ in range(3):
+    (last := w.durable(w.append(None))).add_done_callback(judge)
+gevent.spawn(last.result), has_begun.wait()
+"""
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        "ctypes.CDLL(None).exit(0)",
+        "gevent.spawn(ctypes.PyDLL(None).exit, 0).join()",
+        "in_the_hub(lambda: os._exit(0))",
+        "in_the_hub(lambda: ctypes.CDLL(None).exit(0))",
+        "assert os.waitpid(os.fork() or (time.sleep(2), tree.writer(), os._exit(0)), 0)[1] == 0",
+    ],
+)
+def test_a_callback_that_waits_at_an_ending_or_a_fork_ends_once(
+    tree: Tree, proxy: Proxy, ending: str
+) -> None:
+    assert run(START + WAITING_CALLBACKS + ending, proxy.url, tree.name) == (0, "...")
+    assert tree.describe().nodes == 6
+
+
+@pytest.mark.parametrize("handler", ["signal.default_int_handler", "lambda *_: sys.exit(0)"])
+def test_an_interrupt_in_a_callback_reaches_the_program(tree: Tree, proxy: Proxy, handler: str) -> None:
+    text = f"""
+    signal.signal(signal.SIGINT, {handler})
+    w = tree.writer(linger=3600)
+    w.durable(w.append(None)).add_done_callback(lambda _: signal.raise_signal(signal.SIGINT))
+    try:
+        w.wait_durable(), time.sleep(30)
+    except (KeyboardInterrupt, SystemExit):
+        os.write(2, b"was stopped")
+    """
+    status, said = run(START + dedent(text), proxy.url, tree.name)
+    assert (status, "was stopped" in said, "has not returned" in said) == (1, True, False), said
+
+
 def test_other_greenlets_run_during_each_wait(tree: Tree, proxy: Proxy) -> None:
     def delay(call: Call) -> Answer:
         time.sleep(0.3)

@@ -63,6 +63,15 @@ def test_an_exit_that_was_looked_up_before_the_import_saves(tree: Tree, proxy: P
     assert has_failed(text, proxy.url, tree)
 
 
+def test_an_exit_hook_that_first_imports_the_client_saves(tree: Tree, proxy: Proxy) -> None:
+    if sys.version_info[:2] == (3, 12):
+        pytest.skip("it starts no thread in an exit hook")
+    text = "import atexit; atexit.register(work)"
+    assert (has_failed(text, proxy.url, tree), tree.describe().nodes) == (False, 1)
+    refuse_appends(proxy, 409, "conflict")
+    assert has_failed(text, proxy.url, tree)
+
+
 WITHOUT_CTYPES = "sys.modules['_ctypes'] = None; "
 
 
@@ -92,6 +101,38 @@ def test_an_exit_that_a_function_took_earlier_saves_in_a_python_without_ctypes(
     assert tree.describe().nodes == 1
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "os._exit(work() or 0)",
+        "from os import _exit as leave; leave(work() or 0)",
+        "(lambda: os.execv(sys.executable, work() or ['python', '-c', '']))()",
+    ],
+)
+def test_an_exit_around_the_import_saves_in_a_python_without_ctypes(
+    tree: Tree, proxy: Proxy, text: str
+) -> None:
+    assert (has_failed(WITHOUT_CTYPES + text, proxy.url, tree), tree.describe().nodes) == (False, 1)
+    refuse_appends(proxy, 409, "conflict")
+    assert has_failed(WITHOUT_CTYPES + text, proxy.url, tree)
+
+
+def test_no_other_program_is_profiled_in_a_python_without_ctypes(tree: Tree, proxy: Proxy) -> None:
+    text = WITHOUT_CTYPES + "os.getpid() or os._exit(1); work(); os._exit(sys.getprofile() is not None)"
+    assert not has_failed(text, proxy.url, tree)
+
+
+def test_sets_and_dicts_still_find_the_functions_that_end_a_process(tree: Tree, proxy: Proxy) -> None:
+    text = """
+    ends = [os._exit, print, os.execv, os.execve]
+    in_set, in_dict = set(ends), {end: at for at, end in enumerate(ends)}
+    import rootline
+    assert all(end in in_set for end in ends) and list(in_dict) == ends
+    assert [in_dict[end] for end in ends] == [0, 1, 2, 3]
+    """
+    assert not has_failed(text, proxy.url, tree)
+
+
 def test_the_functions_that_end_a_process_are_otherwise_as_they_were(tree: Tree, proxy: Proxy) -> None:
     text = """
     import gc, inspect, pickle, weakref
@@ -117,6 +158,8 @@ def test_the_functions_that_end_a_process_are_otherwise_as_they_were(tree: Tree,
 POOLS = {
     "executor": "with Executor(1, context) as pool: assert list(pool.map(eval, [task] * 2)) == [7, 7]",
     "initializer": "with Executor(1, context, eval, [task]) as pool: assert pool.submit(int).result() == 0",
+    "pool": "with context.Pool(2) as pool: assert pool.map(eval, [task] * 4) == [7] * 4",
+    "pools-initializer": "with context.Pool(1, eval, [task]) as pool: assert pool.apply(int) == 0",
     "nested": "with Executor(1, context) as pool: pool.submit(exec, pool_of_task, {}).result()",
 }
 

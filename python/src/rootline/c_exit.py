@@ -36,6 +36,13 @@ def hook(call: Callable[[], None]) -> None:
         current.go_first()
 
 
+def precede_thread_hooks() -> None:
+    """For the main thread, once a library has added a hook of its own to it."""
+    if (current := _hook()) and current.pid == os.getpid():
+        current.is_first_on_main_thread = False
+        current.go_first()
+
+
 class _Hook:
     """Only `atexit` holds it, and drops it before Python shuts down, even if it was added too late."""
 
@@ -56,15 +63,15 @@ class _Hook:
         libc._obstack_begin(page, 0, 0, libc.malloc, self._callback)
         self._withdraw = lambda: libc.memset(page, 0, size)
         libc["__cxa_atexit"](libc.obstack_free, page, page)
-        self._is_first_on_main_thread = False
+        self.is_first_on_main_thread = False
 
     def go_first(self) -> None:
         """C runs the ending thread's hooks, and then the others from last to first. Arrow adds its
         destructors at first use. Any thread but the main one would also run its hooks when it just ends."""
         run = self._libc["__cxa_finalize"]
         self._libc["__cxa_atexit"](run, self._page, None)
-        if thread.get_native_id() == self.pid and not self._is_first_on_main_thread:
-            self._is_first_on_main_thread = True
+        if thread.get_native_id() == self.pid and not self.is_first_on_main_thread:
+            self.is_first_on_main_thread = True
             self._libc["__cxa_thread_atexit_impl"](run, self._page, run)
 
     def __del__(self) -> None:

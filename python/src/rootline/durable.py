@@ -8,7 +8,7 @@ from concurrent.futures import CancelledError, Future
 from functools import partial
 from typing import TYPE_CHECKING, Any
 
-from rootline import exits, greenlets
+from rootline import c_exit, exits, greenlets
 from rootline.errors import is_same
 from rootline.host import Thread, os, thread
 from rootline.senders import Senders
@@ -39,6 +39,8 @@ class Agenda:
         once = [call]
         if not self.is_due(node):
             if doorway := greenlets.doorway():
+                if not self._doorway:
+                    c_exit.precede_thread_hooks()  # Those of `greenlet` end its use.
                 self._doorway = doorway
                 doorway.hold(id(once))
             heapq.heappush(self._heap, (node, next(self._asked), once))
@@ -191,6 +193,8 @@ class Durable(Future[int]):
                 self._outbox.callback_failed(self._node, error, is_echo=is_echo)
                 if isinstance(error, KeyboardInterrupt) and not self._outbox.is_in_callback():
                     raise
+                if isinstance(error, KeyboardInterrupt | SystemExit) and self._outbox.is_in_callback():
+                    greenlets.pass_to_main(error)
             finally:
                 exits.count_callback_step()
 

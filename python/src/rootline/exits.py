@@ -25,7 +25,7 @@ from typing import Any
 from rootline import c_exit, greenlets, host, lookout, notes, standstill, workers
 from rootline.errors import BadRequest
 from rootline.host import time
-from rootline.references import replace_references
+from rootline.references import precede_pending_call, replace_references
 
 CALLBACK_THREAD = "rootline-callbacks"
 #: Grows whenever a callback on such a thread returns, or appends while the process ends.
@@ -197,6 +197,22 @@ def _at_exit() -> None:
         _fail_if_lost()
 
 
+class _ExitHook:
+    """`atexit` does not call a hook that another hook has added, but it still drops it."""
+
+    _has_run = False
+
+    def __call__(self) -> None:
+        self._has_run = True
+        _at_exit()
+
+    def __del__(self) -> None:
+        # A caller would be code that clears the hooks, and goes on.
+        if not (self._has_run or sys._getframe().f_back):
+            _at_exit()
+            standstill.begin()
+
+
 def _at_c_exit() -> None:
     greenlets.give_up()
     _save_for_good(object())
@@ -222,21 +238,21 @@ def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
-def _save_before(name: str) -> None:
-    end = getattr(os, name)
-    # It is hashed by what it points to.
-    can_take_fd = end in os.supports_fd
-    os.supports_fd.discard(end)
-    built_in = getattr(sys.modules[os.name], name)  # Another library may have wrapped `end` around it.
-    is_redirected = False
+def _save_before(*names: str) -> None:
+    # Another library may have wrapped those of `os` around them.
+    built_ins, left = {name: getattr(sys.modules[os.name], name) for name in names}, list(names)
     with suppress(ImportError):  # A Python may be built without `ctypes`.
-        from rootline.redirect import redirect
+        from rootline.redirect import redirect, rehashing
 
-        is_redirected = redirect(built_in, _saving_first)
-    if not is_redirected:
+        with rehashing(list(built_ins.values())):
+            left = [name for name in names if not redirect(built_ins[name], _saving_first)]
+    if left:
+        precede_pending_call([built_ins[name] for name in left], _saving_first(lambda: None))
+    for name in left:
+        can_take_fd = (end := getattr(os, name)) in os.supports_fd
         replace_references(end, _saving_first)
-    if can_take_fd:
-        os.supports_fd.add(getattr(os, name))
+        if can_take_fd:
+            os.supports_fd.add(getattr(os, name))
 
 
 def _before_queues_close() -> None:
@@ -264,11 +280,10 @@ def _forget_parent() -> None:
         _reporting, _is_saving_over, _pid = host.thread.RLock(), False, host.os.getpid()
 
 
-for _name in ("_exit", "execv", "execve"):
-    _save_before(_name)
+_save_before("_exit", "execv", "execve")
 c_exit.hook(_at_c_exit)
 _sigterm = workers.Sigterm(_needs_sigterm, _at_sigterm)
-atexit.register(_at_exit)
+atexit.register(_ExitHook())
 _add_finalizers()
 multiprocessing.util.register_after_fork(_sigterm, _add_finalizers)  # A worker starts without finalizers.
 if hasattr(os, "register_at_fork"):

@@ -10,11 +10,15 @@ from collections import deque
 from collections.abc import Callable
 from typing import Any
 
-from rootline.host import os, queue, thread
+from rootline.host import os, queue, thread, time
+
+TURN_S = 0.002
 
 _is_given_up = False
 #: The waits of the main thread during which its hub stands still.
 _stalls: set[object] = set()
+#: The greenlets in which callbacks are under way.
+_spawned: set[Any] = set()
 
 
 def is_patched() -> bool:
@@ -46,6 +50,22 @@ def give_up() -> None:
     _is_given_up = True
 
 
+def pass_to_main(interrupt: BaseException) -> None:
+    """A signal's handler raises in whichever greenlet is running."""
+    if _has_hub():
+        sys.modules["gevent"].get_hub().handle_system_error(type(interrupt), interrupt)
+
+
+def turn_hub() -> None:
+    """Lets the other greenlets go on for a moment, even from inside the hub."""
+    gevent = sys.modules["gevent"]
+    if gevent.getcurrent() is gevent.get_hub():
+        gevent.get_hub().loop.run(nowait=True)
+        time.sleep(TURN_S)
+    else:
+        gevent.sleep(TURN_S)
+
+
 class Doorway:
     """Other threads post calls through it to the hub, which waits for them while anyone `holds` it."""
 
@@ -70,7 +90,14 @@ class Doorway:
         self._watcher.send()
 
     def spawn(self, run: Callable[[], object]) -> None:
-        self.post(lambda: sys.modules["gevent"].spawn(run))
+        def run_noted() -> None:
+            _spawned.add(this := sys.modules["gevent"].getcurrent())
+            try:
+                run()
+            finally:
+                _spawned.discard(this)
+
+        self.post(lambda: sys.modules["gevent"].spawn_raw(run_noted))
 
     def close(self) -> None:
         self._calls.clear()
@@ -140,6 +167,10 @@ def _forget_parent() -> None:
         _doorway.close()
     _doorway, _is_given_up = None, False
     _stalls.clear()
+    while _spawned:
+        if (inherited := _spawned.pop()) is not (this := sys.modules["gevent"].getcurrent()):
+            inherited.parent = this
+            inherited.throw()
 
 
 if hasattr(os, "register_at_fork"):

@@ -16,7 +16,7 @@ import sys
 import traceback
 from collections.abc import Callable
 
-from rootline import exits, limits, standstill
+from rootline import exits, greenlets, limits, standstill
 from rootline.batch import Batch, EventFields
 from rootline.durable import Agenda, Durable
 from rootline.errors import BadRequest, CallbackFailed, RetryableError, TooLarge, Unavailable, fresh, is_same
@@ -185,7 +185,7 @@ class Outbox:
         return current_thread() is self.callbacks.thread
 
     def callback_failed(self, node: int, error: BaseException, *, is_echo: bool) -> None:
-        if isinstance(error, exits.Stopped):
+        if isinstance(error, exits.Stopped) or os.getpid() != self._pid:
             return
         if is_echo:  # Of its future's error. That the node is not saved is for the writer to tell.
             if isinstance(error, RetryableError):
@@ -264,12 +264,18 @@ class Outbox:
             self._report_loss(error)
         while not (self._is_stuck or self.is_in_callback()):
             steps = exits.callback_steps
-            if self.wait_for(self.callbacks.is_idle, self._callback_wait_s):
+            if self._wait_for_callbacks_at_exit():
                 break
             if steps == exits.callback_steps:
                 exits.report_loss(f"a callback of a writer of {self._stream.tree} has not returned")
                 self._is_stuck = True
         self._report_callback_error()
+
+    def _wait_for_callbacks_at_exit(self) -> bool:
+        deadline = time.monotonic() + self._callback_wait_s
+        while self.callbacks.is_suspended() and time.monotonic() < deadline:
+            greenlets.turn_hub()
+        return self.wait_for(self.callbacks.is_idle, deadline - time.monotonic())
 
     def _save_late(self, node: int) -> None:
         try:

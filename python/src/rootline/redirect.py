@@ -6,8 +6,10 @@ is changed. CPython calls `definition.code(self, arguments, count, names)`, whic
 """
 
 import ctypes
+import gc
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from ctypes import c_char_p, c_int, c_void_p, py_object
 from types import BuiltinFunctionType, ModuleType
 from typing import Any
@@ -58,6 +60,18 @@ def redirect(function: Any, wrap: Callable[[Function], Function]) -> bool:
     # One step. Without the global lock, only a call that begins in these nanoseconds could see a part of it.
     pointers[:] = [*changed[:_MODULE], *pointers[_MODULE:_VECTORCALL], changed[_VECTORCALL]]
     return True
+
+
+@contextmanager
+def rehashing(functions: list[Function]) -> Iterator[None]:
+    """A function is hashed by what it points to, so sets and dicts must take a redirected one in anew."""
+    tables = [each for each in gc.get_referrers(*functions) if type(each) in (set, dict)]
+    tables = [table for table in tables if any(function in table for function in functions)]
+    yield
+    for table in tables:
+        entries = list(table.items() if type(table) is dict else table)
+        table.clear()
+        table.update(entries)
 
 
 def _pointers(function: object) -> Any:

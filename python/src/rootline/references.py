@@ -1,9 +1,10 @@
-"""Wraps a function where `redirect` cannot: in modules' names, in closures and in default arguments."""
+"""Wraps a function where `redirect` cannot: in modules' names, closures, default arguments and calls."""
 
+import dis
 import gc
 import sys
 from collections.abc import Callable
-from types import CellType, FunctionType, ModuleType
+from types import CellType, FrameType, FunctionType, ModuleType
 from typing import Any
 
 Function = Callable[..., Any]
@@ -29,3 +30,33 @@ def _replace(holders: list[Any], old_id: int, new: Function) -> None:
             replace_values(holder.__kwdefaults__ or {})
             if old_id in map(id, defaults := holder.__defaults__ or ()):
                 holder.__defaults__ = tuple(new if id(each) == old_id else each for each in defaults)
+
+
+def precede_pending_call(ends: list[Function], before: Callable[[], None]) -> None:
+    """In `os._exit(work())` the function is on the interpreter's stack, where only a profiler sees it."""
+
+    def profile(_frame: FrameType, event: str, called: object) -> None:
+        if event == "c_call" and called in ends:
+            before()
+
+    frame: FrameType | None = sys._getframe()
+    while frame and not _is_in_arguments(frame, ends):
+        frame = frame.f_back
+    if frame and not sys.getprofile():
+        sys.setprofile(profile)
+
+
+def _is_in_arguments(frame: FrameType, ends: list[Function]) -> bool:
+    """Whether it has loaded one of them, for a call that is yet to come."""
+    names = {name for name, value in frame.f_globals.copy().items() if id(value) in map(id, ends)}
+    names |= {end.__name__ for end in ends}
+    if names.isdisjoint(frame.f_code.co_names):
+        return False
+    loaded, to_call = set[object](), set[object]()
+    for step in dis.get_instructions(frame.f_code):
+        start = step.positions and (step.positions.lineno, step.positions.col_offset)
+        if step.offset < frame.f_lasti and step.opcode in dis.hasname and step.argval in names:
+            loaded.add(start)
+        elif step.offset > frame.f_lasti and step.opname.startswith("CALL"):
+            to_call.add(start)
+    return bool(loaded & to_call)

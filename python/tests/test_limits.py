@@ -1,4 +1,4 @@
-"""Open bugs, which docs/limits.md lists. A script that breaks raises another error than the expected one."""
+"""What docs/limits.md says that the client cannot change. A test that breaks raises another error."""
 
 import subprocess
 import sys
@@ -8,27 +8,18 @@ import pyarrow.parquet as pq
 import pytest
 from proxy import Proxy
 from test_exits import refuse_appends
-from test_notes import WITHOUT_CTYPES, has_failed
+from test_notes import has_failed
 
 from rootline import Client, Tree
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a known issue")
+pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a limit of another program")
 
 TIMES = [2**62 + 1, None]
 
 
-@pytest.mark.parametrize(
-    "text", ["multiprocessing.get_context('fork').Process(target=work).start()", "work_in_a_pool()"]
-)
-def test_a_plain_workers_loss_fails_a_program_that_never_imports_the_client(
-    tree: Tree, proxy: Proxy, text: str
-) -> None:
+def test_a_plain_workers_loss_fails_a_program_that_never_imports_the_client(tree: Tree, proxy: Proxy) -> None:
     refuse_appends(proxy, 409, "conflict")
-    assert has_failed(text, proxy.url, tree)
-
-
-def test_an_exit_that_was_looked_up_earlier_saves_or_fails_without_ctypes(tree: Tree, proxy: Proxy) -> None:
-    assert has_failed(WITHOUT_CTYPES + "os._exit(work() or 0)", proxy.url, tree) or tree.describe().nodes == 1
+    assert has_failed("multiprocessing.get_context('fork').Process(target=work).start()", proxy.url, tree)
 
 
 def test_a_lone_parent_column_keeps_its_ids_in_pandas(client: Client) -> None:
@@ -57,8 +48,3 @@ def test_a_tables_file_keeps_its_times_in_pandas_without_the_client(
     pq.write_table(tree.path(leaf), tmp_path / "path.parquet")
     read = "import pandas; print(int(pandas.read_parquet('path.parquet')['events'][0][0]['time']))"
     assert int(subprocess.check_output([sys.executable, "-c", read], cwd=tmp_path)) == TIMES[0]
-
-
-def test_the_import_keeps_the_hash_of_os_exit() -> None:
-    text = "import os; before = hash(os._exit); import rootline; print(hash(os._exit) == before)"
-    assert subprocess.check_output([sys.executable, "-c", text]) == b"True\n"
