@@ -258,6 +258,10 @@ def test_tls_needs_a_trusted_certificate(cluster: Cluster, tmp_path: Path) -> No
         assert pickle.loads(pickle.dumps(tree)).describe().nodes == 3
         with pytest.raises(rootline.TlsError, match="ca_file"):
             Client(url).trees()
+        other_name = url.replace("127.0.0.1", "localhost")
+        assert Client([other_name, url], ca_file=tmp_path / "CA").trees() == ["secure"]
+        with pytest.raises(rootline.TlsError):
+            Client([other_name, url]).trees()
 
 
 def test_writers_and_readers_carry_on_while_nodes_are_killed_and_frozen(tmp_path: Path) -> None:

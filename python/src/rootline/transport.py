@@ -150,6 +150,7 @@ class Transport:
             with forks.held_back():
                 self._tls()
         self._failed_at: dict[str, float] = {}
+        self._untrusted: set[str] = set()
         self._by_process: dict[int, _Connections] = {}
 
     def __reduce__(self) -> tuple[type[Self], tuple[object, ...]]:
@@ -264,6 +265,7 @@ class Transport:
     ) -> T:
         def check_and_read(response: Response) -> T:
             reply = Reply(url, {name.title(): value for name, value in response.getheaders()}, response)
+            self._untrusted.discard(url)
             if response.status != 200:
                 raise errors.from_reply(url, response.status, reply.headers, reply.body())
             return read(reply)
@@ -285,10 +287,12 @@ class Transport:
         except CannotConnect as cause:
             raise errors.Unavailable(f"cannot connect to {url}: {cause}") from None
         except FAILURES as cause:
-            # A certificate that is refused at a hinted address costs the hint, and not the call.
+            # A refused certificate fails the call only if no given node is left.
             if url in self._urls and isinstance(cause, ssl.SSLCertVerificationError):
                 advice = "pass its authority's certificate as ca_file"
-                raise errors.TlsError(f"{url} is not trusted ({cause}); {advice}") from cause
+                self._untrusted.add(url)
+                error = errors.TlsError if self._untrusted.issuperset(self._urls) else errors.Unavailable
+                raise error(f"{url} is not trusted ({cause}); {advice}") from cause
             raise errors.Unavailable(f"no whole reply from {url}: {cause!r}") from cause
         finally:
             is_awaited = False  # As after a `gevent.Timeout`.

@@ -17,6 +17,7 @@ use bytes::Bytes;
 use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use http_body_util::Full;
+use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Format, NodeId, Result, headers, query_string};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -35,6 +36,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const LONGEST_BACKOFF: Duration = Duration::from_millis(500);
 /// A batch that fails after this long may have shared too narrow a link with the others.
 const SLOW_FAILURE: Duration = Duration::from_secs(5);
+/// A command's first attempt at a node that has been quick gets the timeout divided by this.
+const HASTE: u32 = 4;
 /// A request's body adds to its timeout as if it moved this slowly.
 const SLOW_UPLOAD_BYTES_PER_S: u64 = 256 << 10;
 
@@ -95,13 +98,24 @@ pub(crate) struct Outcome<T> {
 
 type RetryObserver = Arc<dyn Fn(&Error, Duration) + Send + Sync>;
 
+struct Pools {
+    given: Pool,
+    /// For the nodes that were only hinted.
+    proven: Pool<ProvingConnector>,
+}
+
+impl Pools {
+    fn new(cluster: &Arc<Cluster>) -> Arc<Pools> {
+        let proven = connections::pool(&ProvingConnector::Members(cluster.clone()));
+        Arc::new(Pools { given: connections::pool(&cluster.connector), proven })
+    }
+}
+
 /// Clones share their connections and their route.
 #[derive(Clone)]
 pub(crate) struct Transport {
     router: Arc<Router>,
-    pool: Pool,
-    /// For the nodes that were only hinted.
-    proven_pool: Pool<ProvingConnector>,
+    pools: Arc<Mutex<Arc<Pools>>>,
     pub(crate) window: Window,
     headers: Arc<HeaderMap>,
     pub deadline: Duration,
@@ -120,8 +134,7 @@ impl Transport {
             headers.insert(AUTHORIZATION, value);
         }
         let mut transport = Transport {
-            pool: connections::pool(&cluster.connector),
-            proven_pool: connections::pool(&ProvingConnector::Members(cluster.clone())),
+            pools: Arc::new(Pools::new(&cluster).into()),
             router: Router::new(cluster).into(),
             window: Window::default(),
             headers: headers.into(),
@@ -137,8 +150,7 @@ impl Transport {
     pub fn fork(&self) -> Transport {
         let cluster = self.router.cluster.clone();
         Transport {
-            pool: connections::pool(&cluster.connector),
-            proven_pool: connections::pool(&ProvingConnector::Members(cluster.clone())),
+            pools: Arc::new(Pools::new(&cluster).into()),
             router: Router::new(cluster).into(),
             window: Window::default(),
             ..self.clone()
@@ -175,8 +187,7 @@ impl Transport {
                 }
             }
             let (node, sent) = (self.router.choose(request.follows_hint), Instant::now());
-            let (haste, age) =
-                (unused_haste.clone(), (request.is_query && retries > 0).then(|| started.elapsed()));
+            let (haste, age) = (unused_haste.clone(), (retries > 0).then(|| started.elapsed()));
             let error =
                 match async { read(Reply { haste, ..self.send(&node, request, age).await? }).await }.await {
                     Err(error) if request.is_retried_after(&error) => error,
@@ -249,6 +260,7 @@ impl Transport {
         Some(())
     }
 
+    /// A retry has an `age`.
     async fn send(&self, node: &Arc<Node>, request: &Request, age: Option<Duration>) -> Result<Reply> {
         let mut sent = http::Request::new(Full::new(request.body.clone()));
         *sent.method_mut() = request.method.clone();
@@ -257,7 +269,9 @@ impl Transport {
             .map_err(|cause| Code::TooLarge.error(format!("the query does not fit in a URL: {cause}")))?;
         *sent.headers_mut() = HeaderMap::clone(&self.headers);
         sent.headers_mut().insert(ACCEPT, HeaderValue::from_static(request.accepted.accepted()));
-        sent.headers_mut().extend(age.map(|age| (headers::AGE_MS, (age.as_millis() as u64).into())));
+        sent.headers_mut().extend(
+            age.filter(|_| request.is_query).map(|age| (headers::AGE_MS, (age.as_millis() as u64).into())),
+        );
         if !request.held.is_empty() {
             let leaves = Vec::from_iter(request.held.iter().map(NodeId::to_string)).join(",");
             sent.headers_mut().insert(headers::HELD, leaves.try_into().expect("ids are digits"));
@@ -274,12 +288,13 @@ impl Transport {
             sent.headers_mut().insert(headers::QUESTION, rand::random::<u64>().into());
             sent.clone()
         });
+        let pools = self.pools.lock().clone();
         let response = async {
             let first = async {
                 match node.checked_pool().filter(|_| request.is_query) {
                     Some(pool) => ask(&pool, sent).await,
-                    None if node.is_given() => ask(&self.pool, sent).await,
-                    None => ask(&self.proven_pool, sent).await,
+                    None if node.is_given() => ask(&pools.given, sent).await,
+                    None => ask(&pools.proven, sent).await,
                 }
             };
             let Some(copy) = copy else { return first.await };
@@ -292,7 +307,16 @@ impl Transport {
             (Instant::now(), if request.is_query { self.query_timeout } else { self.timeout });
         let rival = self.may_ask_twice(request).then(|| self.router.next_after(node)).flatten();
         let rival = rival.map(|node| Rival { node, since: began });
-        let response = reply::wait(node, rival.as_ref(), timeout.saturating_add(upload), response).await?;
+        // A firewall may have forgotten the connection, which no probe on another one shows.
+        let is_hasty = !request.is_query && age.is_none() && timeout < self.deadline && node.is_quick();
+        let silence = if is_hasty { timeout / HASTE } else { timeout };
+        let response = reply::wait(node, rival.as_ref(), silence.saturating_add(upload), response).await;
+        // Then it has probably forgotten the idle ones too.
+        if response.is_err() && began.elapsed() >= LONGEST_BACKOFF {
+            *self.pools.lock() = Pools::new(&self.router.cluster);
+        }
+        let response =
+            response.map_err(|error| self.router.cluster.unless_another_is_trusted(node, error))?;
         // Refusals are quick however busy the node is.
         if response.status() == StatusCode::OK {
             node.replied_in(began.elapsed());

@@ -53,6 +53,8 @@ struct Health {
     /// Smoothed.
     reply_time: Duration,
     last_failed_probe: Option<Instant>,
+    /// Its certificate was refused.
+    is_untrusted: bool,
     /// Set while the node is thought down: when to ask it again.
     next_recheck: Option<Instant>,
 }
@@ -72,6 +74,7 @@ impl Node {
             last_heard: Instant::now(),
             reply_time: SLOW_REPLY,
             last_failed_probe: None,
+            is_untrusted: false,
             next_recheck: None,
         };
         let (probing, health, standing) = (Default::default(), health.into(), standing.into());
@@ -114,12 +117,24 @@ impl Node {
     pub fn heard(&self) {
         let mut health = self.health.lock();
         health.last_heard = Instant::now();
-        health.next_recheck = None;
+        (health.next_recheck, health.is_untrusted) = (None, false);
+    }
+
+    pub fn distrust(&self) {
+        self.health.lock().is_untrusted = true;
+    }
+
+    pub fn is_untrusted(&self) -> bool {
+        self.health.lock().is_untrusted
     }
 
     pub fn replied_in(&self, time: Duration) {
         let mut health = self.health.lock();
         health.reply_time = (7 * health.reply_time + time.min(2 * SLOW_REPLY)) / 8;
+    }
+
+    pub fn is_quick(&self) -> bool {
+        self.health.lock().reply_time < SLOW_REPLY
     }
 
     /// This node's share of the `longest` wait.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use http::Uri;
 use parking_lot::Mutex;
-use rootline_protocol::{Code, Result};
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 
 use super::connections::{self, Connector, Pool};
@@ -43,6 +43,19 @@ impl Cluster {
         }
         let known = Mutex::new(given.iter().map(|node| (node.url.clone(), node.clone())).collect());
         Ok(Arc::new(Cluster { connector, probes, given, known, routers: AtomicUsize::new(0) }))
+    }
+
+    /// A refused certificate fails a call only if no given node is left.
+    pub fn unless_another_is_trusted(&self, node: &Node, error: Error) -> Error {
+        if error.code != Code::Unauthorized {
+            return error;
+        }
+        node.distrust();
+        if self.given.iter().all(|node| node.is_untrusted()) {
+            error
+        } else {
+            Code::Unavailable.error(error.message)
+        }
     }
 
     pub fn challenge_for(&self, origin: &Uri) -> Option<Arc<Challenge>> {

@@ -214,3 +214,35 @@ async fn an_append_that_is_given_up_sends_no_more() {
     let _or_reset = tokio::io::copy(&mut socket, &mut arrived).await;
     assert!(arrived.len() < BYTES / 2, "{}", arrived.len());
 }
+
+#[tokio::test]
+async fn connections_that_a_firewall_has_forgotten_cost_an_append_one_short_attempt() {
+    const KEPT: usize = 4;
+    let (all_came, forgotten) =
+        (Arc::new(tokio::sync::Barrier::new(KEPT)), Arc::new(parking_lot::Mutex::new(Vec::new())));
+    let known = forgotten.clone();
+    let node = Mock::start(move |seen| {
+        let (all_came, is_forgotten) = (all_came.clone(), known.lock().contains(&seen.peer));
+        async move {
+            if seen.number < KEPT {
+                all_came.wait().await;
+            } else if is_forgotten {
+                std::future::pending::<()>().await;
+            }
+            saved(BATCH)
+        }
+    })
+    .await;
+    let options = Options { timeout: Duration::from_secs(8), ..Options::default() };
+    let causes = Arc::new(parking_lot::Mutex::new(Vec::new()));
+    let (client, noted) = (Client::with_options(&node.url, options).unwrap(), causes.clone());
+    futures::future::try_join_all((0..KEPT).map(|_| client.list_trees())).await.unwrap();
+    for _ in 0..20 {
+        append(&client).await.unwrap();
+    }
+    *forgotten.lock() = node.calls().iter().map(|seen| seen.peer).collect();
+    append(&client.on_retry(move |error, _| noted.lock().push(error.message.clone()))).await.unwrap();
+    let mut silences = causes.lock().clone();
+    silences.retain(|cause| cause.contains("no reply"));
+    assert!(silences.len() <= 1 && silences.iter().all(|cause| cause.contains("2.0s")), "{silences:?}");
+}

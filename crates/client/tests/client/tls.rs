@@ -56,3 +56,13 @@ async fn only_a_certificate_from_the_ca_file_is_trusted() {
     }
     assert_eq!(node.calls().len(), 1);
 }
+
+#[tokio::test]
+async fn a_refused_certificate_is_final_only_if_every_nodes_is() {
+    let node = Mock::agreeable().await;
+    let ((sound, certificate), (other, _)) = (behind_tls(&node).await, behind_tls(&node).await);
+    let (file, urls) = (tempfile::NamedTempFile::new().unwrap(), format!("{other},{sound}"));
+    std::fs::write(&file, certificate).unwrap();
+    assert_eq!(list_trusting(&urls, Some(file.path())).await, Ok(vec![]));
+    assert_eq!(list_trusting(&urls, None).await.unwrap_err().code, Code::Unauthorized);
+}
