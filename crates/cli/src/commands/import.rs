@@ -47,9 +47,10 @@ pub async fn run(client: Client, Args { tree, file, options }: Args) -> Result<(
     let content =
         |nodes: u32, events| format!("{} and {}", count(nodes.into(), "node"), count(events, "event"));
     let new = content(added.nodes, added.events);
-    print(match plan.nodes - added.nodes {
+    let in_file = plan.nodes - plan.ancestors;
+    print(match in_file.saturating_sub(added.nodes) {
         0 => format!("Imported {new} into {tree}."),
-        all if all == plan.nodes => {
+        all if all == in_file => {
             format!("Nothing to add: {tree} already has these {}.", content(all, plan.events))
         }
         some => {

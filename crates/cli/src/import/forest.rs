@@ -4,17 +4,19 @@ use std::mem::replace;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{NodeId, Payloads, limits};
+use rustc_hash::FxHashSet;
 use tokio::runtime::Handle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::gathered::Gathered;
 use super::options::Roots;
 use super::order::{Fault, NONE};
+use super::plan::Parent;
 use super::source::Row;
 use super::spelling::{is_null_word, whole_float};
 use super::spill::{DAMAGED, Records, Sorter, Spool};
-use super::target::DRAWN_IDS;
-use super::{Lookup, Memory, Options, Progress};
+use super::target::{DRAWN_IDS, recorded_paths};
+use super::{Lookup, Memory, Options, Plan, Progress};
 
 /// The buffers have room for a node up to this size. A larger one is copied this often on its way.
 const SMALL_NODE_BYTES: usize = 4 << 20;
@@ -41,6 +43,8 @@ pub struct Nodes {
     payloads: Records,
     /// The same for the roots that have no row, which are numbered last.
     unlisted: Option<Records>,
+    /// After those, the saved ancestors of a later export's nodes.
+    pub ancestors: Option<Plan>,
     place: &'static str,
 }
 
@@ -63,6 +67,7 @@ impl Nodes {
             is_export: true,
             payloads,
             unlisted: None,
+            ancestors: None,
             place: "node",
         }
     }
@@ -115,7 +120,20 @@ impl Nodes {
         if ids.len() < count as usize {
             ids.clear(); // An edge list was joined to the export.
         }
-        Ok((Nodes { count, events, largest, ids, is_export, payloads, unlisted: None, place }, children))
+        Ok((
+            Nodes {
+                count,
+                events,
+                largest,
+                ids,
+                is_export,
+                payloads,
+                unlisted: None,
+                ancestors: None,
+                place,
+            },
+            children,
+        ))
     }
 
     /// Each node's parent, in the file or else in the `tree`. A name is taken as written if a node has it, so `1.0` and
@@ -154,7 +172,7 @@ impl Nodes {
             respelled
                 .push(&numbered(&parent, child.into()), &[&place.to_be_bytes(), written.as_bytes()].concat())
         })?;
-        let mut orphans = Sorter::new();
+        let (mut orphans, mut outsiders, mut refusal) = (Sorter::new(), Vec::new(), None);
         self.find_parents(respelled, &mut links, outside, |parent, child, place, written| match &options.roots {
             Some(Roots::Parent(none)) if parent == none => Ok(()),
             Some(Roots::Unlisted) => {
@@ -167,15 +185,19 @@ impl Nodes {
                 );
                 orphans.push(&numbered(parent, child.into()), written.as_bytes())
             }
-            _ => bail!(
-                "{} {place}: the parent {parent:?} of {:?} is missing: it has no row{}; {}",
-                self.place,
-                self.name(child)?,
-                if self.is_export { "" } else { ", and the tree has no node with that key" },
-                advice_on_missing(parent)
-            ),
+            _ if !self.ids.is_empty() => {
+                refusal.get_or_insert_with(|| (parent.to_owned(), child, place));
+                outsiders.push((id_of(parent), child));
+                Ok(())
+            }
+            _ => self.refuse_missing(parent, child, place),
         })?;
         self.add_unlisted(orphans, &mut links.parents)?;
+        if let Some((parent, child, place)) = refusal
+            && !self.add_ancestors(outsiders, tree, &mut links.parents, progress)?
+        {
+            self.refuse_missing(&parent, child, place)?;
+        }
         self.check_cuts(longer_names, further_names, outside)?;
         if options.roots == Some(Roots::OwnParent) {
             (0..)
@@ -184,6 +206,53 @@ impl Nodes {
                 .for_each(|(_, parent)| *parent = NONE);
         }
         Ok(links)
+    }
+
+    fn refuse_missing(&self, parent: &str, child: u32, place: u64) -> Result<()> {
+        let advice = match self.is_export {
+            true if DRAWN_IDS.contains(&id_of(parent)) => {
+                ", and the tree lacks a record of it or of another parent; first import the exports that came before".into()
+            }
+            true => format!("; {}", advice_on_missing(parent)),
+            false => format!(", and the tree has no node with that key; {}", advice_on_missing(parent)),
+        };
+        bail!(
+            "{} {place}: the parent {parent:?} of {:?} is missing: it has no row{advice}",
+            self.place,
+            self.name(child)?
+        )
+    }
+
+    /// Makes the file whole with the `tree`'s paths to the parents of the `outsiders`, if it has them all.
+    fn add_ancestors(
+        &mut self,
+        mut outsiders: Vec<(NodeId, u32)>,
+        tree: Option<&Lookup>,
+        parents: &mut Vec<u32>,
+        progress: &Progress,
+    ) -> Result<bool> {
+        outsiders.sort_unstable();
+        let families = || outsiders.chunk_by(|a, b| a.0 == b.0);
+        let leaves = Vec::from_iter(families().map(|family| family[0].0));
+        let paths = tree.map(|tree| Handle::current().block_on(recorded_paths(tree, &leaves, progress)));
+        let Some(paths) = paths.transpose()?.flatten() else { return Ok(false) };
+        let ancestors = FxHashSet::from_iter(&paths.plan.ids);
+        // A later export has no gaps.
+        if self.ids.iter().any(|id| ancestors.contains(id)) {
+            return Ok(false);
+        }
+        let first = self.count;
+        self.count = first.checked_add(paths.plan.nodes).context("it has too many nodes")?;
+        for (family, leaf) in families().zip(paths.leaves) {
+            family.iter().for_each(|&(_, child)| parents[child as usize] = first + leaf);
+        }
+        paths.plan.for_each(|node| {
+            parents.push(if let Parent::Planned(position) = node.parent { first + position } else { NONE });
+            Ok(())
+        })?;
+        self.ids.extend(&paths.plan.ids);
+        self.ancestors = Some(paths.plan);
+        Ok(true)
     }
 
     /// Adds a root for each parent of the `orphans`. Its key is as they spell it, or the plain number if they differ.
@@ -298,7 +367,7 @@ impl Nodes {
                 visit(payload)?;
             }
         }
-        Ok(())
+        self.ancestors.iter().try_for_each(|plan| plan.for_each(|node| visit(node.payload.as_bytes())))
     }
 
     pub fn explain(&self, fault: Fault) -> Result<String> {

@@ -23,6 +23,8 @@ pub(super) const MEMORY_PER_ID: u64 = 64;
 /// Nodes by position, each after its parent.
 pub struct Plan {
     pub nodes: u32,
+    /// Those of them that are not the file's, but their saved ancestors.
+    pub ancestors: u32,
     pub events: u64,
     /// The bytes of its payload.
     pub largest_node: usize,
@@ -113,6 +115,7 @@ impl Plan {
         Ok(Plan {
             ids,
             nodes: nodes.count,
+            ancestors: nodes.ancestors.as_ref().map_or(0, |plan| plan.nodes),
             events: nodes.events,
             largest_node: nodes.largest,
             placed: placed.finish()?,

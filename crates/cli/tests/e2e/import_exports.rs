@@ -156,3 +156,58 @@ async fn doubled_backslashes_are_text_only_in_an_export_that_no_other_program_ha
         assert_eq!(lineages(&world, "again").await, lineages(&world, "t").await);
     }
 }
+
+#[tokio::test]
+async fn an_empty_trees_export_is_imported_in_every_format_but_no_other_empty_input() {
+    let world = World::start().await;
+    let program = world.program();
+    world.http().open("empty").await;
+    for file in ["t.jsonl", "t.ndjson", "t.json", "t.csv", "t.parquet"] {
+        program.ok(&["export", "empty", "--output", file]).await;
+        assert!(program.ok(&["import", "copy", file]).await.contains("0 nodes"), "{file}");
+    }
+    world.write("failed.csv", "");
+    for input in ["failed.csv", "-"] {
+        program.fails(&["import", "copy", input], 1, &["it is empty"]).await;
+    }
+}
+
+#[tokio::test]
+async fn later_exports_hang_from_the_recorded_parents_among_twins() {
+    let world = World::start().await;
+    let (program, client) = (world.program(), rootline_client::Client::new(&world.http().url).unwrap());
+    client.create_tree("source", None).await.unwrap();
+    let (writer, mut ids, mut since) = (client.writer("source").await.unwrap(), Vec::new(), Vec::new());
+    for file in ["0.parquet", "1.csv", "2.jsonl"] {
+        for _ in 0..40 {
+            let parent = ids.get((ids.len() * ids.len() / 3) % ids.len().max(1)).copied();
+            ids.push(writer.append(parent, None, &[]).await.unwrap());
+        }
+        writer.flush().await.unwrap();
+        let export = ["export", "source", "-o", file].into_iter().chain(since.iter().map(String::as_str));
+        program.ok(&Vec::from_iter(export)).await;
+        since = vec!["--since".to_owned(), client.export("source").await.unwrap().plan.since];
+    }
+    program.fails(&["import", "copy", "1.csv"], 1, &["exports that came before"]).await;
+    program.ok(&["import", "copy", "0.parquet"]).await;
+    program.fails(&["import", "copy", "2.jsonl"], 1, &["exports that came before"]).await;
+    for file in ["1.csv", "2.jsonl"] {
+        assert_eq!(
+            program.ok(&["import", "copy", file]).await,
+            "Imported 40 nodes and 0 events into copy.\n"
+        );
+        assert!(program.ok(&["import", "copy", file]).await.contains("already has these 40 nodes"));
+    }
+    let shape = async |tree| {
+        let mut nodes = program.json(&["export", tree, "-o", "-"]).await["nodes"].as_array().unwrap().clone();
+        nodes.sort_by_key(|node| std::cmp::Reverse(node["depth"].as_u64()));
+        let mut below = std::collections::HashMap::<String, Vec<String>>::new();
+        for node in nodes {
+            let mut children = below.remove(&node["id"].to_string()).unwrap_or_default();
+            children.sort();
+            below.entry(node["parent"].to_string()).or_default().push(format!("({})", children.concat()));
+        }
+        below
+    };
+    assert_eq!(shape("copy").await, shape("source").await);
+}

@@ -19,6 +19,8 @@ pub use self::csv::{ESCAPES, unescape};
 pub use header::Naming;
 pub use rows::{Row, Rows};
 
+use crate::output::NodeFormat;
+
 /// Room for the largest body with every byte escaped. It keeps a file without line ends out of memory.
 const ROW_BYTES: usize = 32 << 20;
 /// How much of a file is looked at to find its format and its header.
@@ -31,7 +33,7 @@ type Input = Box<dyn Read>;
 /// `-` is standard input. Returns what [`Row::place`] counts: `line`, `row`, `node` or `object`.
 pub fn read(path: &Path, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<&'static str> {
     if path == Path::new("-") {
-        return read_stream(Box::new(io::stdin()), progress, rows);
+        return read_stream(path, Box::new(io::stdin()), progress, rows);
     }
     let file = File::open(path).context("cannot open it")?;
     let metadata = file.metadata()?;
@@ -40,10 +42,15 @@ pub fn read(path: &Path, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<
     if head.starts_with(PARQUET) && metadata.is_file() {
         return parquet::read(file, progress, rows).map(|()| "row");
     }
-    read_stream(input, progress, rows)
+    read_stream(path, input, progress, rows)
 }
 
-fn read_stream(input: Input, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<&'static str> {
+fn read_stream(
+    path: &Path,
+    input: Input,
+    progress: &ProgressBar,
+    rows: &mut Rows<'_>,
+) -> Result<&'static str> {
     let (head, mut input) = peek(compression::decompressed(input)?)?;
     if head.starts_with(PARQUET) {
         let mut file = tempfile::tempfile()?;
@@ -57,7 +64,8 @@ fn read_stream(input: Input, progress: &ProgressBar, rows: &mut Rows<'_>) -> Res
     let text: Box<dyn BufRead> = Box::new(BufReader::with_capacity(1 << 18, text));
     let mut marks = head.iter().filter(|byte| !byte.is_ascii_whitespace());
     match (marks.next(), marks.next()) {
-        (None, _) => bail!("it is empty"),
+        (None, _) if head.len() < HEAD_BYTES as usize && is_named_json_lines(path) => Ok("line"),
+        (None, _) => bail!("it is empty, as when its writer has failed; only a file named .jsonl may be"),
         _ if head.starts_with(json::REPLY_START) => json::read_reply(text, rows).map(|()| "node"),
         (Some(b'{'), _) => json::read_lines(text, rows).map(|()| "line"),
         (Some(b'['), Some(b'{' | b']')) => json::read_array(text, rows).map(|()| "object"),
@@ -69,6 +77,13 @@ fn read_stream(input: Input, progress: &ProgressBar, rows: &mut Rows<'_>) -> Res
             table => csv::read(table?, text, rows).map(|()| "line"),
         },
     }
+}
+
+/// Only that format has no bytes at all for no rows.
+fn is_named_json_lines(path: &Path) -> bool {
+    let name = path.file_name().unwrap_or_default().to_string_lossy();
+    NodeFormat::of_name(name.trim_end_matches(".gz").trim_end_matches(".zst").as_ref())
+        == Some(NodeFormat::Jsonl)
 }
 
 /// The first bytes, and a reader that still starts with them.

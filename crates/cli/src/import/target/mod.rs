@@ -9,6 +9,7 @@
 //!
 //! So no node is chosen from a view that lacks an earlier turn's nodes, wherever that turn was stopped.
 
+mod ancestors;
 mod candidates;
 mod fitting;
 mod lookup;
@@ -28,6 +29,7 @@ use rootline_protocol::{Code, NodeId};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
+pub(super) use self::ancestors::recorded_paths;
 pub use self::lookup::Lookup;
 pub(super) use self::origins::DRAWN_IDS;
 use self::origins::Origins;

@@ -87,6 +87,10 @@ impl Origins {
         Ok(Origins(all))
     }
 
+    pub fn runs_by_source(&self) -> impl Iterator<Item = &[Run]> {
+        self.0.iter().map(|recorded| &recorded.runs[..])
+    }
+
     /// Returns the name under which this turn's ids are recorded: the `copied` tree, or else the source that is found.
     pub fn pair(
         &self,

@@ -1,0 +1,15 @@
+# The file of `export --since` could not be imported
+
+**Found by:** a tester of the clients, tokens and the page, a model.
+
+**How it showed.** Its parents were "missing". The advice, `--roots unlisted`, hung the nodes from false roots for good (`export_since_cannot_be_imported`).
+
+**Cause.** An export's parents were sought only in the file.
+
+**Fix.** Missing parents are looked up in the records. Their paths are read from the target and join the plan under the source's ids, so the comparison sees a whole export. If a record is lacking, or two disagree, the file is refused, and the advice is to import the earlier exports.
+
+**Cost.** Such an import reads the paths to its parents.
+
+**Tests.** `later_exports_hang_from_the_recorded_parents_among_twins`.
+
+**On the way.** Giving the nodes saved parents, as an edge list has, looked shorter. But the pairing by ids and the scan both assume that an export begins at its roots.
