@@ -6,6 +6,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
 use rootline_protocol::{Code, EventFilter, Keys, NodeId, PathQuery, Rows};
 
+use crate::filter::warn_if_thinned;
+
 const IDS_LISTED: usize = 100;
 const LOOKUPS_IN_FLIGHT: usize = 8;
 /// So many of the longest keys fit in a body, however JSON spells them.
@@ -84,7 +86,11 @@ pub async fn with_ids<T>(
         rootline_protocol::parse_id("id", name).ok().filter(|_| !matches!(numbers, Numbers::Keys))
     };
     let (numerals, keys): (Vec<_>, Vec<_>) = names.iter().cloned().partition(|name| as_id(name).is_some());
-    let mut found = find_keys(client, tree, &keys).await?.into_iter();
+    let found = find_keys(client, tree, &keys).await?;
+    if let Some(absent) = found.iter().position(Vec::is_empty) {
+        warn_if_thinned(tree, client.key_matches(tree, &keys[absent]).await?.thinned);
+    }
+    let mut found = found.into_iter();
     let resolve = |name| match as_id(name) {
         Some(id) => Ok(id),
         None => only_one(tree, name, found.next().unwrap_or_default()),

@@ -143,8 +143,11 @@ impl Client {
 
     /// The id of the one node with this key. If several have it, that is a `conflict`.
     pub async fn node(&self, tree: &str, key: &str) -> Result<NodeId> {
-        match self.find_key(tree, key).await?[..] {
-            [id] => Ok(id),
+        let found = self.key_matches(tree, key).await?;
+        match found.ids[..] {
+            [json::Id(id)] => Ok(id),
+            [] if found.thinned => Err(Code::UnknownNode
+                .error(format!("{tree} was pruned, and no node that is left has the key {key:?}"))),
             [] => Err(Code::UnknownNode.error(format!("no node of {tree} has the key {key:?}"))),
             ref ids => Err(Code::Conflict.error(format!("{} nodes have the key {key:?}", ids.len()))),
         }

@@ -162,6 +162,7 @@ pub(crate) fn join<'a>(parts: impl Iterator<Item = &'a Rows> + Clone) -> Result<
     let too_large = || Code::TooLarge.error("the reply is too large to decode at once; narrow it");
     Ok(Rows {
         payloads: Payloads::concat(&payloads, MOST_COPIERS.min(*CORES)).ok_or_else(too_large)?,
+        thinned: parts.clone().any(|rows| rows.thinned),
         depths: Vec::from_iter(parts.clone().map(|rows| &rows.depths[..])).concat(),
         ids: Vec::from_iter(parts.clone().map(|rows| &rows.ids[..])).concat(),
         parents: Vec::from_iter(parts.map(|rows| &rows.parents[..])).concat(),

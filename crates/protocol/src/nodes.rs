@@ -39,6 +39,8 @@ pub struct Rows {
     /// Empty in a path's reply. `None` is a root's.
     pub parents: Vec<Option<NodeId>>,
     pub payloads: Payloads,
+    /// A client sets this where a pruning may have removed nodes that the whole answer would have.
+    pub thinned: bool,
 }
 
 impl Rows {

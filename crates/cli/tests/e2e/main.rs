@@ -21,6 +21,7 @@ mod limits;
 mod lookups;
 mod outputs;
 mod processes;
+mod pruned;
 mod reads;
 mod real_trees;
 mod retention;

@@ -13,6 +13,12 @@ use crate::transport::{Reply, Request};
 impl Client {
     /// The ids of the nodes that have each key.
     pub async fn find_keys(&self, tree: &str, keys: Vec<String>) -> Result<Vec<Vec<NodeId>>> {
+        let found = self.matches_of_keys(tree, keys).await?;
+        Ok(found.ids.into_iter().map(|ids| ids.into_iter().map(|id| id.0).collect()).collect())
+    }
+
+    /// The same, and whether a pruning may have removed others.
+    pub async fn matches_of_keys(&self, tree: &str, keys: Vec<String>) -> Result<MatchesOfKeys> {
         let count = keys.len();
         let body = serde_json::to_vec(&KeyList { keys }).expect("keys are text").into();
         let found: MatchesOfKeys =
@@ -20,7 +26,7 @@ impl Client {
         if found.ids.len() != count {
             return Err(not_whole(format!("it answers {} keys of {count}", found.ids.len())));
         }
-        Ok(found.ids.into_iter().map(|ids| ids.into_iter().map(|id| id.0).collect()).collect())
+        Ok(found)
     }
 
     /// These nodes, each once and in no order. The rows go to a sink as they arrive, and every attempt makes a new one.

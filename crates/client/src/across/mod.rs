@@ -7,7 +7,7 @@ mod union;
 
 use http::Method;
 use rootline_protocol::{ChildrenQuery, Counts, CountsQuery, Error, Format, Outcomes, OutcomesQuery};
-use rootline_protocol::{Result, Rows, SearchPage, SearchQuery};
+use rootline_protocol::{Result, Rows, SearchPage, SearchQuery, headers};
 
 pub use self::export::Export;
 pub use self::follow::Follower;
@@ -59,7 +59,8 @@ impl Client {
                 Format::Json => SearchPage::from_json(&reply.bytes().await?),
                 _ => SearchPage::from_arrow(reply.bytes().await?.into()),
             };
-            let page = page.map_err(unreadable)?;
+            let mut page = page.map_err(unreadable)?;
+            page.rows.thinned = page.thinned;
             check_parents(&page.rows)?;
             match page.rows.ids.is_sorted_by(|a, b| a < b) && fits(&page) {
                 true => Ok(page),
@@ -72,7 +73,9 @@ impl Client {
 
 /// Hands over a streamed reply's rows as they arrive. They are all there only if this succeeds.
 async fn read_forest(mut reply: Reply, cores: Cores, mut take: impl FnMut(Rows) -> Result<()>) -> Result<()> {
-    read_rows(&mut reply, cores, |rows| check_parents(&rows).and_then(|()| take(rows))).await
+    let thinned = reply.head.headers.contains_key(headers::THINNED);
+    read_rows(&mut reply, cores, |rows| check_parents(&rows).and_then(|()| take(Rows { thinned, ..rows })))
+        .await
 }
 
 fn check_parents(rows: &Rows) -> Result<()> {

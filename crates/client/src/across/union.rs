@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use http::Method;
-use rootline_protocol::{Format, Leaves, NodeId, PathQuery, PathsQuery, Result, Rows};
+use rootline_protocol::{Format, Leaves, NodeId, PathQuery, PathsQuery, Result, Rows, headers};
 
 use super::{not_whole, read_forest};
 use crate::Client;
@@ -13,6 +13,7 @@ use crate::transport::{Reply, Request};
 
 impl Client {
     /// The nodes of all these paths, each once and after its parent. A reply that is not whole is retried.
+    /// Paths by key in a pruned tree are [`Rows::thinned`].
     pub async fn paths(&self, tree: &str, query: &PathsQuery) -> Result<Rows> {
         join(self.paths_into(tree, query, Vec::new).await?.iter())
     }
@@ -28,7 +29,9 @@ impl Client {
         let request = Request { body: query.to_body().into(), accepted: Format::Arrow, ..request };
         let read = |reply: Reply| async {
             let (mut sink, mut check) = (new_sink(), Check::new(&query.path));
+            let thinned = reply.head.headers.contains_key(headers::THINNED);
             read_forest(reply, Cores::All, |rows| check.add(&rows).map(|()| sink.extend([rows]))).await?;
+            sink.extend((thinned && check.runs.is_empty()).then(|| Rows { thinned, ..Rows::default() }));
             check.finish(&query.leaves).map(|()| sink)
         };
         self.transport.call(&request, read).await.result

@@ -68,6 +68,11 @@ impl Ingest {
         let mut value = match (named.first_id, copied.record.first_id) {
             (Some(first_id), copied) => copied.unwrap_or(first_id),
             (None, Some(lost)) => claim(store, &path, lost, &void).await?,
+            (None, None) if !tree.life().pruned.is_empty() => {
+                let message =
+                    format!("{} is closed, and its pruning has removed the names of its streams", tree.name);
+                return Err(Code::Removed.error(message));
+            }
             (None, None) => {
                 if store.lists(&path).await? && store.load::<StreamName>(&path, &trace).await?.version == 0 {
                     return Err(denied(&path));

@@ -95,5 +95,11 @@ pub(super) fn collect(batch: &RecordBatch, nodes: &mut Collector) -> Result<()> 
         depths.extend(first..depth);
         ids.extend((0..u64::from(length)).map(|position| first_id.wrapping_add(position)));
     }
-    nodes.add_rows(Rows { depths, ids, parents: Vec::new(), payloads: sent.at_ends_of_runs(lengths) })
+    nodes.add_rows(Rows {
+        depths,
+        ids,
+        parents: Vec::new(),
+        payloads: sent.at_ends_of_runs(lengths),
+        thinned: false,
+    })
 }

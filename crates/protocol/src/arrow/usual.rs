@@ -22,6 +22,7 @@ pub(super) fn rows_of(batch: &RecordBatch) -> Option<Rows> {
         ids: column("id")?.as_primitive_opt::<UInt64Type>()?.values().to_vec(),
         parents,
         payloads: payloads_of(batch)?,
+        thinned: false,
     })
 }
 

@@ -22,6 +22,9 @@ pub struct IdList {
 pub struct MatchesOfKeys {
     /// One list for each key, in the order of the request.
     pub ids: Vec<Vec<Id>>,
+    /// A pruning may have removed nodes that would be here. It is left out unless true.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub thinned: bool,
 }
 
 impl KeyList {

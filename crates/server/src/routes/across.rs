@@ -7,12 +7,12 @@ use axum::response::IntoResponse;
 use axum::response::IntoResponseParts;
 use futures::TryStreamExt;
 use rootline_engine::Chunks;
-use rootline_protocol::Leaves;
 use rootline_protocol::headers::THINNED;
 use rootline_protocol::json::{ForestBody, Id, PathsRequest, SearchBody};
 use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Format, Group, Outcomes,
 };
+use rootline_protocol::{Code, Leaves};
 use rootline_protocol::{
     OutcomesQuery, PathQuery, PathsQuery, Result, SearchPage, SearchQuery, query_string,
 };
@@ -124,7 +124,12 @@ pub async fn paths(call: Call, body: Body) -> Reply<impl IntoResponse> {
     let (path, mut permit) = call.parse(permit, &query, PathQuery::parse).await?;
     permit.resize(query_places(body_bytes))?;
     let is_by_key = matches!(leaves, Leaves::Keys(_));
-    let reply = permit.run(node.paths(tree, PathsQuery { leaves, path }, format)).await?;
+    let reply = match permit.run(node.paths(tree, PathsQuery { leaves, path }, format)).await {
+        Err(error) if error.code == Code::UnknownNode && is_by_key && node.is_pruned(tree).await? => {
+            return Err(error.code.error(format!("{}, but it was pruned", error.message)).into());
+        }
+        reply => reply?,
+    };
     Ok((thinned_if(is_by_key && node.is_pruned(tree).await?), stream(reply, format)))
 }
 

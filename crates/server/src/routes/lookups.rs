@@ -23,9 +23,10 @@ pub async fn find_keys(call: Call, body: Body) -> Reply<impl IntoResponse> {
     let (keys, permit) = receive(&call, body, KeyList::parse).await?;
     let (ids, permit) = permit.run(node.find_keys(tree, keys)).await?;
     let bytes = ids.iter().map(|ids| ID_BYTES * (1 + ids.len())).sum();
+    let thinned = node.is_pruned(tree).await?;
     let write = move || {
         let ids = ids.into_iter().map(|ids| ids.into_iter().map(Id).collect()).collect();
-        serde_json::to_vec(&MatchesOfKeys { ids }).expect("ids are text")
+        serde_json::to_vec(&MatchesOfKeys { ids, thinned }).expect("ids are text")
     };
     Ok(render(permit, rootline_protocol::Format::Json, bytes, write).await?)
 }
