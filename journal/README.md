@@ -72,6 +72,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Revisions: a late change undoes nothing newer](revisions.md)
 - [Triage from the clients](triage-clients.md)
 - [The page as a tool for triage](web-triage.md)
+- [What counts as a crash](what-counts-as-a-crash.md)
 - [Showing a 400,000-node path in a browser](web-path-list.md)
 
 ## The store

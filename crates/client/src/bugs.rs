@@ -2,7 +2,7 @@
 
 use http::Method;
 use rootline_protocol::{Bugs, BugsQuery, Mark, MarkQuery, Project, Result, Rule, RuleList, Signature};
-use rootline_protocol::{Causes, CausesQuery, Code, ProjectRevision};
+use rootline_protocol::{Causes, CausesQuery, Code, Meanings, ProjectRevision};
 
 use crate::Client;
 use crate::client::on_tree;
@@ -11,6 +11,11 @@ impl Client {
     /// The tree's crashes, grouped by their signatures.
     pub async fn bugs(&self, tree: &str, query: &BugsQuery) -> Result<Bugs> {
         self.json(on_tree(Method::GET, tree, "/bugs")?.with_query(&query.to_query_string())).await
+    }
+
+    /// The tree's kinds that are named like a crash, a pass or a fault.
+    pub async fn meanings(&self, tree: &str) -> Result<Meanings> {
+        self.json(on_tree(Method::GET, tree, "/kinds/meanings")?).await
     }
 
     /// The combinations of earlier faults that predict a bug.

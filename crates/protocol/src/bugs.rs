@@ -12,7 +12,7 @@ use crate::{NodeId, Result, Rule, Signature, limits, rules};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BugsQuery {
-    /// The kinds of the events that are crashes.
+    /// The kinds of the events that are crashes. [`crate::ALL_CRASHES`] lets the server choose.
     pub kinds: BTreeSet<String>,
     /// An earlier tree to compare with.
     pub against: Option<String>,
@@ -38,6 +38,12 @@ pub struct Bugs {
     pub new_bugs: u64,
     /// Largest first; then by text.
     pub bugs: Vec<Bug>,
+    /// The kinds that were counted.
+    #[serde(default)]
+    pub kinds: BTreeSet<String>,
+    /// Those that `@crash` leaves out, since a pruning of this tree or of `against` has not kept their bugs.
+    #[serde(default)]
+    pub removed_kinds: BTreeSet<String>,
     /// Each kind that was named but that the tree has never seen, with the nearest ones that it has.
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
 }

@@ -14,6 +14,7 @@ pub mod hex;
 pub mod identity;
 pub mod json;
 pub mod limits;
+mod meanings;
 mod nodes;
 mod pattern;
 mod payloads;
@@ -36,6 +37,7 @@ pub use bugs::{Bug, Bugs, BugsQuery, Mark, MarkQuery, Project, ProjectRevision, 
 pub use causes::{Cause, CauseEvent, Causes, CausesQuery};
 pub use compact_batch::{BLOCK_BYTES, BLOCK_NODES, Received};
 pub use error::{Code, Error, Result};
+pub use meanings::{ALL_CRASHES, ALL_FAULTS, Meaning, Meanings};
 pub use nodes::{Batch, NodeId, Rows};
 pub use pattern::Pattern;
 pub use payloads::{Event, Payload, Payloads, RawEvent};

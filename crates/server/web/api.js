@@ -8,13 +8,48 @@ const get = async (...call) => (await request(...call)).body;
 
 export const listTrees = async (signal) => (await get("", {}, signal)).trees;
 
+/** By kind. Only its name counts, so this holds for every tree. */
+const meanings = new Map();
+
+/** "crash", "pass", "fault" or null. It knows every kind that these calls have returned. */
+export const meaningOf = (kind) => meanings.get(kind) ?? null;
+
+function noteMeanings(asked, found) {
+  if (!found.truncated) for (const kind of asked) meanings.set(kind, meaningOf(kind));
+  for (const meaning of ["crash", "pass", "fault"]) for (const kind of found[meaning]) meanings.set(kind, meaning);
+}
+
+async function learnMeanings(tree, kinds, signal) {
+  const unknown = [...new Set(kinds)].filter((kind) => !meanings.has(kind));
+  for (const kinds of unknown.length > 0 ? fittingLists(unknown) : [])
+    noteMeanings(kinds, await get(`/${tree}/kinds/meanings`, { kinds }, signal));
+}
+
+async function withMeanings(tree, reply, signal) {
+  const kinds = reply.nodes.flatMap((node) => node.events.map((event) => event.kind));
+  await learnMeanings(tree, kinds, signal);
+  return reply;
+}
+
+/** With the `meanings` of the tree's kinds, which are read again only if it may have others. */
+async function readDescription(tree, signal) {
+  const stateOf = ({ events_by_kind, kinds_truncated, nodes, pruned }) =>
+    JSON.stringify([kinds_truncated ? nodes : Object.keys(events_by_kind), pruned]);
+  const description = await get(`/${tree}`, {}, signal);
+  const last = descriptions.get(tree);
+  if (last && stateOf(last) === stateOf(description)) return { ...description, meanings: last.meanings };
+  const found = await get(`/${tree}/kinds/meanings`, {}, signal);
+  noteMeanings(Object.keys(description.events_by_kind), found);
+  return { ...description, meanings: found };
+}
+
 const descriptions = new Map();
 /** The parts of one view, which share a signal, also share a request that is on its way. */
 const describing = new WeakMap();
 
 export function describeTree(tree, signal) {
   const requests = describing.get(signal) ?? describing.set(signal, new Map()).get(signal);
-  const describe = async () => descriptions.set(tree, await get(`/${tree}`, {}, signal)).get(tree);
+  const describe = async () => descriptions.set(tree, await readDescription(tree, signal)).get(tree);
   if (!requests.has(tree))
     requests.set(
       tree,
@@ -65,7 +100,7 @@ export async function searchEvents(tree, filter, paging, signal, mostBytes) {
   const page = await get(`/${tree}/events`, query, signal, { mostBytes });
   const wanted = (events) => withDigest(events, filter).filter(({ kind }) => picked?.has(kind) ?? true);
   const nodes = page.nodes.map((node) => ({ ...node, events: wanted(node.events) }));
-  return { ...page, nodes: nodes.filter((node) => node.events.length > 0) };
+  return withMeanings(tree, { ...page, nodes: nodes.filter((node) => node.events.length > 0) }, signal);
 }
 
 export async function countEvents(tree, filter, grouping, signal) {
@@ -75,6 +110,7 @@ export async function countEvents(tree, filter, grouping, signal) {
     replies.push(await get(`/${tree}/counts`, query, signal));
   }
   const groups = replies.flatMap((reply) => withDigest(reply.groups, filter));
+  await learnMeanings(tree, groups.map((group) => group.kind), signal);
   return {
     groups: groups.sort((a, b) => b.count - a.count),
     total: sum(groups.map((group) => group.count)),
@@ -82,16 +118,20 @@ export async function countEvents(tree, filter, grouping, signal) {
   };
 }
 
+/** With no kinds the server chooses them, as it does for the command line. */
+const orAll = (kinds, all) => (kinds.length > 0 ? kinds : all);
+
 export function listBugs(tree, { kinds, against, hide }, signal) {
-  return get(`/${tree}/bugs`, { kinds, against, hide }, signal);
+  return get(`/${tree}/bugs`, { kinds: orAll(kinds, "@crash"), against, hide }, signal);
 }
 
 export function readCauses(tree, signature, { kinds, of, against }, signal) {
-  return get(`/${tree}/bugs/${signature}/causes`, { kinds, of, against }, signal);
+  const query = { kinds: orAll(kinds, "@crash"), of: orAll(of, "@fault"), against };
+  return get(`/${tree}/bugs/${signature}/causes`, query, signal);
 }
 
-export function readChildren(tree, id, paging, signal) {
-  return get(`/${tree}/nodes/${id}/children`, paging, signal);
+export async function readChildren(tree, id, paging, signal) {
+  return withMeanings(tree, await get(`/${tree}/nodes/${id}/children`, paging, signal), signal);
 }
 
 export function readOutcomes(tree, leaf, kinds, of, signal) {
@@ -110,6 +150,7 @@ export function commonAncestor(tree, ids, signal) {
 export async function readPath(tree, leaf, filter, narrowing, signal, mostBytes = REPLY_BYTES) {
   const query = { ...filterValues(filter), nodes: isFiltered(filter) ? "matching" : null, ...narrowing };
   const { body, headers } = await request(`/${tree}/nodes/${leaf}/path`, query, signal, { mostBytes });
+  await withMeanings(tree, body, signal);
   return { nodes: body.nodes, length: Number(headers.get("Rootline-Nodes")) };
 }
 
@@ -118,7 +159,8 @@ export async function readNode(tree, id, signal) {
 }
 
 export async function readNodes(tree, ids, signal) {
-  return (await get(`/${tree}/paths`, { last: 1 }, signal, { json: { ids } })).nodes;
+  const reply = await get(`/${tree}/paths`, { last: 1 }, signal, { json: { ids } });
+  return (await withMeanings(tree, reply, signal)).nodes;
 }
 
 const outlines = new Map();
@@ -129,7 +171,9 @@ export async function readOutline(tree, leaf, from_depth, filter, signal) {
   const query = { from_depth, ...filterValues(filter) };
   const name = JSON.stringify([tree, leaf, query]);
   if (!outlines.has(name)) {
-    outlines.set(name, await get(`/${tree}/nodes/${leaf}/outline`, query, signal));
+    const outline = await get(`/${tree}/nodes/${leaf}/outline`, query, signal);
+    await learnMeanings(tree, Object.keys(outline.events_by_kind), signal);
+    outlines.set(name, outline);
     if (outlines.size > KEPT_OUTLINES) outlines.delete(outlines.keys().next().value);
   }
   return outlines.get(name);
@@ -137,17 +181,21 @@ export async function readOutline(tree, leaf, from_depth, filter, signal) {
 
 /** The nodes that `text` names, as a key or as an id. Space around it counts only if a key has it. */
 export async function findNodes(tree, text, signal) {
+  let removal = null;
   const asId = async () => {
     if (!/^\d{1,20}$/.test(text) || BigInt(text) >= 2n ** 64n) return [];
     try {
       return [(await readPath(tree, text, {}, { last: 1, keys: "none" }, signal)).nodes[0].id];
     } catch (error) {
-      if (error.code === "unknown_node") return [];
-      throw error;
+      if (error.code === "removed") removal = error;
+      else if (error.code !== "unknown_node") throw error;
+      return [];
     }
   };
   const [byId, byKey] = await Promise.all([asId(), get(`/${tree}/keys`, { key: text }, signal)]);
   const ids = [...new Set([...byId, ...byKey.ids])];
   const trimmed = text.trim();
-  return ids.length === 0 && trimmed && trimmed !== text ? findNodes(tree, trimmed, signal) : ids;
+  if (ids.length === 0 && trimmed && trimmed !== text) return findNodes(tree, trimmed, signal);
+  if (ids.length === 0 && removal) throw removal;
+  return { ids, thinned: byKey.thinned };
 }

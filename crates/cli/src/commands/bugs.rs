@@ -1,11 +1,11 @@
 //! `rootline bugs`, `mark` and `rules`
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rootline_client::Client;
-use rootline_protocol::{Bug, Bugs, BugsQuery, MarkQuery, Rule, Signature, Status, Trend};
+use rootline_protocol::{ALL_CRASHES, Bug, Bugs, BugsQuery, MarkQuery, Rule, Signature, Status, Trend};
 
 use crate::filter::warn_of_kinds;
 use crate::output::{ReportFormat, count, note, print_headed, print_json};
@@ -33,8 +33,8 @@ pub struct Args {
 
 #[derive(clap::Args)]
 pub struct CrashKinds {
-    /// The kinds of the events that are crashes
-    #[arg(short, long, value_name = "A,B", value_delimiter = ',', default_value = "crash")]
+    /// The kinds of the events that are crashes. @crash is all that are named so, such as crash and panic
+    #[arg(short, long, value_name = "A,B", value_delimiter = ',', default_value = ALL_CRASHES)]
     kinds: Vec<String>,
 }
 
@@ -53,14 +53,20 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let (hide, limit) = (args.hide.into_iter().collect(), args.limit.map(|limit| limit as usize));
     let query = BugsQuery { kinds: args.crashes.set(), against: args.against, hide, limit };
     let bugs = client.bugs(&args.tree, &query).await?;
-    warn_of_kinds(&args.tree, &bugs.unknown_kinds);
+    warn_of_named_kinds(&args.tree, &bugs.unknown_kinds, |kind| {
+        bugs.total == 0 || query.kinds.contains(kind)
+    });
+    if !bugs.removed_kinds.is_empty() {
+        let kinds = Vec::from_iter(&bugs.removed_kinds);
+        note(format!("warning: the kinds {kinds:?} are left out, since a pruning has not kept their bugs"));
+    }
     let printed = if args.format == ReportFormat::Json { print_json(&bugs) } else { print_bugs(&bugs) };
     // Before the error of a closed pipe, which would end the command with 0.
     if args.fail_on.is_some() {
         ensure!(bugs.new_bugs == 0, "{} has {}", args.tree, count(bugs.new_bugs, "new bug"));
         for (kind, nearest) in &bugs.unknown_kinds {
             if let Some(meant) =
-                nearest.iter().find(|near| !query.kinds.contains(*near) && is_misspelling(kind, near))
+                nearest.iter().find(|near| !bugs.kinds.contains(*near) && is_misspelling(kind, near))
             {
                 bail!(
                     "{} has the kind {meant:?} and not {kind:?}, so its crashes may have gone unseen",
@@ -70,6 +76,17 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         }
     }
     printed
+}
+
+/// The server always tries `crash`, which a tree with other crashes need not have.
+pub fn warn_of_named_kinds(
+    tree: &str,
+    unknown: &BTreeMap<String, Vec<String>>,
+    matters: impl Fn(&str) -> bool,
+) {
+    let mut unknown = unknown.clone();
+    unknown.retain(|kind, _| matters(kind));
+    warn_of_kinds(tree, &unknown);
 }
 
 /// A night without crashes lacks their kind too, so only a kind that is nearly the same shows a mistake.

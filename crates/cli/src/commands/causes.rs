@@ -2,10 +2,9 @@
 
 use anyhow::{Result, bail};
 use rootline_client::Client;
-use rootline_protocol::{Cause, Causes, CausesQuery, Signature};
+use rootline_protocol::{ALL_FAULTS, Cause, Causes, CausesQuery, Signature};
 
-use super::bugs::CrashKinds;
-use crate::filter::warn_of_kinds;
+use super::bugs::{CrashKinds, warn_of_named_kinds};
 use crate::output::{Escaped, ReportFormat, count, print, print_json};
 
 #[derive(clap::Args)]
@@ -15,8 +14,8 @@ pub struct Args {
     signature: Signature,
     #[command(flatten)]
     crashes: CrashKinds,
-    /// The kinds of the events that may cause them
-    #[arg(long, value_name = "A,B", value_delimiter = ',', default_value = "fault")]
+    /// The kinds of the events that may cause them. @fault is all that are named so, such as fault and nemesis
+    #[arg(long, value_name = "A,B", value_delimiter = ',', default_value = ALL_FAULTS)]
     of: Vec<String>,
     /// An earlier tree, against which each cause is new or ongoing
     #[arg(long, value_name = "TREE")]
@@ -28,7 +27,7 @@ pub struct Args {
 pub async fn run(client: Client, Args { tree, signature, crashes, of, against, format }: Args) -> Result<()> {
     let query = CausesQuery { kinds: crashes.set(), of: of.into_iter().collect(), against };
     let causes = client.causes(&tree, signature, &query).await?;
-    warn_of_kinds(&tree, &causes.unknown_kinds);
+    warn_of_named_kinds(&tree, &causes.unknown_kinds, |kind| kind != "crash" || query.kinds.contains(kind));
     if causes.total == 0 {
         bail!("no crash of {tree} has the signature {signature}; `rootline bugs {tree}` lists its bugs");
     }

@@ -64,3 +64,32 @@ async fn a_job_fails_for_new_and_returned_bugs_but_not_for_known_ones() {
     program.fails(&["rules", "raft-2", "--remove", "2"], 1, &["no rule 2"]).await;
     assert_eq!(program.json(&["rules", "raft-2", "--remove", "1"]).await, json!({"rules": []}));
 }
+
+#[tokio::test]
+async fn every_kind_that_is_named_like_a_crash_counts_until_a_pruning_removes_it() {
+    let world = World::start().await;
+    let program = world.program();
+    world.write("t.csv", campaign(&[("disk full", 2)]) + "x,root,panic,overflow\ny,root,failover,\n");
+    for tree in ["raft-1", "raft-2"] {
+        program.ok(&["import", tree, "t.csv"]).await;
+    }
+    let bugs = program.json(&["bugs", "raft-1"]).await;
+    assert_eq!((&bugs["total"], &bugs["kinds"]), (&json!(3), &json!(["crash", "panic"])));
+    assert_eq!(program.json(&["bugs", "raft-1", "--kinds", "crash"]).await["total"], 2);
+    assert_eq!(program.json(&["bugs", "raft-1", "--kinds", "@crash,failover"]).await["total"], 4);
+    assert_eq!(world.http().get("raft-1/bugs").await["total"], 2);
+
+    program
+        .ok(&["mark", "raft-1", bugs["bugs"][1]["signature"].as_str().unwrap(), "--status", "fixed"])
+        .await;
+    for (tree, returned) in [("raft-1", false), ("raft-2", true)] {
+        assert_eq!(program.json(&["bugs", tree]).await["bugs"][1]["returned"], returned);
+    }
+
+    program.ok(&["close", "raft-1"]).await;
+    program.ok(&["prune", "raft-1", "--keep", "crash", "--yes"]).await;
+    for command in [&["bugs", "raft-1"][..], &["bugs", "raft-2", "--against", "raft-1"]] {
+        let ended = program.run(command).await;
+        assert!(ended.stdout.contains("disk full") && ended.stderr.contains("panic"), "{}", ended.stderr);
+    }
+}

@@ -75,16 +75,33 @@ pub struct KindCounts {
     pub events: BTreeMap<String, u64>,
     pub has_more: bool,
     most: usize,
+    only: Option<fn(&str) -> bool>,
 }
 
 impl KindCounts {
     pub fn first(most: usize) -> Self {
-        KindCounts { events: BTreeMap::new(), has_more: false, most }
+        KindCounts { events: BTreeMap::new(), has_more: false, most, only: None }
+    }
+
+    /// Passes over all other kinds.
+    pub fn of(self, only: Option<fn(&str) -> bool>) -> Self {
+        KindCounts { only, ..self }
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.has_more && self.events.len() == self.most
+    }
+
+    /// Whether no kind that sorts after this one can change anything.
+    pub fn ends_by(&self, kind: &str) -> bool {
+        self.is_full() && self.events.last_key_value().is_none_or(|(last, _)| last.as_str() <= kind)
     }
 
     pub fn add(&mut self, kind: &str, events: u64) {
         if let Some(count) = self.events.get_mut(kind) {
             *count += events;
+            return;
+        } else if self.only.is_some_and(|is_wanted| !is_wanted(kind)) {
             return;
         }
         self.events.insert(kind.to_owned(), events);

@@ -21,16 +21,23 @@ const WINDOWS_IN_FLIGHT: usize = 8;
 const ROWS_AT_ONCE: usize = 4096;
 
 impl Partition {
-    /// The `most` kinds that sort first. A view's slots and tables may be gone, like any of its files.
-    pub async fn count_kinds(&self, view: &View, most: usize, trace: &Trace) -> Outcome<KindCounts> {
-        let (manifest, mut counts) = (&view.manifest, KindCounts::first(most));
+    /// A view's slots and tables may be gone, like any of its files.
+    pub async fn count_kinds(
+        &self,
+        view: &View,
+        mut counts: KindCounts,
+        trace: &Trace,
+    ) -> Outcome<KindCounts> {
+        let manifest = &view.manifest;
         counts.add_all(&manifest.tally.kinds);
         let (mut from, end) = (Arc::from(""), Arc::<str>::from(char::MAX.to_string().repeat(64)));
-        for _ in 0..=most / ROWS_AT_ONCE {
+        loop {
             let rows =
                 manifest.kinds.first(&self.files(), from..=end.clone(), None, ROWS_AT_ONCE, trace).await?;
             rows.iter().for_each(|row| counts.add(&row.kind, row.events));
-            let Some(last) = rows.get(ROWS_AT_ONCE - 1) else { break };
+            let Some(last) = rows.get(ROWS_AT_ONCE - 1).filter(|last| !counts.ends_by(&last.kind)) else {
+                break;
+            };
             from = format!("{}\0", last.kind).into();
             tokio::task::yield_now().await;
         }

@@ -2,25 +2,40 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::identity::Revision;
 use rootline_protocol::{Bugs, BugsQuery, Mark, MarkQuery, Project, Result, Rule, Signature, Status, Trees};
-use rootline_protocol::{Causes, CausesQuery};
+use rootline_protocol::{Causes, CausesQuery, Meanings};
 
 use super::Node;
 use crate::base::Trace;
 use crate::catalog::{Freshness, Tree};
 use crate::project::{self, Author};
+use crate::query::meanings::{self, spell_out_crashes, spell_out_faults};
 
 impl Node {
+    #[boxed]
+    pub async fn meanings(&self, tree: &str) -> Result<Meanings> {
+        self.query(tree, Freshness::All, &Trace::default(), |tree| meanings::of_tree(&self.0.queries, tree))
+            .await
+    }
+
     #[boxed]
     pub async fn bugs(&self, tree: &str, query: BugsQuery, readable: &Trees) -> Result<Bugs> {
         let (query, trace) = (&query, &Trace::default());
         let ask = |tree: Arc<Tree>| {
             self.against(&query.against, move |against| {
-                self.0.triage.bugs(&self.0.catalog, tree.clone(), against, query, readable)
+                let (tree, mut query) = (tree.clone(), query.clone());
+                async move {
+                    let removed_kinds =
+                        spell_out_crashes(&self.0.queries, &tree, against.as_ref(), &mut query.kinds).await?;
+                    let bugs = self.0.triage.bugs(&self.0.catalog, tree, against, &query, readable).await?;
+                    Ok(Bugs { kinds: query.kinds, removed_kinds, ..bugs })
+                }
+                .boxed()
             })
         };
         self.query(tree, Freshness::All, trace, ask).await
@@ -31,7 +46,13 @@ impl Node {
         let (query, trace) = (&query, &Trace::default());
         let ask = |tree: Arc<Tree>| {
             self.against(&query.against, move |against| {
-                self.0.triage.causes(tree.clone(), against, signature, query)
+                let (tree, mut query) = (tree.clone(), query.clone());
+                async move {
+                    spell_out_crashes(&self.0.queries, &tree, against.as_ref(), &mut query.kinds).await?;
+                    spell_out_faults(&self.0.queries, &tree, &mut query).await?;
+                    self.0.triage.causes(tree, against, signature, &query).await
+                }
+                .boxed()
             })
         };
         self.query(tree, Freshness::All, trace, ask).await
@@ -56,7 +77,13 @@ impl Node {
         author: &Author,
         readable: &Trees,
     ) -> Result<Mark> {
-        let mark = |tree| self.0.triage.mark(tree, signature, &query, author, readable);
+        let mark = |tree| {
+            let mut query = query.clone();
+            async move {
+                spell_out_crashes(&self.0.queries, &tree, None, &mut query.kinds).await?;
+                self.0.triage.mark(tree, signature, &query, author, readable).await
+            }
+        };
         self.query(tree, Freshness::All, &Trace::default(), mark).await
     }
 

@@ -121,6 +121,16 @@ pub(super) async fn count(
     views: &[Arc<View>],
     trace: &Trace,
 ) -> Result<(Vec<Arc<View>>, KindCounts)> {
+    count_some(admission, tree, views, None, trace).await
+}
+
+pub(super) async fn count_some(
+    admission: &Admission,
+    tree: &Tree,
+    views: &[Arc<View>],
+    only: Option<fn(&str) -> bool>,
+    trace: &Trace,
+) -> Result<(Vec<Arc<View>>, KindCounts)> {
     let (mut _memory, mut in_flight) = (None, COUNTS_IN_FLIGHT);
     if !views.iter().all(|view| view.tallies_have_all_kinds()) {
         admission.hold(admission.most_bytes()).await;
@@ -136,7 +146,8 @@ pub(super) async fn count(
         let partition = tree.partition(number);
         let count = || async {
             let view = partition.view(&trace).await?;
-            Ok((partition.count_kinds(&view, limits::LISTED_KINDS, &trace).await?, view))
+            let counts = KindCounts::first(limits::LISTED_KINDS).of(only);
+            Ok((partition.count_kinds(&view, counts, &trace).await?, view))
         };
         partition.despite_compaction(&trace, count).await
     };

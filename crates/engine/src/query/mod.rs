@@ -15,6 +15,7 @@ pub mod describe;
 pub mod keys;
 pub mod kinds;
 mod matcher;
+pub mod meanings;
 pub mod path;
 mod piece;
 mod recall;

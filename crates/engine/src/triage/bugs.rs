@@ -141,5 +141,5 @@ fn list(Comparison { found, earlier, .. }: Comparison, marks: &[MarksByBug], que
     bugs.sort_unstable_by(|a, b| (Reverse(a.count), &a.text).cmp(&(Reverse(b.count), &b.text)));
     bugs.truncate(query.limit.unwrap_or(usize::MAX));
     let (total_bugs, new_bugs) = (groups.len() as u64, new_bugs as u64);
-    Bugs { total, total_bugs, new_bugs, bugs, unknown_kinds: found.unknown_kinds }
+    Bugs { total, total_bugs, new_bugs, bugs, unknown_kinds: found.unknown_kinds, ..Bugs::default() }
 }

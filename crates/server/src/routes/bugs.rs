@@ -25,7 +25,7 @@ const BUG_BYTES: usize = 400;
     get, path = "/v1/trees/{tree}/bugs", tag = "triage",
     params(
         TreeName,
-        ("kinds" = Option<String>, Query, description = "The kinds of the crashes, separated by commas; `crash` by default"),
+        ("kinds" = Option<String>, Query, description = "The kinds of the crashes, separated by commas; `crash` by default. `@crash` is all that are named so"),
         ("against" = Option<String>, Query, description = "An earlier tree, against which each bug gets a trend"),
         ("hide" = Option<String>, Query, description = "Leaves out bugs with these statuses, unless they have returned"),
         ("limit" = Option<u32>, Query, minimum = 1, description = "Keeps the largest bugs")
@@ -51,7 +51,7 @@ pub async fn bugs(call: Call) -> Reply<impl IntoResponse> {
         TreeName, ("signature" = Signature, Path),
         ("status" = String, Query, pattern = "^(known|fixed|none)$"),
         ("link" = Option<String>, Query, description = "An http or https URL. Absent: as before. Empty: none"),
-        ("kinds" = Option<String>, Query, description = "The kinds of the bug's crashes; `crash` by default"),
+        ("kinds" = Option<String>, Query, description = "The kinds of the bug's crashes; `crash` by default. `@crash` is all that are named so"),
         ("revision" = Option<Revision>, Query, description = "The project's. If the bug was marked since, that gives `conflict`")
     ),
     responses((status = 200, body = Mark))

@@ -15,8 +15,8 @@ use crate::tokens::Right;
     get, path = "/v1/trees/{tree}/bugs/{signature}/causes", tag = "triage",
     params(
         TreeName, ("signature" = Signature, Path),
-        ("kinds" = Option<String>, Query, description = "The kinds of the crashes, separated by commas; `crash` by default"),
-        ("of" = Option<String>, Query, description = "The kinds of the events that may cause them; `fault` by default"),
+        ("kinds" = Option<String>, Query, description = "The kinds of the crashes, separated by commas; `crash` by default. `@crash` is all that are named so"),
+        ("of" = Option<String>, Query, description = "The kinds of the events that may cause them; `fault` by default. `@fault` is all that are named so"),
         ("against" = Option<String>, Query, description = "An earlier tree, against which each cause is new or ongoing")
     ),
     responses((status = 200, body = Causes))

@@ -7,6 +7,7 @@ mod call;
 mod causes;
 mod homes;
 mod lookups;
+mod meanings;
 mod node;
 mod openapi;
 mod origin;
@@ -82,6 +83,7 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(across::export, lookups::export_nodes))
         .routes(routes!(queries::common_ancestor))
         .routes(routes!(queries::unknown_kinds))
+        .routes(routes!(meanings::meanings))
         .merge(writes)
 }
 

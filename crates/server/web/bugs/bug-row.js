@@ -28,13 +28,13 @@ export class BugRow {
   }
 
   /** A bug that only the earlier tree has leads there. */
-  update(bug, total) {
+  update(bug, total, crashKinds) {
     const { kinds, against } = this.query;
     const isHere = bug.count > 0;
     const tree = isHere ? this.tree : against;
     this.element.classList.toggle("absent", !isHere);
     this.#amount.textContent = number(bug.count);
-    this.#amount.href = treeLink(this.tree, { kinds, signature: bug.signature });
+    this.#amount.href = treeLink(this.tree, { kinds: crashKinds, signature: bug.signature });
     this.#text.href = causesLink(tree, bug.signature, { kinds, against: isHere ? against : null });
     Object.assign(this.#share, { value: bug.count / total || 0, title: percent(bug.count / total || 0) });
     const shown = JSON.stringify([bug.trend, bug.status, bug.returned, bug.link]);
@@ -42,14 +42,14 @@ export class BugRow {
     if (!isHere) return;
     this.#shallowest.textContent = bug.shallowest ? `depth ${number(bug.shallowest_depth)}` : "removed";
     this.#newest.textContent = age(bug.newest_ms);
-    linkToPath(this.#shallowest, tree, bug.shallowest);
-    linkToPath(this.#newest, tree, bug.newest);
+    linkToPath(this.#shallowest, tree, bug.shallowest, kinds);
+    linkToPath(this.#newest, tree, bug.newest, kinds);
   }
 }
 
 /** A pruning may have removed the node. */
-function linkToPath(link, tree, node) {
-  if (node) link.href = pathLink(tree, node);
+function linkToPath(link, tree, node, crash) {
+  if (node) link.href = pathLink(tree, node, { crash });
   else link.removeAttribute("href");
 }
 

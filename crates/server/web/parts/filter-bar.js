@@ -1,10 +1,10 @@
 // The choice of kinds and text. A change goes to the address, which builds the view again.
 
 import { lastDescription } from "../api.js";
-import { compact, count, form, h, put, visible } from "../dom.js";
+import { form, h, put, visible } from "../dom.js";
 import { filterValues, hasText, isFiltered, typedKinds } from "../filter.js";
 import { changedLink, go, notePlace } from "../links.js";
-import { byInterest, kindClass } from "./kinds.js";
+import { byInterest, chipFigure, kindClass } from "./kinds.js";
 import { boxText, fromBox } from "./text-box.js";
 
 const CHIPS = 10;
@@ -72,7 +72,7 @@ export function filterBar({ view, tree, ids, filter }, { extras = null, resets =
 
   /** A chip lasts while its figure changes, so that following disturbs no press and no focus. */
   const drawn = new Map();
-  const chip = (kind, events) => {
+  const chip = (kind, figure) => {
     const onclick = () =>
       apply({ kinds: kinds.includes(kind) ? kinds.filter((name) => name !== kind) : [...kinds, kind] });
     const attributes = {
@@ -84,11 +84,8 @@ export function filterBar({ view, tree, ids, filter }, { extras = null, resets =
       drawn.set(kind, h("button", { ...attributes, onclick }, h("span", {}, visible(kind)), h("small")));
     const button = drawn.get(kind);
     button.ariaPressed = kinds.includes(kind);
-    button.title = events == null ? kind : `${count(events, "event")} in the whole tree`;
-    Object.assign(button.lastChild, {
-      hidden: events == null,
-      textContent: events == null ? "" : compact(events),
-    });
+    button.title = figure?.title ?? kind;
+    Object.assign(button.lastChild, { hidden: !figure, textContent: figure?.text ?? "" });
     return button;
   };
   const chips = h("div", { class: "chips" });
@@ -127,7 +124,7 @@ export function filterBar({ view, tree, ids, filter }, { extras = null, resets =
     const known = new Map(byInterest(Object.entries(description?.events_by_kind ?? {})));
     const shown = new Set([...[...known.keys()].slice(0, CHIPS), ...kinds]);
     const focused = chips.contains(document.activeElement) && document.activeElement.id;
-    const buttons = [...shown].map((kind) => chip(kind, known.get(kind)));
+    const buttons = [...shown].map((kind) => chip(kind, known.has(kind) ? chipFigure(description, kind) : null));
     if (
       buttons.length !== chips.childElementCount ||
       buttons.some((button, at) => button !== chips.children[at])

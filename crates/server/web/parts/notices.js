@@ -81,5 +81,13 @@ export function waiting(text) {
   return h("div", { class: "waiting", role: "status" }, text);
 }
 
+export const removedKindsNotice = (kinds) =>
+  kinds.length > 0 &&
+  h(
+    "div",
+    { class: "notice warning", role: "status" },
+    `A pruning has removed crashes of these kinds, so they are left out: ${kinds.map(visible).join(", ")}.`,
+  );
+
 export const thinnedNotice = () =>
   h("div", { class: "notice warning", role: "status" }, "This tree was pruned. The nodes that were removed are not listed.");

@@ -5,7 +5,7 @@ import { form, h, put, shortId } from "../dom.js";
 import { filterValues, hasSelection, SELECTION, typedKinds } from "../filter.js";
 import { bugsLink, causesLink, changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
 import { filterBar } from "../parts/filter-bar.js";
-import { bugKinds, outcomeKinds } from "../parts/kinds.js";
+import { outcomeKinds } from "../parts/kinds.js";
 import { afterClick } from "../parts/pointer.js";
 import { keepPolling } from "../parts/polling.js";
 import { field, popoverButton } from "../parts/popover.js";
@@ -98,7 +98,7 @@ export class TreeHead {
   async describe() {
     const description = await describeTree(this.#route.tree, this.#signal);
     await afterClick(this.#signal);
-    const crashKinds = this.#route.view === "bugs" ? bugKinds(description) : outcomeKinds(description).crash;
+    const crashKinds = this.#route.view === "groups" ? outcomeKinds(description).crash : description.meanings.crash;
     const kinds = this.isOfAllCrashes ? [...new Set([...this.#kinds, ...crashKinds])] : this.#kinds;
     put(this.#facts, treeFacts(description));
     this.#saysNoNodes = description.nodes === 0;

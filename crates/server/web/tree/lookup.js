@@ -4,17 +4,17 @@ import { findNodes, readNodes } from "../api.js";
 import { count, h, put, visible } from "../dom.js";
 import { pathLink } from "../links.js";
 import { columnHeads } from "../parts/node-row.js";
-import { emptyState, loadInto } from "../parts/notices.js";
+import { emptyState, loadInto, thinnedNotice } from "../parts/notices.js";
 import { resultRow } from "./results.js";
 
 const PAGE_NODES = 50;
 
 export function showLookup(results, tree, key, signal) {
   return loadInto(results, "Looking it up…", async () => {
-    const ids = await findNodes(tree, key, signal);
+    const { ids, thinned } = await findNodes(tree, key, signal);
     if (ids.length === 1) return location.replace(pathLink(tree, ids[0]));
     if (ids.length === 0)
-      return put(results, emptyState("No such node", `No node has the id or key “${visible(key)}”.`));
+      return put(results, thinned && thinnedNotice(), emptyState("No such node", `No node has the id or key “${visible(key)}”.`));
     const rows = h("div", { role: "list" });
     const footer = h("footer", {});
     const showMore = () =>
@@ -25,7 +25,7 @@ export function showLookup(results, tree, key, signal) {
         const more = rows.childElementCount < ids.length && h("button", { onclick: showMore }, "Show more");
         put(footer, `${count(ids.length, "node")} go by “${visible(key)}”`, more);
       });
-    put(results, columnHeads(), rows, footer);
+    put(results, thinned && thinnedNotice(), columnHeads(), rows, footer);
     await showMore();
   });
 }

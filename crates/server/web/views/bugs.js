@@ -4,7 +4,7 @@ import { listBugs, listTrees } from "../api.js";
 import { BugRow } from "../bugs/bug-row.js";
 import { count, crashes, h, number, put } from "../dom.js";
 import { changedLink, go } from "../links.js";
-import { emptyState, loadInto, unknownKindNotices } from "../parts/notices.js";
+import { emptyState, loadInto, removedKindsNotice, unknownKindNotices } from "../parts/notices.js";
 import { afterClick } from "../parts/pointer.js";
 import { TreeHead } from "../tree/head.js";
 import { ListPlace, PAGE_ROWS } from "../tree/place.js";
@@ -28,6 +28,8 @@ class Bugs {
   #warnings = h("div", { class: "notices" });
   #rows = new Map();
   #description = null;
+  /** Those of the query, or else those that the server will choose. */
+  #kinds = [];
   #found = null;
   /** The kinds that were counted, and how many events the tree had of each just before. */
   #counted = null;
@@ -35,8 +37,8 @@ class Bugs {
   #wanted;
 
   constructor(results, head, route, signal) {
-    const { tree, params } = route;
-    const query = { kinds: [], against: params.get("against"), hide: params.get("hide") };
+    const { tree, filter, params } = route;
+    const query = { kinds: filter.kinds, against: params.get("against"), hide: params.get("hide") };
     Object.assign(this, { tree, query, head, signal, place: new ListPlace(results, this.#list, route, signal) });
     this.#wanted = this.place.rows;
     results.append(this.#top, this.#list, this.#footer);
@@ -45,7 +47,7 @@ class Bugs {
   }
 
   async describe() {
-    ({ description: this.#description, kinds: this.query.kinds } = await this.head.describe());
+    ({ description: this.#description, kinds: this.#kinds } = await this.head.describe());
   }
 
   start() {
@@ -63,16 +65,17 @@ class Bugs {
 
   get #events() {
     const all = this.#description.events_by_kind;
-    return JSON.stringify([Object.keys(all).length > 0, this.query.kinds.map((kind) => [kind, all[kind]])]);
+    return JSON.stringify([Object.keys(all).length > 0, this.#kinds.map((kind) => [kind, all[kind]])]);
   }
 
   async #load() {
     const { tree, query, signal } = this;
     const counted = this.#events;
-    const found = query.kinds.length > 0 ? await listBugs(tree, query, signal) : { total: 0, bugs: [] };
+    const found = await listBugs(tree, query, signal);
     await afterClick(signal);
     [this.#found, this.#counted, this.#loadedAt] = [found, counted, performance.now()];
-    put(this.#warnings, unknownKindNotices(found.unknown_kinds, query));
+    const unknown = query.kinds.length > 0 && unknownKindNotices(found.unknown_kinds, query);
+    put(this.#warnings, unknown, removedKindsNotice(found.removed_kinds));
     this.#show();
   }
 
@@ -81,7 +84,7 @@ class Bugs {
     const rows = new Map();
     for (const bug of bugs.slice(0, this.#wanted)) {
       const row = this.#rows.get(bug.signature) ?? new BugRow(this.tree, this.query, bug);
-      row.update(bug, total);
+      row.update(bug, total, this.#kinds);
       const there = this.#list.children[rows.size] ?? null;
       if (there !== row.element) this.#list.insertBefore(row.element, there);
       rows.set(bug.signature, row);
@@ -107,7 +110,7 @@ class Bugs {
       return [`${number(this.#rows.size)} of ${number(bugs.length)}`, h("button", { onclick: showMore }, "Show more")];
     if (bugs.length > 0) return null;
     if (total > 0) return emptyState("Every bug is known or fixed");
-    return noCrashes(this.tree, this.query.kinds.length === 0 && this.#description.nodes > 0);
+    return noCrashes(this.tree, this.#kinds.length === 0 && this.#description.nodes > 0);
   }
 }
 

@@ -4,8 +4,9 @@ import { describeTree, listBugs, readCauses } from "../api.js";
 import { badges, bugText } from "../bugs/bug-row.js";
 import { causeCard, causeClass } from "../bugs/cause-card.js";
 import { count, crashes, h, number, put, visible } from "../dom.js";
+import { splitKinds } from "../filter.js";
 import { bugsLink, changedLink, go, pathLink, treeLink } from "../links.js";
-import { bugKinds, byInterest, faultKinds, kindClass, soundsLikePass } from "../parts/kinds.js";
+import { byInterest, kindClass, soundsLikePass } from "../parts/kinds.js";
 import { emptyState, loadInto, unknownKindNotices, waiting } from "../parts/notices.js";
 
 const CHIPS = 12;
@@ -13,33 +14,44 @@ const CHIPS = 12;
 export async function causesView(root, { tree, signature, filter, params }, signal) {
   root.append(waiting("Opening the bug…"));
   const description = await describeTree(tree, signal);
-  const kinds = filter.kinds.length > 0 ? filter.kinds : bugKinds(description);
-  const of = faultKinds(description, params).filter((kind) => !kinds.includes(kind));
-  const query = { kinds, of, against: params.get("against") };
-  const bugs = kinds.length > 0 ? (await listBugs(tree, query, signal)).bugs : [];
+  const kinds = filter.kinds.length > 0 ? filter.kinds : description.meanings.crash;
+  const { pruned, meanings } = description;
+  // A pruned tree has stored the causes only among `fault`, and against no other tree.
+  const faults = pruned && meanings.fault.includes("fault") ? ["fault"] : meanings.fault;
+  const isChosen = params.has("of") && !pruned;
+  const of = (isChosen ? splitKinds(params.get("of")) : faults).filter((kind) => !kinds.includes(kind));
+  const query = { kinds: filter.kinds, of: isChosen ? of : [], against: params.get("against") };
+  const { bugs } = await listBugs(tree, query, signal);
   const bug = bugs.find((bug) => bug.signature === signature && bug.count > 0);
   if (!bug) return put(root, emptyState("No such bug", h("a", { href: bugsLink(tree) }, "See this tree's bugs")));
 
   const results = h("div", { class: "causes" });
-  put(root, head(tree, bug, kinds), kindChoice(description, query), results);
+  const shortest = { crash: filter.kinds };
+  put(root, head(tree, bug, kinds, shortest), pruned ? storedNotice(of) : kindChoice(description, { kinds, of }), results);
   if (of.length === 0)
     return put(results, emptyState("No kind of event is named like a fault", "Choose the kinds that may cause it."));
   loadInto(results, "Comparing its crashes with the other runs…", async () => {
-    const found = await readCauses(tree, signature, query, signal);
+    const found = await readCauses(tree, signature, pruned ? { ...query, against: null } : query, signal);
     const pathTo = ({ example, example_events }) => {
       const cause = example_events.map((event) => event.depth);
-      return pathLink(tree, example, { kinds: [...of, ...kinds], cause, at: cause[0] });
+      return pathLink(tree, example, { ...shortest, kinds: [...of, ...kinds], cause, at: cause[0] });
     };
+    const ofShortest = found.causes.find((cause) => cause.example && cause.example_depth === bug.shallowest_depth);
+    if (ofShortest) root.querySelector("#shortest").href = pathTo(ofShortest);
     const cards = found.causes.map((cause, at) => causeCard(cause, at, found.sampled, pathTo));
     put(results, unknownKindNotices(found.unknown_kinds, { of }), cards.length > 0 ? [shares(found), cards] : noCause(found));
   });
 }
 
-function head(tree, bug, kinds) {
+function head(tree, bug, kinds, shortest) {
   const facts = [
     h("a", { href: treeLink(tree, { kinds, signature: bug.signature }) }, crashes(bug.count)),
     bug.shallowest &&
-      h("a", { href: pathLink(tree, bug.shallowest) }, `the shortest has ${count(bug.shallowest_depth, "step")}`),
+      h(
+        "a",
+        { id: "shortest", href: pathLink(tree, bug.shallowest, shortest) },
+        `the shortest has ${count(bug.shallowest_depth, "step")}`,
+      ),
     h("code", { title: "Its signature" }, bug.signature),
   ];
   return h(
@@ -49,6 +61,10 @@ function head(tree, bug, kinds) {
     h("div", { class: "facts" }, facts, badges(bug)),
   );
 }
+
+const storedNotice = (of) =>
+  of.includes("fault") &&
+  h("p", { class: "muted" }, "These causes were found before the tree was pruned, among its events of the kind fault.");
 
 function kindChoice({ events_by_kind }, { kinds, of }) {
   const others = byInterest(Object.entries(events_by_kind)).map(([kind]) => kind);

@@ -5,7 +5,7 @@ import { count, crashes, h, number, put } from "../dom.js";
 import { digestOf, hasText } from "../filter.js";
 import { remember } from "../links.js";
 import { soundsLikeCrash } from "../parts/kinds.js";
-import { loadInto, unknownKindNotices } from "../parts/notices.js";
+import { loadInto, removedKindsNotice, unknownKindNotices } from "../parts/notices.js";
 import { afterClick } from "../parts/pointer.js";
 import { saveButton } from "../save/button.js";
 import { GROUPS } from "../save/formats.js";
@@ -50,6 +50,7 @@ class Groups {
   /** The kinds that were counted, and a token from just before. */
   #counted = null;
   #hasEvents = false;
+  #removedKinds = [];
   #order;
   #wanted;
 
@@ -86,6 +87,8 @@ class Groups {
   async describe() {
     const { description, kinds } = await this.head.describe();
     this.filter = { ...this.filter, kinds };
+    if (this.head.isOfAllCrashes && description.pruned)
+      this.#removedKinds = description.meanings.crash.filter((kind) => !kinds.includes(kind));
     this.#hasEvents = Object.keys(description.events_by_kind).length > 0;
   }
 
@@ -133,7 +136,7 @@ class Groups {
       this.#wanted = Math.max(this.#wanted, Math.min(top + PAGE_ROWS / 4, MOST_ROWS));
     }
     this.#kept.before ??= new Map(counts.groups.map((group) => [nameOf(group), group.count]));
-    put(this.#warnings, unknownKindNotices(counts.unknown_kinds, filter));
+    put(this.#warnings, unknownKindNotices(counts.unknown_kinds, filter), removedKindsNotice(this.#removedKinds));
     this.#show();
     this.place.restore();
   }

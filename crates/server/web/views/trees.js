@@ -1,9 +1,9 @@
 // All trees, each with its size and its kinds.
 
 import { describeTree, listTrees } from "../api.js";
-import { compact, count, h, isInView, pause, put, visible } from "../dom.js";
+import { count, h, isInView, pause, put, visible } from "../dom.js";
 import { bugsLink, treeLink } from "../links.js";
-import { byInterest, kindClass, soundsLikeCrash } from "../parts/kinds.js";
+import { byInterest, chipFigure, kindClass, soundsLikeCrash } from "../parts/kinds.js";
 import { emptyState, loadInto, waiting } from "../parts/notices.js";
 import { keepPolling } from "../parts/polling.js";
 import { treeFacts } from "../parts/tree-facts.js";
@@ -80,10 +80,11 @@ with rootline.Client("${url}").create_tree("runs").writer() as w:
 function treeCard(tree, signal) {
   const link = h("a", { href: bugsLink(tree) }, tree);
   const content = h("div");
-  const chip = ([kind, events]) => {
+  const chip = (description, kind) => {
+    const { text, title } = chipFigure(description, kind);
     const href = (soundsLikeCrash(kind) ? bugsLink : treeLink)(tree, { kinds: kind });
-    const attributes = { class: `chip ${kindClass(kind)}`, href };
-    return h("a", attributes, h("span", {}, visible(kind)), h("small", {}, compact(events)));
+    const attributes = { class: `chip ${kindClass(kind)}`, href, title };
+    return h("a", attributes, h("span", {}, visible(kind)), h("small", {}, text));
   };
   let [shown, changedAt, readAt] = [null, 0, 0];
   const read = async () => {
@@ -93,11 +94,11 @@ function treeCard(tree, signal) {
     if (shown === `${nodes} ${bytes}`) return;
     [shown, changedAt] = [`${nodes} ${bytes}`, readAt];
     const kinds = byInterest(Object.entries(description.events_by_kind));
-    link.href = (kinds.some(([kind]) => soundsLikeCrash(kind)) ? bugsLink : treeLink)(tree);
+    link.href = (description.meanings.crash.length > 0 ? bugsLink : treeLink)(tree);
     put(
       content,
       h("div", { class: "facts" }, treeFacts(description)),
-      h("div", { class: "chips" }, kinds.slice(0, CHIPS).map(chip)),
+      h("div", { class: "chips" }, kinds.slice(0, CHIPS).map(([kind]) => chip(description, kind))),
     );
   };
   loadInto(content, "Counting…", read);
