@@ -8,8 +8,6 @@ passes both on to the main greenlet.
 Right: the main greenlet gets the exception. The control is not patched.
 """
 
-# Open: under gevent, a callback swallows Ctrl-C and a handler's sys.exit
-
 from rig_clients import *
 
 PROGRAM = """

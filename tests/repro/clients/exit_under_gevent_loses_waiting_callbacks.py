@@ -8,8 +8,6 @@ again. `Outbox._save_at_exit` waits for it all the same, and the agenda's thread
 Right: all three callbacks run, and the status is 0. The control is not patched.
 """
 
-# Open: under gevent, an exit during a callback's wait loses that callback and the later ones
-
 from rig_clients import *
 
 PROGRAM = """

@@ -8,8 +8,6 @@ Cause: `Nodes::link` in crates/cli/src/import/forest.rs seeks an export's parent
 Right: the copy gets the source's shape. The control imports a whole second export.
 """
 
-# Open: the file of `export --since` is refused, and the advice gives its nodes a false root
-
 from rig_clients import *
 
 c, url = small_cluster()

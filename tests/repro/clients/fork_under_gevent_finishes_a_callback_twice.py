@@ -8,8 +8,6 @@ The process id is checked only between two calls, and `Outbox.callback_failed` d
 Right: one hand-over, and the status 0. The control is not patched.
 """
 
-# Open: under gevent, a forked child finishes its parent's callback
-
 from rig_clients import *
 
 PROGRAM = """

@@ -7,8 +7,6 @@ Cause: Python runs no exit hook that is added during the hooks, so `_at_exit` in
 Right: the nodes are saved. The control imports the client at the program's start.
 """
 
-# Open: a client that is first imported in an exit hook loses an open writer's nodes in silence
-
 from rig_clients import *
 
 PROGRAM = """

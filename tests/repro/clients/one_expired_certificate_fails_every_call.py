@@ -6,7 +6,6 @@ Cause: `Transport._send` in python/src/rootline/transport.py raises the final `T
 Right: a certificate is a final error only if no given node is trusted. The control's certificate lasts.
 """
 
-# Open: one node's expired certificate fails a client that has a sound node too
 # Needs: faketime
 
 import rootline

@@ -6,7 +6,6 @@ Cause: crates/server/web/views/bugs.js takes the kinds from this tree's descript
 Right: one and two such bugs. The control names the kinds in the address.
 """
 
-# Open: the page lists no gone bug of a kind that the later tree lacks
 # Needs: chromium
 
 from rig_door import *

@@ -30,7 +30,7 @@ export function showCompareTray(tree) {
   const problem = h("span", { class: "problem", role: "alert" });
   const submit = async () => {
     try {
-      const ids = await findNodes(tree, input.value);
+      const { ids } = await findNodes(tree, input.value);
       if (ids.length === 1 && ids[0] !== first?.id) choose(tree, ids[0]);
       else if (ids.length === 1) problem.textContent = "That is the same node.";
       else if (ids.length === 0) problem.textContent = "No node has that id or key.";
