@@ -7,7 +7,6 @@ Cause: `is_library` in crates/protocol/src/signature/runtime/native.rs lists `op
 Right: a lambda's own file counts, as at a803c6be. The control has named functions inside the lambdas.
 """
 
-# Open: bugs in the lambdas of a program that GCC has built share a signature
 # Needs: g++
 
 from rig_programs import with_asan

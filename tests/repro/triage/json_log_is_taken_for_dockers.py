@@ -6,8 +6,6 @@ Cause: `of_docker` in crates/protocol/src/signature/prefix.rs looks at no other 
 Right: the line that names the failure counts, as at a803c6be. In the control another field comes first.
 """
 
-# Open: a log of JSON lines that begin with a field `log` is taken for Docker's
-
 import json
 
 from rig_triage import CONTROL, caller, judge

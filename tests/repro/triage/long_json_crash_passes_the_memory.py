@@ -6,8 +6,6 @@ a `Value`, which takes some 700 bytes for each object.
 Right: the node stays under 320 MiB, as at a803c6be. In the control the history is one text of the same length.
 """
 
-# Open: a crash with long JSON takes a query node beyond its memory
-
 import json
 
 from rig import INSTANT, SMALL, verdict

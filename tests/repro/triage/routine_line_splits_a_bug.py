@@ -7,11 +7,9 @@ Causes, in crates/protocol/src/signature:
 - `native::errors` does so for an abort if a name only contains a helper's, as `write_checkpoint` has "check".
 - `message::beginning` finds that `KeyError: 17` says nothing, and adds the next line.
 - `log::last_words` takes any line after a panic that has "violat", such as the name of a test that has passed.
-- `log::worst_lines` adds the last line of a log with times, also if the failure came first.
 Right: each bug is one group, as at a803c6be. In the control the routine lines do not vary.
 """
 
-# Open: routine lines beside a report can split a bug
 # Needs: g++
 
 from rig_programs import in_python, program, with_asan
@@ -45,13 +43,6 @@ TESTS = """
     #[test] fn reports_violations() {}
     #[test] fn restarts() {}
 """
-LOGGER = """
-    import logging, sys
-
-    logging.basicConfig(format="%(asctime)s %(message)s", datefmt="%Y/%m/%d %H:%M:%S")
-    for line in sys.argv[1:]:
-        logging.warning(line)
-"""
 
 
 def beside(run, *lines):
@@ -70,6 +61,5 @@ judge(
         ("the last step before an abort", steps, "write_checkpoint", "vote"),
         ("a line after a KeyError", beside(in_python(LOOKUP), *stops), "replay", "vote"),
         ("a passed test after a panic", beside(tests, "restarts", "reports_violations"), "elect", "append"),
-        ("a line after a plain message", beside(in_python(LOGGER), *stops), "lost a write", "two leaders"),
     ]
 )

@@ -8,8 +8,6 @@ Right: each text takes a small part of a second, as at a803c6be. In the control 
 and the prefix has dots for spaces.
 """
 
-# Open: some crashes take seconds or minutes to group
-
 from rig import cpu, verdict
 from rig_triage import CONTROL, Site
 

@@ -7,8 +7,6 @@ Right: only the cycle at the top of the full stack counts. At a803c6be these pai
 function shows three times. Go's row runs only if `go` is on the `PATH`.
 """
 
-# Open: stack overflows in different functions can share a signature
-
 import shutil
 
 from rig_programs import in_go, in_python

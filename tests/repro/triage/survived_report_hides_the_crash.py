@@ -9,7 +9,6 @@ Right: the bugs stay apart, as at a803c6be. The control has only the bug's repor
 `PATH`.
 """
 
-# Open: a report that all runs share can take the place of a crash's own
 # Needs: g++
 
 import shutil

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use serde::de::IgnoredAny;
 use serde_json::{Map, Value};
 
 use super::mask::{mask, mask_place, names_code};
@@ -25,10 +24,6 @@ enum Role {
 struct Fields {
     telling: BTreeSet<(String, String)>,
     spare: BTreeSet<(String, String)>,
-}
-
-pub fn is_structured(body: &[u8]) -> bool {
-    matches!(body.trim_ascii_start(), [b'{' | b'[', ..]) && serde_json::from_slice::<IgnoredAny>(body).is_ok()
 }
 
 /// `name=value` for each such field, in the order of names. `None` if the body is neither an object nor a list.

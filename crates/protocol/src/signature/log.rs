@@ -37,14 +37,13 @@ pub fn last_words(log: &str) -> Option<String> {
     Some(text_of(&rest[..length_of_message(rest)]))
 }
 
-/// Of a program that may also have ended well. Its last line needs no mark.
+/// Of a program that may also have ended well. Its last line needs no mark, unless it only counts a step.
 pub fn reason_to_exit(log: &str) -> Option<String> {
-    let (worst, text) = worst_lines(log);
     let is_a_tools = |line| pattern!(r"^==|^[A-Za-z]+Sanitizer:").is_match(without_origin(line));
-    let last = log.lines().rfind(|line| line.contains(char::is_alphabetic) && !is_a_tools(line));
-    failed_tests(log)
-        .or((worst > Rank::Plain).then_some(text))
-        .or(last.filter(|line| is_prose(line)).map(mask))
+    let last = log.lines().rfind(|line| line.contains(char::is_alphabetic) && !is_a_tools(line))?;
+    let is_a_step = pattern!(r"(?i-u)^(step|tick|round|iteration|run|seed)[ =#:]+[0-9]").is_match(last);
+    fatal_line(log)
+        .or_else(|| (rank(last, last) > Rank::Plain || is_prose(last) && !is_a_step).then(|| mask(last)))
 }
 
 /// Whether it is neither a logger's line, nor a count or a frame.
@@ -117,6 +116,7 @@ fn rank(line: &str, first_line: &str) -> Rank {
     let level = level.captures(line).and_then(|found| found.iter().skip(1).flatten().next());
     match level.map(|level| level.as_str().as_bytes()[0].to_ascii_uppercase()) {
         Some(b'T' | b'D' | b'I' | b'N' | b'W') => Rank::Routine,
+        None if pattern!(r" \.\.\. ok$|^--- PASS: |^ok ").is_match(message) => Rank::Routine,
         // The state that is printed below a message mentions failures too.
         _ if indent(without_origin(line)) > indent(without_origin(first_line)) && level.is_none() => {
             Rank::Plain

@@ -5,17 +5,6 @@ use std::collections::BTreeSet;
 use super::mask::{mask, mask_place};
 use super::{log, pattern};
 
-/// Of a longer text, only so much of each end is read. Some formats have their message first, and others last.
-const END_BYTES: usize = 32 << 10;
-
-/// `None` for a text that is read whole. The two lines that are cut are left out, where there are others.
-pub fn ends(text: &[u8]) -> Option<String> {
-    let second = text.len().checked_sub(END_BYTES).filter(|&second| second > END_BYTES)?;
-    let [start, end] = [&text[..END_BYTES], &text[second..]].map(String::from_utf8_lossy);
-    let start = start.rsplit_once('\n').map_or(&*start, |(whole, _)| whole);
-    Some([start, end.split_once('\n').map_or(&*end, |(_, whole)| whole)].join("\n"))
-}
-
 /// Masked.
 pub fn located(message: &str, place: Option<impl AsRef<str>>) -> String {
     place
@@ -37,7 +26,7 @@ pub fn beginning(text: &str) -> String {
 }
 
 fn without_class(message: &str) -> &str {
-    &message[pattern!("(Error|Exception): ").find(message).map_or(0, |class| class.end())..]
+    &message[pattern!("(Error|Exception): [A-Za-z]").find(message).map_or(0, |class| class.end() - 1)..]
 }
 
 /// Whether it says only that something has failed.

@@ -6,6 +6,7 @@
 //!
 //! Users keep signatures in marks and tickets. So a change to a released step needs a new [`Steps`], and the old ones stay.
 
+mod abridge;
 mod json;
 mod lists;
 mod log;

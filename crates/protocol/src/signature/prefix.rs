@@ -4,6 +4,8 @@ use std::borrow::Cow;
 
 use super::pattern;
 
+const PREFIX_BYTES: usize = 256;
+
 /// The prefix is whatever stands before a text with which a runtime begins a line.
 pub fn strip(log: &str) -> Cow<'_, str> {
     let starts = [
@@ -19,7 +21,7 @@ pub fn strip(log: &str) -> Cow<'_, str> {
         // Within an exception group, later tracebacks have its frame before them.
         let most = if log.contains("Exception Group") { 1 } else { usize::MAX };
         let begins_other_lines = |prefix: &&str| {
-            !prefix.is_empty()
+            (1..=PREFIX_BYTES).contains(&prefix.len())
                 && log.lines().any(|line| after(prefix, line).is_some() && !start.is_match(line))
         };
         let Some(prefix) = start.find_iter(&log).take(most).last().map(prefix_of).filter(begins_other_lines)
@@ -35,6 +37,8 @@ fn of_docker(file: &str) -> Option<String> {
     #[derive(serde::Deserialize)]
     struct Line {
         log: String,
+        #[serde(rename = "stream")]
+        _stream: String,
     }
     let lines = file.starts_with("{\"log\"").then(|| file.lines())?;
     lines.map(|line| Some(serde_json::from_str::<Line>(line).ok()?.log)).collect()

@@ -1,13 +1,12 @@
 //! Finds the crash within a program's output, and leaves out the logs, values and callers around it.
 
-use super::message::{distinct, ends};
+use super::message::distinct;
 use super::runtime::{self, Ending, Report};
 use super::{log, prefix, test_runners};
 
 /// Masked.
 pub fn summary(output: &str) -> String {
-    let ends = ends(output.as_bytes());
-    let output = &*prefix::strip(ends.as_deref().unwrap_or(output));
+    let output = &*prefix::strip(output);
     of_runtimes(output).unwrap_or_else(|| log::summary(output))
 }
 

@@ -8,12 +8,13 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::mask::{MASK, mask};
-use super::message::ends;
-use super::{Signature, json, pattern, report, v1};
+use super::{Signature, abridge, json, pattern, report, v1};
 use crate::error::bad_request;
 use crate::rules::at_most;
 use crate::{Pattern, Result, limits};
 
+/// Of a longer body, only so much is read.
+const BODY_BYTES: usize = 64 << 10;
 const TEXT_BYTES: usize = 1024;
 
 /// Each has a regular expression, which is sought in the whole body.
@@ -147,10 +148,12 @@ fn apply<'a, 'r>(
     (body, kept)
 }
 
-/// JSON would not survive a cut, so each of its texts is cut by itself.
 fn readable(body: &[u8], steps: Steps) -> Cow<'_, str> {
-    let is_json = || steps != Steps::Format8 && json::is_structured(body);
-    let text = ends(body).filter(|_| !is_json()).map_or_else(|| String::from_utf8_lossy(body), Cow::from);
+    let text = match steps {
+        _ if body.len() <= BODY_BYTES => String::from_utf8_lossy(body),
+        Steps::Format8 => abridge::text(body, BODY_BYTES).into(),
+        _ => abridge::json(body, BODY_BYTES).unwrap_or_else(|| abridge::text(body, BODY_BYTES)).into(),
+    };
     if !text.contains('\x1b') {
         return text;
     }

@@ -14,16 +14,17 @@ pub fn failed_tests(log: &str) -> Option<String> {
     let (of_go, of_pytest) = (pattern!(r"^ +[^ ]+\.go:[0-9]+: "), |line: &str| line.starts_with("E   "));
     let lines = Vec::from_iter(log.lines().map(without_origin));
     lines.iter().find(|line| failed.is_match(line))?;
+    let names_function = pattern!(r"^[ >] +(?:async )?def ([^ (]+)\(|^[^ ]+\.py:[0-9]+: in ([^ ]+)$");
+    let (has_messages, mut function) = (log.contains("E   "), None);
     let texts = lines.iter().enumerate().filter_map(|(at, line)| {
+        function = names_function.captures(line).map(|found| found.extract::<1>().1[0]).or(function);
         let before = lines[..at].last().copied().unwrap_or_default();
         if of_pytest(line) && !of_pytest(before) {
-            let function = pattern!(r"^[ >] +(?:async )?def ([^ (]+)\(|^[^ ]+\.py:[0-9]+: in ([^ ]+)$");
-            let function = lines[..at].iter().rev().find_map(|line| function.captures(line));
-            return Some(located(&line[1..], function.map(|found| found.extract::<1>().1[0])));
+            return Some(located(&line[1..], function));
         }
         failed.find(line)?;
         // pytest cuts the message in its summary to the terminal's width.
-        let test = line.split_once(" - ").filter(|_| line.ends_with("...") || log.contains("E   "));
+        let test = line.split_once(" - ").filter(|_| line.ends_with("...") || has_messages);
         // Go prints a test's log and its failures alike: below its name, or with `-v` above.
         let [below, above] = [
             &lines[at + 1..][..lines[at + 1..].iter().take_while(|line| of_go.is_match(line)).count()],

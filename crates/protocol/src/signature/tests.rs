@@ -213,3 +213,12 @@ fn dockers_file_of_a_log_has_the_logs_text() {
     let file = ["panic: lost\n", "\n", "goroutine 1 [running]:\n", "main.vote()\n"].map(line).concat();
     assert_eq!(Rules::default().text(file.as_bytes()), "panic: lost in main.vote");
 }
+
+#[test]
+fn the_steps_of_format_9_mask_the_numbers_in_names() {
+    let rules = Rules::of(Naming { steps: Steps::Format9, rules: Vec::new() }).unwrap();
+    assert_eq!(
+        rules.text(b"a.Error: signal 11 at 7\n\tat a.B.read32(B.java:1)"),
+        "a.Error: signal 11 at N in a.B.readN"
+    );
+}

@@ -1,6 +1,6 @@
 //! The exceptions of Java, JavaScript and C#, whose frames all begin with `at`.
 
-use super::{Ending, Report, culprit};
+use super::{Ending, Report, recursion};
 use crate::signature::mask::mask;
 use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
@@ -91,7 +91,9 @@ fn add(all: &mut Vec<Thrown>, above: &str, heading: &str, frames: &str) {
     }
     let thrown = all.last_mut().expect("one was added");
     // A cause leaves out the frames that it shares with its wrapper.
-    thrown.place = culprit(&message, frames, first_own).or(thrown.place.take());
+    thrown.place = recursion(&message, frames.lines().filter_map(first_own))
+        .or_else(|| first_own(frames))
+        .or(thrown.place.take());
     if opens_group || cause.is_some() {
         thrown.texts.pop();
     }

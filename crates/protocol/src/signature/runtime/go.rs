@@ -1,6 +1,6 @@
 //! Go's panics, and the reports of its race detector.
 
-use super::{Ending, Report, culprit};
+use super::{Ending, Report, recursion};
 use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
 
@@ -18,12 +18,13 @@ fn last_panic(output: &str) -> Option<(String, &str)> {
     let (head, trace) = output[start.start()..].split_once("\ngoroutine ")?;
     let message = beginning(head);
     let message = message.split(" [recovered").next()?;
-    // A deferred function that panics again is listed above the first panic's.
-    let own_frames = trace.split("\ngoroutine ").next()?;
-    let trace = &trace[own_frames.rfind("\npanic(").unwrap_or(0)..];
+    let frames = trace.split("\ngoroutine ").next()?;
+    // A deferred function that panics too is listed above the first panic's, and either may have the bug.
+    let places = || distinct(frames.split("\npanic(").filter_map(first_own), " and ");
+    let function = recursion(message, frames.lines().filter_map(first_own)).or_else(places);
     // In a deadlock, which goroutine is listed first says nothing.
     let function =
-        culprit(message, trace, first_own).filter(|_| !message.contains("all goroutines are asleep"));
+        function.or_else(|| first_own(trace)).filter(|_| !message.contains("all goroutines are asleep"));
     Some((located(message, function), start.as_str()))
 }
 

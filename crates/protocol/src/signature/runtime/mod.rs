@@ -54,15 +54,14 @@ pub fn first_own(trace: &str) -> Option<String> {
     readers.iter().find_map(|first_own| first_own(trace))
 }
 
-/// Which function of a recursion finds the stack full is chance, so that has the least name among those that repeat.
-fn culprit(message: &str, trace: &str, first_own: fn(&str) -> Option<String>) -> Option<String> {
-    if !pattern!(r"(?i-u)stack[ -]?overflow|RecursionError|maximum call stack").is_match(message) {
-        return first_own(trace);
-    }
-    let mut names = Vec::from_iter(trace.lines().filter_map(first_own));
-    names.sort_unstable();
-    let repeated = names.chunk_by(String::eq).find(|same| same.len() > 2);
-    repeated.map(|same| same[0].clone()).or_else(|| first_own(trace))
+/// Which function of a recursion finds the stack full is chance, so that has the least name of its innermost cycle.
+fn recursion(message: &str, innermost_first: impl Iterator<Item = String>) -> Option<String> {
+    pattern!(r"(?i-u)stack[ -]?overflow|RecursionError|maximum call stack").find(message)?;
+    let names = Vec::from_iter(innermost_first.take(32));
+    (0..names.len()).find_map(|at| {
+        let length = 1 + names[at + 1..].iter().position(|name| *name == names[at])?;
+        names[at..at + length].iter().min().cloned()
+    })
 }
 
 /// Whether the line is a frame, or the heading of frames.

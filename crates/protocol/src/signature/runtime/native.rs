@@ -2,28 +2,26 @@
 
 use regex::Regex;
 
-use super::{Ending, Report, culprit, rust};
+use super::{Ending, Report, recursion, rust};
 use crate::signature::message::{distinct, end_in, located};
 use crate::signature::{log, pattern};
 
 const LEAKS: &str = "LeakSanitizer: detected memory leaks";
 
-/// An abort has the message that came before it, and counts only if no other error explains it.
+/// An abort has the message that came before it, and counts only if no earlier error explains it.
 pub fn errors(output: &str) -> Option<Report> {
-    let all = Vec::from_iter(reports(output, pattern!(r"(?-u)ERROR: ([A-Za-z]+Sanitizer|libFuzzer): ")));
-    let fatal = all.iter().filter(|(_, report)| report.ending == Ending::Fatal);
-    let fatal = distinct(fatal.map(|(_, report)| report.text.clone()), "; ");
-    let (start, first) = all.into_iter().next()?;
-    Some(match fatal {
-        Some(text) => Report { text, ending: Ending::Fatal, ..first },
-        None => {
-            let is_a_helper =
-                pattern!(r"(?i-u) in [ -~]*(die|fatal|panic|abort|fail|check|assert|bug|crash|exit)");
-            let read = if is_a_helper.is_match(&first.text) { log::reason_to_exit } else { log::fatal_line };
-            let reason = read(&output[..start]);
-            Report { text: Vec::from_iter(reason.into_iter().chain([first.text])).join("; "), ..first }
-        }
-    })
+    let mut all = reports(output, pattern!(r"(?-u)ERROR: ([A-Za-z]+Sanitizer|libFuzzer): "));
+    let (start, first) = all.next()?;
+    let is_a_helper = pattern!(
+        r"(?i-u) in ([!-~]*[:_])?(die|fatal|panic|abort|fail(ed)?|check|assert|bug|crash|exit)($|[ _])"
+    );
+    let read = if is_a_helper.is_match(&first.text) { log::reason_to_exit } else { log::fatal_line };
+    let reason = (first.ending != Ending::Fatal).then(|| read(&output[..start])).flatten();
+    let later =
+        Vec::from_iter(all.filter(|(_, later)| later.ending == Ending::Fatal).map(|(_, later)| later.text));
+    let ending = if later.is_empty() { first.ending } else { Ending::Fatal };
+    let texts = reason.into_iter().chain(distinct(later.into_iter().chain([first.text]), "; "));
+    Some(Report { text: Vec::from_iter(texts).join("; "), end: first.end, ending })
 }
 
 pub fn warnings(output: &str) -> Option<Report> {
@@ -61,7 +59,7 @@ fn read(output: &str, report: &str) -> Option<Report> {
     let function = match sort.ends_with("data race") {
         // Which of the two accesses came last is chance.
         true => distinct(report.split(" of size ").skip(1).take(2).filter_map(first_own), " and "),
-        false => culprit(sort, report, first_own),
+        false => recursion(sort, report.lines().filter_map(own_function)).or_else(|| first_own(report)),
     };
     let ending = match sort.rsplit(": ").next()? {
         "fuzz target exited" => Ending::Exit,
@@ -127,7 +125,7 @@ fn name_in(call: &str) -> String {
 /// Of C, C++ and the tools, and the helpers that only raise an error.
 pub fn is_library(name: &str) -> bool {
     let libraries = pattern!(
-        r"^($|\?\?|__|_IO_|_Unwind_|std::|fuzzer::|google::Log|absl::.*log_internal|operator (new|delete)|operator\(\)$|"
+        r"^($|\?\?|__|_IO_|_Unwind_|std::|fuzzer::|google::Log|absl::.*log_internal|operator (new|delete)|"
         "(malloc|calloc|realloc|free|mem(cpy|move|set|cmp|r?chr|mem)|bcmp|strn?(cpy|cat|cmp|casecmp|len|dup)|strr?chr|strstr|"
         "v?(f|s|sn)?printf|printf_common|f?puts|[A-Za-z]+InterceptorCommon|raise|gsignal|abort|_?exit|pthread_[a-z_]+)$)"
     );

@@ -4,20 +4,21 @@ use std::ops::Range;
 
 use regex::Regex;
 
-use super::{Ending, Report, culprit};
+use super::{Ending, Report, recursion};
 use crate::signature::mask::mask;
 use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
 
 const TRACEBACK: &str = "Traceback (most recent call last):";
 
-/// The last exception, and each that has ended a thread or a test. One that Python ignores counts only alone.
+/// The last exception, and each that has ended a thread, a test, a destructor or an exit hook.
 pub fn exception(output: &str) -> Option<Report> {
     let ignored = pattern!(r"(?mR)^(Exception ignored |Error in atexit\.).*\s+Traceback");
     let skipped = Vec::from_iter(chains_under(ignored, output));
+    let ignored = skipped.iter().filter_map(|part| chain(&output[part.clone()]));
     let mut starts = output.rmatch_indices(TRACEBACK).map(|(start, _)| start);
     let Some(last) = starts.find(|start| !skipped.iter().any(|part| part.contains(start))) else {
-        let text = distinct(skipped.iter().filter_map(|part| chain(&output[part.clone()])), "; ")?;
+        let text = distinct(ignored, "; ")?;
         return Some(Report { text, end: skipped[0].start, ending: Ending::Afterwards });
     };
     let end = skipped.iter().map(|part| part.start).find(|&start| start > last).unwrap_or(output.len());
@@ -28,7 +29,7 @@ pub fn exception(output: &str) -> Option<Report> {
     );
     let uncaught = Vec::from_iter(chains_under(uncaught, output).filter_map(|part| chain(&output[part])));
     let ending = if uncaught.is_empty() { Ending::PerhapsHandled } else { Ending::Warning };
-    Some(Report { text: distinct(uncaught.into_iter().chain([text]), "; ")?, end, ending })
+    Some(Report { text: distinct(uncaught.into_iter().chain(ignored).chain([text]), "; ")?, end, ending })
 }
 
 /// From each heading to the first traceback after it that is not chained to it.
@@ -86,7 +87,8 @@ fn one(traceback: &str) -> Option<String> {
         Some(statement) => format!("{line}: {statement}"),
         None => beginning(message),
     };
-    Some(located(&message, culprit(&message, frames, place)))
+    let cycle = recursion(&message, frames.lines().rev().filter_map(place));
+    Some(located(&message, cycle.or_else(|| place(frames))))
 }
 
 /// Another thread's log may come between the frames.
