@@ -215,13 +215,13 @@ impl Node {
 
     /// Drops its records of copies too. A tree of another incarnation than the one `seen` is left alone, and counts as unknown.
     #[boxed]
-    pub async fn drop_tree(&self, tree: &str, seen: Option<Seen>) -> Result<()> {
+    pub async fn drop_tree(&self, tree: &str, mut seen: Option<Seen>) -> Result<()> {
         validate_tree_name(tree)?;
-        let only = seen.map(|seen| seen.incarnation.0);
         loop {
             match self.try_to_drop(tree, seen).await {
                 Err(error)
-                    if is_full(&error) && collect::make_room_to_drop(&self.0.storage, tree, only).await? => {}
+                    if is_full(&error)
+                        && collect::make_room_to_drop(&self.0.storage, tree, &mut seen).await? => {}
                 outcome => return outcome,
             }
         }
@@ -541,8 +541,7 @@ impl Node {
         match request {
             Request::Again(_) => Err(Error::unavailable("the owner no longer has the forwarded batch")),
             Request::Command { tree, command } => {
-                let is_of_a_batch = !matches!(command, Command::Open { .. } | Command::Seal { .. });
-                let _at_hand = is_of_a_batch.then(|| self.note_batch(&tree));
+                let _at_hand = self.note_batch(&tree);
                 turn.await.inspect_err(|error| self.note_refusal(error))?;
                 let execute = |tree: Arc<Tree>| {
                     let (incarnation, executed) = (tree.id, self.0.ingest.execute(tree, command.clone()));

@@ -10,8 +10,6 @@ Right result: the tree stays while such batches come. With --control the node ke
 batches with `parent_pending`.
 """
 
-# Open: a policy overlooks the batches that a suspended node refuses
-
 from rig_log import reroute, restart
 from rig_retention import *
 

@@ -10,8 +10,6 @@ key, and not by its failing takeovers and commits. `Node::note_batch` is not cal
 Right result: the tree stays. With --control the writer sends a batch of an earlier stream instead.
 """
 
-# Open: a policy counts the time in which no stream can be opened
-
 from rig_log import reroute, restart
 from rig_retention import *
 

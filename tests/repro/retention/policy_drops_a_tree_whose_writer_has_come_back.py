@@ -9,8 +9,6 @@ causes a takeover while that is already due.
 Right result: an opening starts the time anew. With --control the writer also sends a node at once.
 """
 
-# Open: opening a stream does not put a policy off
-
 from rig_retention import *
 
 AFTER = 16

@@ -11,8 +11,6 @@ Right result: the drop is refused and the tree is whole, or the drop succeeds. W
 only slow.
 """
 
-# Open: a drop that has made room in a full store can still get `conflict`
-
 from rig_log import counted, reroute, restart
 from rig_retention import *
 

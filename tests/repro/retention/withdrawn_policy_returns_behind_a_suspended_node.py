@@ -10,8 +10,6 @@ that is suspended or unseated before `read_back_later` has ended leaves the upti
 Right result: the policy is held, or waits for that node. With --control the node finds the store again.
 """
 
-# Open: a policy acts without the word of a suspended node
-
 from rig_log import reroute, restart
 from rig_retention import *
 

@@ -157,12 +157,24 @@ pub async fn begin_drop(storage: &Storage, name: &str, seen: Option<Seen>) -> Re
         if descriptor.version == 0 {
             return Err(lost_descriptor(name));
         } else if descriptor.state == State::Live && descriptor.is_or_was(found.current.id) {
-            descriptor.life.changes.admit(request, Subject::Drop, |later| later != Some(&Subject::Expiry))?;
+            admit_drop(&mut descriptor.life, request)?;
             descriptor.state = State::Dropping;
         }
         Ok(())
     };
     storage.store.swap(&path, change).await
+}
+
+fn admit_drop(life: &mut Life, request: Change) -> Result<bool> {
+    life.changes.admit(request, Subject::Drop, |later| later != Some(&Subject::Expiry))
+}
+
+/// Whether step 1 would be taken on this descriptor.
+pub fn admits_drop(live: &Descriptor, seen: Option<Seen>) -> bool {
+    seen.is_none_or(|seen| {
+        live.is_or_was(seen.incarnation.0)
+            && admit_drop(&mut live.life.clone(), Change::new(seen.revision, &Subject::Drop, 0)).is_ok()
+    })
 }
 
 /// Steps 2 and 3, if the descriptor is in the middle of a drop.

@@ -44,6 +44,16 @@ impl<S> Changes<S> {
         self.since(change.makes).is_some()
     }
 
+    /// The subjects of those that came before this one, latest first.
+    pub fn before(&self, change: Change) -> impl Iterator<Item = &S> {
+        self.0
+            .iter()
+            .rev()
+            .skip_while(move |&&(made, _)| made != change.makes.0)
+            .skip(1)
+            .map(|(_, subject)| subject)
+    }
+
     /// Whether the record has certainly never had this revision.
     pub fn lacks(&self, revision: Revision) -> bool {
         self.0.len() < REMEMBERED && self.since(revision).is_none()

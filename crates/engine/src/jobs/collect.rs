@@ -13,12 +13,14 @@ use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use rootline_macros::boxed;
+use rootline_protocol::identity::Seen;
 use rootline_protocol::{Error, Result};
 use tokio::time::sleep;
 
 use super::gate::Gate;
 use crate::base::Trace;
 use crate::base::fault::Fault;
+use crate::catalog::lifecycle;
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::file::{Extent, Index, SlotKind};
 use crate::format::manifest::Manifest;
@@ -64,10 +66,18 @@ pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionK
 }
 
 /// For a drop that a full store keeps from writing. Deletes a page of the files of the name's tree, or of an earlier
-/// one that is not collected yet, and says whether any were left. With `only`, another live tree is left alone.
+/// one that is not collected yet, and says whether any were left.
+///
+/// A live tree is left alone unless the drop would be admitted now. Its first delete decides the drop, which from then on
+/// names no revision, so that no later change refuses it.
 #[boxed]
-pub async fn make_room_to_drop(storage: &Storage, name: &str, only: Option<u64>) -> Result<bool> {
-    make_room(storage, name, |live| only.is_none_or(|only| live.is_or_was(only))).await
+pub async fn make_room_to_drop(storage: &Storage, name: &str, seen: &mut Option<Seen>) -> Result<bool> {
+    if make_room_to_collect(storage, name).await? {
+        return Ok(true);
+    }
+    let has_deleted = make_room(storage, name, |live| lifecycle::admits_drop(live, *seen)).await?;
+    seen.iter_mut().for_each(|seen| _ = seen.revision.take_if(|_| has_deleted));
+    Ok(has_deleted)
 }
 
 /// The same for trees whose drop is written.

@@ -122,7 +122,8 @@ impl Node {
         self.0.catalog.open(tree, &Trace::default()).await?.is_thinned(None).await
     }
 
-    /// Idle time counts from now. A pruning that the last policy has begun ends, and removes nothing.
+    /// Idle time counts from now. A pruning that the last policy has begun ends, and removes nothing. The first
+    /// withdrawal after such a pruning is written too, and then fails.
     #[boxed]
     pub async fn set_policy(
         &self,
@@ -156,7 +157,16 @@ impl Node {
         let change = |tree: Arc<Tree>| async move {
             tree.change(set).await?;
             // guard policies-are-read-back: drop
-            self.0.storage.runtime.spawn(read_back_later(tree));
+            self.0.storage.runtime.spawn(read_back_later(tree.clone()));
+            let of_policies = |earlier: &&Subject| matches!(earlier, Subject::Policy | Subject::Expiry);
+            if policy.is_none()
+                && tree.life().changes.before(change).find(of_policies) == Some(&Subject::Expiry)
+            {
+                return Err(Code::Conflict.error(format!(
+                    "the policy has pruned {} already, and no node comes back; the tree has no policy now",
+                    tree.name
+                )));
+            }
             Ok(())
         };
         self.change_tree(tree, seen, change).await

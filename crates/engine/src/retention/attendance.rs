@@ -89,7 +89,14 @@ impl Retention {
         })
     }
 
-    pub(super) async fn ask_for_attendance(
+    /// Any member may be refusing batches, or holding them, so that no owner sees them. Each also looks at the descriptor.
+    pub(super) async fn time_since_any_batch(&self, tree: &Tree) -> Result<Option<Duration>> {
+        let members = self.membership.members_that_may_run().await;
+        let all = self.ask_for_attendance(Vec::from_iter(&members), &tree.name, Duration::ZERO).await?;
+        Ok(all.iter().filter_map(|each| each.since_last_batch).min())
+    }
+
+    async fn ask_for_attendance(
         &self,
         members: Vec<&Member>,
         tree: &str,

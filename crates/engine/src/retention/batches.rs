@@ -1,6 +1,6 @@
 //! When each tree's batches were last at this node, whether or not they were saved. A tree whose writer is refused is not idle.
 //!
-//! It goes by name, since a batch may be refused before its tree is open.
+//! The opening or sealing of a stream counts as a batch. It goes by name, since a batch may be refused before its tree is open.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,8 +8,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-
-use super::policy::WAIT;
 
 /// Callers choose the names. Past so many, the older half is forgotten.
 const MOST_TREES: usize = 1 << 16;
@@ -45,9 +43,5 @@ impl LastBatches {
 
     pub(super) fn since_last(&self, tree: &str) -> Option<Duration> {
         self.0.lock().get(tree).map(age)
-    }
-
-    pub(super) fn forget_old(&self) {
-        self.0.lock().retain(|_, last| age(last) < 2 * WAIT.end);
     }
 }

@@ -94,7 +94,6 @@ impl Retention {
     /// learn of it only from its slow sweep of all trees.
     pub fn keep_up(self: &Arc<Self>) {
         self.note_duty();
-        self.batches.forget_old();
         let (roster, mut told) = (self.membership.roster(), self.told.lock());
         let told_before = std::mem::take(&mut *told);
         let (opened, up_since_ms) = (self.catalog.all_opened(), self.membership.up_since_ms());

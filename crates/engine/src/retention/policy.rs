@@ -71,11 +71,7 @@ impl Retention {
     /// For one that is due.
     #[boxed]
     pub(super) async fn expire(self: &Arc<Self>, tree: &Arc<Tree>, policy: &Policy) -> Result<()> {
-        // Any member may be refusing batches, or holding them, so that no owner sees them.
-        let roster = self.membership.roster();
-        let all =
-            self.ask_for_attendance(Vec::from_iter(roster.serving()), &tree.name, Duration::ZERO).await?;
-        let quiet_ms = all.iter().filter_map(|each| Some(each.since_last_batch?.as_millis() as u64)).min();
+        let quiet_ms = self.time_since_any_batch(tree).await?.map(|time| time.as_millis() as u64);
         if let Some(ms) = quiet_ms.filter(|&ms| ms < policy.after_ms) {
             let (idle, anew) =
                 (Idle { ms, ..policy.idle }, policy.started_anew(self.storage.runtime.random()));
@@ -138,9 +134,12 @@ impl Retention {
     /// has lost, so all look at the descriptor.
     #[boxed]
     pub(super) async fn confirm_uptime(self: Arc<Self>, tree: Arc<Tree>, up_since_ms: u64) -> Result<()> {
-        let roster = self.membership.roster();
-        // guard policies-ask-every-member: drop
-        self.ask_for_attendance(Vec::from_iter(roster.serving()), &tree.name, Duration::ZERO).await?;
+        // guard policies-ask-every-member: `self.time_since_any_batch(&tree).await?` -> `None::<Duration>`
+        let quiet = self.time_since_any_batch(&tree).await?;
+        let after = tree.life().policy.as_ref().map(|policy| Duration::from_millis(policy.after_ms));
+        if quiet.is_some() && quiet < after {
+            return Err(Error::unavailable("a writer has come back"));
+        }
         // guard policies-look-first: `confirmed_up_since_ms().await?` -> `up_since_ms()`
         let has_lasted = self.membership.confirmed_up_since_ms().await? == up_since_ms;
         if has_lasted { Ok(()) } else { Err(is_held()) }

@@ -42,6 +42,7 @@ pub fn tree_in<B>(request: &Request<B>) -> Option<Range<usize>> {
 )]
 pub async fn open_stream(call: Call) -> Reply<impl IntoResponse> {
     let node = call.node(Right::Append)?;
+    let _at_hand = node.note_batch(call.tree()?);
     // It does not queue behind its caller's appends.
     let opener = Caller { name: !call.caller().name, ..call.caller() };
     call.app.bodies.wait_for_cpu(opener, call.since, 0).await?;
@@ -113,6 +114,7 @@ pub async fn append(call: Call, body: Body) -> Reply<impl IntoResponse> {
 pub async fn seal(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, first_id) = (call.node(Right::Append)?, call.tree()?, call.id("first_id")?);
     query_string::parse_nothing(call.query())?;
+    let _at_hand = node.note_batch(tree);
     let sealed = call.command(node.seal(tree, first_id)).await?;
     let receipt = receipt(tree, sealed.tree, first_id..sealed.value);
     Ok(([receipt], Json(StreamSealed { next_id: Id(sealed.value) })))

@@ -114,6 +114,21 @@ fn a_withdrawal_that_the_policys_pruning_overtakes_fails() {
 }
 
 #[test]
+fn so_does_the_first_one_that_is_asked_for_after_that_pruning() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = campaign(&world, Settings::tiny()).await;
+        tree.set_policy(Some(Policy { after_s: 2, drop: false, keep: Some(keep("crash")) })).await;
+        wait(40.0).await;
+        let seen = look(&cluster).await;
+        for _repeat in 0..2 {
+            assert_eq!(send(&cluster, Call::Withdraw, seen).await, Err(Code::Conflict));
+        }
+        assert_eq!(send(&cluster, Call::DropAfter(1), seen).await, Err(Code::Conflict));
+        assert_eq!(send(&cluster, Call::Withdraw, look(&cluster).await).await, Ok(()));
+    });
+}
+
+#[test]
 fn a_repeated_drop_spares_a_pruned_tree_that_was_restored() {
     stories(0..2, |world| async move {
         let (cluster, tree) = campaign(&world, Settings::tiny()).await;

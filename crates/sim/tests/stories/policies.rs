@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootline_protocol::{Policy, TreeState};
+use rootline_protocol::{Code, Policy, Role, TreeState};
 use rootline_sim::Cluster;
 use rootline_sim::layout::Object;
 use rootline_sim::world::{Mishap, World};
@@ -164,4 +164,51 @@ fn a_policys_pruning_ends_at_any_step_if_the_policy_is_withdrawn_replaced_or_hel
             assert_intact(&tree).await;
         });
     }
+}
+
+#[test]
+fn a_tree_is_not_idle_while_a_suspended_node_has_its_batch() {
+    story(|world| async move {
+        let (cluster, _) = scene_with_policy(&world, 20).await;
+        let door = cluster.add(Role::Query).await;
+        wait(3.0).await;
+        let at_hand = cluster.call(&door, |node| async move { Ok(node.note_batch("main")) }).await;
+        cluster.pause(&door);
+        assert_open_for(&cluster, 45.0).await;
+        cluster.resume(&door);
+        drop(at_hand);
+        assert_open_for(&cluster, 19.0).await;
+        assert_dropped_within(&cluster, 30.0).await;
+    });
+}
+
+#[test]
+fn a_node_that_is_gone_for_good_delays_a_policy_only_by_a_minute() {
+    for query_nodes in [1, 2] {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene(&world, [1, query_nodes, 1]).await;
+            wait(5.0).await;
+            tree.set_policy(drop_after(10)).await;
+            cluster.kill("query-0");
+            wait(80.0).await;
+            let found = cluster.call("ingest-0", |node| async move { node.describe_tree("main").await });
+            assert_eq!(found.await.unwrap_err().code, Code::UnknownTree);
+        });
+    }
+}
+
+#[test]
+fn a_tree_is_not_idle_while_its_writer_can_open_no_stream() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with_policy(&world, 10).await;
+        let outage = world.store.trap_all(Mishap::Throttle, |request| {
+            request.is_from("ingest-0") && request.writes(Object::Slot)
+        });
+        for _ in 0..8 {
+            assert!(tree.open_stream("query-0").await.unwrap_err().is_retryable());
+            wait(3.0).await;
+        }
+        outage.release();
+        assert_open_for(&cluster, 6.0).await;
+    });
 }

@@ -30,11 +30,13 @@ pub struct Contact {
     heard: Instant,
     /// The end of the last break that nobody has vouched for.
     doubt: Option<Instant>,
+    /// An epoch of the roster, and since when it has held at least.
+    epoch: Option<(u64, Instant)>,
 }
 
 impl Contact {
     pub fn new() -> Self {
-        Contact { ran: Instant::now(), heard: Instant::now(), doubt: None }
+        Contact { ran: Instant::now(), heard: Instant::now(), doubt: None, epoch: None }
     }
 
     /// A doubt is of one uptime.
@@ -108,6 +110,25 @@ impl Membership {
             && has_run
             && state.learned.elapsed() < SLOW_WINDOW
             && state.probing.wait() < PROMPT
+    }
+
+    /// All that may be running, also if they are suspended. A silent one soon loses its seat. The last of a role does not,
+    /// so it is left out after as long.
+    pub async fn members_that_may_run(&self) -> Vec<Member> {
+        let (roster, mut members) = (self.roster(), vec![self.me.clone()]);
+        let unchanged_for = {
+            let known = &mut self.state.lock().contact.epoch;
+            known.take_if(|(epoch, _)| *epoch != roster.epoch);
+            known.get_or_insert((roster.epoch, Instant::now())).1.elapsed()
+        };
+        for member in self.seated_others() {
+            let is_last_resort = roster.serves(member.id) && !roster.serving().contains(&member);
+            let is_gone = is_last_resort
+                && unchanged_for > FORGOTTEN_AFTER
+                && self.messenger.ask_directly(&member, Liveness::Followed, SLOW_WINDOW).await.is_err();
+            members.extend((!is_gone).then_some(member));
+        }
+        members
     }
 
     /// At each beat.
