@@ -32,6 +32,8 @@ pub struct Cluster {
     pub(crate) loses_objects: AtomicBool,
     /// Whether the store may go back under a node that starts.
     pub(crate) goes_back: AtomicBool,
+    /// When a node was last killed, or joined the first ones.
+    pub(crate) last_change: Mutex<Option<Instant>>,
     members: Mutex<BTreeMap<String, (Role, Process)>>,
 }
 
@@ -46,6 +48,7 @@ impl Cluster {
             grounds_to_stop: Arc::default(),
             loses_objects: AtomicBool::new(false),
             goes_back: AtomicBool::new(false),
+            last_change: Mutex::default(),
             members: Mutex::default(),
         });
         for (role, count) in [Role::Ingest, Role::Query, Role::Compact].into_iter().zip(counts) {
@@ -53,6 +56,7 @@ impl Cluster {
                 cluster.add(role).await;
             }
         }
+        *cluster.last_change.lock() = None;
         cluster
     }
 
@@ -64,6 +68,7 @@ impl Cluster {
     /// Starts one more node, which says that it is at `url`.
     pub async fn add_advertising(&self, role: Role, url: &str) -> String {
         let name = self.next_name(role);
+        *self.last_change.lock() = Some(Instant::now());
         self.boot(&name, role, url, 0).await;
         name
     }
@@ -120,6 +125,7 @@ impl Cluster {
 
     pub fn kill(&self, name: &str) {
         self.world.note(format_args!("== {name} is killed"));
+        *self.last_change.lock() = Some(Instant::now());
         self.process(name).kill();
         self.world.network.unplug(name);
     }

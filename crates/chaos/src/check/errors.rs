@@ -32,7 +32,7 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
         (404, "unknown_node") => {
             (false, matches!(line.call, Call::Path { .. } | Call::Ancestor { .. } | Call::Ask { .. }))
         }
-        (409, "conflict") => (false, append || matches!(line.call, Call::RetainLate { .. })),
+        (409, "conflict") => (false, append || matches!(line.call, Call::RetainLate { .. } | Call::Withdraw)),
         (422, "unknown_parent") => (false, append),
         (409, "sequence_gap" | "parent_pending") => (true, append),
         (409, "closed") => (false, append || matches!(line.call, Call::Open | Call::OpenNamed { .. })),

@@ -83,7 +83,12 @@ impl<'a> Judge<'a> {
                 let is_empty = self.tree.pruning.as_ref().is_some_and(|pruning| pruning.kept.is_empty());
                 self.findings.require(Promise::Prunes, is_empty, line, || format!("{outcome:?}"));
             }
-            (Call::Describe, Outcome::Ok(Reply::Totals(totals))) => self.describe(line, totals),
+            (Call::Describe, Outcome::Ok(Reply::Totals(totals))) => {
+                if totals.policy_held {
+                    super::policies::check_hold(self.tree, line, self.faults, self.findings);
+                }
+                self.describe(line, totals)
+            }
             (&Call::Path { leaf, .. }, outcome) if outcome.is_refused_as("unknown_node") => {
                 self.absent(line, leaf, line.start);
             }

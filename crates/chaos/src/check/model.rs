@@ -102,7 +102,7 @@ impl<'a> Tree<'a> {
         if let Some(expiry) = Expiry::of(&tree) {
             expiry.check(&tree, findings);
             tree.possibly_closed = Some(expiry.close.min(tree.possibly_closed.unwrap_or(NEVER)));
-            tree.drops.push(Span { start: expiry.drop, end: NEVER });
+            tree.drops.extend((!expiry.prunes).then_some(Span { start: expiry.removal, end: NEVER }));
         }
         tree
     }

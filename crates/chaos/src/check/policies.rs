@@ -1,26 +1,29 @@
-//! A policy closes a tree, and then drops it, only after its time has passed with no append, and never once it is withdrawn.
+//! A policy closes a tree, and then drops or prunes it, only after its time has passed with no append, and never once it is withdrawn.
 
 use super::model::{NEVER, Tree};
 use super::promises::{Findings, Line, Promise};
-use crate::history::{Call, Micros, Outcome, SECOND};
+use crate::history::{Call, Fault, Harm, Micros, Outcome, SECOND};
+
+/// A silent node keeps its seat for so long.
+const SEAT: Micros = 60 * SECOND;
 
 /// The earliest times at which the policy may act.
 pub struct Expiry {
     pub close: Micros,
-    pub drop: Micros,
+    pub removal: Micros,
+    pub prunes: bool,
 }
 
 impl Expiry {
     pub fn of(tree: &Tree) -> Option<Self> {
         let may_be_set = tree.lines.iter().filter(|line| !matches!(line.outcome, Outcome::Failed(_)));
         let policies = may_be_set.filter_map(|line| match line.call {
-            Call::Retain { after_s } => Some((line.start, after_s * SECOND)),
+            Call::Retain { after_s } | Call::PruneAfter { after_s } => Some((line.start, after_s * SECOND)),
             _ => None,
         });
         let (set, after) = policies.min()?;
         let appends = tree.nodes.values().filter_map(|node| Some((node.acknowledged?.end, node.possible)));
-        let is_confirmed =
-            |line: &&Line| matches!((&line.call, &line.outcome), (Call::Retain { .. }, Outcome::Ok(_)));
+        let is_confirmed = |line: &&Line| sets_policy(line) && matches!(line.outcome, Outcome::Ok(_));
         // A setting starts the time anew, as an append does.
         let appends =
             appends.chain(tree.lines.iter().filter(is_confirmed).map(|line| (line.end, line.start)));
@@ -29,25 +32,34 @@ impl Expiry {
         let mut appends =
             Vec::from_iter(appends.filter(|&(_, sent)| gone.is_none_or(|gone| sent < gone.start)));
         appends.sort();
-        let mut expiry = Self { close: set + after, drop: set + after };
+        let prunes = tree.lines.iter().any(|line| matches!(line.call, Call::PruneAfter { .. }));
+        let mut expiry = Self { close: set + after, removal: set + after, prunes };
         for (acknowledged, sent) in appends {
-            expiry.drop = expiry.drop.max(sent + after);
+            expiry.removal = expiry.removal.max(sent + after);
             if acknowledged < expiry.close {
-                expiry.close = expiry.drop;
+                expiry.close = expiry.removal;
             }
         }
         if let Some(withdrawn) = withdrawal(tree) {
-            expiry = Self { close: if withdrawn < expiry.close { NEVER } else { expiry.close }, drop: NEVER };
+            expiry = Self {
+                close: if withdrawn < expiry.close { NEVER } else { expiry.close },
+                removal: NEVER,
+                prunes,
+            };
         }
         Some(expiry)
     }
 
-    /// The workload neither closes nor drops such a tree, and waits for its end.
+    /// The workload drops no such tree.
     pub fn check(&self, tree: &Tree, findings: &mut Findings) {
         let created = tree.lines.iter().find(|line| matches!(line.outcome, Outcome::Ok(_)));
         for line in tree.lines.iter().filter(|line| line.start > created.map_or(NEVER, |created| created.end))
         {
-            for (code, earliest) in [("closed", self.close), ("unknown_tree", self.drop)] {
+            let (close, drop) = (
+                self.close.min(tree.possibly_closed.unwrap_or(NEVER)),
+                if self.prunes { NEVER } else { self.removal },
+            );
+            for (code, earliest) in [("closed", close), ("unknown_tree", drop)] {
                 if line.outcome.is_refused_as(code) {
                     findings.require(Promise::Policies, line.end > earliest, line, || {
                         format!("{code} comes {} ms too soon", (earliest - line.end) / 1000)
@@ -62,8 +74,31 @@ impl Expiry {
 fn withdrawal(tree: &Tree) -> Option<Micros> {
     let lines = || tree.lines.iter().filter(|line| !matches!(line.outcome, Outcome::Failed(_)));
     let end = |line: &Line| if matches!(line.outcome, Outcome::Ok(_)) { line.end } else { NEVER };
-    let set = lines().filter(|line| matches!(line.call, Call::Retain { .. })).map(end).max()?;
+    let set = lines().filter(|line| sets_policy(line)).map(end).max()?;
     let is_one_tree = lines().filter(|line| matches!(line.call, Call::Create { .. })).count() == 1;
     let withdrawals = lines().filter(|line| matches!(line.call, Call::Withdraw) && line.start > set);
-    withdrawals.map(end).min().filter(|&end| is_one_tree && end < NEVER)
+    let withdrawn = withdrawals.map(end).min().filter(|&end| is_one_tree && end < NEVER)?;
+    // Only the first withdrawal after a pruning fails.
+    let first =
+        tree.lines.iter().filter(|line| matches!(line.call, Call::Withdraw)).min_by_key(|line| line.start)?;
+    let prunes = lines().any(|line| matches!(line.call, Call::PruneAfter { .. }));
+    (!prunes || end(first) == withdrawn).then_some(withdrawn)
+}
+
+fn sets_policy(line: &Line) -> bool {
+    matches!(line.call, Call::Retain { .. } | Call::PruneAfter { .. })
+}
+
+/// For a reply that says so. It takes a loss, a node that comes or goes, or a fault that outlasts a seat.
+pub fn check_hold(tree: &Tree, line: Line, faults: &[&Fault], findings: &mut Findings) {
+    let is_confirmed =
+        |set: &&Line| sets_policy(set) && matches!(set.outcome, Outcome::Ok(_)) && set.end < line.start;
+    let set = tree.lines.iter().filter(is_confirmed).map(|set| set.start).max().unwrap_or(0);
+    let is_reason = |fault: &&Fault| {
+        use Harm::*;
+        let may_hold = matches!(fault.harm, Kill | Terminate | Skew(_) | RestartLoop | Lose(_) | RollBack(_));
+        (may_hold || fault.end - fault.start > SEAT / 2) && fault.start < line.end && set < fault.end + SEAT
+    };
+    findings
+        .require(Promise::Policies, faults.iter().any(is_reason), line, || "it is held for no reason".into());
 }

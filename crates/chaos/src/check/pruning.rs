@@ -5,11 +5,12 @@
 use std::collections::HashSet;
 
 use super::judge::Judge;
-use super::model::Tree;
+use super::model::{NEVER, Tree};
+use super::policies::Expiry;
 use super::presence::shown;
 use super::promises::{Line, Promise};
 use crate::content::{Id, KEPT_KIND};
-use crate::history::{Call, Micros, Outcome, Reply, SECOND};
+use crate::history::{Call, Micros, Outcome, Reply};
 use crate::questions::{Answer, Question};
 
 pub struct Pruning {
@@ -22,12 +23,10 @@ pub struct Pruning {
 
 impl Pruning {
     pub fn of(tree: &Tree) -> Option<Self> {
-        let earliest = |line: &Line| match line.call {
-            Call::Prune => Some(line.start),
-            Call::PruneAfter { after_s } => Some(line.start + after_s * SECOND),
-            _ => None,
-        };
-        let began = tree.lines.iter().filter_map(earliest).min()?;
+        let requests =
+            tree.lines.iter().filter(|line| matches!(line.call, Call::Prune)).map(|line| line.start);
+        let by_policy = Expiry::of(tree).filter(|expiry| expiry.prunes && expiry.removal < NEVER);
+        let began = requests.chain(by_policy.map(|expiry| expiry.removal)).min()?;
         let done = tree.lines.iter().find(|line| matches!(line.outcome, Outcome::Ok(Reply::Pruned { .. })));
         let mut kept = HashSet::new();
         for (leaf, _) in

@@ -19,6 +19,7 @@ mod surveyor;
 mod triage;
 mod trunks;
 mod wary;
+mod withdrawals;
 mod writer;
 
 use std::path::PathBuf;

@@ -1,4 +1,4 @@
-//! The ends of trees that cannot be undone: prunings of large ones, and policies that are withdrawn just in time.
+//! Prunings of large trees, under every question.
 
 use std::time::Duration;
 
@@ -7,7 +7,7 @@ use rand::Rng;
 use super::Client;
 use super::surveyor::UNPAGED;
 use crate::campaign::SUFFIX;
-use crate::history::{Call, Reply};
+use crate::history::Call;
 
 impl Client {
     /// Each tree has runs, levels and several partitions. Every other one is a campaign with planted bugs.
@@ -72,30 +72,5 @@ impl Client {
             self.triage().await;
         }
         self.read_back().await;
-    }
-
-    /// Each policy is withdrawn at about the time when it would act. The trees that are left must stay.
-    pub async fn withdraw_policies(mut self, lane: usize) {
-        let prefix = self.board.tree.clone();
-        for number in 0.. {
-            if self.stop.is_cancelled() {
-                return;
-            }
-            self.turn_to(format!("{prefix}-w{lane}-{number}"), Vec::new());
-            self.api.insist(self.request(Call::Create { partitions: 1 })).await.ok();
-            self.grow_deep_trunks(1, 1).await;
-            let seen = self.api.insist(self.request(Call::Incarnation)).await;
-            let after_s = self.rng.random_range(1..=3);
-            self.api.insist(self.request(Call::Retain { after_s })).await.ok();
-            let time = Duration::from_millis(self.rng.random_range(0..2_000 * after_s));
-            self.rest(time).await;
-            if self.api.insist(self.request(Call::Withdraw)).await.is_ok()
-                && let Ok(Reply::Incarnation(incarnation)) = seen
-            {
-                self.api.insist(self.request(Call::RetainLate { incarnation })).await.ok();
-            }
-            self.rest(time).await;
-            self.api.insist(self.request(Call::Open)).await.ok();
-        }
     }
 }

@@ -131,8 +131,13 @@ impl Campaign {
     async fn has_expired(&self) -> bool {
         let cluster = &self.tree.cluster;
         match cluster.call(&cluster.any(), |node| async move { node.describe_tree(NAME).await }).await {
-            // All nodes have been down together, or out of one another's reach.
             Ok(found) if found.policy_held => {
+                // A node has stopped for a loss, or has come or gone while the others were out of touch.
+                let has_changed = cluster.last_change.lock().is_some_and(|at| at.elapsed() < PATIENCE);
+                assert!(
+                    has_changed || cluster.excuses_stops.load(Relaxed),
+                    "the policy is held for no reason"
+                );
                 self.tree.set_policy(found.policy).await;
                 false
             }

@@ -102,15 +102,15 @@ fn nor_does_a_copy_that_was_made_after_an_orderly_stop() {
     });
 }
 
-#[test]
-fn nor_does_a_failover_that_loses_only_the_withdrawal() {
-    lose_only_the_withdrawal(8.0);
-}
-
 /// The keeper's writes raise the descriptor's version past the lost one.
 #[test]
-fn a_lost_withdrawal_is_noticed_although_the_keeper_writes_on() {
+fn nor_does_a_failover_that_loses_only_the_withdrawal() {
     lose_only_the_withdrawal(0.0);
+}
+
+#[test]
+fn a_lost_withdrawal_is_also_noticed_while_no_keeper_runs() {
+    lose_only_the_withdrawal(8.0);
 }
 
 fn lose_only_the_withdrawal(without_keeper_s: f64) {
@@ -208,7 +208,12 @@ fn nor_does_one_that_was_paused_or_cut_off_for_only_seconds() {
         // An idle query node notices the loss only when it is asked, and stops then.
         tokio::join!(biased; assert_held(&cluster, TreeState::Open), async {
             wait(150.0).await;
-            restart_each_that_stops(&cluster).await;
+            for _ in 0..30 {
+                wait(0.5).await;
+                if cluster.has_stopped(sleeper) {
+                    return cluster.restart(sleeper).await;
+                }
+            }
         });
     });
 }

@@ -57,6 +57,7 @@ mod properties;
 mod pruned_answers;
 mod pruning;
 mod publishing;
+mod random_policies;
 mod reads;
 mod recoveries;
 mod refusals;

@@ -295,6 +295,7 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Policies, "a late request", |s| {
         with_policy(s).call(Call::Withdraw, DONE).call(Call::RetainLate { incarnation: "a".into() }, DONE)
     }),
+    (Policies, "held for no reason", |s| totals_with(s, |totals| totals.policy_held = true)),
     (Prunes, "before its policy's time", |s| {
         s.call(Call::Close, DONE)
             .call(Call::PruneAfter { after_s: 5 }, DONE)
