@@ -22,10 +22,8 @@ def today(client: rootline.Client) -> rootline.Tree:
 def test_two_bugs_with_one_message_fall_apart_and_the_new_one_is_named(today: rootline.Tree) -> None:
     lost = bug(today, LOST)
     found = today.causes(lost, against="causes-yesterday")
-    # The samples go by ids, which vary. About one in fifteen is too small to show the order,
-    # and a rare one gives a few stragglers a third cause.
-    pair, disk = sorted(found.causes[:2], key=lambda cause: -len(cause.events))
-    assert pair.events == (PAIR if pair.ordered else sorted(PAIR))
+    pair, disk = sorted(found.causes, key=lambda cause: -len(cause.events))
+    assert (pair.events, pair.ordered) == (PAIR, True)
     assert (pair.same_target, pair.trend) == (True, "ongoing")
     assert (disk.events, disk.trend) == (DISK, "new")
     assert (found.text, found.total, found.sampled) == (LOST, lost.count, min(lost.count, 300))

@@ -44,7 +44,11 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     env = {**os.environ, "ROOTLINE_URL": cluster.url, "PATH": f"{program().parent}:{os.environ['PATH']}"}
     script = ["bash", "-euo", "pipefail", "-c", "\n".join(commands)]
     printed = subprocess.check_output(script, env=env, text=True, timeout=300)
-    assert re.search(r"fault: slow_disk node=(\d)\n.*fault: power_loss node=\1\n", printed)
+    prose = re.sub(r"(?s)```.*?```", "", (REPOSITORY / "docs/tutorial.md").read_text())
+    shown = re.findall(r"(?m)(?:^    .*\n+)+", prose)
+    printed, *shown = (" ".join(re.sub(r"\b\d{10,}\b", "ID", text).split()) for text in [printed, *shown])
+    assert len(shown) == 2
+    assert all(output in printed for output in shown), printed
 
     tree = rootline.Client(cluster.url).tree("demo")
     assert [bug.text[:13] for bug in tree.bugs(hide="known").bugs] == ["torn snapshot"]

@@ -6,8 +6,6 @@ Cause: `Triage::mark` in crates/engine/src/triage/marks.rs knows former rules on
 Right: the mark finds its bug, or is refused. In the control the bug was marked as known before the rule.
 """
 
-# Open: a first mark on a former signature is taken, and does nothing
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

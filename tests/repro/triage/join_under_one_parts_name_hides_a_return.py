@@ -8,8 +8,6 @@ one that was made before the rule, and drops all earlier marks.
 Right: the gate fails. In the control the two marks are made in the other order.
 """
 
-# Open: a rule that joins a fixed bug into a known one hides its return
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -8,8 +8,6 @@ whole bug, and not only to that part's crashes.
 Right: the gate fails. In the control the returning part has been marked as fixed once more, under the rule.
 """
 
-# Open: once a rule is removed, a mark on one part hides the return of another
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -7,8 +7,6 @@ also where the rules have become finer and no crash of the baseline shows that.
 Right: in doubt the gate fails, as it does if tonight has two heirs. The control's pruning keeps the crashes.
 """
 
-# Open: after a finer rule, a pruned baseline's bug takes the name of a new one
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -9,8 +9,6 @@ one that the mark's author saw.
 Right: the gate fails. In the control the new tree has another name.
 """
 
-# Open: a later tree with the marked tree's name passes `known` on to a new bug
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

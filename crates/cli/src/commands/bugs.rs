@@ -143,12 +143,19 @@ pub struct MarkArgs {
 pub async fn mark(client: Client, args: MarkArgs) -> Result<()> {
     let MarkArgs { tree, signature, status, link, crashes } = args;
     let kinds = crashes.set();
-    let bugs = client.bugs(&tree, &BugsQuery { kinds: kinds.clone(), ..BugsQuery::default() }).await?;
+    let query = BugsQuery { kinds: kinds.clone(), ..BugsQuery::default() };
+    let bugs = client.bugs(&tree, &query).await?;
     client.mark(&tree, signature, &MarkQuery { status, link, kinds }).await?;
     let project = client.project(&tree).await?.name;
     note(format!("{signature} has the status {} in the project {project}.", status.name()));
     if !bugs.bugs.iter().any(|bug| bug.signature == signature) {
-        note(format!("warning: no crash of {tree} has this signature"));
+        let before = BTreeSet::from_iter(bugs.bugs.iter().map(|bug| (bug.signature, bug.status)));
+        let mut renamed = client.bugs(&tree, &query).await?.bugs;
+        renamed.retain(|bug| bug.status == status && !before.contains(&(bug.signature, status)));
+        match Vec::from_iter(renamed.iter().map(|bug| bug.signature.to_string())).join(", ") {
+            now if now.is_empty() => note(format!("warning: no crash of {tree} has this signature")),
+            now => note(format!("Its crashes are now listed as {now}.")),
+        }
     }
     Ok(())
 }

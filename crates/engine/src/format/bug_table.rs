@@ -12,6 +12,10 @@ use super::{after_header, old};
 use crate::base::id::mix;
 use crate::base::wire::unframe;
 
+pub const SAMPLED_NODES: usize = 1500;
+/// Of each bug.
+pub const SAMPLED_CRASHES: usize = 300;
+
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct BugTable {
     /// For each partition, the first slot that is not counted.
@@ -46,7 +50,7 @@ impl BugTable {
 pub struct Summary {
     pub groups: BTreeMap<Signature, Group>,
     /// Of all the nodes, whatever their events.
-    pub controls: Sample<1500>,
+    pub controls: Sample<SAMPLED_NODES>,
     pub renamings: Renamings,
 }
 
@@ -58,6 +62,9 @@ pub fn under(naming: u64, signature: Signature) -> Signature {
     Signature(mix(naming) ^ signature.0)
 }
 
+/// Under a naming, stands for any signature but the one that the crashes have now.
+pub const ANOTHER: Signature = Signature(0);
+
 /// The crashes of one bug.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Group {
@@ -67,7 +74,7 @@ pub struct Group {
     pub newest: Commit,
     /// A depth and a node.
     pub shallowest: (u32, NodeId),
-    pub sample: Sample<300>,
+    pub sample: Sample<SAMPLED_CRASHES>,
 }
 
 /// A node and when it was committed, in the order of that.

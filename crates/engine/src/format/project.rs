@@ -2,6 +2,7 @@
 //!
 //! Rules and marks are lists of **entries**, of which later ones win. Each holds only for the trees on which its author
 //! had the right to make it. A removal is an entry too, so that an older copy of the record cannot bring anything back.
+//! The entries of the last few changes of rules stay even when others have replaced them, since tickets hold their signatures.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,8 @@ use super::changes::Changes;
 use super::old::project::OldProject;
 use super::record::{Record, Versioned};
 use crate::base::wire::unframe;
+
+const REMEMBERED_CHANGES_OF_RULES: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProjectRecord {
@@ -84,10 +87,19 @@ impl ProjectRecord {
 
     /// Those that hold for the tree, in the order in which they were added.
     pub fn rules_of(&self, tree: &str) -> Vec<&StoredRule> {
-        let entries = self.rules.iter().rev().filter(|entry| entry.scope.includes(tree));
-        let latest_first =
-            entries.unique_by(|entry| &entry.rule).filter(|entry| !entry.is_removed).collect_vec();
-        latest_first.into_iter().rev().collect()
+        in_force(&self.rules, tree)
+    }
+
+    /// Each list of rules that the tree may have had, with the order of its last entry. The last is the present one.
+    pub fn rule_history_of(&self, tree: &str) -> Vec<(u64, Vec<Rule>)> {
+        // Format 8 kept only the last list. Most often, its rules were added one by one.
+        let changes = self.rules.chunk_by(|a, b| a.order == b.order && a.order > 0);
+        let lists = changes.scan(0, |end, change| {
+            *end += change.len();
+            let rules = in_force(&self.rules[..*end], tree).into_iter().map(|entry| entry.rule.clone());
+            Some((change[0].order, rules.collect()))
+        });
+        [(0, Vec::new())].into_iter().chain(lists).collect()
     }
 
     /// The entries that give the tree these rules. They hold only the difference, so no rule spreads to further trees.
@@ -106,8 +118,14 @@ impl ProjectRecord {
     }
 
     pub fn add_rules(&mut self, entries: impl IntoIterator<Item = StoredRule>) {
-        for entry in entries {
-            self.rules.retain(|earlier| earlier.rule != entry.rule || !entry.scope.covers(&earlier.scope));
+        self.rules.extend(entries);
+        let changes = self.rules.iter().map(|entry| entry.order).unique();
+        let forgotten = changes.k_largest(REMEMBERED_CHANGES_OF_RULES + 1).nth(REMEMBERED_CHANGES_OF_RULES);
+        for entry in std::mem::take(&mut self.rules) {
+            self.rules.retain(|earlier| {
+                let is_replaced = earlier.rule == entry.rule && entry.scope.covers(&earlier.scope);
+                !is_replaced || earlier.order != entry.order && Some(entry.order) > forgotten
+            });
             self.rules.push(entry);
         }
     }
@@ -147,6 +165,12 @@ impl ProjectRecord {
         );
         self.add_marks(&other.marks, other.namings.values().cloned());
     }
+}
+
+fn in_force<'a>(entries: &'a [StoredRule], tree: &str) -> Vec<&'a StoredRule> {
+    let entries = entries.iter().rev().filter(|entry| entry.scope.includes(tree));
+    let latest_first = entries.unique_by(|entry| &entry.rule).filter(|entry| !entry.is_removed).collect_vec();
+    latest_first.into_iter().rev().collect()
 }
 
 impl StoredMark {
@@ -203,6 +227,18 @@ mod tests {
         assert_eq!(masks(record, ["a", "b", "c"]), ["431", "243", "43"]);
         set(record, "b", "b", "32");
         assert_eq!(masks(record, ["a", "b", "c"]), ["431", "32", "43"]);
+    }
+
+    #[test]
+    fn the_last_changes_of_rules_are_remembered_and_no_more() {
+        let record = &mut ProjectRecord::default();
+        for masks in ["1", "2", "21"].iter().cycle().take(300) {
+            set(record, "all", "a", masks);
+        }
+        record.merge(&record.clone());
+        let lengths = record.rule_history_of("a").iter().rev().map(|(_, rules)| rules.len()).collect_vec();
+        assert_eq!(lengths[..63], [2, 1, 1].repeat(21));
+        assert!(lengths.len() <= REMEMBERED_CHANGES_OF_RULES + 3);
     }
 
     #[test]

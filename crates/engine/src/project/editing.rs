@@ -1,10 +1,10 @@
 //! Changes a project's rules and marks. A change that names the revision it saw undoes no later one.
 
 use rootline_protocol::identity::Revision;
-use rootline_protocol::{Code, Naming, Result, Rule, Rules, Trees, limits};
+use rootline_protocol::{Code, Naming, Result, Rule, Trees, limits};
 use serde::Serialize;
 
-use super::{after, former_record, name_of, swap};
+use super::{Project, after, compile, former_record, name_of, swap};
 use crate::catalog::Tree;
 use crate::format::changes::Change;
 use crate::format::project::{ProjectRecord, StoredMark, Subject};
@@ -25,8 +25,12 @@ impl Author {
 }
 
 pub async fn set_rules(tree: &Tree, author: &Author, rules: &[Rule]) -> Result<()> {
-    let (runtime, checked) = (&tree.storage.runtime, rules.to_vec());
-    runtime.compute(rules.len() * limits::COMPILED_REGEX_BYTES, move || Rules::new(&checked)).await?;
+    let runtime = &tree.storage.runtime;
+    // Several authors may together have set more than the limit, and must be able to remove them one by one.
+    if rules.len() > limits::RULES && rules.len() > Project::of(tree).await?.rules.len() {
+        return Err(Code::TooLarge.error(format!("a project may have at most {} rules", limits::RULES)));
+    }
+    compile(runtime, Naming { rules: rules.to_vec(), ..Naming::default() }).await?;
     let former = former_record(tree).await?;
     let replace = |record: &mut ProjectRecord| {
         let whole = after(former.clone(), record.clone());

@@ -6,7 +6,7 @@
 mod editing;
 mod stored;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use editing::{Author, set_mark, set_rules};
 use rootline_protocol::identity::Revision;
@@ -24,6 +24,7 @@ pub struct Project {
     pub marks: Vec<StoredMark>,
     pub namings: BTreeMap<u64, Naming>,
     pub revision: Revision,
+    rule_history: Vec<(u64, Vec<Rule>)>,
 }
 
 impl Project {
@@ -31,12 +32,22 @@ impl Project {
         let own = load(&tree.storage.store, name_of(&tree.name)).await?;
         let (revision, record) = (own.changes.revision(), after(former_record(tree).await?, own));
         let rules = record.rules_of(&tree.name).into_iter().map(|entry| entry.rule.clone()).collect();
+        let rule_history = record.rule_history_of(&tree.name);
         let marks = record.marks.into_iter().filter(|mark| mark.scope.includes(&tree.name)).collect();
-        Ok(Project { rules, marks, namings: record.namings, revision })
+        Ok(Project { rules, marks, namings: record.namings, revision, rule_history })
     }
 
     pub fn naming(&self) -> Naming {
         Naming { steps: Steps::Latest, rules: self.rules.clone() }
+    }
+
+    /// Those by which the tree's bugs may have been listed before.
+    pub fn former_namings(&self) -> BTreeSet<Naming> {
+        let namings = self.rule_history.iter().flat_map(|(order, rules)| {
+            let steps = [Steps::Latest].into_iter().chain((*order == 0).then_some(Steps::Format8));
+            steps.map(|steps| Naming { steps, rules: rules.clone() })
+        });
+        namings.chain(self.namings.values().cloned()).filter(|naming| *naming != self.naming()).collect()
     }
 
     /// Those that a reader of these trees may see, latest last.
@@ -54,7 +65,11 @@ pub fn shown(marks: &[&StoredMark]) -> Option<Mark> {
 
 async fn former_record(tree: &Tree) -> Result<Option<ProjectRecord>> {
     let Some(name) = stored::former_name_of(&tree.name) else { return Ok(None) };
-    load(&tree.storage.store, name).await.map(Some)
+    let of_format_8 = load(&tree.storage.store, name).await?;
+    let Some(name) = stored::name_within_a_date(&tree.name) else { return Ok(Some(of_format_8)) };
+    let mut shared = load(&tree.storage.store, name).await?;
+    shared.marks.retain(|mark| name_of(&mark.tree) == name_of(&tree.name));
+    Ok(Some(after(Some(of_format_8), shared)))
 }
 
 fn after(former: Option<ProjectRecord>, own: ProjectRecord) -> ProjectRecord {

@@ -11,8 +11,29 @@ use crate::store::Store;
 /// A number of so many digits is a date or a count, and no part of a word such as `2pc`.
 const DIGITS_OF_A_YEAR: usize = 4;
 
-/// The first word: `raft` for `raft-monday`, `raft17` and `2027-raft`, and `2pc` for `2pc-monday`.
+const WORDS_OF_DATES: &str = "t z w q h m s am pm utc gmt jan feb mar apr may jun jul aug sep oct nov dec";
+
+/// The first word after any date: `raft` for `raft-monday`, `raft17` and `20270108t0200-raft`, and `2pc` for `2pc-monday`.
 pub fn name_of(tree: &str) -> &str {
+    let is_of_a_date = |part: &&str| {
+        let mut words = part.split(|letter: char| !letter.is_alphabetic()).filter(|word| !word.is_empty());
+        words.all(|word| WORDS_OF_DATES.split(' ').any(|known| known == word))
+    };
+    let date = &tree[..tree.split_inclusive(['-', '_']).take_while(is_of_a_date).map(str::len).sum()];
+    let has_a_year =
+        date.split(|letter: char| !letter.is_numeric()).any(|number| number.len() >= DIGITS_OF_A_YEAR);
+    match date.rfind(char::is_alphabetic).filter(|_| has_a_year && date.starts_with(char::is_numeric)) {
+        Some(last) => first_word(&tree[last + 1..]),
+        None => first_word(tree),
+    }
+}
+
+/// Format 9 took a date's letters for the first word.
+pub(super) fn name_within_a_date(tree: &str) -> Option<&str> {
+    Some(first_word(tree)).filter(|&word| word != name_of(tree))
+}
+
+fn first_word(tree: &str) -> &str {
     let Some(first) = tree.find(char::is_alphabetic) else { return "0-9" };
     let end =
         tree[first..].find(|letter: char| !letter.is_alphabetic()).map_or(tree.len(), |end| first + end);
@@ -27,7 +48,7 @@ pub(super) fn former_name_of(tree: &str) -> Option<&'static str> {
 
 /// Of all the records that count for the tree.
 pub fn names_of(tree: &str) -> Vec<&str> {
-    [name_of(tree)].into_iter().chain(former_name_of(tree)).collect()
+    [name_of(tree)].into_iter().chain(former_name_of(tree)).chain(name_within_a_date(tree)).collect()
 }
 
 pub async fn load(store: &Store, name: &str) -> Result<ProjectRecord> {
@@ -59,5 +80,8 @@ pub async fn swap(
 fn a_project_is_a_names_first_word() {
     let names = ["raft", "raft-monday", "raft_2", "raft17", "7-raft", "20270108raft"];
     assert_eq!(names.map(name_of), ["raft"; 6]);
+    let dated = ["20270108t0200-raft", "2027-01-08t02-00-00z_raft", "2027w02-raft", "08jan2027-raft"];
+    assert_eq!(dated.map(name_of), ["raft"; 4]);
+    assert_eq!(["5s-raft", "may-2027", "20270108t0200z"].map(name_of), ["5s", "may", "0-9"]);
     assert_eq!(["rafts", "2pc-monday", "9p7", "2027-01-08"].map(name_of), ["rafts", "2pc", "9p", "0-9"]);
 }

@@ -7,10 +7,13 @@ use std::sync::Arc;
 use futures::future::{OptionFuture, try_join};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Bug, Bugs, BugsQuery, Code, NodeId, Result, Signature, Status, Trees, Trend};
+use rootline_protocol::{
+    Bug, Bugs, BugsQuery, Code, Naming, NodeId, Result, Signature, Status, Trees, Trend,
+};
 
-use super::marks::{MarksByBug, verdict};
-use super::regrouping::follow_stored;
+use super::marks::MarksByBug;
+use super::regrouping::{follow_stored, may_be_a_part};
+use super::verdict::verdict;
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::catalog::{Catalog, Tree};
 use crate::format::bug_table::Group;
@@ -32,18 +35,20 @@ impl Comparison {
     }
 
     /// Where the earlier tree has only a bug's former name, this tree's crashes may show the present one.
-    fn match_names(&mut self) {
+    fn match_names(&mut self, made_by: Option<&Naming>) {
         let Some(Findings { summary, remaining: Some(remaining), of_other_rules, .. }) = &mut self.earlier
         else {
             return;
         };
         for &former in of_other_rules.iter() {
             let (heirs, proven) = (self.found.summary.heirs(former), remaining.heirs(former));
-            if proven.len() > 1 {
+            if !proven.is_empty() {
                 summary.groups.remove(&former);
                 summary.renamings.extend(&remaining.renamings);
                 proven.into_iter().for_each(|heir| _ = summary.add(heir, remaining.groups[&heir].clone()));
             } else if let Ok(&heir) = heirs.iter().exactly_one()
+                && let Some(Group { text, .. }) = summary.groups.get(&former)
+                && !may_be_a_part(&self.found.summary.groups[&heir].text, text, made_by, &self.grouping.rules)
                 && let Some(group) = summary.groups.remove(&former)
             {
                 summary.add(heir, Group { text: self.found.summary.groups[&heir].text.clone(), ..group });
@@ -72,10 +77,11 @@ impl Triage {
                 .await?;
         let runtime = &tree.storage.runtime;
         let mut grouping = Grouping::by(&projects[projects.len() - 1], &query.kinds, runtime).await?;
+        let mut made_by = None;
         if let Some(against) = &against {
             grouping.follow_marks(&projects[0], runtime).await?;
             if has_findings(against) {
-                follow_stored(&mut grouping, against, &against.stored_findings().await?).await?;
+                made_by = follow_stored(&mut grouping, against, &against.stored_findings().await?).await?;
             }
         }
         let earlier = OptionFuture::from(against.as_ref().map(|against| self.findings(against, &grouping)));
@@ -83,7 +89,7 @@ impl Triage {
             try_join(self.findings(&tree, &grouping), async { earlier.await.transpose() }).await?;
 
         let (mut compared, mut marks) = (Comparison { grouping, found, earlier }, Vec::new());
-        compared.match_names();
+        compared.match_names(made_by.as_ref());
         for project in &projects {
             marks.push(self.marks_by_bug(catalog, project, readable, &compared).await?);
         }
@@ -113,9 +119,17 @@ fn list(Comparison { found, earlier, .. }: Comparison, marks: &[MarksByBug], que
                 None => Trend::Unseen,
             }
         });
-        let remaining = found.remaining.as_ref().map_or(group, |remaining| remaining.groups.get(&signature));
-        let if_it_remains =
-            |commit: fn(&Group) -> NodeId| group.map(commit).filter(|&id| Some(id) == remaining.map(commit));
+        let remaining = match &found.remaining {
+            None => Vec::from_iter(group),
+            Some(left) if found.of_other_rules.contains(&signature) => {
+                left.heirs(signature).iter().map(|part| &left.groups[part]).collect()
+            }
+            Some(left) => Vec::from_iter(left.groups.get(&signature)),
+        };
+        let shallowest = remaining.iter().map(|part| part.shallowest).min();
+        let if_it_remains = |commit: fn(&Group) -> NodeId| {
+            group.map(commit).filter(|&id| remaining.iter().any(|part| commit(part) == id))
+        };
         Bug {
             signature,
             text: text.clone(),
@@ -124,8 +138,8 @@ fn list(Comparison { found, earlier, .. }: Comparison, marks: &[MarksByBug], que
             first_ms: group.map(|group| group.first.ms),
             newest: if_it_remains(|group| group.newest.id),
             newest_ms: group.map(|group| group.newest.ms),
-            shallowest: remaining.map(|group| group.shallowest.1),
-            shallowest_depth: remaining.map(|group| group.shallowest.0),
+            shallowest: shallowest.map(|(_, id)| id),
+            shallowest_depth: shallowest.map(|(depth, _)| depth),
             trend: if returned { Some(Trend::New) } else { trend },
             count_against,
             status: mark.status,

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::base::Runtime;
 use crate::catalog::Tree;
-use crate::format::bug_table::under;
+use crate::format::bug_table::{ANOTHER, under};
 use crate::project::{self, Project};
 
 #[derive(Clone, Default)]
@@ -58,11 +58,18 @@ impl Grouping {
     }
 
     /// Those of the followed signatures that are this crash's, each also as it is `under` its naming.
-    pub fn former_signatures(&self, crash: &RawEvent) -> impl Iterator<Item = Signature> {
-        self.followed.iter().flat_map(|(&naming, (rules, signatures))| {
-            let own = signatures.get(&Signature::of(&rules.text_of_crash(crash.kind, crash.body)));
-            own.into_iter().flat_map(move |&own| [own, under(naming, own)])
-        })
+    pub fn former_signatures(&self, crash: &RawEvent, now: Signature) -> Vec<Signature> {
+        // Most rules match few crashes, so most namings agree.
+        let (mut known, mut former) = (BTreeMap::new(), Vec::new());
+        for (&naming, (rules, signatures)) in &self.followed {
+            let sign = || Signature::of(&rules.text_of_crash(crash.kind, crash.body));
+            let own = *known.entry((rules.naming().steps, rules.applied_to(crash.body))).or_insert_with(sign);
+            former.extend((own != now).then_some(under(naming, ANOTHER)));
+            if signatures.contains(&own) {
+                former.extend([own, under(naming, own)].into_iter().filter(|&name| name != now));
+            }
+        }
+        former
     }
 
     pub fn filter(&self) -> EventFilter {

@@ -13,7 +13,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Error, Result, Signature};
 use tokio::time::{sleep, timeout};
 
-use super::causes::Controls;
+use super::causes::Shared;
 use super::regrouping::{Regrouping, follow_stored};
 use super::{Findings, Grouping, Triage};
 use crate::admission::in_time;
@@ -160,9 +160,9 @@ impl Triage {
         query: &CausesQuery,
         bugs: Vec<Signature>,
     ) -> Result<Vec<String>> {
-        let (controls, mut replies) = (&Controls::default(), Vec::new());
+        let (shared, mut replies) = (&Shared::default(), Vec::new());
         let ask = |signature| async move {
-            let causes = self.find_causes(tree.clone(), None, signature, query, controls);
+            let causes = self.find_causes(tree.clone(), None, signature, query, shared);
             let too_slow = |_| Code::TooLarge.error("that takes too long; ask a node with more cores");
             timeout(tree.storage.settings.query_deadline, causes).await.map_err(too_slow)?
         };

@@ -6,24 +6,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use futures::future::OptionFuture;
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Mark, MarkQuery, Result, Rule, Signature, Status, Trees};
+use rootline_protocol::{Code, Mark, MarkQuery, Naming, Result, Rule, Signature, Status, Trees};
 
 use super::bugs::Comparison;
-use super::{Grouping, Triage};
-use crate::base::MOST_SKEW;
+use super::verdict::Inherited;
+use super::{Findings, Grouping, Triage, has_findings};
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
-use crate::format::bug_table::{Group, Summary, under};
+use crate::format::bug_table::{ANOTHER, Summary, under};
 use crate::format::file::SlotKind;
 use crate::format::project::StoredMark;
 use crate::lsm::View;
 use crate::project::{self, Author, Project};
 
 /// For each bug, latest last.
-pub type MarksByBug = BTreeMap<Signature, Vec<StoredMark>>;
+pub type MarksByBug = BTreeMap<Signature, Vec<Inherited>>;
 
 impl Triage {
     /// `readable` is where the author may read.
@@ -39,27 +38,8 @@ impl Triage {
         query.validate()?;
         let (runtime, project) = (&tree.storage.runtime, Project::of(&tree).await?);
         let earlier = project.marks_for(readable).filter(|mark| mark.signature == signature).collect_vec();
-        let grouping = Grouping::by(&project, &query.kinds, runtime).await?;
         let is_fixed = query.status == Status::Fixed;
-        let found = OptionFuture::from(
-            (is_fixed || !grouping.followed.is_empty()).then(|| self.findings(&tree, &grouping)),
-        );
-        let summary = match found.await {
-            Some(Err(error)) if !is_fixed && matches!(error.code, Code::Removed | Code::TooLarge) => {
-                Summary::default()
-            }
-            found => found.transpose()?.map(|found| found.summary).unwrap_or_default(),
-        };
-        // The signature may come from a ticket that is older than the rules.
-        let is_outdated = |mark: &&&StoredMark| {
-            !summary.groups.contains_key(&signature) && !heirs_in(&summary, mark).is_empty()
-        };
-        let namings = earlier
-            .iter()
-            .filter(is_outdated)
-            .flat_map(|mark| &mark.namings)
-            .filter_map(|naming| project.namings.get(naming));
-        let namings = namings.cloned().chain([project.naming()]).collect_vec();
+        let (summary, namings) = self.meaning_of(&tree, &project, signature, query).await?;
         let inherited =
             project.marks_for(readable).filter(|mark| heirs_in(&summary, mark).contains(&signature));
         let replaces =
@@ -86,6 +66,55 @@ impl Triage {
             };
         project::set_mark(&tree, author, &mark, &namings).await?;
         Ok(project::shown(&[&earlier[..], &[&mark]].concat()).expect("there is a mark"))
+    }
+
+    /// The tree's bugs, and the namings by which the signature may have been made. It may be from a ticket that is older
+    /// than the rules.
+    async fn meaning_of(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        project: &Project,
+        signature: Signature,
+        query: &MarkQuery,
+    ) -> Result<(Summary, Vec<Naming>)> {
+        let (runtime, is_fixed) = (&tree.storage.runtime, query.status == Status::Fixed);
+        let or_empty = |found: Result<Findings>| match found {
+            Err(error) if !is_fixed && matches!(error.code, Code::Removed | Code::TooLarge) => {
+                Ok(Summary::default())
+            }
+            found => found.map(|found| found.summary),
+        };
+        let mut grouping = Grouping::by(project, &query.kinds, runtime).await?;
+        let summary = or_empty(self.findings(tree, &grouping).await)?;
+        if summary.groups.contains_key(&signature) && !has_findings(tree) {
+            return Ok((summary, vec![project.naming()]));
+        }
+        let mut former = project.former_namings();
+        for naming in &former {
+            grouping.follow(naming, [signature].into(), runtime).await?;
+        }
+        let found = self.findings(tree, &grouping).await;
+        // A pruned tree may list a bug by its former name.
+        let is_present = |found: &Findings| {
+            found.summary.groups.contains_key(&signature) && !found.of_other_rules.contains(&signature)
+        };
+        if found.as_ref().is_ok_and(is_present) {
+            former.clear();
+        }
+        let summary = or_empty(found)?;
+        let fits = |naming: &Naming| !summary.heirs(under(naming.fingerprint(), signature)).is_empty();
+        let is_withdrawn = |naming: &Naming| {
+            let is_under_it = |mark: &StoredMark| {
+                mark.signature == signature && mark.namings.contains(&naming.fingerprint())
+            };
+            query.status == Status::None && project.marks.iter().any(is_under_it)
+        };
+        if former.iter().any(fits) {
+            former.retain(fits);
+        } else if !is_fixed {
+            former.retain(is_withdrawn);
+        }
+        Ok((summary, former.into_iter().chain([project.naming()]).collect()))
     }
 
     #[boxed]
@@ -118,13 +147,21 @@ impl Triage {
                     .earlier
                     .iter()
                     .map(|earlier| earlier.remaining.as_ref().unwrap_or(&earlier.summary));
-                let mut seen = [&marked_trees[&mark.tree]]
+                let mut seen = [heirs_when_marked(&marked_trees[&mark.tree], mark)]
                     .into_iter()
-                    .chain(earlier)
-                    .map(|summary| heirs_in(summary, mark));
+                    .chain(earlier.map(|summary| heirs_in(summary, mark)));
                 heirs = seen.find(|heirs| !heirs.is_empty()).unwrap_or(heirs);
             }
-            heirs.into_iter().for_each(|heir| by_bug.entry(heir).or_default().push(mark.clone()));
+            let namings =
+                mark.namings.iter().filter_map(|naming| project.namings.get(naming)).cloned().collect_vec();
+            for heir in heirs {
+                let is_on_the_whole = is_on_the_whole(mark.signature, &namings, heir, compared);
+                by_bug.entry(heir).or_default().push(Inherited {
+                    mark: mark.clone(),
+                    namings: namings.clone(),
+                    is_on_the_whole,
+                });
+            }
         }
         Ok(by_bug)
     }
@@ -149,14 +186,27 @@ fn heirs_in(summary: &Summary, mark: &StoredMark) -> BTreeSet<Signature> {
     renamed.chain(summary.groups.contains_key(&mark.signature).then_some(mark.signature)).collect()
 }
 
+/// The tree may have grown since, or be another of the same name.
+fn heirs_when_marked(marked: &Summary, mark: &StoredMark) -> BTreeSet<Signature> {
+    let until_ms = if mark.fixed_after_ms > 0 { mark.fixed_after_ms } else { mark.marked_ms };
+    heirs_in(marked, mark).into_iter().filter(|heir| marked.groups[heir].first.ms <= until_ms).collect()
+}
+
+/// Whether all of the bug's crashes had the `marked` signature under one of these namings.
+fn is_on_the_whole(marked: Signature, namings: &[Naming], bug: Signature, compared: &Comparison) -> bool {
+    let Comparison { grouping, found, .. } = compared;
+    match marked == bug && found.remaining.is_none() {
+        true => namings
+            .iter()
+            .any(|then| !found.summary.renamings.contains(&(under(then.fingerprint(), ANOTHER), bug))),
+        false => namings.iter().any(|then| !then.may_be_joined_by(grouping.rules.naming())),
+    }
+}
+
 /// Later rules may have joined the marked crashes with others, which only the marked tree shows.
 fn may_be_joined(mark: &StoredMark, grouping: &Grouping) -> bool {
-    let now = &grouping.rules.naming().rules;
-    mark.namings.iter().filter_map(|naming| grouping.followed.get(naming)).any(|(rules, _)| {
-        let (then, splits) = (&rules.naming().rules, |rule: &Rule| matches!(rule, Rule::Keep(_)));
-        now.iter().any(|rule| !splits(rule) && !then.contains(rule))
-            || then.iter().any(|rule| splits(rule) && !now.contains(rule))
-    })
+    let mut made_by = mark.namings.iter().filter_map(|naming| grouping.followed.get(naming));
+    made_by.any(|(rules, _)| rules.naming().may_be_joined_by(grouping.rules.naming()))
 }
 
 /// A later `keep` rule may have renamed the marked crashes, and left their signature to others.
@@ -195,29 +245,4 @@ fn heirs_by_text(mark: &StoredMark, compared: &Comparison) -> Vec<Signature> {
         extends(other, text) || extends(text, other)
     };
     regrouped.chain(found.of_other_rules.iter().copied().filter(is_alike)).collect()
-}
-
-/// A bug's status and link by one project's marks, and whether it has returned.
-pub fn verdict(bug: Signature, crashes: Option<&Group>, marks: &[StoredMark]) -> Option<(Mark, bool)> {
-    // Where rules have joined several bugs, only a mark on the whole replaces those on the others.
-    let on_the_whole = marks.iter().rposition(|mark| mark.signature == bug).unwrap_or(0);
-    let mut replaced = BTreeSet::new();
-    let stands = |mark: &&StoredMark| {
-        let stands = replaced.insert(mark.signature);
-        replaced.extend(&mark.replaces);
-        stands
-    };
-    let standing = marks[on_the_whole..].iter().rev().filter(stands).collect_vec();
-    let broken = standing.iter().find(|mark| crashes.is_some_and(|crashes| has_returned(crashes, mark)));
-    let deciding = broken.or(standing.iter().find(|mark| mark.status != Status::None)).or(standing.first())?;
-    let until_then = marks.iter().take_while_inclusive(|mark| mark != deciding).collect_vec();
-    Some((project::shown(&until_then)?, broken.is_some()))
-}
-
-fn has_returned(crashes: &Group, mark: &StoredMark) -> bool {
-    // The marked tree ran by a clock that was ahead, so any crash but its own may have come later.
-    let is_uncertain = mark.fixed_after_ms > mark.marked_ms + MOST_SKEW.as_millis() as u64;
-    let newest_ms = crashes.newest.ms;
-    mark.status == Status::Fixed
-        && (newest_ms > mark.fixed_after_ms || is_uncertain && newest_ms < mark.fixed_after_ms)
 }

@@ -18,6 +18,7 @@ mod marks;
 mod regrouping;
 mod scan;
 mod table;
+mod verdict;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -48,6 +49,7 @@ pub struct Findings {
     /// Those of its bugs that are named by other rules, since the remaining crashes give no one name.
     pub of_other_rules: BTreeSet<Signature>,
     pub nodes: u64,
+    pub cut: Cut,
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
 }
 
@@ -69,6 +71,7 @@ impl Triage {
                 remaining: None,
                 of_other_rules: BTreeSet::new(),
                 nodes: snapshot.nodes,
+                cut: snapshot.cut,
                 unknown_kinds,
             });
         }
@@ -80,6 +83,7 @@ impl Triage {
             remaining: None,
             of_other_rules: BTreeSet::new(),
             nodes: snapshot.nodes,
+            cut: snapshot.cut,
             unknown_kinds,
         })
     }

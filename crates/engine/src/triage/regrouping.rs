@@ -3,7 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use rootline_protocol::{Naming, Result, Signature, Steps};
+use itertools::Itertools;
+use rootline_protocol::{Naming, Result, Rule, Rules, Signature, Steps};
 
 use super::{Findings, Grouping};
 use crate::catalog::Tree;
@@ -52,15 +53,17 @@ impl Regrouping<'_> {
         let (rules, former) = (&self.grouping.rules, Signature::of(&bug.text));
         let heirs = self.remaining.heirs(former);
         let has_other_rules = self.made_by.as_ref() != Some(rules.naming());
-        let text = match (heirs.first(), &self.made_by) {
-            (Some(heir), _) if heirs.len() == 1 && has_other_rules => {
-                self.remaining.groups[heir].text.clone()
-            }
-            (None, Some(made_by)) => rules.regroup(&bug.text, &made_by.rules),
+        let whole = heirs.iter().exactly_one().ok().map(|heir| &self.remaining.groups[heir]);
+        let whole = whole.filter(|heir| {
+            heir.count == bug.count || !may_be_a_part(&heir.text, &bug.text, self.made_by.as_ref(), rules)
+        });
+        let text = match (whole, &self.made_by) {
+            (Some(heir), _) if has_other_rules => heir.text.clone(),
+            (None, Some(made_by)) if heirs.is_empty() => rules.regroup(&bug.text, &made_by.rules),
             _ => bug.text.clone(),
         };
         let now = Signature::of(&text);
-        found.of_other_rules.extend((has_other_rules && heirs.len() != 1).then_some(now));
+        found.of_other_rules.extend((has_other_rules && whole.is_none()).then_some(now));
 
         let present = heirs.iter().flat_map(|&heir| [heir, under(rules.naming().fingerprint(), heir)]);
         let stored = self.made_by.iter().map(|naming| under(naming.fingerprint(), former));
@@ -77,4 +80,13 @@ impl Regrouping<'_> {
         let (count, shallowest) = (bug.count, bug.shallowest);
         found.summary.add(now, Group { text, count, first, newest, shallowest, sample: Sample::default() });
     }
+}
+
+/// Whether finer rules may have given this `heir` only some of the crashes that had the `former` text.
+pub fn may_be_a_part(heir: &str, former: &str, made_by: Option<&Naming>, rules: &Rules) -> bool {
+    let Some(Naming { rules: then, .. }) = made_by else { return false };
+    let (now, is_keep) = (&rules.naming().rules, |rule: &Rule| matches!(rule, Rule::Keep(_)));
+    let are_finer = heir.ends_with(']') && now.iter().any(|rule| is_keep(rule) && !then.contains(rule))
+        || then.iter().any(|rule| !is_keep(rule) && !now.contains(rule));
+    are_finer && heir != rules.regroup(former, then)
 }

@@ -13,7 +13,7 @@ use crate::lsm::{FileBlocks, Region};
 use crate::query::Selector;
 use crate::query::across::{Hits, Scan, Survey, Wanted, all_blocks};
 
-const FILES_IN_FLIGHT: usize = 128;
+pub const FILES_IN_FLIGHT: usize = 128;
 /// Masking a byte takes about as long as decoding this many.
 const MASKING_COST: usize = 16;
 const CURE: &str = "there are too many signatures, so add a rule that masks what varies in these crashes";
@@ -72,7 +72,7 @@ fn add_crashes(survey: &Survey, grouping: &Grouping, all: &Mutex<Summary>, found
                 let text = grouping.rules.text_of_crash(crash.kind, crash.body);
                 let (signature, shallowest, sample) =
                     (Signature::of(&text), (node.depth, node.id), Sample::of(node.id));
-                let former = grouping.former_signatures(&crash).filter(|&former| former != signature);
+                let former = grouping.former_signatures(&crash, signature).into_iter();
                 own.renamings.extend(former.map(|former| (former, signature)));
                 own.add(
                     signature,

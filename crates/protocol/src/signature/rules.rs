@@ -50,6 +50,13 @@ impl Naming {
     pub fn fingerprint(&self) -> u64 {
         xxh3_64_with_seed(&serde_json::to_vec(&self.rules).expect("rules are plain data"), self.steps as u64)
     }
+
+    /// Whether the other's rules may give one signature to crashes that these keep apart.
+    pub fn may_be_joined_by(&self, other: &Naming) -> bool {
+        let splits = |rule: &Rule| matches!(rule, Rule::Keep(_));
+        other.rules.iter().any(|rule| !splits(rule) && !self.rules.contains(rule))
+            || self.rules.iter().any(|rule| splits(rule) && !other.rules.contains(rule))
+    }
 }
 
 /// A compiled [`Naming`], which is cheap to clone. The default has only the built-in steps.
@@ -101,8 +108,7 @@ impl Rules {
 
     /// One line that says what went wrong, with `N` for each number, address, id or time, and `…` for a list.
     pub fn text(&self, body: &[u8]) -> String {
-        // A digit, since the body may be JSON and must stay so.
-        let (body, kept) = apply(self.in_order(), readable(body, self.naming().steps), "0");
+        let (body, kept) = self.applied_to(body);
         match self.naming().steps {
             Steps::Format8 => [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
             steps => {
@@ -111,6 +117,12 @@ impl Rules {
                 shortened(text.replace(MASK, "N")) + &shortened(kept)
             }
         }
+    }
+
+    /// What the built-in steps get of the body, and what is added to their text.
+    pub fn applied_to<'a>(&self, body: &'a [u8]) -> (Cow<'a, str>, String) {
+        // A digit, since the body may be JSON and must stay so.
+        apply(self.in_order(), readable(body, self.naming().steps), "0")
     }
 
     /// For a crash whose body is gone: applies those rules to its text that the text was not `made_by`.

@@ -3,7 +3,7 @@
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Causes, CausesQuery, Code, Event, Keep, Payloads, Rules};
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::Mishap;
+use rootline_sim::world::{Dice, Mishap};
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
@@ -65,6 +65,61 @@ fn causes_are_the_same_after_compaction_on_any_node_and_under_faults() {
         for via in ["query-0", "ingest-0"] {
             assert_eq!(causes(&tree, via).await, first);
         }
+    });
+}
+
+/// Each step is a parent's position, and perhaps an event.
+type Steps = Vec<(Option<usize>, Option<(&'static str, &'static str)>)>;
+
+/// Many of its runs begin alike, and some are equal throughout.
+fn runs_with_twins(dice: &Dice) -> Steps {
+    let (mut steps, mut starts) = (Steps::new(), vec![None]);
+    for _ in 0..1500 {
+        let (mut tip, mut faults) = (dice.pick(&starts), Vec::new());
+        for _ in 0..6 {
+            let fault = dice.chance(0.6).then(|| dice.pick(&FAULTS[..3]));
+            let has_crashed = faults.ends_with(&["cut 2", "kill 1"]);
+            let event =
+                if has_crashed { Some(("crash", "lost write 7")) } else { fault.map(|it| ("fault", it)) };
+            steps.push((tip.replace(steps.len()), event));
+            faults.extend(fault);
+            if has_crashed {
+                break;
+            }
+            starts.extend((faults.is_empty() && dice.chance(0.2)).then_some(tip));
+        }
+    }
+    steps
+}
+
+#[test]
+fn trees_that_differ_only_in_their_ids_have_the_same_causes() {
+    stories(0..1, |world| async move {
+        let (_, mut tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+        let (steps, mut answers, mut depths) = (runs_with_twins(&world.dice), Vec::new(), Vec::new());
+        steps.iter().for_each(|(parent, _)| depths.push(parent.map_or(0, |parent| depths[parent] + 1)));
+        for is_by_depth in [false, true] {
+            let (mut pen, mut ids) = (Pen::open(&tree, "ingest-0").await, vec![0; steps.len()]);
+            let mut order = Vec::from_iter(0..steps.len());
+            order.sort_by_key(|&at| is_by_depth.then(|| (depths[at], !at)));
+            for at in order {
+                let ((parent, event), mut payload) = (steps[at], Payloads::default());
+                payload
+                    .push(None, event.map(|(kind, body)| Event { kind, time: None, body: body.as_bytes() }));
+                ids[at] = tree.model.lock().add(pen.stream, parent.map(|parent| ids[parent]), payload);
+            }
+            pen.send(pen.stream..pen.stream + ids.len() as u64).await;
+            let mut found = causes(&tree, "query-0").await;
+            for cause in &mut found.causes {
+                cause.example = None;
+                cause.example_events.iter_mut().for_each(|event| event.id = 0);
+            }
+            assert!(found.sampled < found.total && !found.causes.is_empty(), "{found:?}");
+            answers.push(found);
+            tree.drop_tree().await;
+            tree = tree.create_again(1).await;
+        }
+        assert_eq!(answers[0], answers[1]);
     });
 }
 

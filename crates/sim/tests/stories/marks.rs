@@ -149,3 +149,103 @@ fn a_late_request_undoes_no_newer_mark_or_rule() {
         assert!(against(&tree, None).await.bugs[0].text.ends_with("[HTTP 503]"));
     });
 }
+
+#[test]
+fn a_first_mark_may_name_a_signature_of_any_earlier_rules() {
+    for (status, marked, expected) in
+        [(Status::Fixed, 0, "returned"), (Status::Fixed, 1, "returned"), (Status::Known, 0, "known")]
+    {
+        stories(0..1, |world| async move {
+            let cluster = &with_tables(&world, 1).await.0.cluster;
+            let crashes = &["alice got HTTP 503"];
+            let nights = [night(cluster, "web-0", crashes).await, night(cluster, "web-1", &["other"]).await];
+            let users = Rule::Mask("alice|bob".into());
+            for rules in [vec![keep_status()], vec![users.clone()], vec![users, keep_status()]] {
+                set_rules(&nights[0], &rules, None).await.unwrap();
+            }
+            mark(&nights[marked], "alice got HTTP N at N [HTTP 503]", status, None).await.unwrap();
+            assert_eq!(statuses(&*night(cluster, "web-2", crashes).await, None).await, [expected]);
+        });
+    }
+}
+
+#[test]
+fn or_one_of_an_earlier_release() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = night(cluster, "web-1", &["exited with code 134"]).await;
+        mark(&monday, "exited with code N at N", Status::Known, None).await.unwrap();
+        let tuesday = night(cluster, "web-2", &["exited with code 134", "exited with code 139"]).await;
+        assert_eq!(statuses(&tuesday, None).await, ["known", "none"]);
+    });
+}
+
+#[test]
+fn a_finer_rule_gives_no_part_of_a_pruned_bug_the_whole_count() {
+    stories(0..1, |world| async move {
+        let (tree, mut pen) = with_tables(&world, 1).await;
+        let kept = crash(&mut pen, 2, "HTTP 503").await;
+        pen.write_alike(1, None, b"kept").await;
+        crash(&mut pen, 5, "HTTP 409").await;
+        tree.close().await;
+        tree.run_pruning(&crate::pruning::keep("log"), false).await.unwrap();
+        set_rules(&tree, &[keep_status()], None).await.unwrap();
+        let [bug] = &against(&tree, None).await.bugs[..] else { panic!("it was split") };
+        assert_eq!((&*bug.text, bug.count, bug.shallowest), ("HTTP N at N", 7, Some(kept)));
+
+        for (name, message, new_bugs) in [("main-2", "HTTP 503", 0), ("main-3", "HTTP 500", 1)] {
+            let later = night(&tree.cluster, name, &[message]).await;
+            assert_eq!(against(&later, Some("main")).await.new_bugs, new_bugs, "{message}");
+        }
+    });
+}
+
+#[test]
+fn rules_that_teams_have_together_taken_past_the_limit_can_be_removed() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let (own, other) = (night(cluster, "web-a", &["x"]).await, night(cluster, "web-b", &[]).await);
+        let all = Vec::from_iter((0..41).map(|number| Rule::Mask(format!("word{number}"))));
+        let (teams, team) =
+            (all[..20].to_vec(), Author { scope: Trees::Only(vec!["web-a".into()]), seen: None });
+        let set = |node: Node| async move { node.set_rules("web-a", &teams, &team).await };
+        cluster.call("query-0", set).await.unwrap();
+        set_rules(&other, &all[20..40], None).await.unwrap();
+        assert_eq!(statuses(&own, None).await, ["none"]);
+        assert_eq!(set_rules(&own, &all, None).await.unwrap_err().code, Code::TooLarge);
+        set_rules(&own, &all[1..40], None).await.unwrap();
+    });
+}
+
+#[test]
+fn a_mark_on_a_part_hides_no_return_once_rules_join_the_parts() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = night(cluster, "web-1", &["alice", "7", "HTTP 500", "HTTP 404"]).await;
+        for (text, status) in
+            [("alice at N", Status::Fixed), ("N at N", Status::Known), ("HTTP N at N", Status::Fixed)]
+        {
+            mark(&monday, text, status, None).await.unwrap();
+        }
+        set_rules(&monday, &[keep_status()], None).await.unwrap();
+        mark(&monday, "HTTP N at N [HTTP 404]", Status::Known, None).await.unwrap();
+        let (tuesday, user) =
+            (night(cluster, "web-2", &["alice", "HTTP 500", "HTTP 404"]).await, Rule::Mask("alice".into()));
+        set_rules(&monday, &[keep_status(), user.clone()], None).await.unwrap();
+        assert_eq!(statuses(&tuesday, None).await, ["known", "returned", "returned"]);
+        set_rules(&monday, &[user], None).await.unwrap();
+        assert_eq!(statuses(&tuesday, None).await, ["returned", "returned"]);
+    });
+}
+
+#[test]
+fn known_goes_to_no_part_that_the_marked_tree_got_later() {
+    stories(0..1, |world| async move {
+        let (tree, mut pen) = with_tables(&world, 1).await;
+        crash(&mut pen, 2, "HTTP 503").await;
+        mark(&tree, "HTTP N at N", Status::Known, None).await.unwrap();
+        crash(&mut pen, 2, "HTTP 409").await;
+        set_rules(&tree, &[keep_status()], None).await.unwrap();
+        assert_eq!(statuses(&tree, None).await, ["none", "known"]);
+    });
+}

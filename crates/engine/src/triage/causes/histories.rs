@@ -43,6 +43,8 @@ pub struct Histories {
     /// The usual number of nodes for each fault.
     gap: f64,
     last_faults: Arc<LastEvents<Fault>>,
+    /// Those that the question holds. In a small tree its samples overlap.
+    held: Arc<Mutex<FxHashMap<NodeId, History>>>,
     pub unknown_kinds: Arc<BTreeMap<String, Vec<String>>>,
 }
 
@@ -65,11 +67,17 @@ impl Histories {
             triage: triage.clone(),
             last_faults: last_faults(&survey, &grouping, gap),
             fingerprint: grouping.fingerprint(),
+            held: Arc::default(),
             unknown_kinds: unknown_kinds.into(),
             survey,
             grouping,
             gap,
         })
+    }
+
+    /// Takes those that another question of the same tree and rules has read.
+    pub fn learn(&self, nodes: &[NodeId], histories: &[History]) {
+        self.held.lock().extend(nodes.iter().copied().zip(histories.iter().cloned()));
     }
 
     pub async fn of(&self, nodes: &[NodeId]) -> Result<Vec<History>> {
@@ -115,6 +123,8 @@ impl Histories {
         let (cache, key) = (&self.triage.histories, (self.survey.tree.id, node, self.fingerprint));
         if self.unknown_kinds.len() == self.grouping.kinds.len() {
             return Ok(History::default());
+        } else if let Some(held) = self.held.lock().get(&node) {
+            return Ok(held.clone());
         }
         let history = match cache.get::<History>(&key) {
             Some(history) => history,
@@ -129,8 +139,11 @@ impl Histories {
                 cache.insert(key, History { depth, faults: faults.collect() })
             }
         };
-        self.survey.keep(history.weight(), "ask a node with more memory")?;
-        Ok(History::clone(&history))
+        let mut held = self.held.lock();
+        if !held.contains_key(&node) {
+            self.survey.keep(history.weight(), "ask a node with more memory")?;
+        }
+        Ok(held.entry(node).or_insert(History::clone(&history)).clone())
     }
 
     /// Those at these positions of the node's history.

@@ -1,19 +1,21 @@
 //! Says which earlier faults predict a bug.
 //!
 //! ```text
-//! a bug's sample, the tree's controls ──► histories ──► statistics ──► the reply
+//! samples of crashes and controls ──► histories ──► statistics ──► the reply
 //! ```
 //!
-//! The samples have a fixed size, so the cost does not grow with the tree. They depend only on its nodes, so every
+//! The samples have a fixed size, so the cost is bounded. They depend only on the tree's nodes, so every
 //! server gives the same answer, before and after compaction.
 
 mod bodies;
 mod histories;
+mod samples;
+mod shape;
 mod statistics;
 
 use std::sync::Arc;
 
-use futures::future::{OptionFuture, try_join, try_join_all};
+use futures::future::{try_join, try_join_all};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Cause, CauseEvent, Causes, CausesQuery, NodeId, Result, Signature, Trend};
@@ -21,18 +23,22 @@ use tokio::sync::OnceCell;
 
 use self::histories::Histories;
 pub use self::histories::HistoryCache;
+use self::samples::{SAMPLED_ENDS, Samples};
 use self::statistics::{Association, Evidence, History, rank};
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::catalog::Tree;
 
-/// So many of the controls are followed to the ends of their runs.
-const RUNS: usize = 400;
 /// The statistics take about as long for one fault as decoding so many bytes does.
 const FAULT_WORK_BYTES: usize = 1024;
 
-/// The histories of a tree's controls and of their runs' ends. Questions for several bugs can share them.
+/// What questions for several bugs of a closed tree can share.
 #[derive(Default)]
-pub struct Controls(OnceCell<(Vec<History>, Vec<History>)>);
+pub struct Shared {
+    bugs: OnceCell<(Grouping, Findings)>,
+    samples: OnceCell<Arc<Samples>>,
+    /// The histories of the sampled nodes, and of the ends of runs.
+    controls: OnceCell<(Vec<History>, Vec<History>)>,
+}
 
 impl Triage {
     /// The other tree is read by this one's rules.
@@ -47,7 +53,7 @@ impl Triage {
         if has_findings(&tree) {
             return self.stored_causes(&tree, signature, query).await;
         }
-        self.find_causes(tree, against, signature, query, &Controls::default()).await
+        self.find_causes(tree, against, signature, query, &Shared::default()).await
     }
 
     #[boxed]
@@ -57,24 +63,29 @@ impl Triage {
         against: Option<Arc<Tree>>,
         signature: Signature,
         query: &CausesQuery,
-        shared: &Controls,
+        shared: &Shared,
     ) -> Result<Causes> {
         // Of the other tree only crashes are read.
         if let Some(against) = &against {
             against.refuse_if_thinned(Some(&query.kinds)).await?;
         }
-        let grouping = Grouping::of(&tree, &query.kinds).await?;
-        let earlier = OptionFuture::from(against.as_ref().map(|against| self.findings(against, &grouping)));
-        let (found, earlier) =
-            try_join(self.findings(&tree, &grouping), async { earlier.await.transpose() }).await?;
+        let count = async || {
+            let grouping = Grouping::of(&tree, &query.kinds).await?;
+            self.findings(&tree, &grouping).await.map(|found| (grouping, found))
+        };
+        let (grouping, found) = shared.bugs.get_or_try_init(count).await?;
         // One tree after the other, so that a question never holds a place while it waits for a second.
         let mut earlier_crashes = Vec::new();
-        if let Some((against, earlier)) = against.as_ref().zip(earlier) {
+        if let Some(against) = &against {
+            let earlier = self.findings(against, grouping).await?;
+            let samples = self.samples(against, &earlier, grouping, &query.of).await?;
             let histories = Histories::new(self, against, &query.of, &grouping.rules).await?;
-            earlier_crashes = histories.of(&sample(&earlier, signature)).await?;
+            earlier_crashes = histories.of(samples.crashes(signature)).await?;
         }
+        let samples =
+            shared.samples.get_or_try_init(|| self.samples(&tree, found, grouping, &query.of)).await?;
         let histories = Histories::new(self, &tree, &query.of, &grouping.rules).await?;
-        let (group, crashes) = (found.summary.groups.get(&signature), sample(&found, signature));
+        let (group, crashes) = (found.summary.groups.get(&signature), samples.crashes(signature));
         let mut reply = Causes {
             text: group.map(|group| group.text.clone()),
             total: group.map_or(0, |group| group.count),
@@ -92,31 +103,28 @@ impl Triage {
             return Ok(reply);
         }
 
-        let controls = found.summary.controls.ids();
-        let ends = histories.of_ends(&controls[..controls.len().min(RUNS)], &query.kinds);
-        let of_controls = shared.0.get_or_try_init(|| try_join(histories.of(controls), ends));
-        let (of_crashes, of_controls) = try_join(histories.of(&crashes), of_controls).await?;
+        let controls = &samples.nodes;
+        if let Some((known, _)) = shared.controls.get() {
+            histories.learn(controls, known);
+        }
+        let ends = async {
+            match &samples.ends {
+                Some(ends) => histories.of(ends).await,
+                None => histories.of_ends(&controls[..controls.len().min(SAMPLED_ENDS)], &query.kinds).await,
+            }
+        };
+        let of_controls = shared.controls.get_or_try_init(|| try_join(histories.of(controls), ends));
+        let (of_crashes, of_controls) = try_join(histories.of(crashes), of_controls).await?;
         let (nodes, ends) = of_controls.clone();
         let evidence = Evidence { crashes: of_crashes, nodes, ends, earlier_crashes };
         let faults: usize = evidence.nodes.iter().map(|history| history.faults.len()).sum();
         let ranked = tree.storage.runtime.compute(faults * FAULT_WORK_BYTES, move || rank(&evidence)).await;
 
-        let causes = ranked.iter().map(|found| describe(found, &crashes, &histories, against.is_some()));
+        let causes = ranked.iter().map(|found| describe(found, crashes, &histories, against.is_some()));
         reply.causes = try_join_all(causes.collect_vec()).await?;
         reply.unexplained -= reply.causes.iter().map(|cause| cause.crashes).sum::<u64>();
         Ok(reply)
     }
-}
-
-/// The shortest reproduction is always among them, so that it can be a cause's example.
-fn sample(found: &Findings, signature: Signature) -> Vec<NodeId> {
-    let Some(group) = found.summary.groups.get(&signature) else { return Vec::new() };
-    let (mut crashes, (_, shallowest)) = (group.sample.ids().to_vec(), group.shallowest);
-    if !crashes.contains(&shallowest) {
-        crashes.pop();
-        crashes.push(shallowest);
-    }
-    crashes
 }
 
 async fn describe(

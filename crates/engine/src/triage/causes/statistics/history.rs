@@ -43,6 +43,13 @@ pub struct Fault {
     pub values: Values,
 }
 
+impl Fault {
+    /// In the history of a node of this depth. Among all sampled faults, a few pairs of nodes have the same hash.
+    fn identity(&self, depth: u32) -> u64 {
+        u64::from(self.node) << 32 | u64::from((depth - self.distance) ^ self.name)
+    }
+}
+
 /// The first values of a body, modulo 64. One of them may be the fault's target.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Values([u8; VALUES]);
@@ -117,23 +124,23 @@ impl Vocabulary {
         })
     }
 
-    /// `shared` has the nodes of the crashes' faults.
-    pub fn trails(&self, histories: &[History], shared: &FxHashSet<u32>) -> Vec<Trail> {
+    /// `shared` has the identities of the crashes' faults.
+    pub fn trails(&self, histories: &[History], shared: &FxHashSet<u64>) -> Vec<Trail> {
         histories.iter().map(|history| self.trail(history, shared)).collect()
     }
 
-    /// Gives the nodes of their faults too.
-    pub fn trails_of_crashes(&self, histories: &[History]) -> (Vec<Trail>, FxHashSet<u32>) {
+    /// Gives the identities of their faults too.
+    pub fn trails_of_crashes(&self, histories: &[History]) -> (Vec<Trail>, FxHashSet<u64>) {
         let mut shared = FxHashSet::default();
         let trail = |history: &History| {
             let trail = self.trail(history, &shared);
-            shared.extend(history.faults.iter().map(|fault| fault.node));
+            shared.extend(history.faults.iter().map(|fault| fault.identity(history.depth)));
             trail
         };
         (histories.iter().map(trail).collect(), shared)
     }
 
-    fn trail(&self, History { depth, faults }: &History, shared: &FxHashSet<u32>) -> Trail {
+    fn trail(&self, History { depth, faults }: &History, shared: &FxHashSet<u64>) -> Trail {
         let mut positions = vec![0; self.names.len()];
         for (position, fault) in faults.iter().enumerate() {
             for name in
@@ -144,7 +151,7 @@ impl Vocabulary {
         }
         let targets = faults.iter().map(|fault| self.targets(fault).unwrap_or(u64::MAX)).collect();
         let distances = faults.iter().map(|fault| fault.distance).collect();
-        let unshared = faults.iter().take_while(|fault| !shared.contains(&fault.node)).count();
+        let unshared = faults.iter().take_while(|fault| !shared.contains(&fault.identity(*depth))).count();
         Trail { depth: *depth, distances, targets, positions, unshared }
     }
 }

@@ -1,0 +1,65 @@
+//! Decides among the marks that one bug has inherited.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use rootline_protocol::{Mark, Naming, Signature, Status};
+
+use crate::base::MOST_SKEW;
+use crate::format::bug_table::Group;
+use crate::format::project::StoredMark;
+use crate::project;
+
+pub struct Inherited {
+    pub mark: StoredMark,
+    pub namings: Vec<Naming>,
+    /// Otherwise rules may have joined the marked crashes with others.
+    pub is_on_the_whole: bool,
+}
+
+impl Inherited {
+    /// Whether it speaks for all of the bug's crashes that the earlier one is on.
+    fn overrules(&self, earlier: &Inherited, bug: Signature) -> bool {
+        let (own, other) = (&self.mark, earlier.mark.signature);
+        let names_it = own.signature == other || own.replaces.contains(&other);
+        let is_covered = |then: &Naming| {
+            self.namings.iter().any(|later| later.steps == then.steps && !later.may_be_joined_by(then))
+        };
+        match self.is_on_the_whole {
+            true => names_it || own.signature == bug,
+            false => names_it && earlier.namings.iter().any(is_covered),
+        }
+    }
+}
+
+/// A bug's status and link by one project's marks, and whether it has returned.
+pub fn verdict(bug: Signature, crashes: Option<&Group>, all: &[Inherited]) -> Option<(Mark, bool)> {
+    let marks = all.iter().map(|inherited| &inherited.mark).collect_vec();
+    let is_broken = |&at: &usize| {
+        crashes.is_some_and(|crashes| has_returned(crashes, marks[at]))
+            && !all[at + 1..].iter().any(|later| later.overrules(&all[at], bug))
+    };
+    if let Some(broken) = (0..all.len()).rfind(is_broken) {
+        return Some((project::shown(&marks[..=broken])?, true));
+    }
+    // Where rules have joined several bugs, only a mark on the whole replaces those on the others.
+    let on_the_whole = marks.iter().rposition(|mark| mark.signature == bug).unwrap_or(0);
+    let mut replaced = BTreeSet::new();
+    let stands = |mark: &&StoredMark| {
+        let stands = replaced.insert(mark.signature);
+        replaced.extend(&mark.replaces);
+        stands
+    };
+    let standing = marks[on_the_whole..].iter().copied().rev().filter(stands).collect_vec();
+    let deciding = standing.iter().find(|mark| mark.status != Status::None).or(standing.first())?;
+    let until_then = marks.iter().copied().take_while_inclusive(|mark| mark != deciding).collect_vec();
+    Some((project::shown(&until_then)?, false))
+}
+
+fn has_returned(crashes: &Group, mark: &StoredMark) -> bool {
+    // The marked tree ran by a clock that was ahead, so any crash but its own may have come later.
+    let is_uncertain = mark.fixed_after_ms > mark.marked_ms + MOST_SKEW.as_millis() as u64;
+    let newest_ms = crashes.newest.ms;
+    mark.status == Status::Fixed
+        && (newest_ms > mark.fixed_after_ms || is_uncertain && newest_ms < mark.fixed_after_ms)
+}
