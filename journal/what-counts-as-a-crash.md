@@ -22,8 +22,9 @@ Only the last was built.
 ## Costs
 
 - `rootline bugs` now counts kinds such as `error`, so a gate may fail that passed. `--kinds crash` gives the old answer. The first such question scans the tree.
-- `@crash` reads all of a tree's kinds. That is free while they are few. It is refused if over 65,536 have a meaning.
+- `@crash` reads all of a tree's kinds. That is free while they are few, and took 4.6 s for 5.5 million in a debug build. It is refused if over 65,536 have a meaning.
 - The page makes one more request for a tree, and one whenever a reply brings a new kind.
 - A pruning keeps only the bugs of `crash` and of the kinds that it names. The others are left out with a warning, since a refusal would fail every gate against a pruned night.
+  At first the gate then passed a new panic. Now it asks for those kinds in the later tree alone, and fails unless their bugs are marked.
 
 The tests are `test_web_agrees.py` and `every_kind_that_is_named_like_a_crash_counts_until_a_pruning_removes_it`.

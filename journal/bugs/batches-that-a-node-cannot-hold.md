@@ -12,4 +12,4 @@
 
 **Tests.** The two scripts.
 
-**On the way.** I first meant to save the batch, by sparing one copy of its index rows. By my estimate that left about 310 MiB, which passes the script and is still over the budget. Watching for 40 s more then showed a compact node at 535 MiB while it merged the same batch, which the script never sees.
+**On the way.** I first meant to save the batch, by sparing one copy of its index rows. By my estimate that left over 300 MiB, and about 275 even if the index were written straight into its file. Watching for 40 s more then showed a compact node at 535 MiB while it merged the same batch, which the script never sees. Sent as eleven batches, the same nodes take the ingest node to 65 MiB and the compact node to 303, which is within the quarter that a hard limit must add.

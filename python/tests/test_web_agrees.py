@@ -60,6 +60,15 @@ def test_both_name_a_cause_of_another_kind_and_each_link_to_its_path_marks_it(
         assert "cause=1" in copied_link(page)
 
 
+def test_a_fault_that_is_named_like_a_crash_can_be_chosen(visit: Visit, tree: rootline.Tree) -> None:
+    with tree.writer() as w:
+        for run in range(1000):
+            node = w.append(w.append(None), [("node_crash", "follower" if run % 8 else "leader")])
+            w.append(w.append(node), [("pass", "") if run % 16 else ("crash", "lost write")])
+    page = visit(f"{tree.name}/bugs/{tree.bugs().bugs[0].signature}?of=node_crash")
+    expect(page.locator(".cause-card .step")).to_contain_text(["leader", "crash"])
+
+
 def test_a_pruned_tree_says_which_figures_and_lists_are_short(
     visit: Visit, cluster: Cluster, client: rootline.Client, tree: rootline.Tree
 ) -> None:

@@ -53,6 +53,10 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let (hide, limit) = (args.hide.into_iter().collect(), args.limit.map(|limit| limit as usize));
     let query = BugsQuery { kinds: args.crashes.set(), against: args.against, hide, limit };
     let bugs = client.bugs(&args.tree, &query).await?;
+    ensure!(
+        !bugs.unknown_kinds.contains_key(ALL_CRASHES),
+        "the node is too old to choose the kinds; add --kinds crash"
+    );
     warn_of_named_kinds(&args.tree, &bugs.unknown_kinds, |kind| {
         bugs.total == 0 || query.kinds.contains(kind)
     });
@@ -64,6 +68,15 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     // Before the error of a closed pipe, which would end the command with 0.
     if args.fail_on.is_some() {
         ensure!(bugs.new_bugs == 0, "{} has {}", args.tree, count(bugs.new_bugs, "new bug"));
+        if !bugs.removed_kinds.is_empty() {
+            let alone = BugsQuery { kinds: bugs.removed_kinds.clone(), ..BugsQuery::default() };
+            let unmarked = client.bugs(&args.tree, &alone).await?.new_bugs;
+            ensure!(
+                unmarked == 0,
+                "{} of those kinds may be new; mark them, or name other --kinds",
+                count(unmarked, "bug")
+            );
+        }
         for (kind, nearest) in &bugs.unknown_kinds {
             if let Some(meant) =
                 nearest.iter().find(|near| !bugs.kinds.contains(*near) && is_misspelling(kind, near))

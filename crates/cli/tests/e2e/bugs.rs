@@ -92,4 +92,10 @@ async fn every_kind_that_is_named_like_a_crash_counts_until_a_pruning_removes_it
         let ended = program.run(command).await;
         assert!(ended.stdout.contains("disk full") && ended.stderr.contains("panic"), "{}", ended.stderr);
     }
+    let gate = ["bugs", "raft-2", "--against", "raft-1", "--fail-on", "new"];
+    assert_eq!(program.run(&gate).await.code, Some(1));
+    program
+        .ok(&["mark", "raft-2", bugs["bugs"][1]["signature"].as_str().unwrap(), "--status", "known"])
+        .await;
+    program.ok(&gate).await;
 }

@@ -67,6 +67,8 @@ pub async fn spell_out_crashes(
 /// Spells out [`ALL_FAULTS`].
 #[boxed]
 pub async fn spell_out_faults(queries: &Queries, tree: &Arc<Tree>, query: &mut CausesQuery) -> Result<()> {
+    // A fault may be named like a crash, as `node_crash` is.
+    query.kinds.retain(|kind| !query.of.contains(kind));
     if query.of.remove(ALL_FAULTS) {
         let faults = &whole(of_tree(queries, tree.clone()).await?)?.fault - &query.kinds;
         // A pruning stores only the causes among these.

@@ -19,7 +19,7 @@ export async function causesView(root, { tree, signature, filter, params }, sign
   // A pruned tree has stored the causes only among `fault`, and against no other tree.
   const faults = pruned && meanings.fault.includes("fault") ? ["fault"] : meanings.fault;
   const isChosen = params.has("of") && !pruned;
-  const of = (isChosen ? splitKinds(params.get("of")) : faults).filter((kind) => !kinds.includes(kind));
+  const of = (isChosen ? splitKinds(params.get("of")) : faults).filter((kind) => !filter.kinds.includes(kind));
   const query = { kinds: filter.kinds, of: isChosen ? of : [], against: params.get("against") };
   const { bugs } = await listBugs(tree, query, signal);
   const bug = bugs.find((bug) => bug.signature === signature && bug.count > 0);
