@@ -26,7 +26,7 @@ pub enum Stage {
 }
 
 /// Each gets the network and the CPU that those before it leave.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Rank {
     Serving,
     /// Beside serving, in a queue of its own, since a job may take minutes.

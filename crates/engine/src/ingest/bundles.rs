@@ -141,13 +141,9 @@ impl Bundles {
         let ((bundle, askers), roster): ((_, Vec<_>), _) =
             (waiting.into_iter().unzip(), self.membership.roster());
         let patience = if line.1 == Waits::Nothing { PATIENCE } else { STORE_DEADLINE };
-        let asked = self.membership.messenger.ask(roster.member(line.0)?, Request::Bundle(bundle), patience);
-        let reply = tokio::select! {
-            biased;
-            reply = asked => reply.ok(),
-            () = self.membership.until_out(line.0) => None,
-        };
-        let Some(Reply::Bundle(replies)) = reply else {
+        let asked =
+            self.membership.ask_while_it_serves(roster.member(line.0)?, Request::Bundle(bundle), patience);
+        let Ok(Reply::Bundle(replies)) = asked.await else {
             // Those that came meanwhile have waited too, so they fail with it.
             return self.take_waiting(line, false).map(drop);
         };

@@ -175,11 +175,8 @@ impl Ingest {
     /// Answers [`crate::cluster::Request::Tail`], if this node is or was the owner.
     pub fn tail(&self, key: PartitionKey, epoch: u64, from: u64, heads: &[WantedHead]) -> Option<Tail> {
         let kept = self.epochs.lock().get(&EpochKey { partition: key, id: epoch }).cloned();
-        if let Some((own, _)) = kept {
-            return own.tail(epoch, from, heads);
-        }
-        let tree = self.owners.lock().get(&key)?.tree.clone();
-        tree.partition(key.number).inherited_tail(epoch, from)
+        let own = kept.and_then(|(own, partition)| own.tail(&*partition.upgrade()?, epoch, from, heads));
+        own.or_else(|| self.catalog.opened(key.tree)?.partition(key.number).inherited_tail(epoch, from))
     }
 
     pub fn owned(&self) -> Vec<(Arc<Tree>, u16)> {

@@ -22,7 +22,6 @@ mod pace;
 mod partition;
 mod pieces;
 mod reader;
-mod slot_turns;
 mod steady;
 mod storage;
 mod writer;
@@ -35,17 +34,16 @@ pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use partition::{OwnEpoch, Partition, Slot, Tenure, View, last_entry_up_to};
 pub use reader::{End, Reader};
-use slot_turns::SlotTurns;
 use steady::Steadiness;
 pub use storage::Storage;
 pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
 
-use crate::base::Settings;
+use crate::base::{Budget, Settings};
 use crate::format::names::{LogId, PartitionKey, Place};
 use crate::format::slot::EpochKey;
 use crate::store::{Cache, Witness};
 
-/// Directories get one part in this many of the memory, and small slots twice as much.
+/// Directories get one part in this many of the memory, and gaps twice as much.
 const DIRECTORIES_SHARE: u64 = 200;
 
 /// A node's own logs, and its readers of any.
@@ -55,8 +53,9 @@ pub struct Logs {
     own: Mutex<Own>,
     readers: Mutex<BTreeMap<LogId, Weak<Reader>>>,
     directories: Arc<Cache<Place>>,
-    small_slots: Cache<Place>,
-    slot_turns: SlotTurns,
+    /// For what is read between the pieces that are wanted.
+    gaps: Budget,
+    passes: partition::Passes,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
     steadiness: Steadiness,
     /// The trees in which this node has found appends to be lost.
@@ -75,8 +74,8 @@ impl Logs {
         let bytes = (settings.memory_bytes / DIRECTORIES_SHARE).min(settings.most_cache_bytes);
         Logs {
             directories: Arc::new(Cache::new(bytes, witness.store.runtime().clone())),
-            small_slots: Cache::new(2 * bytes, witness.store.runtime().clone()),
-            slot_turns: SlotTurns::new(settings),
+            gaps: Budget::new(2 * settings.memory_bytes / DIRECTORIES_SHARE),
+            passes: partition::Passes::new(settings),
             keys: Keys {
                 store: witness.store.clone(),
                 witness,

@@ -1,21 +1,18 @@
 //! Reads pieces out of slots.
 
 use bytes::Bytes;
+use futures::future::join_all;
+use itertools::Itertools;
 
 use super::Logs;
 use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::format::file::Extent;
 use crate::format::slot::Directory;
-use crate::store::Fetched;
-
-/// A slot with so many pieces, each of no more bytes on average, is read whole.
-const MANY_PIECES: usize = 16;
-const SMALL_PIECE_BYTES: usize = 2 << 10;
+use crate::store::{Fetched, JOB_GAP_BYTES, neighbours};
 
 impl Logs {
-    /// Reads an extent of the slot with this `directory` until `decode` accepts it. After a crash, one node may need the
-    /// pieces of hundreds of light trees, which then share one read of each slot.
+    /// Reads an extent of the slot with this `directory` until `decode` accepts it.
     pub async fn read_in_slot<T>(
         &self,
         directory: &Directory,
@@ -23,20 +20,52 @@ impl Logs {
         trace: &Trace,
         decode: impl Fn(Bytes) -> Option<T>,
     ) -> Outcome<T> {
-        let (store, place, pieces) = (&self.keys.store, directory.place, directory.entries.len());
-        let whole = Extent::first(directory.entries.last().map_or(0, |last| last.extent.end()));
-        if pieces >= MANY_PIECES && whole.len as usize <= pieces * SMALL_PIECE_BYTES {
-            let store = store.clone();
-            let load = |trace| async move {
-                store.read(&place.path(0), whole, &trace, |read| Some(read.bytes)).await
+        let decode = |read: Fetched| decode(read.bytes);
+        self.keys.store.read(&directory.place.path(0), extent, trace, decode).await
+    }
+
+    /// The same for several, which lie in order. Neighbours share a request.
+    pub(super) async fn read_all_in_slot<T, D: Fn(Bytes) -> Option<T>>(
+        &self,
+        directory: &Directory,
+        wanted: &[(Extent, D)],
+        trace: &Trace,
+    ) -> Vec<Outcome<T>> {
+        // guard pieces-share-reads: `JOB_GAP_BYTES` -> `0 * $`
+        let gap = if self.keys.store.is_link_behind() { 0 } else { JOB_GAP_BYTES };
+        let requests = neighbours(wanted, gap, |(extent, _)| ((), *extent));
+        let reads = requests.map(|wanted| self.read_together(directory, wanted, trace.fork())).collect_vec();
+        join_all(reads).await.into_iter().flatten().collect()
+    }
+
+    async fn read_together<T, D: Fn(Bytes) -> Option<T>>(
+        &self,
+        directory: &Directory,
+        wanted: &[(Extent, D)],
+        trace: Trace,
+    ) -> Vec<Outcome<T>> {
+        let mut decoded = vec![None];
+        if let [(first, _), .., (last, _)] = wanted {
+            let whole = first.through(*last);
+            let gaps = whole.len - wanted.iter().map(|(extent, _)| extent.len).sum::<u32>();
+            let _memory = self.gaps.reserve(gaps.into()).await;
+            let bytes = match self.read_in_slot(directory, whole, &trace, Some).await {
+                Ok(bytes) => bytes,
+                Err(fault) => return wanted.iter().map(|_| Err(fault.clone())).collect(),
             };
-            let slot = self.small_slots.get_or_load(place, trace, load).await?;
-            // A part of the slot would keep all of it in memory.
-            match extent.within(&slot, 0).and_then(|part| decode(Bytes::copy_from_slice(&part))) {
-                Some(decoded) => return Ok(decoded),
-                None => self.small_slots.remove(&place),
-            }
+            // A part of the reply would keep all of it in memory.
+            let part = |extent: &Extent| Some(Bytes::copy_from_slice(&extent.within(&bytes, whole.start)?));
+            decoded = wanted.iter().map(|(extent, decode)| decode(part(extent)?)).collect();
         }
-        store.read(&place.path(0), extent, trace, |read: Fetched| decode(read.bytes)).await
+        let or_alone = |(position, decoded): (usize, Option<T>)| {
+            let ((extent, decode), trace) = (&wanted[position], &trace);
+            async move {
+                match decoded {
+                    Some(decoded) => Ok(decoded),
+                    None => Box::pin(self.read_in_slot(directory, *extent, &trace.fork(), decode)).await,
+                }
+            }
+        };
+        join_all(decoded.into_iter().enumerate().map(or_alone).collect_vec()).await
     }
 }

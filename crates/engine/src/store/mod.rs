@@ -133,6 +133,11 @@ impl Store {
         self.0.traffic.until_it_has_room(Class::Lookup).await;
     }
 
+    /// Most small lookups have lately taken less.
+    pub fn slow_lookup(&self) -> Duration {
+        self.0.traffic.slow_read(Class::Lookup)
+    }
+
     /// Whether the reads in flight, or one more of a scan, need the node's link for seconds.
     pub fn is_link_behind(&self) -> bool {
         let link = &self.0.traffic.links[0];

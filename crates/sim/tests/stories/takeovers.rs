@@ -1,8 +1,12 @@
-//! What it costs to take the partitions of a dead node over.
+//! What it costs to take the partitions of a dead node over, and that the nodes which this makes late add nothing to it.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::join_all;
 use rootline_engine::Settings;
 use rootline_sim::layout::Object;
+use rootline_sim::world::{Mishap, Request, World};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
@@ -35,6 +39,107 @@ fn many_light_trees_share_the_reads_of_their_dead_owners_log() {
         assert!(reads < TREES * APPENDS / 2, "{reads} reads");
         for pen in pens {
             assert_eq!(pen.tree.describe("query-0").await.unwrap().nodes, APPENDS as u64 + 2);
+        }
+    });
+}
+
+#[test]
+fn the_takeovers_of_many_trees_read_each_slot_a_few_times_whatever_the_caches_hold() {
+    stories(0..1, |world| async move {
+        let settings = Settings { most_cache_bytes: 64 << 10, ..Settings::for_memory(4 << 30) };
+        let (cluster, _) = scene_with(&world, [1, 1, 0], settings).await;
+        let start = async |number| {
+            Pen::start(&Tree::create(&cluster, format!("light-{number}").leak(), 1).await, 1).await
+        };
+        let mut pens = join_all((0..100).map(start)).await;
+        let noise = Vec::from_iter((0..3000).map(|_| world.dice.roll(0..=u8::MAX)));
+        for _ in 0..40 {
+            join_all(pens.iter_mut().map(|pen| pen.write_alike(1, None, &noise))).await;
+        }
+        let slot = world.commits().remove(0);
+        cluster.restart("ingest-0").await;
+
+        let resume = async { drop(join_all(pens.iter_mut().map(|pen| pen.write(1))).await) };
+        let mut requests = world.store.requests_during(resume).await;
+        requests.retain(|request| request.reads(Object::Slot) && request.concerns_log_of(&slot));
+        assert!(requests.len() < 2000, "{} reads for 4,000 pieces", requests.len());
+        for pen in pens {
+            assert_eq!(pen.tree.path("query-0", pen.leaf()).await.unwrap().nodes, 42);
+        }
+    });
+}
+
+/// Directories and looks read from a slot's start.
+fn reads_of_pieces(requests: &[Request]) -> usize {
+    let is_inside = |request: &&Request| request.range.as_ref().is_some_and(|range| range.start > 0);
+    requests.iter().filter(|request| request.reads(Object::Slot)).filter(is_inside).count()
+}
+
+/// A merge of pieces that have parents elsewhere needs the pieces of every other partition.
+#[test]
+fn owners_that_are_all_late_read_none_of_one_anothers_logs_for_their_merges() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [3, 1, 1], Settings::for_memory(4 << 30)).await;
+        tree.grow_to(3).await;
+        tree.describe("query-0").await.unwrap();
+        let mut pens = join_all([(); 3].map(|()| Pen::start(&tree, 1))).await;
+        let mut fork_for = async |seconds| {
+            let end = world.now() + Duration::from_secs(seconds);
+            while world.now() < end {
+                let tips = Vec::from_iter(pens.iter().map(|pen| pen.tip));
+                pens.iter_mut().zip(tips.iter().cycle().skip(1)).for_each(|(pen, &tip)| pen.tip = tip);
+                join_all(pens.iter_mut().map(|pen| pen.write(1))).await;
+                wait(0.5).await;
+            }
+        };
+        fork_for(30).await;
+        let owners = cluster.named(|role| role == rootline_protocol::Role::Ingest);
+        let delays = owners.iter().map(|owner| (owner.clone(), Duration::from_millis(60)));
+        world.network.delays.lock().extend(delays);
+        let requests = world.store.requests_during(fork_for(60)).await;
+        let has_merged =
+            |owner: &String| requests.iter().any(|it| it.is_from(owner) && it.writes(Object::Data));
+        assert!(owners.iter().all(has_merged));
+        assert_eq!(reads_of_pieces(&requests), 0);
+    });
+}
+
+async fn unmerged_log(world: &Arc<World>) -> (Arc<Tree>, Pen) {
+    let (_, tree) = scene_with(world, [1, 1, 0], Settings::for_memory(1 << 30)).await;
+    let mut pen = Pen::open(&tree, "ingest-0").await;
+    pen.write_slowly(20).await;
+    (tree, pen)
+}
+
+async fn pieces_read_to_describe(tree: &Tree) -> usize {
+    let describe = async { drop(tree.describe("query-0").await.unwrap()) };
+    let mut requests = tree.world().store.requests_during(describe).await;
+    requests.retain(|request| request.is_from("query-0"));
+    reads_of_pieces(&requests)
+}
+
+#[test]
+fn an_owner_whose_merges_are_late_still_gives_all_its_pieces() {
+    story(|world| async move {
+        let _late = world.store.trap_all(Mishap::SlowRequest, |request| request.writes(Object::Data));
+        let (tree, mut pen) = unmerged_log(&world).await;
+        for _ in 0..15 {
+            wait(10.0).await;
+            pen.write(1).await;
+        }
+        assert_eq!(pieces_read_to_describe(&tree).await, 0);
+    });
+}
+
+#[test]
+fn a_query_node_to_which_every_answer_comes_late_reads_no_live_owners_log() {
+    story(|world| async move {
+        let (tree, mut pen) = unmerged_log(&world).await;
+        world.network.delays.lock().insert("query-0".into(), Duration::from_millis(300));
+        tree.describe("query-0").await.unwrap();
+        for _ in 0..4 {
+            pen.write_slowly(10).await;
+            assert_eq!(pieces_read_to_describe(&tree).await, 0);
         }
     });
 }

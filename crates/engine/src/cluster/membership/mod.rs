@@ -128,6 +128,20 @@ impl Membership {
         }
     }
 
+    /// One call, which ends early if the member loses its work.
+    pub async fn ask_while_it_serves(
+        &self,
+        member: &Member,
+        request: Request,
+        patience: Duration,
+    ) -> Result<Reply> {
+        tokio::select! {
+            biased;
+            reply = self.messenger.ask(member, request, patience) => reply,
+            () = self.until_out(member.id) => Err(Error::unavailable(format!("{} has failed", member.url))),
+        }
+    }
+
     /// Whether it serves by a roster that is still being renewed, or serves and has lately answered this node.
     pub fn is_at_work(&self, member: &Member) -> bool {
         let is_current = self.state.lock().learned.elapsed() < ABANDONED_AFTER;

@@ -15,13 +15,11 @@ use rootline_protocol::{Error, Result, Role};
 use super::follower::OwnersWord;
 use super::{Partition, Slot, View, unless_closed};
 use crate::base::Trace;
-use crate::base::fault::{Fault, Outcome};
+use crate::base::fault::Fault;
 use crate::format::epoch::{Home, LoggedEpoch};
 use crate::format::file::{Extent, Index, Prelude, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{FileName, Place};
-use crate::format::slot::Entry;
-use crate::log::slot_turns::SLOTS_AT_ONCE;
 use crate::log::{End, Reader};
 
 /// On a busy log, a slow listing always shows slots past the end. After so many that a reading has then passed, none is made.
@@ -304,7 +302,7 @@ impl Partition {
             }
         };
         let (next, fault) = self.read_pieces(logged, until, trace).await;
-        Ok((next, fault.unwrap_or(why)))
+        Ok((next, fault.map_or(why, |(slot, fault)| Stop::Fault(Some(slot), fault))))
     }
 
     /// Stops the epoch's writer. The pieces that count already are read meanwhile, to save the next reading its rounds.
@@ -318,68 +316,6 @@ impl Partition {
             }
         };
         self.cursor(open, |_| {}).reader.fence_beside(read_ahead).await
-    }
-
-    /// From slots that count. Returns the number of the next piece, and what has kept it from reading them all.
-    ///
-    /// A lost slot held nothing of this partition if the next piece has the next number. The anchor's piece is merged.
-    #[boxed]
-    async fn read_pieces(
-        self: &Arc<Self>,
-        logged: &LoggedEpoch,
-        until: u64,
-        trace: &Trace,
-    ) -> (u64, Option<Stop>) {
-        let (Cursor { reader, slot, .. }, view) = (self.cursor(logged, |_| {}), self.known());
-        let last = view.tail.last().filter(|last| last.header.epoch == logged.epoch);
-        let from = last.and_then(|last| last.file.place()).map_or(logged.anchor, |last| last.slot + 1);
-        let (mut next, mut gap) = (view.end(), None);
-        let stop = |(slot, fault)| Stop::Fault(Some(slot), fault);
-        for first in (from.max(slot)..until).step_by(SLOTS_AT_ONCE) {
-            let (slots, wanted) = (first..until.min(first + SLOTS_AT_ONCE as u64), next);
-            let read = |slot| self.read_piece(&reader, logged, slot, wanted, trace.fork());
-            let reads = self.storage.logs.slot_turns.read(slots.clone(), read).await;
-            for (slot, read) in slots.clone().zip(reads) {
-                gap.take_if(|(lost, _)| *lost == logged.anchor);
-                match read {
-                    Ok(None) => {}
-                    Ok(Some((piece, start))) if self.take_slot(&piece, &start) => {
-                        // guard gaps-of-other-trees: `None` -> `gap`
-                        (next, gap) = (next.max(piece.header.number + 1), None);
-                    }
-                    Ok(Some(_)) => {
-                        let misfit = (slot, Fault::Damaged(logged.log.at(slot).path(0).into()));
-                        return (next, Some(stop(gap.unwrap_or(misfit))));
-                    }
-                    Err(unknown @ Fault::Other(_)) => return (next, Some(stop((slot, unknown)))),
-                    Err(loss) => _ = gap.get_or_insert((slot, loss)),
-                }
-            }
-            let read_to = gap.as_ref().map_or(slots.end, |(lost, _)| *lost);
-            self.cursor(logged, |cursor| cursor.slot = cursor.slot.max(read_to));
-        }
-        (next, gap.map(stop))
-    }
-
-    /// The epoch's piece in this slot, unless its number is below `wanted`.
-    async fn read_piece(
-        &self,
-        reader: &Arc<Reader>,
-        logged: &LoggedEpoch,
-        slot: u64,
-        wanted: u64,
-        trace: Trace,
-    ) -> Outcome<Option<(Arc<Slot>, Bytes)>> {
-        let directory = reader.directory(slot, &trace).await?;
-        let is_wanted =
-            |entry: &&Entry| entry.number >= wanted && logged.end.is_none_or(|end| entry.number < end.piece);
-        let Some(entry) = directory.piece_of(logged.epoch.id).filter(is_wanted) else { return Ok(None) };
-        let (place, len) =
-            (logged.log.at(slot), if self.follows_heads() { entry.heads_end } else { entry.index_end });
-        let decode = |start: Bytes| Some((self.decode_piece(&start, place, entry.extent)?, start));
-        let start = Extent { len, ..entry.extent };
-        let (piece, start) = self.storage.logs.read_in_slot(&directory, start, &trace, decode).await?;
-        Ok(Some((Arc::new(piece), start)))
     }
 
     /// From the `start` of a piece that has this `extent` in its slot.

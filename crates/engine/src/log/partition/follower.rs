@@ -6,15 +6,18 @@
 //! The owner also knows where in its log the next piece may lie, and whether any is on its way. It may have been replaced, which the
 //! manifest then shows. It still gives its pieces then, or every node would read them from the store when a partition moves.
 //! If it has failed, its successor gives their indexes.
+//!
+//! Reading a log costs far more than a call. If nodes turned to the store whenever an owner was late, they would make each
+//! other later. So only a query does that, and only unless the owner is known to be slow and not frozen.
 
 use std::pin::pin;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::Result;
+use rootline_protocol::{Result, Role};
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
@@ -23,7 +26,7 @@ use super::continuity::TRUSTED_FOR;
 use super::follow::Cursor;
 use super::{OwnEpoch, Partition, Storage};
 use crate::base::fault::Outcome;
-use crate::base::limits::PROMPT;
+use crate::base::limits::{COMMAND_DEADLINE, STORE_DEADLINE};
 use crate::base::{Flights, Refresher, Trace};
 use crate::cluster::{RecentHead, Reply, Request, SlotStart, Tail, WantedHead};
 use crate::format::block::Head;
@@ -34,6 +37,8 @@ use crate::format::names::{LogId, Place};
 const OWNER_PATIENCE: Duration = Duration::from_millis(80);
 /// An owner that is later than that is left alone until it answers, or for this long.
 const SHUNNED_FOR: Duration = Duration::from_secs(3);
+/// One whose answer has come late counts as slow for this long.
+const SLOW_FOR: Duration = COMMAND_DEADLINE;
 
 /// An owner has committed the pieces of this epoch before `end`.
 #[derive(Clone, Copy)]
@@ -43,6 +48,14 @@ pub struct OwnersWord {
     /// No other is on its way.
     pub is_complete: bool,
 }
+
+struct Taken {
+    word: Option<OwnersWord>,
+    /// False if the view does not reach all that the reply has spoken of.
+    is_whole: bool,
+}
+
+const NO_REPLY: Taken = Taken { word: None, is_whole: true };
 
 /// Of one partition.
 #[derive(Default)]
@@ -58,6 +71,8 @@ pub(super) struct Follower {
 #[derive(Default)]
 pub struct Owners {
     late_since: Mutex<FxHashMap<LogId, Instant>>,
+    /// When a call last got no answer at all.
+    silent_since: Mutex<FxHashMap<LogId, Instant>>,
     /// When a late answer last came. Such an owner is overloaded, and to read its whole log instead would add to the load.
     slow: Mutex<FxHashMap<LogId, Instant>>,
     /// When the store last turned out to have the newest slot that its writer had saved.
@@ -69,7 +84,22 @@ impl Partition {
     /// Extends the view by what the owner has at hand. `None` unless the view then has all that it has committed.
     pub async fn ask_owner(self: &Arc<Self>, trace: &Trace) -> Result<Option<OwnersWord>> {
         let partition = self.clone();
-        let call = |trace| async move { Ok(partition.take_tail(Vec::new(), &trace).await?.0) };
+        let call = |trace| async move {
+            loop {
+                let from = partition.known().end();
+                let Taken { word, is_whole } = partition.take_tail(Vec::new(), &trace).await?;
+                // guard tails-after-a-merge: `is_whole` -> `$ || true`
+                if is_whole {
+                    return Ok(word);
+                } else if partition.known().end() == from {
+                    // The next piece may have been merged.
+                    partition.reload_manifest(&trace).await?;
+                }
+                if partition.known().end() == from {
+                    return Ok(None);
+                }
+            }
+        };
         self.follower.calls.fresh(&self.storage.runtime, trace, call).await
     }
 
@@ -87,7 +117,7 @@ impl Partition {
         let partition = self.clone();
         let call = |trace| async move {
             let wanted = std::mem::take(&mut *partition.follower.wanted.lock());
-            if !wanted.is_empty() && !partition.take_tail(wanted.clone(), &trace).await?.1 {
+            if !wanted.is_empty() && !partition.take_tail(wanted.clone(), &trace).await?.is_whole {
                 // The view ends before the owner's oldest piece.
                 partition.reload_manifest(&trace).await?;
                 partition.take_tail(wanted, &trace).await?;
@@ -98,29 +128,24 @@ impl Partition {
         Ok(self.storage.cached_head(self.key.tree, wanted.id))
     }
 
-    /// Also says whether it has cached all the heads that came.
     #[boxed]
-    async fn take_tail(
-        self: &Arc<Self>,
-        wanted: Vec<WantedHead>,
-        trace: &Trace,
-    ) -> Result<(Option<OwnersWord>, bool)> {
+    async fn take_tail(self: &Arc<Self>, wanted: Vec<WantedHead>, trace: &Trace) -> Result<Taken> {
         let (home, from) = {
             let view = self.known();
             (view.manifest.log.home_of(view.end()), view.end())
         };
-        let Home::Log(open) = home else { return Ok((None, true)) };
+        let Home::Log(open) = home else { return Ok(NO_REPLY) };
         let Cursor { released, is_being_ended, .. } = self.cursor(&open, |_| {});
-        let is_over = open.end.is_some() || released.is_some();
+        let (is_over, wants_heads) = (open.end.is_some() || released.is_some(), !wanted.is_empty());
         if is_being_ended && !is_over {
-            return Ok((None, true));
+            return Ok(NO_REPLY);
         }
         // A recovery may have given up some that it has committed.
         let fits = |tail: &Tail| open.end.is_none_or(|end| tail.end <= end.piece);
         let Some(Tail { slots, heads, end, cursor, is_complete }) =
-            self.call_owner(&open, is_over, from, wanted).await.filter(fits)
+            self.call_owners(&open, is_over, from, wanted).await.filter(fits)
         else {
-            return Ok((None, true));
+            return Ok(NO_REPLY);
         };
         let is_current = self.take_starts(&open, slots, cursor, trace).await? && self.known().end() >= end;
         match is_current {
@@ -147,7 +172,8 @@ impl Partition {
         }
         // guard tail-is-no-proof: `is_complete` -> `$: true`
         let word = OwnersWord { epoch: open.epoch.id, end, is_complete };
-        Ok(((is_current && !is_over).then_some(word), heads.iter().all(is_in_view)))
+        let is_whole = if wants_heads { heads.iter().all(is_in_view) } else { is_current };
+        Ok(Taken { word: (is_current && !is_over).then_some(word), is_whole })
     }
 
     /// The owner has saved the slots before `cursor`, in which these pieces lie.
@@ -169,59 +195,78 @@ impl Partition {
         Ok(is_stored && pieces.into_iter().all(|piece| self.install_slot(&Arc::new(piece))))
     }
 
-    async fn call_owner(
+    async fn call_owners(
         &self,
         open: &LoggedEpoch,
         is_over: bool,
         from: u64,
         heads: Vec<WantedHead>,
     ) -> Option<Tail> {
-        let (storage, epoch) = (self.storage.clone(), open.epoch.id);
+        let (epoch, latest) = (open.epoch.id, self.known().manifest.log.open().map(|latest| latest.log));
+        // guard inherited-tails: `heads.is_empty()` -> `$ && false`
+        let successor = latest.filter(|latest| latest.writer != open.log.writer && heads.is_empty());
+        let tail = self.call_writer(open.log, epoch, is_over, from, heads).await;
+        match successor.filter(|_| tail.as_ref().is_none_or(|tail| tail.slots.is_empty())) {
+            Some(log) => self.call_writer(log, epoch, is_over, from, Vec::new()).await,
+            None => tail,
+        }
+    }
+
+    #[boxed]
+    async fn call_writer(
+        &self,
+        log: LogId,
+        epoch: u64,
+        is_over: bool,
+        from: u64,
+        heads: Vec<WantedHead>,
+    ) -> Option<Tail> {
+        let storage = self.storage.clone();
         let membership = storage.membership.get()?.upgrade()?;
-        let log = match open.log.writer == storage.witness.id || membership.roster().serves(open.log.writer) {
-            // guard inherited-tails: `heads.is_empty()` -> `$ && false`
-            false if heads.is_empty() => self.known().manifest.log.open()?.log,
-            _ => open.log,
-        };
         if log.writer == storage.witness.id {
             let own = self.follower.own.lock().upgrade();
-            return own?.tail(epoch, from, &heads);
+            return own?.tail(self, epoch, from, &heads);
         }
-        let is_recent = |times: &Mutex<FxHashMap<LogId, Instant>>| {
-            times.lock().get(&log).is_some_and(|time| time.elapsed() < SHUNNED_FOR)
+        let is_within = |times: &Mutex<FxHashMap<LogId, Instant>>, age| {
+            times.lock().get(&log).is_some_and(|time| time.elapsed() < age)
         };
+        let Owners { late_since, slow, silent_since, .. } = &storage.owners;
+        // Owners are at their busiest when partitions have just moved.
+        let can_wait = storage.role != Role::Query || is_over || is_within(slow, SLOW_FOR);
         // guard slow-owners-are-awaited: `heads.is_empty()` -> `$ && false`
-        let is_awaited = heads.is_empty() && is_recent(&storage.owners.slow);
-        if !is_awaited && is_recent(&storage.owners.late_since) {
+        let is_awaited = heads.is_empty() && can_wait;
+        if is_within(if is_awaited { silent_since } else { late_since }, SHUNNED_FOR) {
             return None;
         }
         let owner = membership.roster().member(log.writer)?.clone();
-        // Owners are at their busiest when partitions have just moved.
-        let patience = if is_awaited || is_over && heads.is_empty() { PROMPT } else { OWNER_PATIENCE };
+        // On a node that is overloaded itself, the store is no quicker.
+        // guard patience-of-busy-readers: `2 *` -> `0 *`
+        let brief = OWNER_PATIENCE.max(2 * storage.store.slow_lookup());
         let (request, (sender, reply)) =
             (Request::Tail { partition: self.key, epoch, from, heads }, oneshot::channel());
-        self.storage.runtime.spawn(async move {
-            let (Owners { late_since, slow, .. }, began) = (&storage.owners, Instant::now());
-            let mut call = pin!(membership.messenger.ask(&owner, request, SHUNNED_FOR).inspect_ok(|_| {
-                late_since.lock().remove(&log);
-                if began.elapsed() > OWNER_PATIENCE {
-                    note_time(slow, log, Instant::now());
-                }
-            }));
-            match timeout(patience, &mut call).await {
-                Ok(Ok(reply)) => drop(sender.send(reply)),
-                failed_or_late => {
+        let call = async move {
+            let (Owners { late_since, slow, silent_since, .. }, mut sender) = (&storage.owners, Some(sender));
+            let mut call = pin!(membership.ask_while_it_serves(&owner, request, STORE_DEADLINE));
+            let outcome = match timeout(brief, &mut call).await {
+                Ok(outcome) => outcome,
+                Err(_) => {
                     note_time(late_since, log, Instant::now());
-                    if is_awaited {
-                        slow.lock().remove(&log);
-                    }
-                    drop(sender);
-                    if failed_or_late.is_err() {
-                        let _noted = call.await;
-                    }
+                    sender.take_if(|_| !is_awaited);
+                    call.await.inspect(|_| note_time(slow, log, Instant::now()))
+                }
+            };
+            for times in [late_since, silent_since] {
+                match outcome {
+                    Ok(_) => drop(times.lock().remove(&log)),
+                    Err(_) => note_time(times, log, Instant::now()),
                 }
             }
-        });
+            if outcome.is_err() {
+                slow.lock().remove(&log);
+            }
+            sender?.send(outcome.ok()?).ok()
+        };
+        self.storage.runtime.spawn(call);
         if let Ok(Reply::Tail(tail)) = reply.await { Some(tail) } else { None }
     }
 }
@@ -255,6 +300,6 @@ impl Storage {
 /// Also forgets the times that no longer matter.
 fn note_time(times: &Mutex<FxHashMap<LogId, Instant>>, log: LogId, time: Instant) {
     let mut times = times.lock();
-    times.retain(|_, time| time.elapsed() < SHUNNED_FOR.max(TRUSTED_FOR));
+    times.retain(|_, time| time.elapsed() < SLOW_FOR);
     times.insert(log, time);
 }

@@ -9,6 +9,7 @@ mod give_up;
 mod lost_fence;
 mod lost_manifest;
 mod old_log;
+mod passes;
 #[cfg(test)]
 mod races;
 mod rebuild;
@@ -31,6 +32,7 @@ use self::follow::{Cursor, Reached};
 use self::follower::Follower;
 pub(super) use self::follower::Owners;
 use self::lost_manifest::Unwritten;
+pub(super) use self::passes::Passes;
 pub use self::tail::OwnEpoch;
 pub use self::view::{Slot, View, last_entry_up_to};
 use super::Storage;

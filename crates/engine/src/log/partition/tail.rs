@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::view::last_entry_up_to;
-use super::{Partition, Slot, Tenure};
+use super::{Partition, Slot, Tenure, View};
 use crate::base::Reservation;
 use crate::cluster::{RecentHead, SlotStart, Tail, WantedHead};
 use crate::format::file::{BlockEntry, Extent, File, Index, Prelude};
@@ -84,7 +84,9 @@ impl OwnEpoch {
         let name = FileName::Piece(number, self.tenure.logged.log.at(slot));
         let memory = storage.whole_slots.as_ref().and_then(|budget| budget.try_reserve(extent.len.into()));
         let piece = Slot::new(file.index, &file.bytes, name, extent).expect("it was just made");
-        let piece = Arc::new(Slot { whole: memory.map(|memory| (file.bytes.clone(), memory)), ..piece });
+        let stored_index = Some(Bytes::copy_from_slice(&file.bytes[..file.prelude.index_end as usize]));
+        let whole = memory.map(|memory| (file.bytes.clone(), memory));
+        let piece = Arc::new(Slot { whole, stored_index, ..piece });
         let kept = Arc::new(Kept::of(&piece, slot, &file.bytes, heads_end));
         if !partition.install_slot(&piece) {
             return false;
@@ -128,7 +130,7 @@ impl OwnEpoch {
     }
 
     /// Answers [`crate::cluster::Request::Tail`], if this is that `epoch` and its log goes on.
-    pub fn tail(&self, epoch: u64, from: u64, wanted: &[WantedHead]) -> Option<Tail> {
+    pub fn tail(&self, partition: &Partition, epoch: u64, from: u64, wanted: &[WantedHead]) -> Option<Tail> {
         // guard tails-of-released-epochs: `self.tenure.writer.has_ended()` -> `!self.tenure.is_held()`
         if self.tenure.key.id != epoch || self.tenure.writer.has_ended() {
             return None;
@@ -157,8 +159,15 @@ impl OwnEpoch {
         });
 
         let are_needed = wanted.is_empty() || heads.iter().any(|head| head.piece >= from);
-        let starts = pieces.iter().skip_while(|piece| piece.number != from || !are_needed);
-        let slots = up_to_reply_bytes(starts.map(|piece| piece.start.clone()), |start| start.index.len());
+        let view = partition.known();
+        let start = |number: u64| {
+            let kept =
+                pieces.first().and_then(|first| pieces.get(number.checked_sub(first.number)? as usize));
+            // guard tails-of-old-pieces: `view.start_of(epoch, number)` -> `$.filter(|_| false)`
+            kept.map(|kept| kept.start.clone()).or_else(|| view.start_of(epoch, number))
+        };
+        let starts = (from..end).take_while(|_| are_needed).map_while(start);
+        let slots = up_to_reply_bytes(starts, |start| start.index.len());
         Some(Tail { slots, heads, end, cursor, is_complete })
     }
 }
@@ -208,19 +217,23 @@ impl Kept {
     }
 }
 
+impl View {
+    fn start_of(&self, epoch: u64, number: u64) -> Option<SlotStart> {
+        let piece = self.slot(number).filter(|piece| piece.header.epoch.id == epoch)?;
+        Some(SlotStart {
+            index: piece.stored_index.clone()?,
+            slot: piece.file.place()?.slot,
+            extent: piece.extent(),
+        })
+    }
+}
+
 impl Partition {
-    /// Answers [`crate::cluster::Request::Tail`] for an `epoch` of another node that has ended.
+    /// Answers [`crate::cluster::Request::Tail`] for an `epoch` that has ended.
     pub fn inherited_tail(&self, epoch: u64, from: u64) -> Option<Tail> {
         let view = self.known();
         let end = view.manifest.log.find(epoch)?.end?;
-        let start = |number| {
-            let piece = view.slot(number).filter(|piece| piece.header.epoch.id == epoch)?;
-            Some(SlotStart {
-                index: piece.stored_index.clone()?,
-                slot: piece.file.place()?.slot,
-                extent: piece.extent(),
-            })
-        };
+        let start = |number| view.start_of(epoch, number);
         let slots = up_to_reply_bytes((from..end.piece).map_while(start), |start| start.index.len());
         Some(Tail { slots, heads: Vec::new(), end: end.piece, cursor: end.slot, is_complete: true })
     }

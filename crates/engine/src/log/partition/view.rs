@@ -33,7 +33,7 @@ pub struct Slot {
     pub bytes: u64,
     /// Its owner keeps it for its merge, if it has the memory.
     pub whole: Option<(Bytes, Reservation)>,
-    /// An ingest node keeps this of another's piece, to pass it on if that one fails.
+    /// An ingest node keeps this to pass it on, so that no other need read the log.
     pub(super) stored_index: Option<Bytes>,
 }
 

@@ -203,6 +203,10 @@ impl Traffic {
         self.lanes[class as usize][0].quotas.until_it_has_room().await;
     }
 
+    pub fn slow_read(&self, class: Class) -> Duration {
+        self.lanes[class as usize][0].hedging.lock().delay
+    }
+
     /// The first answer from any `attempt`.
     pub async fn run<T, F>(&self, request: Request<'_>, attempt: impl Fn() -> F + Sync) -> Result<T>
     where
