@@ -111,7 +111,13 @@ impl Detector {
         };
         let watches =
             self.all().filter(|watch| (watch.member.role == role || watch.leads_alone) && watch.answers());
-        watches.filter_map(wanted).max().map(|(_, stall)| stall)
+        let mut stalls = watches.filter_map(wanted).sorted().rev();
+        let (is_serving, first) = stalls.next()?;
+        let alike = stalls.filter(|other| (other.0, other.1.store) == (is_serving, first.store));
+        Some(Stall {
+            exchange: alike.fold(first.exchange, |all, (_, other)| all.with(other.exchange)),
+            ..first
+        })
     }
 
     pub fn judge(&mut self, roster: &StoredRoster) {
@@ -233,7 +239,8 @@ impl Watch {
             let Some(Progress { stall, passed: Some((ago, took)), .. }) = peer.progress() else {
                 return false;
             };
-            let is_same_task = stall.store == own.stall.store && stall.bytes >= own.stall.bytes;
+            let is_same_task =
+                stall.store == own.stall.store && stall.exchange.with(own.stall.exchange) == stall.exchange;
             is_same_task && ago + PROMPT < own.wait && took.mul_f64(slowdown) < PROBE_TIME
         };
         // At an overloaded store a few peers are lucky, and each takeover adds to its load.

@@ -1,7 +1,7 @@
 //! Judges an owner by its real work. No I/O.
 //!
-//! No probe repeats all that a takeover or a commit needs. So each node reports the partitions whose commands keep failing,
-//! whatever the cause, and the coordinator lets another owner try. The fault may as well be the partition's, so nothing else
+//! No probe repeats all that a takeover or a commit needs. So each node reports the partitions whose commands keep failing
+//! or never end, whatever the cause, and the coordinator lets another owner try. The fault may as well be the partition's, so nothing else
 //! moves, and only a few owners try.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,12 +12,14 @@ use tokio::time::Instant;
 
 use super::detector::{FULL, Health, Watch};
 use super::timing::{FORGOTTEN_AFTER, RENEWAL};
-use crate::base::limits::percent;
+use crate::base::limits::{COMMAND_DEADLINE, percent};
 use crate::format::names::PartitionKey;
 use crate::format::roster::{MemberId, StoredRoster};
 
 /// A dead owner is replaced sooner, and a way round a cut is found. A report also lasts this long, so a revision sees it.
 const FAILING_FOR: Duration = percent(RENEWAL, 200);
+/// A command that is only slow gets nearly all its time, since a move begins its upload again.
+const UNANSWERED_FOR: Duration = COMMAND_DEADLINE.saturating_sub(FAILING_FOR);
 /// Of one partition within [`FORGOTTEN_AFTER`].
 const MOST_MOVES: usize = 2;
 /// Keeps heartbeats small. The others follow once these have moved.
@@ -28,7 +30,13 @@ type Placed = (PartitionKey, MemberId);
 #[derive(Clone, Copy)]
 pub enum Outcome {
     Succeeded,
-    Failed { began: Instant },
+    Failed {
+        began: Instant,
+    },
+    /// So far. Its client may well leave before it ends.
+    Unanswered {
+        began: Instant,
+    },
 }
 
 /// Of the commands that one node has taken to their owners.
@@ -40,6 +48,17 @@ struct Failing {
     last: Instant,
     /// The least that has failed. A smaller command's success says nothing.
     work: u64,
+    /// For how long that may go on.
+    patience: Duration,
+}
+
+impl Failing {
+    /// For the retry of a command that was not answered.
+    fn go_on(&mut self) {
+        if self.patience == UNANSWERED_FOR {
+            self.last = Instant::now();
+        }
+    }
 }
 
 impl Failures {
@@ -48,15 +67,20 @@ impl Failures {
         let is_over =
             |at: &Placed, failing: &mut Failing| *at != placed || has_succeeded && work >= failing.work;
         self.0.extract_if((partition, 0)..=(partition, MemberId::MAX), is_over).for_each(drop);
-        if let Outcome::Failed { began } = outcome {
-            let failing = self.0.entry(placed).or_insert(Failing { since: began, last: began, work });
-            (failing.last, failing.work) = (Instant::now(), work.min(failing.work));
-        }
+        let (began, patience) = match outcome {
+            Outcome::Failed { began } => (began, FAILING_FOR),
+            // guard unanswered-commands: `began.elapsed() > FAILING_FOR` -> `$ && false`
+            Outcome::Unanswered { began } if began.elapsed() > FAILING_FOR => (began, UNANSWERED_FOR),
+            _ => return self.0.get_mut(&placed).filter(|_| !has_succeeded).map_or((), Failing::go_on),
+        };
+        let failing = self.0.entry(placed).or_insert(Failing { since: began, last: began, work, patience });
+        (failing.work, failing.patience) = (work.min(failing.work), patience.min(failing.patience));
+        failing.last = Instant::now();
     }
 
     pub fn stuck(&mut self) -> Vec<Placed> {
         self.0.retain(|_, failing| failing.last.elapsed() < FAILING_FOR);
-        let stuck = self.0.iter().filter(|(_, failing)| failing.last - failing.since > FAILING_FOR);
+        let stuck = self.0.iter().filter(|(_, failing)| failing.last - failing.since > failing.patience);
         stuck.map(|(&placed, _)| placed).take(MOST_REPORTED).collect()
     }
 }
@@ -86,10 +110,12 @@ impl Rescues {
         }
         for (turn, &(partition, owner)) in stuck.iter().filter(|(_, id)| suspects.contains(id)).enumerate() {
             let tried = self.0.range((partition, 0)..=(partition, MemberId::MAX));
-            let tried = tried.map(|(&(_, id), _)| id).collect_vec();
+            // It returns to an owner that it has left if its pin goes.
+            let tried = tried.map(|(&(_, id), _)| id).filter(|&id| id != owner).collect_vec();
             let untried = sound.iter().filter(|id| !tried.contains(id)).collect_vec();
+            let is_there = roster.pins.get(&partition).is_none_or(|&pinned| pinned == owner);
             // guard stuck-partitions-move: if $ && false
-            if !tried.contains(&owner) && tried.len() < MOST_MOVES && !untried.is_empty() {
+            if is_there && tried.len() < MOST_MOVES && !untried.is_empty() {
                 tracing::warn!(partition = %partition.folder(), "a partition's appends keep failing, so it moves");
                 roster.pins.insert(partition, *untried[turn % untried.len()]);
                 self.0.insert((partition, owner), Instant::now());

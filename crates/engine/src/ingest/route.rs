@@ -10,6 +10,7 @@ use super::{COMMAND_DEADLINE, Ingest, Routed, build, in_time, partition_of, too_
 use crate::base::{Backoff, Caller, may_be_refused};
 use crate::catalog::Tree;
 use crate::cluster::{Command, LARGE_FORWARD_BYTES, Outcome, Reply, Request, Roster};
+use crate::format::names::PartitionKey;
 use crate::format::roster::Member;
 
 /// A new roster ends a pause, and makes the next ones short again: the new owner may hear of it a moment later.
@@ -44,7 +45,7 @@ impl Ingest {
                 Some(owner) => tokio::select! {
                     biased;
                     result = self.run_at(owner, tree, partition, command) => result,
-                    error = self.until_moved_or_late(tree, partition, owner, roster.clone(), began) => Err(error),
+                    error = self.until_moved_or_late(tree, (partition, command), owner, roster.clone(), began) => Err(error),
                 },
             };
             // The client of a node that is cut off does better to try another.
@@ -78,14 +79,10 @@ impl Ingest {
         } else {
             Box::pin(again_if_refused_late(|| self.forward(tree, owner, command))).await
         };
-        let note =
-            |outcome| self.membership.note_outcome(tree.key(partition), owner.id, work(command), outcome);
+        let note = |outcome| self.note(tree.key(partition), owner, command, outcome);
         match result.as_ref().map_err(|error| error.code) {
             Ok(_) => note(Outcome::Succeeded),
-            // A slow link may be this node's own, and after a move its batches would have to cross it again.
-            Err(Code::Unavailable) if !self.membership.messenger.was_slow(owner) => {
-                note(Outcome::Failed { began })
-            }
+            Err(Code::Unavailable) => note(Outcome::Failed { began }),
             Err(_) => {}
         }
         result.map(|(value, tree)| Routed { value, owner: owner.url.clone(), tree })
@@ -126,11 +123,12 @@ impl Ingest {
     async fn until_moved_or_late(
         &self,
         tree: &Tree,
-        partition: u16,
+        (partition, command): (u16, &Command),
         owner: &Member,
         mut roster: Arc<Roster>,
         began: Instant,
     ) -> Error {
+        let sent = Instant::now();
         while began.elapsed() < COMMAND_DEADLINE {
             let again = (began + COMMAND_DEADLINE).min(Instant::now() + REROUTE_INTERVAL);
             let _either_way = timeout_at(again, self.membership.changed_from(&roster)).await;
@@ -139,8 +137,21 @@ impl Ingest {
             if tree.keeper(&roster, Role::Ingest, partition) != Some(owner) {
                 return Error::unavailable(format!("the partition has left {}", owner.url));
             }
+            self.note(tree.key(partition), owner, command, Outcome::Unanswered { began: sent });
         }
         too_slow()
+    }
+
+    fn note(&self, partition: PartitionKey, owner: &Member, command: &Command, outcome: Outcome) {
+        let counts = match (outcome, command) {
+            (Outcome::Succeeded, _) => true,
+            (Outcome::Unanswered { .. }, Command::AwaitSaved { .. }) => false,
+            // A slow link may be this node's own, and after a move its batches would have to cross it again.
+            _ => !self.membership.messenger.was_slow(owner),
+        };
+        if counts {
+            self.membership.note_outcome(partition, owner.id, work(command), outcome);
+        }
     }
 }
 

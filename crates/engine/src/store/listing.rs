@@ -144,8 +144,14 @@ impl Store {
                 }
                 async move { Ok((poll_fn(|context| walk.poll(context, most, furthest)).await?, walk)) }
             };
-            let (has_ended, walk) =
-                self.0.traffic.run(Request::read(Class::Record, prefix, PAGE_BYTES), attempt).await?;
+            let (has_ended, walk) = self
+                .0
+                .traffic
+                .run(
+                    Request { is_listing: true, ..Request::read(Class::Record, prefix, PAGE_BYTES) },
+                    attempt,
+                )
+                .await?;
             if has_ended {
                 return Ok(walk);
             }

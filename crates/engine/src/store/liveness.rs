@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::select_ok;
+use futures::{FutureExt, TryStreamExt};
 use object_store::PutMode;
 use object_store::path::Path;
 use parking_lot::Mutex;
@@ -15,7 +15,9 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::{Attempt, Class, Request, Store};
 use crate::base::Trace;
-use crate::base::limits::{LARGE_BYTES, PROMPT, percent};
+use crate::base::limits::{PROMPT, percent};
+use crate::base::metrics::Verb;
+use crate::format::file::Extent;
 use crate::format::names::{PROBES, ROSTER, stripe_of};
 use crate::format::record::{Beat, Record};
 use crate::format::roster::StoredRoster;
@@ -27,16 +29,32 @@ const LONG_PROBE_BYTES: usize = 64 << 10;
 // guard several-keys: `4` -> `1`
 pub const PROBE_KEYS: usize = 4;
 pub const PROBE_TIME: Duration = percent(PROMPT, 150);
-const MOST_PROBE_BYTES: usize = 1 << 20;
+const MOST_PROBE_BYTES: usize = 256 << 10;
 /// An upload that was given up has landed by then, if it ever does.
 const LANDED_AFTER: Duration = Duration::from_secs(20);
 
 /// What a probe repeats of a request that has stalled.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Stall {
-    pub bytes: usize,
+    pub exchange: Exchange,
     /// Which of several.
     pub store: usize,
+}
+
+/// An upload of so many bytes, and what follows it.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Exchange {
+    pub bytes: usize,
+    pub reads: bool,
+    pub lists: bool,
+}
+
+impl Exchange {
+    /// The least that covers both.
+    pub fn with(self, other: Exchange) -> Exchange {
+        let (reads, lists) = (self.reads || other.reads, self.lists || other.lists);
+        Exchange { bytes: self.bytes.max(other.bytes), reads, lists }
+    }
 }
 
 impl Store {
@@ -109,11 +127,9 @@ impl Store {
 
     /// One since the last call.
     pub fn take_stall(&self) -> Option<Stall> {
-        let (bytes, path) = self.0.traffic.stalled.lock().take()?;
-        Some(Stall {
-            bytes: bytes.min(MOST_PROBE_BYTES).next_power_of_two(),
-            store: stripe_of(&path, self.0.stripes),
-        })
+        let (exchange, path) = self.0.traffic.stalled.lock().take()?;
+        let bytes = exchange.bytes.min(MOST_PROBE_BYTES).next_power_of_two();
+        Some(Stall { exchange: Exchange { bytes, ..exchange }, store: stripe_of(&path, self.0.stripes) })
     }
 
     pub fn note_commit(&self, took: Duration) {
@@ -126,7 +142,7 @@ impl Store {
         *self.0.traffic.prompt_commit.lock()
     }
 
-    /// When a write that a commit waited for was last given up.
+    /// When a write that a commit waited for was last given up, or had taken most of an append's time.
     pub fn last_failed_commit(&self) -> Option<Instant> {
         *self.0.traffic.failed_commit.lock()
     }
@@ -135,19 +151,30 @@ impl Store {
         self.0.traffic.links[1].transfers()
     }
 
-    /// Reads a few new keys, and uploads a part of the bytes to each, with no queue and no retry. Returns the time of
-    /// the first upload to end. Slow keys and stalls of single requests do not delay that one, but a slow link does.
+    /// Makes the exchange with a few new keys, with no queue and no retry. Returns the upload's time in the first to end.
+    /// Slow keys and stalls of single requests do not delay that one, but a fault on this node's way to the store does.
     #[boxed]
     pub async fn probe(&self, stall: Stall) -> Option<Duration> {
-        let part = Bytes::from(vec![0; (stall.bytes / PROBE_KEYS).max(stall.bytes.min(LARGE_BYTES))]);
+        let Exchange { bytes, reads, lists } = stall.exchange;
+        // guard probes-of-full-size: `bytes]` -> `bytes / PROBE_KEYS]`
+        let content = Bytes::from(vec![0; bytes]);
         let written = Mutex::new(Vec::new());
         let try_key = async |key: Path| {
             timeout(PROBE_TIME, self.clone().get(key.clone(), None, Trace::default())).await??;
             let began = Instant::now();
             *self.0.traffic.answered.lock() = began;
             written.lock().push(key.clone());
-            timeout(PROBE_TIME, self.clone().put(key, part.clone(), PutMode::Create)).await??;
-            Attempt::Ok(began.elapsed())
+            timeout(PROBE_TIME, self.clone().put(key.clone(), content.clone(), PutMode::Create)).await??;
+            let took = began.elapsed();
+            if reads {
+                let whole = Some(Extent::first(bytes as u32));
+                timeout(PROBE_TIME, self.clone().get(key.clone(), whole, Trace::default())).await??;
+            }
+            if lists {
+                self.metrics().count_request(Verb::List);
+                timeout(PROBE_TIME, self.0.objects.list(Some(&key)).try_next()).await??;
+            }
+            Attempt::Ok(took)
         };
         let keys = std::iter::repeat_with(|| self.scratch_key());
         let keys = keys.filter(|key| stripe_of(key, self.0.stripes) == stall.store % self.0.stripes);

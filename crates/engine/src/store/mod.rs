@@ -26,7 +26,7 @@ pub use cache::{Cache, Cached, Stored};
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 pub use listing::{PAGE_OBJECTS, note_next_page};
-pub use liveness::{PROBE_KEYS, PROBE_TIME, Stall};
+pub use liveness::{Exchange, PROBE_KEYS, PROBE_TIME, Stall};
 pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
 use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, ObjectStore, ObjectStoreExt};

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use itertools::Itertools;
 use rootline_engine::{Settings, stripe_of};
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
@@ -265,4 +266,69 @@ fn a_successor_whose_takeovers_fail_loses_those_partitions_and_no_others() {
             assert!(pens.iter().any(|pen| pen.owner == "ingest-2"));
         });
     }
+}
+
+fn trap_uploads(world: &World, node: &'static str, mishap: Mishap, over: usize) -> Trap {
+    world.store.trap_all(mishap, move |request| request.is_from(node) && request.uploaded_bytes > over)
+}
+
+#[test]
+fn appends_resume_within_5_s_if_an_owners_large_uploads_hang_or_fail() {
+    for mishap in [Mishap::SlowRequest, Mishap::Error] {
+        for_each_victim(1, |world, mut pen, victim| async move {
+            let fault = trap_uploads(&world, victim, mishap, 32 << 10);
+            let took = write_noise(&mut pen, 48 << 10).await;
+            assert!(took < 5.0, "{mishap:?}: {took}");
+            assert_stays_away(&mut pen, victim).await;
+            fault.release();
+            assert_given_back(&mut pen, victim).await;
+        });
+    }
+}
+
+#[test]
+fn appends_resume_within_5_s_if_a_successors_listings_or_large_downloads_hang_or_fail() {
+    for (mishap, strikes_listings) in
+        [Mishap::SlowRequest, Mishap::Error].into_iter().cartesian_product([true, false])
+    {
+        story(|world| async move {
+            let (cluster, tree) = scene_with(&world, [3, 1, 0], Settings::for_memory(1 << 30)).await;
+            tree.grow_to(24).await;
+            tree.describe("query-0").await.unwrap();
+            let mut pens = futures::future::join_all([(); 24].map(|()| Pen::start(&tree, 1))).await;
+            wait(5.0).await;
+            let fault = world.store.trap_all(mishap, move |request @ Request { verb, range, .. }| {
+                let is_large = range.as_ref().is_some_and(|range| range.end - range.start > 1400);
+                request.is_from("ingest-2") && if strikes_listings { *verb == Verb::List } else { is_large }
+            });
+            cluster.kill("ingest-1");
+            let waits = futures::future::join_all(pens.iter_mut().map(|pen| write_noise(pen, 10))).await;
+            assert!(fault.catches() > 0 && waits.iter().all(|&wait| wait < 5.0), "{mishap:?}: {waits:?}");
+        });
+    }
+}
+
+/// No node repeats a stalled request at this size, so only the append itself shows the fault.
+const VERY_LARGE: usize = 300 << 10;
+
+#[test]
+fn a_partition_leaves_an_owner_at_which_its_appends_never_end() {
+    for_each_victim(1, |world, mut pen, victim| async move {
+        let _hanging = trap_uploads(&world, victim, Mishap::SlowRequest, VERY_LARGE);
+        pen.via = victim.into();
+        let took = write_noise(&mut pen, 2 * VERY_LARGE).await;
+        assert!(took < 35.0, "{took}");
+        assert_stays_away(&mut pen, victim).await;
+    });
+}
+
+#[test]
+fn a_partition_that_has_returned_to_its_broken_owner_leaves_it_again() {
+    for_each_victim(1, |world, mut pen, victim| async move {
+        let _failing = trap_uploads(&world, victim, Mishap::Error, VERY_LARGE);
+        write_noise(&mut pen, 2 * VERY_LARGE).await;
+        pen.tree.cluster.drain(&pen.owner).await;
+        let took = write_noise(&mut pen, 2 * VERY_LARGE).await;
+        assert!(took < 20.0, "{took}");
+    });
 }

@@ -4,13 +4,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rootline_protocol::Role;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Membership;
 use crate::cluster::detector::{STUCK_AFTER, peers};
 use crate::cluster::messages::Progress;
 use crate::cluster::timing::{HEARTBEAT, SLOW_WINDOW};
-use crate::store::{PROBE_TIME, Stall, Store};
+use crate::store::{Exchange, PROBE_TIME, Stall, Store};
 
 #[derive(Clone, Copy, Default)]
 pub struct Probing {
@@ -76,10 +77,11 @@ impl Membership {
             let (began, is_serving) = (Instant::now(), self.roster().serves(self.me.id));
             let next = {
                 let state = &mut *self.state.lock();
-                // With no peer to compare it with, a large probe would only take the link.
-                let has_peer = peers(&state.stored, &self.me).next().is_some();
-                let stall =
-                    self.store.take_stall().map(|it| if has_peer { it } else { Stall { bytes: 0, ..it } });
+                // Unless partitions could move to a peer, a large probe would only take the link.
+                let can_move =
+                    self.me.role == Role::Ingest && peers(&state.stored, &self.me).next().is_some();
+                let least = |stall| Stall { exchange: Exchange::default(), ..stall };
+                let stall = self.store.take_stall().map(|stall| if can_move { stall } else { least(stall) });
                 state.probing.begin(stall, state.wanted_probe.take(), is_serving)
             };
             let Some(stall) = next else {

@@ -33,8 +33,9 @@ use rootline_macros::boxed;
 use rootline_protocol::{Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::liveness::Exchange;
 use super::replies::{Throttling, given_up};
-use crate::base::limits::{LARGE_BYTES, PROMPT, REFUSAL_DEADLINE, percent};
+use crate::base::limits::{COMMAND_DEADLINE, LARGE_BYTES, PROMPT, REFUSAL_DEADLINE, STORE_DEADLINE, percent};
 use crate::base::{Backoff, Link, Load, QUEUED, Rank, Runtime, Settings, Stage, Transfer, transfer_time};
 use crate::format::names::PROBES;
 
@@ -104,15 +105,16 @@ pub struct Request<'a> {
     /// About how many it moves.
     pub bytes: usize,
     pub is_write: bool,
+    pub is_listing: bool,
 }
 
 impl<'a> Request<'a> {
     pub fn read(class: Class, path: &'a Path, bytes: usize) -> Self {
-        Request { class, path, bytes, is_write: false }
+        Request { class, path, bytes, is_write: false, is_listing: false }
     }
 
     pub fn write(class: Class, path: &'a Path, bytes: usize) -> Self {
-        Request { class, path, bytes, is_write: true }
+        Request { class, path, bytes, is_write: true, is_listing: false }
     }
 
     fn is_large_upload(self) -> bool {
@@ -140,8 +142,8 @@ struct Lane {
 pub struct Traffic {
     pub runtime: Runtime,
     pub pacer: Pacer,
-    /// Of the requests that have stalled since this was taken, the largest commit with its bytes, or any other.
-    pub stalled: Mutex<Option<(usize, Path)>>,
+    /// The requests that have stalled since this was taken, and the key of the largest.
+    pub stalled: Mutex<Option<(Exchange, Path)>>,
     deadline: Duration,
     lookup_wait: Duration,
     /// Both of these are for reads, then for writes.
@@ -233,7 +235,7 @@ impl Traffic {
     /// The request loop. It is not generic, so that it is compiled only once.
     #[boxed]
     async fn drive(&self, request: Request<'_>, send: Sender<'_>) -> Result<Answer> {
-        let (Request { class, path, bytes, is_write }, quotas) = (request, &self.lane(request).quotas);
+        let (Request { class, path, bytes, is_write, .. }, quotas) = (request, &self.lane(request).quotas);
         let (since, patience) =
             (Instant::now(), class.deadlines() * self.deadline + 4 * transfer_time(bytes));
         let (mut retries, mut cause) = (RETRIES, Failure::from("no reply"));
@@ -264,7 +266,7 @@ impl Traffic {
                     pause = self.runtime.jitter(THROTTLED_PAUSE).max(pause * (class > Class::Record).into());
                 }
                 if deadline.sent.elapsed() + pause >= PROMPT {
-                    self.note_stall(request);
+                    self.note_stall(request, deadline.sent);
                 }
                 let again = async {
                     sleep(pause).await;
@@ -311,12 +313,21 @@ impl Traffic {
         &self.links[usize::from(request.is_write)]
     }
 
-    fn note_stall(&self, request: Request) {
+    fn note_stall(
+        &self,
+        request @ Request { class, path, bytes, is_write, is_listing }: Request,
+        sent: Instant,
+    ) {
         self.runtime.metrics.store_stalls.inc();
+        if class == Class::Commit && sent.elapsed() > COMMAND_DEADLINE - STORE_DEADLINE {
+            *self.failed_commit.lock() = Some(Instant::now());
+        }
         if !request.is_probe() {
-            let (stalled, is_commit) = (&mut *self.stalled.lock(), request.class == Class::Commit);
-            *stalled =
-                stalled.take().max(Some((request.bytes * usize::from(is_commit), request.path.clone())));
+            let bytes = bytes * usize::from(!class.can_wait() && !is_listing);
+            let new = (Exchange { bytes, reads: bytes > 0 && !is_write, lists: is_listing }, path.clone());
+            let stalled = &mut *self.stalled.lock();
+            let all = stalled.iter().fold(new.0, |all, (earlier, _)| all.with(*earlier));
+            *stalled = stalled.take().max(Some(new)).map(|(_, path)| (all, path));
         }
     }
 

@@ -120,7 +120,7 @@ impl<'a> Race<'a> {
                 return if is_late { End::TimedOut } else { End::Yielded };
             }
             if now >= sent + PROMPT + 4 * moving {
-                traffic.note_stall(request);
+                traffic.note_stall(request, deadline.sent);
             }
             wake = self.hedge_if_due(&mut schedule, body).min(now + PROMPT);
         }

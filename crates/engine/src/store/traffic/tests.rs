@@ -17,7 +17,8 @@ use crate::base::{Runtime, Settings, Stage, testing};
 use crate::format::names::PROBES;
 
 static KEY: Path = Path::ROOT;
-const READ: Request = Request { class: Class::Lookup, path: &KEY, bytes: 0, is_write: false };
+const READ: Request =
+    Request { class: Class::Lookup, path: &KEY, bytes: 0, is_write: false, is_listing: false };
 const QUOTA: u64 = 5500;
 
 fn traffic(one_write_a_second: bool) -> Traffic {
