@@ -23,6 +23,7 @@ mod room;
 mod route;
 mod slow;
 mod stream;
+mod window;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU16, Ordering};

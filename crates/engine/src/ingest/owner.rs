@@ -18,7 +18,7 @@ use rootline_protocol::{Batch, Code, Error, NodeId, Received, Result, limits};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use super::build::{build, work_bytes};
+use super::build::{build, memory_bytes, work_bytes};
 use super::bundles::Bundles;
 use super::growth::Growth;
 use super::numbering::Numbering;
@@ -28,6 +28,7 @@ use super::resend;
 use super::room::Room;
 use super::slow::{Change, SlowChanges};
 use super::stream::{Stream, Turn, Waited};
+use super::window::Sender;
 use crate::base::fault::broken_links;
 use crate::base::{Caller, Trace, id};
 use crate::catalog::{Tree, note_name, unknown_tree};
@@ -268,6 +269,8 @@ impl Owner {
         let asking @ (caller, since) = Caller::asking();
         self.check_stream_limit(batch).await?;
         self.admit_change().await?;
+        let sender = Sender { tree: self.tree.id, caller };
+        room.window.check(sender, memory_bytes(batch), self.pieces.is_congested())?;
         // guard backpressure: drop
         self.check_backlog(room)?;
         let memory = room.reserve(batch, asking).await?;
@@ -331,15 +334,16 @@ impl Owner {
         let work = move || build(&tree, &new, saved.end, &ancestries);
         let size = work_bytes(batch);
         let draft = storage.runtime.compute(size, work).await?;
+        let (blocks, bytes) = (draft.entry.blocks.clone(), draft.stored_bytes(batch));
+        let place = room.window.enter(sender, bytes as u64, storage).await;
 
         // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.
-        let (blocks, bytes) = (draft.entry.blocks.clone(), draft.stored_bytes(batch));
         let (salt, new) = (self.tree.salt, batch.clone());
         let short_key_rows = storage.settings.short_key_rows;
         let encode = move || Entry { memory: Some(memory), ties, ..draft.encode(salt, short_key_rows, &new) };
         let commit = self.pieces.push_unmade(bytes, size, sources, encode);
         self.growth.count(batch);
-        stream.finish(turn, commit, blocks).await.map(drop)
+        stream.finish(turn, commit, blocks).await.map(|_| place.note_saved())
     }
 
     /// The uncommitted blocks of this partition's other streams that may hold these `parents`, in order. The batch's own commit
@@ -437,11 +441,6 @@ impl Owner {
     }
 
     fn check_backlog(&self, room: &Room) -> Result<()> {
-        if self.pieces.is_congested() {
-            return Err(Error::overloaded(
-                "appends come faster than this node's link to the store carries them",
-            ));
-        }
         let (view, storage) = (self.partition.known(), &self.tree.storage);
         let settings = &storage.settings;
         if view.tail.len() < settings.backlog_slots.min(room.longest_tail())

@@ -10,6 +10,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use super::build::memory_bytes;
+use super::window::Window;
 use crate::admission::{Permit, Queue};
 use crate::base::{Caller, may_be_refused};
 
@@ -42,6 +43,7 @@ pub struct Room {
     early: Semaphore,
     last_refusal: Mutex<Option<Instant>>,
     longest_tail: AtomicUsize,
+    pub(super) window: Window,
 }
 
 impl Room {
@@ -56,6 +58,7 @@ impl Room {
             hand_overs: Queue::of_bytes(bytes / BUDGET_PER_LATE),
             early: Semaphore::new(early.max(rootline_protocol::limits::STREAM_BATCHES_IN_FLIGHT)),
             last_refusal: Mutex::default(),
+            window: Window::new(),
         }
     }
 

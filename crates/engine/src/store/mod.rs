@@ -138,6 +138,11 @@ impl Store {
         self.0.traffic.slow_read(Class::Lookup)
     }
 
+    /// The same for reads of records and of slots' starts.
+    pub fn slow_look(&self) -> Duration {
+        self.0.traffic.slow_read(Class::Record)
+    }
+
     /// Whether the reads in flight, or one more of a scan, need the node's link for seconds.
     pub fn is_link_behind(&self) -> bool {
         let link = &self.0.traffic.links[0];
