@@ -556,6 +556,10 @@ impl Node {
             Request::Tail { partition, epoch, from, heads } => {
                 Ok(self.0.ingest.tail(partition, epoch, from, &heads).map_or(Reply::Done, Reply::Tail))
             }
+            Request::PlaceStream { tree } => {
+                let place = async |tree| self.0.ingest.place_stream(&tree).await.map(Reply::Placed);
+                Box::pin(self.0.catalog.with_tree(&tree, Freshness::Refusals, &Trace::default(), place)).await
+            }
             Request::ConfirmNewestLog => self.0.storage.logs.confirm_newest().await.map(Reply::LogsBegun),
             Request::Release { partition, epoch } => {
                 Ok(Reply::Released(self.0.storage.answer_release(partition, epoch).await))

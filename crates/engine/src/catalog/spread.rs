@@ -3,8 +3,11 @@
 //! A tree starts with one partition, since each costs merges. But a stream stays in its partition for good, so growth
 //! by load comes too late for a fleet that starts at once. The streams that a node is asked to open tell of it sooner.
 //! Even a few streams may be too heavy for one partition, so each gets its own while the cluster has few in use.
+//! Those may each come through another node, so one ingest node places them all.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +28,8 @@ const PERIOD: Duration = Duration::from_secs(60);
 pub(super) struct Spread {
     openings: Mutex<Openings>,
     growth: Refresher<()>,
+    /// The streams that this node's own clients have asked for.
+    seen: AtomicUsize,
 }
 
 /// This node's, in one period.
@@ -42,11 +47,23 @@ impl Openings {
 
 impl Default for Spread {
     fn default() -> Self {
-        Spread { openings: Openings::starting_now().into(), growth: Refresher::default() }
+        Spread { openings: Openings::starting_now().into(), growth: Refresher::default(), seen: 0.into() }
     }
 }
 
 impl Tree {
+    /// Counts a stream, and says whether it is one of those that should each get a partition.
+    pub fn is_among_first_streams(&self, catalog: &Catalog, ingest_nodes: usize) -> bool {
+        let most = wanted_partitions(limits::PARTITIONS.into(), ingest_nodes, &self.storage.settings);
+        self.spread.seen.fetch_add(1, Relaxed) < most.into() && !self.takes_streams_for_light(catalog)
+    }
+
+    fn takes_streams_for_light(&self, catalog: &Catalog) -> bool {
+        let in_use =
+            || catalog.all_opened().iter().map(|tree| usize::from(tree.partition_count())).sum::<usize>();
+        self.life().is_sized || in_use() >= CROWD
+    }
+
     /// The partition to which this node has lately given the fewest streams. Of equal ones, the first from `turn` on.
     pub async fn partition_for_stream(
         self: &Arc<Self>,
@@ -62,9 +79,7 @@ impl Tree {
             openings.asked += 1;
             openings.asked
         };
-        let in_use =
-            || catalog.all_opened().iter().map(|tree| usize::from(tree.partition_count())).sum::<usize>();
-        let part = match self.life().is_sized || in_use() >= CROWD {
+        let part = match self.takes_streams_for_light(catalog) {
             true => (STREAMS_OF_A_PARTITION / ingest_nodes.max(1)).max(LEAST_PART),
             false => 1,
         };

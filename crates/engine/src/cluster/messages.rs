@@ -97,6 +97,10 @@ pub enum Request {
         tree: String,
         within: Duration,
     },
+    /// To the ingest node that places a tree's first streams: which partition gets the next?
+    PlaceStream {
+        tree: String,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -292,6 +296,8 @@ pub enum Reply {
         version: Option<u64>,
         is_in_doubt: bool,
     },
+    /// A stream's partition.
+    Placed(u16),
 }
 
 impl Record for Call {

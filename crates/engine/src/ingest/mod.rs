@@ -40,10 +40,10 @@ use rootline_protocol::{Code, Error, NodeId, Result, Role};
 use slow::SlowOpenings;
 use tokio::time::timeout;
 
-use crate::base::limits::COMMAND_DEADLINE;
+use crate::base::limits::{COMMAND_DEADLINE, REFUSAL_DEADLINE};
 use crate::base::{Flights, Trace};
 use crate::catalog::{Catalog, Tree};
-use crate::cluster::{Command, Membership, Tail, WantedHead};
+use crate::cluster::{Command, Membership, Reply, Request, Tail, WantedHead};
 use crate::format::names::PartitionKey;
 use crate::format::slot::EpochKey;
 use crate::jobs::{Nudger, Outbox};
@@ -107,10 +107,10 @@ impl Ingest {
 
     /// New streams go to each partition in turn, passing over those that have no numbers left.
     pub async fn open_stream(self: &Arc<Self>, tree: Arc<Tree>) -> Result<Routed<NodeId>> {
-        let turn = self.next_partition.fetch_add(1, Ordering::Relaxed);
-        let first = tree
-            .partition_for_stream(&self.catalog, turn, self.membership.roster().count(Role::Ingest))
-            .await?;
+        let first = match self.ask_for_a_place(&tree).boxed().await {
+            Some(partition) => partition,
+            None => self.place_stream(&tree).await?,
+        };
         let (partitions, mut partition) = (tree.partition_count(), first);
         loop {
             let opened = self.route(tree.clone(), Command::Open { partition }).await;
@@ -119,6 +119,28 @@ impl Ingest {
                 return opened;
             }
         }
+    }
+
+    /// Answers [`Request::PlaceStream`].
+    pub async fn place_stream(&self, tree: &Arc<Tree>) -> Result<u16> {
+        let turn = self.next_partition.fetch_add(1, Ordering::Relaxed);
+        tree.partition_for_stream(&self.catalog, turn, self.membership.roster().count(Role::Ingest)).await
+    }
+
+    /// `None` if this node should place the stream itself.
+    async fn ask_for_a_place(&self, tree: &Arc<Tree>) -> Option<u16> {
+        let roster = self.membership.roster();
+        let placer =
+            roster.member_for(Role::Ingest, tree.id, 0, 1).filter(|&it| *it != self.membership.me)?;
+        // guard one-placer-of-first-streams: `.then_some(())` -> `$.filter(|()| false)`
+        tree.is_among_first_streams(&self.catalog, roster.count(Role::Ingest)).then_some(())?;
+        let request = Request::PlaceStream { tree: tree.name.clone() };
+        let reply = self.membership.ask_while_it_serves(placer, request, REFUSAL_DEADLINE).await;
+        let Ok(Reply::Placed(partition)) = reply else { return None };
+        if partition >= tree.partition_count() {
+            tree.clone().confirm().await.ok()?;
+        }
+        Some(partition).filter(|&partition| partition < tree.partition_count())
     }
 
     /// For a command that another node has forwarded.

@@ -163,6 +163,31 @@ fn restart_beside_idle_trees(counts_all_owners: bool) {
 }
 
 #[test]
+fn a_trees_first_streams_get_a_partition_each_through_any_nodes() {
+    for interval in [0.0, 1.0] {
+        story(|world| async move {
+            let cluster = cluster_of(&world, [4, 4, 0]).await;
+            cluster
+                .call("query-0", |node: Node| async move { node.create_tree("new", None).await })
+                .await
+                .unwrap();
+            let open = async |(number, via): (u8, String)| {
+                wait(interval * f64::from(number)).await;
+                cluster
+                    .call(&via, |node: Node| async move { node.open_stream("new").await })
+                    .await
+                    .unwrap()
+                    .value
+            };
+            let streams = join_all((0..).zip(cluster.named(|_| true)).map(open)).await;
+            let partitions =
+                streams.iter().map(|&first_id| world.partition_of("new", first_id)).collect_vec();
+            assert!(partitions.iter().all_unique(), "{partitions:?}");
+        });
+    }
+}
+
+#[test]
 fn streams_are_spread_evenly_and_few_share_a_partition_only_in_a_crowded_cluster() {
     stories(0..2, |world| async move {
         let cluster = cluster_of(&world, [3, 1, 1]).await;
