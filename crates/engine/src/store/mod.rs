@@ -143,6 +143,11 @@ impl Store {
         self.0.traffic.slow_read(Class::Record)
     }
 
+    /// Until the result is dropped, this node's writes to the name go first on a store that limits them.
+    pub fn hurry(&self, path: Path) -> impl Send + '_ {
+        self.0.traffic.pacer.hurry(path)
+    }
+
     /// Whether the reads in flight, or one more of a scan, need the node's link for seconds.
     pub fn is_link_behind(&self) -> bool {
         let link = &self.0.traffic.links[0];

@@ -94,6 +94,7 @@ impl Partition {
         is_wanted: impl Fn() -> F,
     ) -> Result<Option<Tenure>> {
         let (trace, _turn) = (&Trace::default(), self.storage.logs.turn_at_epochs(self.key).await);
+        let _hurry = self.storage.store.hurry(self.key.manifest());
         // The first appends will need the newest nodes.
         *self.node_sought.lock() = Some(Instant::now());
         let (Stopped { view, reached, manifest }, (), ()) = try_join3(

@@ -1,6 +1,6 @@
 //! Keeps writes to one name apart, on a store that takes only one a second, as Google's and R2 do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use object_store::path::Path;
@@ -26,7 +26,17 @@ struct Recent {
     is_ruled_out: bool,
     refused: Option<Instant>,
     next_turns: BTreeMap<Path, Instant>,
+    hurried: BTreeSet<Path>,
     pruned: Instant,
+}
+
+/// While it lasts, writes to its name are tried until the store takes them. So they come before those of other nodes.
+pub struct Hurry<'a>(&'a Pacer, Path);
+
+impl Drop for Hurry<'_> {
+    fn drop(&mut self) {
+        self.0.recent.lock().hurried.remove(&self.1);
+    }
 }
 
 impl Pacer {
@@ -38,6 +48,7 @@ impl Pacer {
                 is_ruled_out: false,
                 refused: None,
                 next_turns: BTreeMap::new(),
+                hurried: BTreeSet::new(),
                 pruned: Instant::now(),
             }
             .into(),
@@ -68,6 +79,24 @@ impl Pacer {
         self.recent.lock().refused = Some(Instant::now());
     }
 
+    pub fn hurry(&self, path: Path) -> Hurry<'_> {
+        self.recent.lock().hurried.insert(path.clone());
+        Hurry(self, path)
+    }
+
+    pub fn is_hurried(&self, path: &Path) -> bool {
+        self.while_pacing().is_some_and(|recent| recent.hurried.contains(path))
+    }
+
+    /// Another node may have written the name, at any time in the last second.
+    pub fn note_refusal(&self, path: &Path) {
+        match self.while_pacing() {
+            Some(mut recent) if recent.hurried.contains(path) => drop(recent.next_turns.remove(path)),
+            Some(mut recent) => recent.put_off(path, REWRITE_INTERVAL),
+            None => {}
+        }
+    }
+
     pub fn note_write(&self, path: &Path) {
         if let Some(mut recent) = self.while_pacing() {
             recent.put_off(path, REWRITE_INTERVAL);
@@ -86,8 +115,9 @@ impl Pacer {
     pub async fn take_turn(&self, path: &Path) -> bool {
         let next_turn = {
             let Some(mut recent) = self.while_pacing() else { return true };
-            match recent.next_turns.get(path) {
-                Some(&turn) if Instant::now() < turn => turn,
+            let early = (REWRITE_INTERVAL - LIMIT) * recent.hurried.contains(path).into();
+            match recent.next_turns.get(path).map(|&turn| turn - early) {
+                Some(turn) if Instant::now() < turn => turn,
                 _ => {
                     recent.put_off(path, REWRITE_INTERVAL);
                     return true;
