@@ -28,6 +28,8 @@ pub struct Roster {
     /// be cut off from the other nodes, and nobody else could do its work.
     members: Vec<Member>,
     serving: usize,
+    /// With those that have just failed.
+    seated_owners: usize,
     pins: BTreeMap<PartitionKey, MemberId>,
     placements: Mutex<FxHashMap<(Role, u64, u16), Placement>>,
 }
@@ -38,6 +40,7 @@ impl Roster {
         Roster {
             epoch: stored.epoch,
             serving: serving.len(),
+            seated_owners: stored.seats.iter().filter(|seat| seat.member.role == Role::Ingest).count(),
             members: serving.chain(last_resorts(stored)).cloned().collect(),
             pins: stored.pins.clone(),
             placements: Mutex::default(),
@@ -74,7 +77,7 @@ impl Roster {
 
     /// So many that if each read a failed one's log, they would hold up its takeover.
     pub fn has_many_owners(&self) -> bool {
-        self.count(Role::Ingest) > FEW_OWNERS
+        self.seated_owners > FEW_OWNERS
     }
 
     /// The compact node for work that concerns a whole tree.

@@ -21,6 +21,8 @@ use crate::lsm::View;
 
 /// Up to so many logs are merged as soon as they are not light, and their levels are built after each merge.
 const FEW_LOGS: usize = 16;
+/// Of many logs, so many at once are merged only for their age. Those that began together would all fall due together.
+const OLD_LOGS_AT_ONCE: usize = 8;
 
 #[derive(Default)]
 pub struct OwnLogs {
@@ -77,8 +79,20 @@ impl Compactor {
         if let Some(memory) = storage.whole_slots.as_ref().filter(|_| has_keepers) {
             // A takeover may have to read as much of the log for an idle epoch.
             let longest_wait = if logs.are_few() { settings.longest_merge_wait } else { settings.idle_after };
-            for (view, log) in views.iter().zip(&mut backlogs) {
+            let before = self.own_logs.lock();
+            let under_way = |view: &&Arc<View>| {
+                before.due.get(&view.key).is_some_and(|&(floor, since)| {
+                    floor == view.manifest.floor && since.elapsed() < settings.store_deadline
+                })
+            };
+            // guard old-logs-take-turns: `logs.are_few()` -> `true || $`
+            let most = if logs.are_few() { usize::MAX } else { OLD_LOGS_AT_ONCE };
+            let is_old = |view: &&Arc<View>| age(view) >= longest_wait;
+            let mut turns = views.iter().filter(is_old).filter(under_way).count()..most;
+            for (view, log) in views.iter().zip(&mut backlogs).sorted_by_key(|(_, log)| Reverse(log.age)) {
                 let age = log.age;
+                let has_turn = age >= longest_wait
+                    && (before.is_due(view.key, view.manifest.floor) || turns.next().is_some());
                 let is_long =
                     policy::is_filling(view, settings) || logs.are_few() && !is_light(&view.tail, settings);
                 // The keeper will soon be asked to merge it.
@@ -88,7 +102,7 @@ impl Compactor {
                     && self.outbox.time_until_nudge(view.key).is_some_and(|left| Some(3 * left) < silence);
                 let is_due = log.is_due
                     || is_ending
-                    || age >= settings.light_merge_interval && (is_long || age >= longest_wait)
+                    || age >= settings.light_merge_interval && (is_long || has_turn)
                     || policy::is_full(view, settings);
                 *log = Backlog { size: view.tail_bytes(), age, is_due };
             }

@@ -130,10 +130,6 @@ impl Directory {
         Some(postcard::from_bytes::<Directory>(encoded).ok()?.shifted(directory_end))
     }
 
-    pub fn piece_of(&self, epoch: u64) -> Option<&Entry> {
-        self.entries.iter().find(|entry| entry.epoch.id == epoch && entry.extent.len > 0)
-    }
-
     fn shifted(mut self, bytes: u32) -> Directory {
         self.entries
             .iter_mut()

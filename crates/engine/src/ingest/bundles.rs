@@ -18,7 +18,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::base::Runtime;
-use crate::base::limits::STORE_DEADLINE;
+use crate::base::limits::{COMMAND_DEADLINE, STORE_DEADLINE};
 use crate::base::wire::{compress, decompress};
 use crate::cluster::{Membership, Reply, Request};
 use crate::format::roster::MemberId;
@@ -140,7 +140,12 @@ impl Bundles {
     async fn call(self: Arc<Self>, line: Line, waiting: Waiting) -> Option<()> {
         let ((bundle, askers), roster): ((_, Vec<_>), _) =
             (waiting.into_iter().unzip(), self.membership.roster());
-        let patience = if line.1 == Waits::Nothing { PATIENCE } else { STORE_DEADLINE };
+        let patience = match line.1 {
+            Waits::Nothing => PATIENCE,
+            Waits::Look => STORE_DEADLINE,
+            // The asker would only read the same log again.
+            Waits::Reads => COMMAND_DEADLINE - STORE_DEADLINE,
+        };
         let asked =
             self.membership.ask_while_it_serves(roster.member(line.0)?, Request::Bundle(bundle), patience);
         let Ok(Reply::Bundle(replies)) = asked.await else {

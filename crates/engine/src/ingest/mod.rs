@@ -47,7 +47,7 @@ use crate::cluster::{Command, Membership, Reply, Request, Tail, WantedHead};
 use crate::format::names::PartitionKey;
 use crate::format::slot::EpochKey;
 use crate::jobs::{Nudger, Outbox};
-use crate::lsm::{OwnEpoch, Partition, Storage};
+use crate::lsm::{OwnEpoch, Storage};
 
 /// An answer, and the node that should get the stream's next append.
 pub struct Routed<T> {
@@ -59,7 +59,6 @@ pub struct Routed<T> {
 
 /// A stream's first id, after the owner that has committed its opening. It does not keep that owner's epoch open.
 type Opened = (Weak<Owner>, NodeId);
-type KeptEpoch = (Arc<OwnEpoch>, Weak<Partition>);
 
 pub struct Ingest {
     catalog: Arc<Catalog>,
@@ -71,7 +70,7 @@ pub struct Ingest {
     pub room: Arc<Room>,
     owners: Mutex<BTreeMap<PartitionKey, Arc<Owner>>>,
     /// Those of the owners, and of former owners for as long as they have pieces at hand.
-    epochs: Mutex<BTreeMap<EpochKey, KeptEpoch>>,
+    epochs: Mutex<BTreeMap<EpochKey, Arc<OwnEpoch>>>,
     takeovers: Flights<PartitionKey, Arc<Owner>>,
     slow_openings: SlowOpenings<Opened>,
     next_partition: AtomicU16,
@@ -198,7 +197,7 @@ impl Ingest {
     /// Answers [`crate::cluster::Request::Tail`], if this node is or was the owner.
     pub fn tail(&self, key: PartitionKey, epoch: u64, from: u64, heads: &[WantedHead]) -> Option<Tail> {
         let kept = self.epochs.lock().get(&EpochKey { partition: key, id: epoch }).cloned();
-        let own = kept.and_then(|(own, partition)| own.tail(&*partition.upgrade()?, epoch, from, heads));
+        let own = kept.and_then(|own| own.tail(epoch, from, heads));
         own.or_else(|| self.catalog.opened(key.tree)?.partition(key.number).inherited_tail(epoch, from))
     }
 
@@ -214,10 +213,7 @@ impl Ingest {
             .retain(|key, owner| owner.forget_idle_streams() && self.keeps(&owner.tree, key.number));
         let tails = self.owned().into_iter().map(|(tree, number)| tree.partition(number).known().tail.len());
         self.room.note_tails(&Vec::from_iter(tails), self.storage.settings.backlog_pieces);
-        self.epochs.lock().retain(|_, (own, partition)| {
-            let partition = partition.upgrade().inspect(|partition| own.forget_old(partition));
-            partition.is_some() && (own.tenure.is_held() || !own.is_empty() && !own.tenure.writer.has_ended())
-        });
+        self.epochs.lock().retain(|_, own| own.is_of_use());
     }
 
     fn keeps(&self, tree: &Tree, partition: u16) -> bool {
@@ -247,7 +243,7 @@ impl Ingest {
             let owner =
                 Arc::new(Owner::take_over(tree.clone(), number, nudger, growth, bundles, moved).await?);
             let epoch = owner.epoch();
-            ingest.epochs.lock().insert(epoch.0.tenure.key, epoch);
+            ingest.epochs.lock().insert(epoch.tenure.key, epoch);
             ingest.owners.lock().insert(key, owner.clone());
             Ok(owner)
         };

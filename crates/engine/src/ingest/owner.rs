@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -231,8 +231,8 @@ impl Owner {
         outcome
     }
 
-    pub fn epoch(&self) -> (Arc<OwnEpoch>, Weak<Partition>) {
-        (self.pieces.epoch.clone(), Arc::downgrade(&self.partition))
+    pub fn epoch(&self) -> Arc<OwnEpoch> {
+        self.pieces.epoch.clone()
     }
 
     /// Whether an earlier attempt's outcome is also this one's.

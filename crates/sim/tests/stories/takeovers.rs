@@ -143,3 +143,48 @@ fn a_query_node_to_which_every_answer_comes_late_reads_no_live_owners_log() {
         }
     });
 }
+
+#[test]
+fn no_reader_seeks_the_end_of_an_idle_epoch_in_all_its_live_owners_slots() {
+    stories(0..2, |world| async move {
+        let (cluster, idle) = scene_with(&world, [1, 1, 0], Settings::for_memory(1 << 30)).await;
+        Pen::start(&idle, 1).await;
+        let _collector_is_late = hold(&world, "ingest-0", {
+            let manifest = world.stored(Object::Manifest).remove(0);
+            move |request| request.is_write() && request.key.as_ref() == manifest
+        });
+        let mut busy = Pen::open(&Tree::create(&cluster, "busy", 1).await, "ingest-0").await;
+        busy.write_slowly(250).await;
+        let describe = async { drop(idle.describe("query-0").await.unwrap()) };
+        let reads = reads_of(&world.store.requests_during(describe).await, Object::Slot);
+        assert!(reads < 20, "{reads} reads");
+    });
+}
+
+#[test]
+fn light_logs_that_began_together_are_not_all_merged_at_once() {
+    stories(0..1, |world| async move {
+        let (cluster, _) = scene_with(&world, [1, 1, 1], Settings::for_memory(4 << 30)).await;
+        let write = async |number| {
+            let tree = Tree::create(&cluster, format!("light-{number}").leak(), 1).await;
+            let mut pen = Pen::open(&tree, "ingest-0").await;
+            while world.now() < Duration::from_secs(135) {
+                pen.write(1).await;
+                wait(1.0).await;
+            }
+        };
+        let watch = async {
+            wait(115.0).await;
+            let mut merges = Vec::new();
+            for _ in 0..15 {
+                let requests = world.store.requests_during(wait(1.0)).await;
+                merges.push(
+                    requests.iter().filter(|it| it.is_from("ingest-0") && it.writes(Object::Data)).count(),
+                );
+            }
+            merges
+        };
+        let merges = tokio::join!(biased; join_all((0..60).map(write)), watch).1;
+        assert!(merges.iter().sum::<usize>() >= 50 && merges.iter().all(|&count| count <= 24), "{merges:?}");
+    });
+}

@@ -225,7 +225,7 @@ impl Partition {
         let membership = storage.membership.get()?.upgrade()?;
         if log.writer == storage.witness.id {
             let own = self.follower.own.lock().upgrade();
-            return own?.tail(self, epoch, from, &heads);
+            return own?.tail(epoch, from, &heads);
         }
         let is_within = |times: &Mutex<FxHashMap<LogId, Instant>>, age| {
             times.lock().get(&log).is_some_and(|time| time.elapsed() < age)

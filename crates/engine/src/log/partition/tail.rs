@@ -35,6 +35,7 @@ const MOST_HEADS: usize = 256;
 /// An owner's epoch, and the pieces that it has committed lately.
 pub struct OwnEpoch {
     pub tenure: Tenure,
+    partition: Weak<Partition>,
     /// A slot that came after the epoch has been saved, so the log's mark stands for the epoch too.
     is_covered: AtomicBool,
     state: Mutex<Recent>,
@@ -60,10 +61,15 @@ struct Kept {
 }
 
 impl OwnEpoch {
-    pub fn new(partition: &Partition, tenure: Tenure) -> Arc<Self> {
+    pub fn new(partition: &Arc<Partition>, tenure: Tenure) -> Arc<Self> {
         let recent =
             Recent { slots: VecDeque::new(), end: tenure.logged.epoch.start + 1, seats: VecDeque::new() };
-        let own = Arc::new(OwnEpoch { tenure, is_covered: false.into(), state: Mutex::new(recent) });
+        let own = Arc::new(OwnEpoch {
+            tenure,
+            partition: Arc::downgrade(partition),
+            is_covered: false.into(),
+            state: Mutex::new(recent),
+        });
         *partition.follower.own.lock() = Arc::downgrade(&own);
         own
     }
@@ -109,7 +115,19 @@ impl OwnEpoch {
         }
     }
 
-    pub fn forget_old(&self, partition: &Partition) {
+    /// Forgets old pieces, and says whether it is still worth asking. Even an idle epoch is, or readers would seek its end in
+    /// every later slot.
+    pub fn is_of_use(&self) -> bool {
+        match self.partition.upgrade() {
+            Some(partition) => self.forget_old(&partition),
+            None => self.state.lock().slots.clear(),
+        }
+        let Tenure { writer, key, .. } = &self.tenure;
+        // guard tails-of-idle-epochs: `writer.holds(*key)` -> `writer.is_open(*key)`
+        writer.holds(*key) || !self.is_empty() && !writer.has_ended()
+    }
+
+    fn forget_old(&self, partition: &Partition) {
         let (floor, budget) = (partition.known().manifest.floor, &partition.storage.recent_slots);
         let [least, most] = KEPT_IF_MERGED;
         let kept_if_merged =
@@ -125,12 +143,12 @@ impl OwnEpoch {
         slots.shrink_to(2 * slots.len());
     }
 
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.state.lock().slots.is_empty()
     }
 
     /// Answers [`crate::cluster::Request::Tail`], if this is that `epoch` and its log goes on.
-    pub fn tail(&self, partition: &Partition, epoch: u64, from: u64, wanted: &[WantedHead]) -> Option<Tail> {
+    pub fn tail(&self, epoch: u64, from: u64, wanted: &[WantedHead]) -> Option<Tail> {
         // guard tails-of-released-epochs: `self.tenure.writer.has_ended()` -> `!self.tenure.is_held()`
         if self.tenure.key.id != epoch || self.tenure.writer.has_ended() {
             return None;
@@ -159,12 +177,12 @@ impl OwnEpoch {
         });
 
         let are_needed = wanted.is_empty() || heads.iter().any(|head| head.piece >= from);
-        let view = partition.known();
+        let view = self.partition.upgrade().map(|partition| partition.known());
         let start = |number: u64| {
             let kept =
                 pieces.first().and_then(|first| pieces.get(number.checked_sub(first.number)? as usize));
-            // guard tails-of-old-pieces: `view.start_of(epoch, number)` -> `$.filter(|_| false)`
-            kept.map(|kept| kept.start.clone()).or_else(|| view.start_of(epoch, number))
+            // guard tails-of-old-pieces: `.start_of(epoch, number)` -> `$.filter(|_| false)`
+            kept.map(|kept| kept.start.clone()).or_else(|| view.as_ref()?.start_of(epoch, number))
         };
         let starts = (from..end).take_while(|_| are_needed).map_while(start);
         let slots = up_to_reply_bytes(starts, |start| start.index.len());

@@ -297,6 +297,12 @@ impl Writer {
         state.epochs.values_mut().for_each(|written| written.is_open = false);
     }
 
+    /// Whether the log goes on, and has not forgotten this epoch.
+    pub fn holds(&self, epoch: EpochKey) -> bool {
+        let state = self.state.lock();
+        !state.has_ended && state.epochs.contains_key(&epoch)
+    }
+
     pub fn forget(&self, epoch: EpochKey) {
         self.state.lock().epochs.remove(&epoch);
     }
