@@ -1,8 +1,8 @@
 //! Keeps heavy appends from making the log's line long, since a light one is acknowledged only after all that is before it.
 //!
-//! A batch is **light** if its tree or its caller has little in the line. While another tree or caller sends such batches,
-//! the heavy ones in the line may hold only what the log has saved in the last moments. So that **window** grows while
-//! commits are quick, and shrinks once they queue, with no need to know the link's rate.
+//! A batch is **light** if its tree or its caller has little in the line. The heavy ones there may hold only what the log has
+//! saved in the last period, which is shorter while others send light batches. So that **window** grows while commits are
+//! quick, and shrinks once they queue, with no need to know the link's rate.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,7 +12,7 @@ use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::admission::Queue;
+use crate::admission::{Permit, Queue};
 use crate::base::limits::{PROMPT, REFUSAL_DEADLINE};
 use crate::base::{Caller, Holdings};
 use crate::lsm::Storage;
@@ -21,7 +21,7 @@ const LIGHT_BYTES: u64 = 256 << 10;
 /// Keeps heavy appends going where commits are slow for another reason.
 const LEAST_WINDOW: u64 = 4 << 20;
 /// A commit that waits for no other takes half as long as so many slow reads.
-const READS_IN_A_WINDOW: u32 = 8;
+const READS_IN_A_PERIOD: u32 = 8;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Sender {
@@ -53,7 +53,7 @@ pub struct Place<'a> {
     window: &'a Window,
     sender: Sender,
     bytes: u64,
-    is_counted: bool,
+    is_heavy: bool,
 }
 
 impl Sender {
@@ -88,30 +88,36 @@ impl Window {
     }
 
     pub async fn enter(&self, sender: Sender, bytes: u64, storage: &Storage) -> Place<'_> {
-        // guard window-of-heavy-appends: if $ && false
-        if self.state.lock().must_wait(sender, bytes, storage.settings.idle_after) {
-            return Box::pin(self.wait(sender, bytes, storage)).await;
-        }
-        self.place(sender, bytes, false)
+        let period = self.state.lock().period(sender, bytes, storage.settings.idle_after);
+        // guard window-of-heavy-appends: `= period` -> `$.filter(|_| false)`
+        let Some(period) = period else { return self.place(sender, bytes, false) };
+        let period = period.max(READS_IN_A_PERIOD * storage.store.slow_look());
+        let fits = || self.state.lock().fits(bytes, period);
+        let since = Instant::now();
+        let _next = match self.next.free_bytes() > 0 && fits() {
+            true => None,
+            false => Some(Box::pin(self.wait(sender.caller, &fits)).await),
+        };
+        self.state.lock().last_wait = (Instant::now(), since.elapsed());
+        self.place(sender, bytes, true)
     }
 
-    async fn wait(&self, sender: Sender, bytes: u64, storage: &Storage) -> Place<'_> {
-        let (since, _next) = (Instant::now(), self.next.take(sender.caller, 1).await);
+    async fn wait(&self, caller: Caller, fits: impl Fn() -> bool) -> Permit {
+        let next = self.next.take(caller, 1).await;
         loop {
             let has_room = self.has_room.notified();
-            if self.state.lock().fits(bytes, PROMPT.max(READS_IN_A_WINDOW * storage.store.slow_look())) {
-                self.state.lock().last_wait = (Instant::now(), since.elapsed());
-                return self.place(sender, bytes, true);
+            if fits() {
+                return next;
             }
             has_room.await;
         }
     }
 
-    fn place(&self, sender: Sender, bytes: u64, is_counted: bool) -> Place<'_> {
+    fn place(&self, sender: Sender, bytes: u64, is_heavy: bool) -> Place<'_> {
         let mut state = self.state.lock();
         state.in_line.change(sender.holder(), 0, bytes);
-        state.heavy_bytes += bytes * u64::from(is_counted);
-        Place { window: self, sender, bytes, is_counted }
+        state.heavy_bytes += bytes * u64::from(is_heavy);
+        Place { window: self, sender, bytes, is_heavy }
     }
 }
 
@@ -121,14 +127,18 @@ impl State {
         of_tree.min(of_caller) + bytes <= LIGHT_BYTES
     }
 
-    /// A sender of light batches is `remembered` for so long.
-    fn must_wait(&mut self, sender: Sender, bytes: u64, remembered: Duration) -> bool {
+    /// `None` for a light batch, whose sender is `remembered` for so long.
+    fn period(&mut self, sender: Sender, bytes: u64, remembered: Duration) -> Option<Duration> {
         let other = self.light.into_iter().flatten().find(|(light, _)| *light != sender);
         if self.is_light(sender, bytes) {
             self.light = [Some((sender, Instant::now())), other];
-            return false;
+            return None;
         }
-        other.is_some_and(|(_, seen)| seen.elapsed() < remembered)
+        Some(if other.is_some_and(|(_, seen)| seen.elapsed() < remembered) {
+            PROMPT
+        } else {
+            REFUSAL_DEADLINE
+        })
     }
 
     fn fits(&mut self, bytes: u64, period: Duration) -> bool {
@@ -142,7 +152,7 @@ impl State {
 
 impl Place<'_> {
     pub fn note_saved(self) {
-        if self.is_counted {
+        if self.is_heavy {
             let (batches, saved) = &mut self.window.state.lock().saved;
             batches.push_back((Instant::now(), self.bytes));
             *saved += self.bytes;
@@ -154,7 +164,7 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut state = self.window.state.lock();
         state.in_line.change(self.sender.holder(), self.bytes, 0);
-        if self.is_counted {
+        if self.is_heavy {
             state.heavy_bytes -= self.bytes;
             self.window.has_room.notify_waiters();
         }
