@@ -84,6 +84,11 @@ pub(super) async fn swap<T: Root>(
     seen: u64,
     mut change: impl FnMut(&mut T),
 ) -> Result<T> {
+    if storage.store.limits_writes()
+        && let Some(membership) = storage.membership.get().and_then(|it| it.upgrade())
+    {
+        membership.until_takeovers_are_done().await;
+    }
     let path = folder.manifest();
     let change = |root: &mut T| {
         unless_older(root, seen, &path)?;

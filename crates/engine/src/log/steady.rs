@@ -40,7 +40,9 @@ impl Storage {
     /// Between that time and the call, the store has lost no acknowledged append. `None` if a writer cannot confirm its log.
     #[boxed]
     pub async fn steady_since(self: &Arc<Self>) -> Result<Option<Instant>> {
-        if let Some(membership) = self.membership.get().and_then(Weak::upgrade) {
+        if let Some(membership) = self.membership.get().and_then(Weak::upgrade)
+            && membership.roster().has_many_owners()
+        {
             membership.until_takeovers_are_done().await;
         }
         let poll = |trace: Trace| {

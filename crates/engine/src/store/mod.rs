@@ -143,6 +143,10 @@ impl Store {
         self.0.traffic.slow_read(Class::Record)
     }
 
+    pub fn limits_writes(&self) -> bool {
+        !self.0.traffic.pacer.interval().is_zero()
+    }
+
     /// Until the result is dropped, this node's writes to the name go first on a store that limits them.
     pub fn hurry(&self, path: Path) -> impl Send + '_ {
         self.0.traffic.pacer.hurry(path)
@@ -521,7 +525,17 @@ impl Store {
     async fn put_version(self, path: Path, bytes: Bytes, mode: PutMode) -> Attempt<Option<UpdateVersion>> {
         self.metrics().count_request(Verb::Put);
         self.metrics().count_written_bytes(bytes.len());
-        let written = written(self.0.objects.put_opts(&path, bytes.into(), mode.into()).await)?;
+        let written = match written(self.0.objects.put_opts(&path, bytes.into(), mode.into()).await) {
+            // Whoever has had the name's turn may have changed it, and a write whose condition fails would waste the next.
+            Err(refusal)
+                if Throttling::of(&refusal) == Some(Throttling::TooManyRequests)
+                    && self.0.traffic.pacer.is_hurried(&path) =>
+            {
+                tokio::time::sleep(3 * REWRITE_INTERVAL / 2 / SWAP_ATTEMPTS as u32).await;
+                None
+            }
+            written => written?,
+        };
         // guard late-losers: if $ && false
         if written.is_some() && traffic::has_lost_its_race() {
             self.0.written_late.lock().extend(Folder::of_file(&path));

@@ -90,6 +90,8 @@ pub struct Store {
     pub clock_error_ms: Mutex<u64>,
     /// Whether a delete of anything that is needed fails the story.
     pub checks_deletes: Mutex<bool>,
+    /// With this, each name takes one write a second, even one whose condition fails.
+    pub last_writes: Mutex<Option<std::collections::BTreeMap<Path, Duration>>>,
     traps: Mutex<Vec<Trap>>,
     /// The keys of writes that were held back. One may land after all work on its tree has ended.
     pub stragglers: Mutex<BTreeSet<String>>,
@@ -141,6 +143,14 @@ impl Store {
             let wait = if written.is_some() { 0.040 } else { 0.020 } * 5f64.powf(normal / 2.326);
             sleep(Duration::from_secs_f64(wait + written.unwrap_or(0) as f64 / 90e6)).await;
         }
+    }
+
+    fn is_too_soon(&self, request: &Request, now: Duration) -> bool {
+        let mut last_writes = self.last_writes.lock();
+        let Some(last_writes) = last_writes.as_mut().filter(|_| request.is_write()) else { return false };
+        let is_too_soon = last_writes.get(&request.key).is_some_and(|&last| (now - last).as_secs() == 0);
+        last_writes.extend((!is_too_soon).then(|| (request.key.clone(), now)));
+        is_too_soon
     }
 
     fn set(&self, trap: Trap) -> Trap {
@@ -209,6 +219,7 @@ impl Trip {
         let outcome = match mishap {
             Some(Mishap::Error) => Err(failure("500 Internal Server Error")),
             Some(Mishap::Throttle) => Err(failure("503 Service Unavailable: SlowDown")),
+            None if world.store.is_too_soon(request, world.now()) => Err(failure("429 Too Many Requests")),
             Some(Mishap::Denial) => {
                 Err(Error::NotFound { path: request.key.to_string(), source: "404".into() })
             }

@@ -188,3 +188,22 @@ fn light_logs_that_began_together_are_not_all_merged_at_once() {
         assert!(merges.iter().sum::<usize>() >= 50 && merges.iter().all(|&count| count <= 24), "{merges:?}");
     });
 }
+
+#[test]
+fn appends_resume_within_3_s_of_a_kill_where_a_name_takes_one_write_a_second() {
+    stories(0..8, |world| async move {
+        *world.store.last_writes.lock() = Some(Default::default());
+        let settings = Settings { one_write_a_second: true, ..Settings::for_memory(512 << 20) };
+        let (cluster, tree) = scene_with(&world, [3, 1, 1], settings).await;
+        wait(25.0).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        // Its next two writes of the manifest follow.
+        let claim = hold(&world, "compact-0", |request| request.writes(Object::Manifest));
+        claim.sprung().await;
+        claim.release();
+        cluster.kill(&pen.owner);
+        let began = world.now();
+        pen.write(1).await;
+        assert!(world.now() - began < Duration::from_secs(3), "{:?}", world.now() - began);
+    });
+}

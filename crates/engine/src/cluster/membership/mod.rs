@@ -148,10 +148,10 @@ impl Membership {
         self.roster().serves(member.id) && (is_current || self.messenger.has_heard(member, SLOW_WINDOW))
     }
 
-    /// For work that can wait. In a large cluster, it leaves the logs of owners that have just failed to their successors.
+    /// For work that can wait, and would be in the way of the successors of owners that have just failed.
     pub async fn until_takeovers_are_done(&self) {
         let lost = *self.owner_lost.lock();
-        if let Some(lost) = lost.filter(|_| self.roster().has_many_owners()) {
+        if let Some(lost) = lost {
             sleep_until(lost + SLOW_WINDOW).await;
         }
     }

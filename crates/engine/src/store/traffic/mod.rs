@@ -264,9 +264,6 @@ impl Traffic {
                     quotas.note_refusal(path, &mut permits);
                     // Acknowledgements wait for the first classes, so those are the first to find the quota back.
                     pause = self.runtime.jitter(THROTTLED_PAUSE).max(pause * (class > Class::Record).into());
-                    if is_write && self.pacer.is_hurried(path) && since.elapsed() < REWRITE_INTERVAL {
-                        pause /= 4;
-                    }
                 }
                 if deadline.sent.elapsed() + pause >= PROMPT {
                     self.note_stall(request, deadline.sent);
@@ -341,7 +338,7 @@ impl Traffic {
         self.runtime.metrics.store_throttled.inc_by(throttling.is_some().into());
         if throttling == Some(Throttling::TooManyRequests) && request.is_write {
             self.pacer.learn_limit();
-            self.pacer.note_refusal(request.path);
+            self.pacer.note_write(request.path);
         }
         throttling.is_some()
     }

@@ -30,7 +30,7 @@ struct Recent {
     pruned: Instant,
 }
 
-/// While it lasts, writes to its name are tried until the store takes them. So they come before those of other nodes.
+/// While it lasts, swaps of its name are tried until the store takes them. So they come before those of other nodes.
 pub struct Hurry<'a>(&'a Pacer, Path);
 
 impl Drop for Hurry<'_> {
@@ -85,16 +85,8 @@ impl Pacer {
     }
 
     pub fn is_hurried(&self, path: &Path) -> bool {
+        // guard takeovers-write-first (units): `recent.hurried.contains(path)` -> `$ && false`
         self.while_pacing().is_some_and(|recent| recent.hurried.contains(path))
-    }
-
-    /// Another node may have written the name, at any time in the last second.
-    pub fn note_refusal(&self, path: &Path) {
-        match self.while_pacing() {
-            Some(mut recent) if recent.hurried.contains(path) => drop(recent.next_turns.remove(path)),
-            Some(mut recent) => recent.put_off(path, REWRITE_INTERVAL),
-            None => {}
-        }
     }
 
     pub fn note_write(&self, path: &Path) {
@@ -113,11 +105,13 @@ impl Pacer {
     /// True at once if the caller may write now. Otherwise waits until it is worth asking again.
     #[boxed]
     pub async fn take_turn(&self, path: &Path) -> bool {
+        if self.is_hurried(path) {
+            return true;
+        }
         let next_turn = {
             let Some(mut recent) = self.while_pacing() else { return true };
-            let early = (REWRITE_INTERVAL - LIMIT) * recent.hurried.contains(path).into();
-            match recent.next_turns.get(path).map(|&turn| turn - early) {
-                Some(turn) if Instant::now() < turn => turn,
+            match recent.next_turns.get(path) {
+                Some(&turn) if Instant::now() < turn => turn,
                 _ => {
                     recent.put_off(path, REWRITE_INTERVAL);
                     return true;

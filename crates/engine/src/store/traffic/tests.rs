@@ -104,36 +104,6 @@ async fn writes_to_one_name_keep_a_second_apart_from_the_start_or_from_the_first
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_takeovers_two_writes_come_before_those_of_a_node_that_keeps_writing_the_name() {
-    for head_start_ms in (0..1100).step_by(50) {
-        let ([owner, keeper], path) = ([true; 2].map(traffic), Path::from("a"));
-        let (write, last_write) = (Request::write(Class::Record, &path, 0), Mutex::new(None::<Instant>));
-        let attempt = || {
-            let mut last = last_write.lock();
-            let too_soon = last.is_some_and(|last| last.elapsed() < Duration::from_secs(1));
-            *last = if too_soon { *last } else { Some(Instant::now()) };
-            let outcome = if too_soon { Err("429 Too Many Requests".into()) } else { Ok(()) };
-            sleep(Duration::from_millis(20)).map(|()| outcome)
-        };
-        let keep_writing = async {
-            loop {
-                keeper.run(write, attempt).await.unwrap();
-            }
-        };
-        let take_over = async {
-            sleep(Duration::from_millis(head_start_ms)).await;
-            let (began, _hurry) = (Instant::now(), owner.pacer.hurry(path.clone()));
-            for _ in 0..2 {
-                owner.run(write, attempt).await.unwrap();
-            }
-            began.elapsed()
-        };
-        let took = tokio::select! { biased; () = keep_writing => unreachable!(), took = take_over => took };
-        assert!(took < Duration::from_millis(2200), "{took:?}");
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn one_429_slows_writes_for_a_minute_and_not_for_good() {
     let (node, path) = (traffic(false), Path::from("a"));
     let (write, refuses) = (Request::write(Class::Record, &path, 0), Mutex::new(true));
