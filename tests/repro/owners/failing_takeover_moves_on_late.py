@@ -6,7 +6,7 @@ Cause: crates/engine/src/cluster/stuck.rs counts commands that have failed, and 
 Expected: no append waits for over 5 s. --control fails no listing.
 """
 
-# Open: partitions leave a half-broken owner late
+# By hand: It times takeovers.
 
 from rig_owners import *
 

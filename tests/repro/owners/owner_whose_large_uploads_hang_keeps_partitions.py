@@ -8,8 +8,6 @@ Cause: crates/engine/src/ingest/route.rs, `run_at`, notes a failure only if the 
 Expected: the partition moves, and the append is saved within 50 s. --control answers those uploads with 502, which is noticed.
 """
 
-# Open: owner whose large uploads hang keeps partitions
-
 from rig_owners import *
 
 store, is_faulty = start_store(), threading.Event()

@@ -8,8 +8,6 @@ Cause: crates/engine/src/cluster/balance.rs, `drop_stale_pins`, drops a pin with
 Expected: the append is saved within 30 s. --control stops the sound node that did not get the partition.
 """
 
-# Open: rescued partition returns to its broken owner
-
 from rig_owners import *
 
 store, is_failing = start_store(), threading.Event()

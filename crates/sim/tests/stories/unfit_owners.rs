@@ -313,11 +313,22 @@ const VERY_LARGE: usize = 300 << 10;
 
 #[test]
 fn a_partition_leaves_an_owner_at_which_its_appends_never_end() {
+    hang_very_large_uploads(35.0);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the append took")]
+fn appends_resume_within_5_s_if_only_very_large_uploads_hang() {
+    hang_very_large_uploads(5.0);
+}
+
+fn hang_very_large_uploads(seconds: f64) {
     for_each_victim(1, |world, mut pen, victim| async move {
         let _hanging = trap_uploads(&world, victim, Mishap::SlowRequest, VERY_LARGE);
         pen.via = victim.into();
         let took = write_noise(&mut pen, 2 * VERY_LARGE).await;
-        assert!(took < 35.0, "{took}");
+        assert!(took < seconds, "the append took {took} s");
         assert_stays_away(&mut pen, victim).await;
     });
 }
