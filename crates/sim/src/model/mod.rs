@@ -122,6 +122,16 @@ impl Model {
         self.deepest = self.saved.iter().map(|&id| (self[id].depth, id)).max();
     }
 
+    /// Forgets nodes that are the last of their streams, as a recovery does.
+    pub fn forget(&mut self, gone: &BTreeSet<NodeId>) {
+        self.saved.retain(|id| !gone.contains(id));
+        self.number_saved();
+        self.go_back_to(self.now());
+        for ids in self.streams() {
+            self.stream_of(ids.start).batch_ends.insert(ids.end);
+        }
+    }
+
     /// Of the saved nodes, those with an event of these kinds and their ancestors.
     pub fn paths_to(&self, kinds: &BTreeSet<String>) -> BTreeSet<NodeId> {
         let mut kept = BTreeSet::new();
@@ -139,6 +149,10 @@ impl Model {
     pub fn prune_to(&mut self, kept: &BTreeSet<NodeId>, whole_kinds: BTreeSet<String>) {
         self.whole_kinds = Some(whole_kinds);
         self.removed.extend(self.saved.extract_if(.., |id| !kept.contains(id)));
+        self.number_saved();
+    }
+
+    fn number_saved(&mut self) {
         let places = BTreeMap::from_iter(self.saved.iter().copied().zip(0..));
         for (&first, stream) in &mut self.streams {
             (first..).zip(&mut stream.nodes).for_each(|(id, node)| node.saved_as = places.get(&id).copied());
