@@ -24,8 +24,8 @@
 //! | `triage` | crashes grouped into bugs, and the table that keeps their counts |
 //! | `verify` | checking a whole tree |
 //! | `backup` | copying a snapshot of a tree to another bucket, and back |
-//! | `recover` | giving up appends that the store has lost |
 //! | `retention` | pruning closed trees, and expiring idle ones |
+//! | `recover` | giving up appends that the store has lost |
 //! | `node` | one of each, behind the engine's public face |
 
 mod admission;
@@ -68,7 +68,7 @@ pub use node::Node;
 pub use project::Author;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
-pub use recover::{GivenUp, RECOVERIES_AT_ONCE, Recovered, recover};
+pub use recover::{GivenUp, RECOVERIES_AT_ONCE, Recovered, check_files, recover, recover_logs};
 pub use store::refuse_beside_another_release;
 pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, is_urgent, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

@@ -40,19 +40,32 @@ pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs)
     }
     let excuse = |outcome| if are_named { outcome } else { unless_gone(outcome) };
     let recover = |tree| recover(environment.clone(), tree, dry_run).map(excuse);
-    with_each(&trees, RECOVERIES_AT_ONCE, "recovered", recover).await
+    with_each(&trees, RECOVERIES_AT_ONCE, "recovered", recover).await?;
+    // A failover need not wait for this part, which reads every byte.
+    if !dry_run && !trees.is_empty() {
+        say("the nodes can be started; the merged files are checked meanwhile".to_owned());
+    }
+    let check = |tree| check_files(environment.clone(), tree).map(excuse);
+    with_each(&trees, RECOVERIES_AT_ONCE, "recovered", check).await
 }
 
 async fn recover(environment: Environment, tree: &str, dry_run: bool) -> anyhow::Result<()> {
-    let done = match rootline_engine::recover(environment, tree, dry_run).await {
-        Err(error) if error.code == Code::Corrupt => {
-            Recovered { problems: vec![error.message], ..Recovered::default() }
-        }
+    let done = match rootline_engine::recover_logs(environment, tree, dry_run).await {
+        Err(error) if error.code == Code::Corrupt => return refuse_if_damaged(tree, &[error.message]),
         done => done?,
     };
     say(report(tree, &done, dry_run).trim_end().to_owned());
+    refuse_if_damaged(tree, &done.problems)
+}
+
+async fn check_files(environment: Environment, tree: &str) -> anyhow::Result<()> {
+    refuse_if_damaged(tree, &rootline_engine::check_files(environment, tree).await?)
+}
+
+fn refuse_if_damaged(tree: &str, problems: &[String]) -> anyhow::Result<()> {
+    problems.iter().for_each(|problem| say(format!("{tree}: damaged: {problem}")));
     ensure!(
-        done.problems.is_empty(),
+        problems.is_empty(),
         "still damaged: {tree}; run `rootline verify --repair`, put back the objects named above, or restore from a backup"
     );
     Ok(())
@@ -60,21 +73,21 @@ async fn recover(environment: Environment, tree: &str, dry_run: bool) -> anyhow:
 
 fn report(
     tree: &str,
-    Recovered { given_up, set_aside, replaced, problems }: &Recovered,
+    Recovered { given_up, set_aside, replaced, .. }: &Recovered,
     dry_run: bool,
 ) -> String {
     let (verb, mut report) = (if dry_run { "would give up" } else { "gave up" }, String::new());
-    for GivenUp { partition, after_ms, readable_nodes, cause } in given_up {
+    for GivenUp { partition, after_ms, readable_nodes, kept_nodes, cause } in given_up {
         let age = |ms| (UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs_f64();
         let appends = after_ms
-            .map_or("all appends".to_owned(), |ms| format!("the appends of the last {:.1} s", age(ms)));
+            .map_or("appends".to_owned(), |ms| format!("appends of the last {:.1} s", age(ms)));
         report += &format!(
-            "{tree}: {verb} {appends} in partition {partition}, of which {readable_nodes} nodes were readable\n  cause: {cause}\n"
+            "{tree}: {verb} {appends} in partition {partition}, of which {readable_nodes} nodes were readable\n  \
+             cause: {cause}\n  later nodes that stay: {kept_nodes}\n"
         );
     }
     report.extend(set_aside.iter().chain(replaced).map(|done| format!("{tree}: {done}\n")));
-    report.extend(problems.iter().map(|problem| format!("{tree}: damaged: {problem}\n")));
-    if given_up.is_empty() && problems.is_empty() {
+    if given_up.is_empty() {
         report += &format!("{tree}: its logs have no gap\n");
     }
     report

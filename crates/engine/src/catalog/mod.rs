@@ -10,6 +10,7 @@ mod dropping;
 mod latest;
 pub mod lifecycle;
 mod orphans;
+mod outdated_ties;
 mod pruned;
 mod snapshot;
 mod spread;
@@ -20,6 +21,7 @@ mod used_names;
 
 pub use damaged::incarnation_if_damaged;
 pub use directory::{Catalog, Freshness, unknown_tree};
+pub use outdated_ties::is_outdated;
 pub use snapshot::{Cut, History, Snapshot};
 pub use tree::Tree;
 pub use used_names::{load_descriptor, note_name, noted_incarnation};

@@ -97,7 +97,8 @@ impl Tree {
         if holds(&view) || is_in_epoch(&view) && holds(&*partition.prove(trace).await?) {
             return Ok(true);
         }
-        Ok(partition.despite_compaction(trace, || partition.locate(tie.parent, trace)).await?.is_some())
+        let found = partition.despite_compaction(trace, || partition.locate(tie.parent, trace)).await?;
+        Ok(found.is_some() && !super::is_outdated(&partition, tie, trace).await?)
     }
 
     fn holder_of(&self, tie: Tie) -> Path {

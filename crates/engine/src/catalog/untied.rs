@@ -75,7 +75,7 @@ impl Tree {
         Ok(try_join_all(all.collect_vec()).await?.iter().flat_map(Ties::iter).collect())
     }
 
-    async fn ties_of(&self, number: u16, slots: Range<u64>, trace: &Trace) -> Result<Ties> {
+    pub(super) async fn ties_of(&self, number: u16, slots: Range<u64>, trace: &Trace) -> Result<Ties> {
         // A stream is committed in order, so its last parent stands for the others.
         let mut last_parents = BTreeMap::<NodeId, NodeId>::new();
         let read = |file| self.storage.runtime.spawn_child(commits_in(file, true));

@@ -12,7 +12,7 @@ mod survey;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -67,7 +67,10 @@ struct Tracked {
     is_open: bool,
     /// The first slot that it needed at the last look.
     needs: u64,
-    has_watermark: AtomicBool,
+    /// By the first slot that it needed, the earliest version of the manifest that was seen to need no more.
+    versions: BTreeMap<u64, u64>,
+    /// The partition's watermark is at least this.
+    watermark: AtomicU64,
     damaged_since: Option<Instant>,
 }
 
@@ -80,6 +83,16 @@ impl Tracked {
             manifest => partition.adopt_manifest(manifest, &seen, trace).await?,
         }
         Ok(partition.known().manifest.clone())
+    }
+
+    /// After a look. The slots before `due` may go already.
+    fn note_version(&mut self, due: u64) {
+        let manifest = self.partition.known().manifest.clone();
+        self.versions.retain(|needs, _| (due..=self.needs).contains(needs));
+        if manifest.floor > 0 && self.needs > self.slots.0 {
+            let version = self.versions.entry(self.needs).or_insert(manifest.version);
+            *version = manifest.version.min(*version);
+        }
     }
 }
 
@@ -151,7 +164,8 @@ impl Collector<'_> {
             slots: (first, last),
             is_open,
             needs: first,
-            has_watermark: false.into(),
+            versions: BTreeMap::new(),
+            watermark: 0.into(),
             damaged_since: None,
         });
         (tracked.slots, tracked.is_open) = ((tracked.slots.0.min(first), tracked.slots.1.max(last)), is_open);
@@ -206,7 +220,7 @@ impl Collector<'_> {
         let look = async |key, tracked| {
             let needs = self.needs(key, tracked, writer).await?;
             // guard watermarks-before-slots: if false && $
-            if deletes && self.note_manifest(tracked).await? {
+            if deletes && self.note_manifest(tracked, due).await? {
                 return self.needs(key, tracked, writer).await;
             }
             Ok(needs)
@@ -218,6 +232,9 @@ impl Collector<'_> {
             let tracked = self.epochs.get_mut(&key).expect("it was just looked at");
             // In doubt it needs all that it has. Only its writer knows where that begins.
             tracked.needs = needs.clone().unwrap_or(writer.map_or(0, |_| tracked.slots.0));
+            if needs.is_ok() {
+                tracked.note_version(due);
+            }
             let is_damaged = needs.as_ref().is_err_and(|error| error.code == Code::Corrupt);
             tracked.damaged_since = is_damaged.then(|| tracked.damaged_since.unwrap_or_else(Instant::now));
             failure = failure.and(needs.map(drop));
@@ -268,13 +285,15 @@ impl Collector<'_> {
         }
     }
 
-    /// Says whether it has had to, so that the last look is old.
-    async fn note_manifest(&self, Tracked { partition, has_watermark, .. }: &Tracked) -> Result<bool> {
-        let manifest = partition.known().manifest.clone();
-        let is_due = !has_watermark.load(Relaxed) && manifest.floor > 0 && !manifest.closed;
+    /// Before the slots below `due` go. Says whether it has had to, so that the last look is old.
+    async fn note_manifest(&self, tracked: &Tracked, due: u64) -> Result<bool> {
+        let Tracked { partition, slots, versions, watermark, .. } = tracked;
+        let (manifest, version) = (partition.known().manifest.clone(), versions.range(due..).next());
+        let version = version.filter(|_| slots.0 < due).map_or(0, |(_, &version)| version.min(manifest.version));
+        let is_due = version > watermark.load(Relaxed) && !manifest.closed;
         if is_due {
-            note_manifest(self.storage, partition.key).await?;
-            has_watermark.store(true, Relaxed);
+            note_manifest(self.storage, partition.key, version).await?;
+            watermark.store(version, Relaxed);
         }
         Ok(is_due)
     }

@@ -9,7 +9,7 @@
 //! | "stream" | the first id of a stream that was opened |
 //! | "mark", and a depth | an anchor at that depth that is on a trunk |
 //!
-//! The exceptions are [`Children`] and [`saved`] rows.
+//! The exceptions are [`Children`], [`saved`] and [`cut_epoch`] rows.
 //!
 //! A term is a salted 126-bit hash under a 2-bit tag, so equal terms mean equal text. Only a key's **short** row, which
 //! has the first number alone, says no more than that the node is worth a look.
@@ -103,6 +103,13 @@ pub fn saved_ids(&[_, last, count]: &Row) -> Range<NodeId> {
 
 pub const fn saved_rows_ending_in(ids: RangeInclusive<NodeId>) -> RangeInclusive<Row> {
     [SAVED_TERM, *ids.start(), 0]..=[SAVED_TERM, *ids.end(), u64::MAX]
+}
+
+const CUT_EPOCH: u64 = 3;
+
+/// A recovery has given up some of this epoch's nodes from this piece on, and moved the others.
+pub fn cut_epoch(id: u64, first_piece: u64) -> Row {
+    [CUT_EPOCH, id, first_piece]
 }
 
 /// Says that a block has children of some of 64 consecutive ids. Lineages that move on together so share a row.

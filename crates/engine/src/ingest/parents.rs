@@ -285,6 +285,11 @@ impl Parents {
         // guard look-at-parents: `number != own` -> `$ && false`
         let is_unconfirmed = |&number: &u16| number != own && !tree.partition(number).is_written_here();
         found.sources.unconfirmed.extend(partitions_of(tree, &unmarked).into_iter().filter(is_unconfirmed));
+        // A recovery may have given a cached parent up. The check after the write would refuse the child, but leave it stored.
+        let others = found.sources.unconfirmed.iter().map(|&number| tree.partition(number)).collect_vec();
+        let trace = &Trace::default();
+        // guard manifests-before-cached-parents: drop
+        try_join_all(others.iter().map(|other| other.replace_stale_manifest(trace))).await?;
         Ok(found)
     }
 

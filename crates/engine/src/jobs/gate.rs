@@ -205,9 +205,9 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
     }
 }
 
-/// Before the first of a partition's merged pieces is deleted. From then on, no manifest does not mean an empty partition.
-pub async fn note_manifest(storage: &Arc<Storage>, key: PartitionKey) -> Result<()> {
-    Gate::<Manifest>::new(storage.clone(), key.folder(), 1).raise_watermark(key).await
+/// Before slots are deleted that a partition needed until this `version` of its manifest.
+pub async fn note_manifest(storage: &Arc<Storage>, key: PartitionKey, version: u64) -> Result<()> {
+    Gate::<Manifest>::new(storage.clone(), key.folder(), version).raise_watermark(key).await
 }
 
 pub(super) fn gone_back(path: &Path) -> Error {

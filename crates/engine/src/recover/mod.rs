@@ -1,10 +1,17 @@
-//! The one remedy for a log that has lost appends for good: gives them up, with all that follows them in their
-//! partitions and all that descends from those in others.
+//! The one remedy for a log that has lost appends for good: gives them up, with their descendants and the rest of their streams.
 //!
-//! It may run beside a live cluster. A node that has seen what is given up stops. Merged nodes are never given up.
+//! 1. The `plan` cuts each partition before its first piece that is lost, or has a parent behind a cut.
+//! 2. The tree is frozen, so that it gains no more children of those nodes, and the plan is made again.
+//! 3. The `survivors` among the nodes behind the cuts get a `rewrite`, and each manifest takes that in the place of the old pieces.
+//! 4. The tree thaws once every node has had to notice. One that has seen the old pieces stops.
+//!
+//! It may run beside a live cluster. Merged nodes are never given up.
 
+mod later_runs;
 mod plan;
 mod remains;
+mod rewrite;
+mod survivors;
 
 use std::sync::Arc;
 
@@ -16,6 +23,8 @@ use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::sleep;
 
 use self::plan::{Ending, plan, still_holds};
+use self::rewrite::{Rewriter, Sequel};
+use self::survivors::Survivors;
 use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::format::descriptor::Descriptor;
@@ -40,20 +49,39 @@ pub struct Recovered {
     pub problems: Vec<String>,
 }
 
-/// The end of one partition.
+/// What one partition has lost.
 #[derive(Clone, Debug)]
 pub struct GivenUp {
     pub partition: u16,
-    /// When its last commit that stays was written, if it has any.
+    /// When its last commit before the loss was written, if it has any.
     pub after_ms: Option<u64>,
     /// How many of the nodes could still be read. How many more were lost is not known.
     pub readable_nodes: u64,
+    /// Later nodes that stay.
+    pub kept_nodes: u64,
     pub cause: String,
 }
 
-/// With `dry_run`, it only says what it would give up.
+/// What passes from each round to the next.
+#[derive(Default)]
+struct Progress {
+    /// Of each partition, when the tree's open logs were last fenced or it was cut.
+    seals: Vec<u64>,
+    /// `None` until a round has settled it.
+    has_cut: Option<bool>,
+}
+
+/// [`recover_logs`], and then [`check_files`].
 #[boxed]
 pub async fn recover(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
+    let mut done = recover_logs(environment.clone(), name, dry_run).await?;
+    done.problems.extend(check_files(environment, name).await?);
+    Ok(done)
+}
+
+/// Afterwards the tree serves, unless a merged file is damaged. With `dry_run`, it only says what it would give up.
+#[boxed]
+pub async fn recover_logs(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
     let mut done = Recovered::default();
     match run_rounds(environment, name, dry_run, &mut done).await {
         Err(error) if !dry_run && !done.given_up.is_empty() => Err(error.code.error(format!(
@@ -64,19 +92,36 @@ pub async fn recover(environment: Environment, name: &str, dry_run: bool) -> Res
     }
 }
 
+/// Reads all the tree's merged files, and returns their damage.
+#[boxed]
+pub async fn check_files(environment: Environment, name: &str) -> Result<Vec<String>> {
+    loop {
+        let tree = open(&environment, name).await?;
+        let problems = remains::of_files(&tree).await?;
+        // The files of a tree that has been dropped or pruned are no loss.
+        if problems.is_empty() || tree.is_still_live().await? {
+            return Ok(problems);
+        }
+    }
+}
+
+async fn open(environment: &Environment, name: &str) -> Result<Arc<Tree>> {
+    let storage = Storage::new(environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest);
+    Catalog::new(storage).open(name, &Trace::default()).await
+}
+
 async fn run_rounds(
     mut environment: Environment,
     name: &str,
     dry_run: bool,
     done: &mut Recovered,
 ) -> Result<()> {
-    let mut has_cut = None;
+    let mut progress = Progress::default();
     for _ in 0..MOST_ROUNDS {
         // Afresh, since a node that remembers what it has given up takes that for a loss.
-        let storage = Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest);
-        environment.seed = storage.runtime.random();
-        let tree = Catalog::new(storage).open(name, &Trace::default()).await?;
-        match run_round(&tree, &environment, dry_run, &mut has_cut, done).await {
+        let tree = open(&environment, name).await?;
+        environment.seed = tree.storage.runtime.random();
+        match run_round(&tree, &environment, dry_run, &mut progress, done).await {
             Ok(true) => return Ok(()),
             Ok(false) => {}
             // It has been pruned or dropped, or another recovery has given up what this one has read.
@@ -85,67 +130,101 @@ async fn run_rounds(
             Err(error) => return Err(error),
         }
     }
-    Err(Error::unavailable("the tree keeps changing; stop the ingest nodes, and run this again"))
+    Err(Error::unavailable("the tree keeps changing; stop the ingest and compact nodes, and run this again"))
 }
 
-/// Says whether it was the last. `has_cut` passes from each round to the next, and is `None` until one has settled it.
+/// Says whether it was the last.
 #[boxed]
 async fn run_round(
     tree: &Tree,
     environment: &Environment,
     dry_run: bool,
-    has_cut: &mut Option<bool>,
+    progress: &mut Progress,
     done: &mut Recovered,
 ) -> Result<bool> {
-    if *has_cut == Some(true) {
+    if progress.has_cut == Some(true) {
         stop_late_children(tree).await?;
-        *has_cut = Some(false);
+        progress.has_cut = Some(false);
     }
     mend(tree, dry_run, done).await?;
     let endings = plan(tree).await?;
     let cuts = endings.iter().filter(|ending| ending.cause.is_some()).collect_vec();
-    if !still_holds(tree, &cuts).await? {
-        return Ok(false);
-    }
-    let count = async |Ending { view, end, .. }: &Ending| {
-        let partition = tree.partition(view.key.number);
-        match dry_run {
-            true => partition.count_from(view, *end).await,
-            false => partition.set_aside_from(view, *end).await,
+    if cuts.is_empty() && !dry_run {
+        // An earlier recovery may have been killed just after its cut.
+        let was_cut = |Ending { view, .. }: &Ending| view.manifest.log.last_recovery.is_some();
+        if progress.has_cut.is_none() && endings.iter().any(was_cut) && tree.partition_count() > 1 {
+            progress.has_cut = Some(true);
+            return Ok(false);
         }
-    };
-    let counts = try_join_all(cuts.iter().map(|ending| count(ending)).collect_vec()).await?;
-    if dry_run {
-        cuts.iter().zip(counts).for_each(|(ending, nodes)| done.note(ending.given_up(nodes)));
-        done.problems = remains::of_files(tree).await?;
-        return Ok(true);
+        finish(tree, &endings, environment, done).await?;
+        return Ok(done.problems.is_empty() || tree.is_still_live().await?);
     } else if !still_holds(tree, &cuts).await? {
         return Ok(false);
     }
-    let mut uncut = Vec::new();
-    for (ending @ Ending { view, end, .. }, nodes) in cuts.iter().zip(counts) {
-        let (number, nodes) = (view.key.number, nodes + done.readable_nodes_of(view.key.number));
-        forget_restores_past(tree, ending).await?;
-        match tree.partition(number).give_up_from(view, *end, nodes).await? {
-            true => done.note(ending.given_up(nodes)),
-            false => uncut.push(number),
-        }
-    }
-    // An earlier recovery may have been killed just after its cut.
-    let was_cut = endings.iter().any(|ending| ending.view.manifest.log.last_recovery.is_some());
-    if uncut.len() < cuts.len() || has_cut.is_none() && was_cut && tree.partition_count() > 1 {
-        *has_cut = Some(true);
-    }
-    // A stray may be all that shows a loss, until the manifest records it.
-    let numbers = (0..tree.partition_count()).filter(|number| !uncut.contains(number));
-    let set_aside = async |number| tree.partition(number).set_strays_aside().await;
-    done.set_aside.extend(try_join_all(numbers.map(set_aside).collect_vec()).await?.concat());
-    if !cuts.is_empty() || *has_cut == Some(true) {
+    try_join_all(cuts.iter().map(|cut| later_runs::rule_out(tree, cut)).collect_vec()).await?;
+    if !dry_run && endings.iter().map(|ending| &ending.view.manifest.log.seal).ne(&progress.seals) {
+        progress.seals = freeze(tree, &endings).await?;
         return Ok(false);
     }
-    finish(tree, &endings, environment, done).await?;
-    // The files of a tree that has been dropped or pruned are no loss.
-    Ok(done.problems.is_empty() || tree.is_still_live().await?)
+    give_up(tree, &endings, &cuts, dry_run, progress, done).await?;
+    Ok(dry_run)
+}
+
+/// Returns each partition's seal.
+async fn freeze(tree: &Tree, endings: &[Ending]) -> Result<Vec<u64>> {
+    let freeze = async |Ending { view, cause, .. }: &Ending| match view.manifest.version {
+        // Its manifest is lost, which keeps owners away too.
+        0 if cause.is_some() => Ok(0),
+        _ => tree.partition(view.key.number).freeze(view).await,
+    };
+    let seals = try_join_all(endings.iter().map(freeze).collect_vec()).await?;
+    // guard fences-before-the-cut: drop
+    fence_open_logs(tree).await?;
+    Ok(seals)
+}
+
+async fn fence_open_logs(tree: &Tree) -> Result<()> {
+    let fence = async |number| tree.partition(number).fence_open_log().await;
+    try_join_all((0..tree.partition_count()).map(fence).collect_vec()).await.map(drop)
+}
+
+/// It stops at the first partition that has changed meanwhile.
+#[boxed]
+async fn give_up(
+    tree: &Tree,
+    endings: &[Ending],
+    cuts: &[&Ending],
+    dry_run: bool,
+    progress: &mut Progress,
+    done: &mut Recovered,
+) -> Result<()> {
+    let read = async |Ending { view, end, .. }: &Ending| {
+        tree.partition(view.key.number).stranded_from(view, *end, !dry_run).await
+    };
+    let stranded = try_join_all(cuts.iter().map(|cut| read(cut)).collect_vec()).await?;
+    // What shows the loss goes last, so a recovery that is run again comes to the same result.
+    let stranded = cuts.iter().copied().zip(stranded).sorted_by_key(|(cut, _)| cut.lost.is_some()).collect_vec();
+    let rewriter = Rewriter::new(tree, Survivors::find(tree, endings, &stranded).await?, &stranded);
+    if dry_run {
+        rewriter.sequels.iter().for_each(|sequel| done.note(sequel, "would be"));
+        return Ok(());
+    }
+    let mut epochs = Vec::new();
+    for sequel in &rewriter.sequels {
+        epochs.push(rewriter.write(sequel).await?);
+    }
+    if !still_holds(tree, cuts).await? {
+        return Ok(());
+    }
+    for (sequel, epoch) in rewriter.sequels.iter().zip(epochs) {
+        let (ending @ Ending { view, end, .. }, number) = (sequel.ending, sequel.ending.view.key.number);
+        let nodes = sequel.loses_anything().then(|| sequel.given_up_nodes + done.readable_nodes_of(number));
+        forget_restores_past(tree, ending).await?;
+        let Some(seal) = tree.partition(number).give_up_from((view, *end), epoch, nodes).await? else { break };
+        (progress.seals[usize::from(number)], progress.has_cut) = (seal, Some(true));
+        done.note(sequel, "have been");
+    }
+    Ok(())
 }
 
 /// The loss of a manifest, of its last versions or of a fence costs no piece that the logs still have.
@@ -158,7 +237,7 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
             let cause = format!("{manifest} is missing, and only files of its merges are left");
             return Ok((
                 Vec::new(),
-                Some(GivenUp { partition: number, after_ms: None, readable_nodes: 0, cause }),
+                Some(GivenUp { partition: number, after_ms: None, readable_nodes: 0, kept_nodes: 0, cause }),
             ));
         }
         let mut replaced = Vec::new();
@@ -178,14 +257,13 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
 
 /// Afterwards no child of a node that was given up can be committed. The next plan finds those that have been.
 ///
-/// An owner vouches for its nodes until its manifest is stale. A child that was accepted by then may still be on its way.
+/// A node vouches for parents until its manifest is stale. A partition that is new or has thawed may accept a child until then.
 async fn stop_late_children(tree: &Tree) -> Result<()> {
     // guard late-children: if false && $
     if tree.partition_count() > 1 {
         sleep(tree.storage.settings.manifest_lifetime()).await;
         tree.is_still_live().await?;
-        let fence = async |number| tree.partition(number).fence_open_log().await;
-        try_join_all((0..tree.partition_count()).map(fence).collect_vec()).await?;
+        fence_open_logs(tree).await?;
     }
     Ok(())
 }
@@ -195,7 +273,7 @@ pub async fn keep_recovering(storage: Arc<Storage>, environment: Environment) {
     while storage.runtime.unless_stopped().is_ok() {
         let recover_one = async |tree: String| {
             let environment = Environment { seed: storage.runtime.random(), ..environment.clone() };
-            match recover(environment, &tree, false).await {
+            match recover_logs(environment, &tree, false).await {
                 Ok(Recovered { given_up, problems, .. }) => {
                     tracing::warn!(tree, ?given_up, ?problems, "ran a recovery")
                 }
@@ -227,7 +305,18 @@ async fn finish(
     environment: &Environment,
     done: &mut Recovered,
 ) -> Result<()> {
-    if !done.given_up.is_empty()
+    // A stray may be all that shows a loss, until the manifest records it.
+    let tidy = async |Ending { view, .. }: &Ending| {
+        let partition = tree.partition(view.key.number);
+        let set_aside = partition.set_strays_aside().await?;
+        partition.write_receipts_of_sequels().await?;
+        tree.renew_outdated_ties(view.key.number).await?;
+        Result::<_>::Ok(set_aside)
+    };
+    done.set_aside.extend(try_join_all(endings.iter().map(tidy).collect_vec()).await?.concat());
+    let thaw = async |Ending { view, .. }: &Ending| tree.partition(view.key.number).thaw(view).await;
+    try_join_all(endings.iter().map(thaw).collect_vec()).await?;
+    if endings.iter().any(|ending| ending.view.manifest.is_frozen())
         && let Err(error) = nudge_from_outside(tree, &*environment.peers).await
     {
         tracing::info!(%error, "no compact node could be told; they go on at the next append");
@@ -241,26 +330,27 @@ async fn finish(
         Result::<_>::Ok(replaced)
     };
     done.replaced.extend(try_join_all((0..tree.partition_count()).map(replace)).await?.into_iter().flatten());
-    let views = endings.iter().map(|ending| ending.view.clone()).collect_vec();
+    let views = endings.iter().map(|ending| tree.partition(ending.view.key.number).known()).collect_vec();
     done.problems = remains::problems(tree, &views).await?;
     Ok(())
 }
 
 impl Recovered {
-    /// It replaces what an earlier round has noted of the partition.
-    fn note(&mut self, given_up: GivenUp) {
-        self.given_up.retain(|earlier| earlier.partition != given_up.partition);
-        self.given_up.push(given_up);
+    /// It adds to what an earlier round has noted of the partition.
+    fn note(&mut self, sequel: &Sequel, verb: &str) {
+        let (Ending { view, end, cause, .. }, kept_nodes) = (sequel.ending, sequel.kept_nodes);
+        let (partition, cause) = (view.key.number, cause.clone().unwrap_or_default());
+        if !sequel.loses_anything() {
+            let nodes = format!("the last {kept_nodes} nodes of partition {partition}");
+            return self.replaced.push(format!("{nodes} {verb} written again from the logs"));
+        }
+        let readable_nodes = sequel.given_up_nodes + self.readable_nodes_of(partition);
+        self.given_up.retain(|earlier| earlier.partition != partition);
+        self.given_up.push(GivenUp { partition, after_ms: view.written_before(*end), readable_nodes, kept_nodes, cause });
+        self.given_up.sort_by_key(|given_up| given_up.partition);
     }
 
     fn readable_nodes_of(&self, partition: u16) -> u64 {
         self.given_up.iter().find(|end| end.partition == partition).map_or(0, |end| end.readable_nodes)
-    }
-}
-
-impl Ending {
-    fn given_up(&self, readable_nodes: u64) -> GivenUp {
-        let (partition, cause) = (self.view.key.number, self.cause.clone().unwrap_or_default());
-        GivenUp { partition, after_ms: self.view.written_before(self.end), readable_nodes, cause }
     }
 }

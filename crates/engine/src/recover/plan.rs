@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use rootline_protocol::{Code, Result};
+use rootline_macros::boxed;
+use rootline_protocol::{Code, NodeId, Result};
 
 use crate::base::Trace;
-use crate::catalog::Tree;
+use crate::catalog::{Tree, is_outdated};
+use crate::format::file::BlockEntry;
 use crate::format::ties::Tie;
 use crate::lsm::{Partition, View};
 
@@ -17,7 +19,7 @@ pub struct Ending {
     /// `None` if it keeps all.
     pub cause: Option<String>,
     /// Its own first piece that is lost.
-    lost: Option<u64>,
+    pub lost: Option<u64>,
 }
 
 /// The greatest cut in which no piece is lost, and no unmerged node lacks its parent.
@@ -26,7 +28,7 @@ pub async fn plan(tree: &Tree) -> Result<Vec<Ending>> {
     let mut endings = try_join_all((0..tree.partition_count()).map(read)).await?;
     while let Some((number, end, parent)) = first_orphan(tree, &endings).await? {
         endings[number].end = end;
-        endings[number].cause = Some(format!("it has a child of node {parent}, which is lost"));
+        endings[number].cause = Some(format!("it has a child of node {parent}, which is lost or came after a loss"));
     }
     Ok(endings)
 }
@@ -76,19 +78,39 @@ async fn first_orphan(tree: &Tree, endings: &[Ending]) -> Result<Option<(usize, 
 }
 
 async fn keeps_parent(tree: &Tree, endings: &[Ending], tie: Tie) -> Result<bool> {
-    let Some(partition) = tree.find_partition(tie.parent, &Trace::default()).await? else { return Ok(false) };
-    if let Some(Ending { view, end, cause, .. }) = endings.get(usize::from(partition.key.number)) {
-        let holds = |ids: std::ops::Range<u64>| ids.contains(&tie.parent);
-        let piece = view
-            .tail
-            .iter()
-            .find(|piece| piece.index.around(tie.parent).0.is_some_and(|block| holds(block.ids())));
-        match piece {
-            Some(piece) => return Ok(piece.header.number < *end),
-            None if cause.is_some() => return partition.has_at_hand(tie.parent).await,
-            None => {}
+    let Some(kept) = keeper_of(tree, endings, tie.parent).await? else { return Ok(false) };
+    Ok(!is_outdated(&kept, tie, &Trace::default()).await?)
+}
+
+/// What the `endings` keep of the node's partition, if that has the node.
+#[boxed]
+async fn keeper_of(tree: &Tree, endings: &[Ending], id: NodeId) -> Result<Option<Arc<Partition>>> {
+    let Some(partition) = tree.find_partition(id, &Trace::default()).await? else { return Ok(None) };
+    match endings.get(usize::from(partition.key.number)).filter(|ending| ending.cause.is_some()) {
+        Some(cut) => {
+            let entry = kept_entry_up_to(tree, cut, id).await?.filter(|entry| entry.ids().contains(&id));
+            Ok(entry.map(|_| partition.up_to(cut.end)))
+        }
+        // It may be younger than the view.
+        None => {
+            let trace = &Trace::default();
+            Ok(partition.despite_compaction(trace, || partition.locate(id, trace)).await?.map(|_| partition))
         }
     }
-    // It may be younger than the view.
-    Ok(partition.head(tie.parent, &Trace::default()).await?.is_some())
+}
+
+/// The last entry of `id`'s stream that starts at or before `id`, and lies before the `cut`.
+#[boxed]
+pub async fn kept_entry_up_to(tree: &Tree, cut: &Ending, id: NodeId) -> Result<Option<BlockEntry>> {
+    let (partition, trace) = (tree.partition(cut.view.key.number), &Trace::default());
+    let look = || async { partition.entry_up_to(&partition.up_to(cut.end).known(), id, trace).await };
+    Ok(partition.despite_compaction(trace, look).await?.map(|location| location.entry))
+}
+
+/// `None` unless the `endings` keep the node where it is.
+#[boxed]
+pub async fn tie_to_kept(tree: &Tree, endings: &[Ending], parent: NodeId) -> Result<Option<Tie>> {
+    let Some(kept) = keeper_of(tree, endings, parent).await? else { return Ok(None) };
+    let head = tree.head(parent, &Trace::default()).await?;
+    Ok(head.map(|head| Tie { parent, slot: head.slot_of(parent), epoch: kept.known().epoch().id }))
 }

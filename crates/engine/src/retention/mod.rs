@@ -33,7 +33,9 @@ pub use batches::BatchAtHand;
 use batches::LastBatches;
 use parking_lot::Mutex;
 pub use pruning::{refuse_unknown_kinds, request_pruning};
+pub use rewrite::Indexed;
 use rootline_protocol::Result;
+pub use thinning::thin_unstamped;
 use tokio::sync::Semaphore;
 
 use crate::base::{Budget, Stage, Trace};

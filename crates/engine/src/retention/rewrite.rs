@@ -58,10 +58,11 @@ struct Kept {
     rows: Vec<Row>,
 }
 
-struct Indexed {
-    rows: Vec<Row>,
-    tally: Tally,
-    kinds: KindCounts,
+/// The rows and the totals of some blocks.
+pub struct Indexed {
+    pub rows: Vec<Row>,
+    pub tally: Tally,
+    pub kinds: KindCounts,
 }
 
 impl RewriteTask {
@@ -102,8 +103,7 @@ impl RewriteTask {
             }
             all.blocks.sort_by_key(|block| block.head.ids().start);
             let blocks = join_small(all.blocks, &shared.settings).map_err(broken_links)?;
-            let mut index =
-                Indexed { rows: all.rows, tally: Tally::default(), kinds: KindCounts::first(usize::MAX) };
+            let mut index = Indexed::of(all.rows);
             for block in &blocks {
                 index.add(block, levels).ok_or_else(|| broken_links(block.head.ids().start))?;
             }
@@ -153,7 +153,11 @@ impl RewriteTask {
 }
 
 impl Indexed {
-    fn add(&mut self, Block { head, body_frame, .. }: &Block, levels: Levels) -> Option<()> {
+    pub fn of(rows: Vec<Row>) -> Self {
+        Indexed { rows, tally: Tally::default(), kinds: KindCounts::first(usize::MAX) }
+    }
+
+    pub fn add(&mut self, Block { head, body_frame, .. }: &Block, levels: Levels) -> Option<()> {
         let (payloads, places, salt) = (decode_body(body_frame)?, head.topology.places()?, levels.salt);
         for node in head.topology.held().flatten() {
             let id = head.ids().start + node as u64;

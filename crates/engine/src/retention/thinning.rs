@@ -35,13 +35,24 @@ pub fn within(ranges: &[Range<NodeId>], ids: &Range<NodeId>) -> impl Iterator<It
 
 /// `None` if the block is not sound, or has none of the `kept` ids.
 pub fn thin(old: &StampedHead, body: &Bytes, kept: &[Range<NodeId>]) -> Option<Block> {
-    let (decoded, kept) = (Decoded::new(&old.head, body)?, within(kept, &old.head.ids()).collect_vec());
-    let (first, mut new) = (old.head.ids().start, Draft::starting_at(kept.first()?.start));
+    let (first, mut new) = (old.head.ids().start, keep(&old.head, body, kept)?);
+    old.nodes.iter().for_each(|(nodes, stamp)| new.stamp_up_to(first + nodes.end as u64, *stamp));
+    new.finish()
+}
+
+/// The same for a block of a piece.
+pub fn thin_unstamped(old: &Block, kept: &[Range<NodeId>]) -> Option<Block> {
+    keep(&old.head, &old.body_frame, kept)?.finish()
+}
+
+fn keep(head: &Head, body: &Bytes, kept: &[Range<NodeId>]) -> Option<Draft> {
+    let (decoded, kept) = (Decoded::new(head, body)?, within(kept, &head.ids()).collect_vec());
+    let (first, mut new) = (head.ids().start, Draft::starting_at(kept.first()?.start));
     for ids in kept {
         new.skip_to(ids.start);
         for id in ids.clone() {
-            if old.head.topology.is_entry(id) {
-                new.topology.push_entry(&old.head.topology.climb(id)?.0);
+            if head.topology.is_entry(id) {
+                new.topology.push_entry(&head.topology.climb(id)?.0);
             } else {
                 let parent = decoded.places[(id - first) as usize].1;
                 new.topology.push_child(parent.filter(|&parent| new.topology.holds(parent))?);
@@ -49,8 +60,7 @@ pub fn thin(old: &StampedHead, body: &Bytes, kept: &[Range<NodeId>]) -> Option<B
         }
         new.copy(&decoded, (ids.start - first) as usize..(ids.end - first) as usize);
     }
-    old.nodes.iter().for_each(|(nodes, stamp)| new.stamp_up_to(first + nodes.end as u64, *stamp));
-    new.finish()
+    Some(new)
 }
 
 /// Joins small neighbours among these blocks, which are in order. An error names one that is not sound.

@@ -189,7 +189,7 @@ impl Partition {
             return Ok(false);
         }
         // guard manifests-keep-the-pieces: `< view.end_of_commits()` -> `$ && false`
-        if !manifest.closed && view.under(manifest.clone()).end() < view.end_of_commits() {
+        if !manifest.closed && view.under(manifest.clone()).end_of_commits() < view.end_of_commits() {
             return Ok(false);
         }
         let ends_alike = view.epoch_before(manifest.floor.min(view.end())) == Some(manifest.epoch.id);

@@ -320,12 +320,14 @@ impl Partition {
     #[boxed]
     async fn seal(self: &Arc<Self>, view: &View, reached: &Reached, held: Held<Manifest>) -> Result<u64> {
         self.storage.runtime.unless_stopped()?;
+        self.refuse_if_frozen(view).await?;
         let offered = Mutex::new(Vec::new());
         let seal = |manifest: &mut Manifest| {
             if offered.lock().contains(&manifest.log.seal) {
                 return Ok(());
             } else if manifest.version < view.manifest.version
                 || manifest.closed
+                || manifest.is_frozen()
                 || !reached.holds_under(manifest)
             {
                 return Err(has_moved_on());

@@ -1,33 +1,31 @@
 //! Ends a partition before a piece that is lost, or that descends from one. Only `rootline recover` does that.
 //!
-//! The writers are fenced first, and the pieces set aside. Then one swap of the manifest decides. So a write of this that
-//! lands late either meets another manifest and fails, or does what was asked.
+//! The partition is frozen first, and the stranded pieces set aside. What survives of them is written to a new log. Then one
+//! swap of the manifest decides. So a write of this that lands late either meets another manifest and fails, or does what was asked.
 
-use std::collections::BTreeSet;
+use std::future::ready;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, RecoveryStatus, Result};
-use xxhash_rust::xxh3::xxh3_64;
+use rootline_protocol::{Error, RecoveryStatus, Result};
 
+use super::freeze::is_of_a_recovery;
+use super::stranded::PIECES_IN_FLIGHT;
 use super::{Partition, Slot, View};
 use crate::base::Trace;
-use crate::base::fault::{Fault, Outcome};
-use crate::base::wire::unframe;
-use crate::format::epoch::{Epoch, Recovery};
+use crate::base::fault::Fault;
+use crate::format::epoch::{Epoch, EpochEnd, LoggedEpoch, Recovery};
 use crate::format::file::{Extent, File, Index, SlotHeader, SlotKind};
 use crate::format::manifest::{Manifest, Work};
 use crate::format::names::{LogId, Place};
-use crate::format::slot::Entry;
-use crate::format::soundness::{frames, if_sound};
-use crate::log::KEYS;
-use crate::store::{Examined, Fetched};
-
-const SLOTS_IN_FLIGHT: usize = 32;
+use crate::format::slot::{Directory, Entry, EpochKey, Prelude};
+use crate::format::soundness::if_sound;
+use crate::store::Examined;
 
 impl View {
     /// The record of giving up the pieces from this one on.
@@ -54,7 +52,7 @@ impl View {
         manifest.jobs.revoke(|claim| matches!(&claim.work, Work::Merge(pieces) if pieces.end > end));
     }
 
-    fn place_before(&self, piece: u64) -> Option<Place> {
+    pub(super) fn place_before(&self, piece: u64) -> Option<Place> {
         self.slot(piece.checked_sub(1)?)?.file.place()
     }
 
@@ -73,9 +71,11 @@ impl Partition {
     /// The view's first piece with a part that no copy has whole, and the damage. A view needs only their indexes.
     #[boxed]
     pub async fn first_damaged_piece(self: &Arc<Self>, view: &View) -> Result<Option<(u64, String)>> {
-        let check = async |piece: Arc<Slot>| (piece.header.number, self.check_piece(view, &piece).await);
+        let check = async |piece: Arc<Slot>| {
+            (piece.header.number, self.read_whole_piece(view.file_of(&piece), piece.extent()).await.map(drop))
+        };
         let stored = view.tail.iter().filter(|piece| piece.bytes > 0).cloned().collect_vec();
-        let mut checks = stream::iter(stored).map(check).buffered(SLOTS_IN_FLIGHT);
+        let mut checks = stream::iter(stored).map(check).buffered(PIECES_IN_FLIGHT);
         while let Some((number, checked)) = checks.next().await {
             match checked {
                 Ok(()) => {}
@@ -92,152 +92,83 @@ impl Partition {
         Ok(None)
     }
 
-    async fn check_piece(&self, view: &View, piece: &Slot) -> Outcome<()> {
-        let read = |frames| {
-            self.storage.store.read_frames(view.file_of(piece), frames, |frame| unframe(&frame).map(drop))
-        };
-        let frames = frames(&piece.index).sorted_by_key(|frame| frame.start).collect_vec();
-        match read(frames.clone()).await {
-            Err(Fault::Missing(_) | Fault::Damaged(_)) => {}
-            read => return read.map(drop),
-        }
-        // The copies may be damaged in different places.
-        for frame in frames {
-            read(vec![frame]).await?;
-        }
-        Ok(())
+    /// The partition as it is known, without the pieces from `end` on. It reads no later manifest.
+    pub fn up_to(&self, end: u64) -> Arc<Partition> {
+        let mut view = View::clone(&self.known());
+        view.tail.retain(|piece| piece.header.number < end);
+        let kept = Partition::with_view(self.storage.clone(), view.into());
+        kept.state.lock().is_assumed = true;
+        kept
     }
 
-    /// The nodes that can still be read in the pieces from `end` on, which is not below the view's floor.
-    pub async fn count_from(&self, view: &View, end: u64) -> Result<u64> {
-        self.visit_from(view, end, false).await
+    /// Like any other it has the id of the seal, so a collector of its log breaks that before it deletes.
+    pub fn epoch_after_cut(&self, view: &View, end: u64) -> Epoch {
+        let id = if view.manifest.is_frozen() { view.manifest.log.seal } else { self.new_recovery_seal() };
+        Epoch { id, start: end, follows: view.epoch_before(end).expect("a cut lies in its view") }
     }
 
-    /// The same, but it first stops their writers. It copies them out of the logs, whose slots will be collected.
-    pub async fn set_aside_from(&self, view: &View, end: u64) -> Result<u64> {
-        self.visit_from(view, end, true).await
-    }
-
-    /// Gives up the pieces that were set aside. False if the manifest has changed since the view.
+    /// Writes a log that has only this epoch.
     #[boxed]
-    pub async fn give_up_from(&self, view: &View, end: u64, readable_nodes: u64) -> Result<bool> {
-        let runtime = &self.storage.runtime;
-        let (seal, recovery) = (runtime.random(), view.recovery_from(end, runtime.unix_ms(), readable_nodes));
+    pub async fn write_epoch(
+        &self,
+        epoch: Epoch,
+        opened_ms: u64,
+        pieces: BoxStream<'_, Result<File>>,
+    ) -> Result<LoggedEpoch> {
+        let (store, log) = (&self.storage.store, LogId { writer: self.storage.runtime.random(), serial: 0 });
+        let write = async |(slot, piece): (usize, Result<Option<File>>)| {
+            let (slot, piece) = (slot as u64, piece?);
+            let parts = piece.map(|piece| (piece.prelude.index_end, piece.heads_end(), piece.bytes));
+            let (index_end, heads_end, bytes) = parts.unwrap_or_default();
+            let (number, epoch) = (epoch.start + slot, EpochKey { partition: self.key, id: epoch.id });
+            let entry = Entry { epoch, number, extent: Extent::default(), index_end, heads_end };
+            let directory = Directory { place: log.at(slot), saved: 0, reach: slot, entries: Vec::new() };
+            let (_, body) = directory.assemble(vec![(entry, bytes)]);
+            let offer = async |copy| store.offer(&log.at(slot).path(copy), Some(&body), || ready(Ok(()))).await;
+            match try_join_all([0, 1].map(offer)).await?.contains(&Prelude::Fence) {
+                true => Err(Error::unavailable("a compact node has fenced the recovery's log")),
+                false => Ok(()),
+            }
+        };
+        let slots = stream::iter([Ok(None)]).chain(pieces.map_ok(Some)).enumerate();
+        let written: Vec<()> = slots.map(write).buffered(PIECES_IN_FLIGHT).boxed().try_collect().await?;
+        let (slot, reader) = (written.len() as u64, self.storage.logs.reader(log));
+        reader.note_counted(slot);
+        reader.fence().await?;
+        Ok(LoggedEpoch { epoch, opened_ms, log, anchor: 0, end: Some(EpochEnd { piece: epoch.start + slot, slot }) })
+    }
+
+    /// Puts the `sequel` in the place of the pieces from `end` on, and leaves the partition frozen. Returns its new seal, unless
+    /// the manifest has changed since the view. `readable_nodes` is `None` if nothing is lost.
+    #[boxed]
+    pub async fn give_up_from(
+        &self,
+        (view, end): (&View, u64),
+        sequel: Option<LoggedEpoch>,
+        readable_nodes: Option<u64>,
+    ) -> Result<Option<u64>> {
+        let (seal, now_ms) = (self.new_recovery_seal(), self.storage.runtime.unix_ms());
+        let recovery = readable_nodes.map(|nodes| view.recovery_from(end, now_ms, nodes));
         let cut = |manifest: &mut Manifest| {
             if view.has_log_of(manifest) {
                 view.cut(manifest, end, seal);
-                manifest.log.last_recovery = Some(recovery);
+                manifest.log.unmerged.extend(sequel);
+                manifest.log.last_recovery = recovery.or(manifest.log.last_recovery);
+                self.tree_name.get().inspect(|name| manifest.log.tree.clone_from(name));
             }
             Ok(())
         };
-        Ok(self.storage.store.swap(&self.key.manifest(), cut).await?.log.last_recovery == Some(recovery))
+        Ok(Some(self.storage.store.swap(&self.key.manifest(), cut).await?.log.seal).filter(|&now| now == seal))
     }
 
-    /// No epoch that is open now gains another piece.
-    pub async fn fence_open_log(&self) -> Result<()> {
-        let manifest: Manifest = self.storage.store.load(&self.key.manifest(), &Trace::default()).await?;
-        let Some(open) = manifest.log.open() else { return Ok(()) };
-        self.fence_past_the_last_slot(open.log).await
-    }
-
-    #[boxed]
-    async fn visit_from(&self, view: &View, end: u64, sets_aside: bool) -> Result<u64> {
-        let (store, epochs) = (&self.storage.store, &view.manifest.log);
-        let data = self.key.folder().path().join("data");
-        if view.manifest.version == 0 && !store.list_page(&data, &data, 1).await?.is_empty() {
-            let lost = Fault::Missing(self.key.manifest().into());
-            return Err(
-                Code::Corrupt.error(format!("{lost}, and its runs may have what the log lacks. Put it back"))
-            );
-        }
-        let mut in_folder = Vec::new();
-        for number in self.list_slots_from(end, usize::MAX, &Trace::default()).await? {
-            in_folder.extend(self.examine_slot(number).await?.content.map(|(header, _)| header));
-        }
-        // The manifest may have gone back, and then only their receipts name the later epochs.
-        let mut logs = BTreeSet::from_iter(in_folder.iter().filter_map(SlotHeader::log_of_receipt));
-        logs.extend(epochs.open().map(|open| open.log));
-        if sets_aside {
-            try_join_all(logs.iter().map(|&log| self.fence_past_the_last_slot(log))).await?;
-        }
-        logs.extend(epochs.unmerged.iter().map(|logged| logged.log));
-
-        // Any other was never committed, or has been given up before.
-        let counts = |entry: &Entry| match epochs.find(entry.epoch.id) {
-            Some(logged) => logged.end.is_none_or(|end| entry.number < end.piece),
-            None => in_folder.iter().any(|receipt| receipt.epoch.id == entry.epoch.id),
-        };
-        let is_wanted = |entry: &Entry| entry.number >= end && entry.extent.len > 0 && counts(entry);
-        let mut nodes = in_folder.iter().map(|piece| piece.tally.nodes()).sum();
-        for log in logs {
-            let anchor =
-                epochs.unmerged.iter().find(|logged| logged.log == log).map_or(0, |logged| logged.anchor);
-            let first =
-                view.place_before(end).filter(|last| last.log == log).map_or(anchor, |last| last.slot + 1);
-            let slots = self.storage.logs.keys.slots_of(log).await?.split_off(&first);
-            let visit = |slot| self.visit_slot(log.at(slot), &is_wanted, sets_aside);
-            let counts: Vec<_> =
-                stream::iter(slots).map(visit).buffered(SLOTS_IN_FLIGHT).try_collect().await?;
-            nodes += counts.iter().sum::<u64>();
-        }
-        Ok(nodes)
-    }
-
-    /// Counts the nodes of its sound pieces that are wanted. Damage is set aside as it is.
-    #[boxed]
-    async fn visit_slot(
-        &self,
-        place: Place,
-        is_wanted: &(dyn Fn(&Entry) -> bool + Sync),
-        sets_aside: bool,
-    ) -> Result<u64> {
-        let (store, logs, trace) = (&self.storage.store, &self.storage.logs, &Trace::default());
-        let extents = match logs.reader(place.log).directory(place.slot, trace).await {
-            Ok(directory) => {
-                directory.entries.iter().filter(|entry| is_wanted(entry)).map(|entry| entry.extent).collect()
-            }
-            Err(Fault::Other(error)) => return Err(error),
-            Err(Fault::Missing(_) | Fault::Damaged(_)) => vec![Extent::first(u32::MAX)],
-        };
-        let mut nodes = 0;
-        for extent in extents {
-            let sound =
-                |read: Fetched| Some((header_if_sound(read.bytes.clone())?.tally.nodes(), read.bytes));
-            let mut read = store.read(&place.path(0), extent, trace, sound).await;
-            if let Err(Fault::Missing(_) | Fault::Damaged(_)) = read {
-                read = store.read(&place.path(0), extent, trace, |read| Some((0, read.bytes))).await;
-            }
-            let (count, bytes) = match read {
-                Err(Fault::Missing(_)) => continue,
-                read => read?,
-            };
-            nodes += count;
-            if sets_aside {
-                store.upload(&self.key.set_aside(xxh3_64(&bytes)), bytes).await?;
+    /// For the epochs that recoveries have written.
+    pub async fn write_receipts_of_sequels(self: &Arc<Self>) -> Result<()> {
+        for logged in &self.known().manifest.log.unmerged {
+            if is_of_a_recovery(logged.epoch.id) {
+                self.ensure_receipt(logged).await?;
             }
         }
-        Ok(nodes)
-    }
-
-    /// A fence in a gap would not stop a writer that has gone past it, and would take the place of a slot that other
-    /// trees may get back.
-    async fn fence_past_the_last_slot(&self, log: LogId) -> Result<()> {
-        let (logs, trace) = (&self.storage.logs, &Trace::default());
-        let listed =
-            try_join_all((0..KEYS).map(|copy| logs.keys.list(log, copy, 0, usize::MAX, trace))).await?;
-        let Some(last) = listed.iter().flatten().map(|listed| (!listed.is_fence, listed.slot)).max() else {
-            return logs.reader(log).fence().await;
-        };
-        let reader = logs.reader(log);
-        reader.note_counted(match last {
-            (false, first_fence) => first_fence,
-            (true, slot) => match reader.directory(slot, trace).await {
-                Ok(directory) => directory.saved,
-                Err(Fault::Other(error)) => return Err(error),
-                Err(_) => slot + 1,
-            },
-        });
-        reader.fence().await
+        Ok(())
     }
 
     /// Sets aside what the folder has of pieces that were given up, since their numbers are used again. A late delete

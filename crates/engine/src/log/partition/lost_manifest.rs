@@ -188,6 +188,7 @@ impl Partition {
             || paths.len() == PAGE_OBJECTS
             || !others.into_iter().all(|path| *path == key.watermark() || path.prefix_matches(&key.log()))
             || storage.store.load::<Watermark>(&key.watermark(), trace).await?.least > 0
+            || storage.store.lists(&key.log_end()).await?
             || has_first_commit(self, trace).await?
         {
             return Ok(false);

@@ -5,6 +5,7 @@ mod epochs;
 mod folder;
 mod follow;
 mod follower;
+mod freeze;
 mod give_up;
 mod lost_fence;
 mod lost_manifest;
@@ -14,6 +15,7 @@ mod passes;
 mod races;
 mod rebuild;
 mod receipts;
+mod stranded;
 mod tail;
 mod view;
 
@@ -33,6 +35,7 @@ use self::follower::Follower;
 pub(super) use self::follower::Owners;
 use self::lost_manifest::Unwritten;
 pub(super) use self::passes::Passes;
+pub use self::stranded::{Standing, Stranded, StrandedPiece};
 pub use self::tail::OwnEpoch;
 pub use self::view::{Slot, View, last_entry_up_to};
 use super::Storage;
@@ -62,6 +65,8 @@ pub struct Partition {
     cursor: Mutex<Option<Cursor>>,
     continuity: Continuity,
     follower: Follower,
+    /// The seal of a recovery, and when it first kept this node out.
+    frozen_since: Mutex<Option<(u64, Instant)>>,
     /// When a lookup last sought a node in the log.
     pub node_sought: Mutex<Option<Instant>>,
 }
@@ -93,6 +98,7 @@ impl Partition {
             continuity: Continuity::default(),
             cursor: Mutex::default(),
             follower: Follower::default(),
+            frozen_since: Mutex::default(),
             node_sought: Mutex::default(),
         })
     }

@@ -157,7 +157,9 @@ impl Partition {
             let slots = self.slots_of(epoch, log).await?;
             let end = next
                 .map(|next| Some(EpochEnd { piece: next.start, slot: slots.get(&(next.start - 1))? + 1 }));
-            let (Some(&anchor), None | Some(Some(_))) = (slots.get(&epoch.start), end) else {
+            // Only the first piece may say where a lost opening was, at the latest.
+            let anchor = slots.get(&epoch.start).copied().or_else(|| slots.get(&(epoch.start + 1))?.checked_sub(1));
+            let (Some(anchor), None | Some(Some(_))) = (anchor, end) else {
                 return Ok(None);
             };
             epochs.insert(0, LoggedEpoch { epoch, opened_ms, log, anchor, end: end.flatten() });

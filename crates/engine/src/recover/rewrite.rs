@@ -1,0 +1,135 @@
+//! Makes the survivors the pieces of a new epoch, which follows the cut. They keep their ids, links and times.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use rootline_macros::boxed;
+use rootline_protocol::{NodeId, Result};
+
+use super::plan::Ending;
+use super::survivors::Survivors;
+use crate::base::fault::broken_links;
+use crate::catalog::Tree;
+use crate::format::epoch::{Epoch, LoggedEpoch};
+use crate::format::file::{File, FileWriter, Item, SlotHeader};
+use crate::format::rows::{Children, cut_epoch};
+use crate::format::ties::Tie;
+use crate::log::{Stranded, StrandedPiece};
+use crate::retention::{Indexed, thin_unstamped};
+
+/// What follows one partition's cut.
+pub struct Sequel<'a> {
+    pub ending: &'a Ending,
+    epoch: Epoch,
+    /// Those of which anything survives.
+    pieces: Vec<&'a StrandedPiece>,
+    /// The ids of the epochs that had pieces from the cut on.
+    cut_epochs: BTreeSet<u64>,
+    /// Otherwise only its manifest or a receipt was lost.
+    lacks_pieces: bool,
+    pub kept_nodes: u64,
+    pub given_up_nodes: u64,
+}
+
+pub struct Rewriter<'a> {
+    tree: &'a Tree,
+    survivors: Survivors,
+    pub sequels: Vec<Sequel<'a>>,
+    /// The new piece and epoch of each surviving block, by its first id.
+    places: BTreeMap<NodeId, (u64, u64)>,
+}
+
+impl<'a> Sequel<'a> {
+    pub fn loses_anything(&self) -> bool {
+        self.given_up_nodes > 0 || self.lacks_pieces
+    }
+
+    fn numbered_pieces(&self) -> Vec<(u64, &'a StrandedPiece)> {
+        (self.epoch.start + 1..).zip(self.pieces.iter().copied()).collect()
+    }
+}
+
+impl<'a> Rewriter<'a> {
+    pub fn new(tree: &'a Tree, survivors: Survivors, cut: &'a [(&'a Ending, Stranded)]) -> Self {
+        let (mut sequels, mut places) = (Vec::new(), BTreeMap::new());
+        for (ending @ Ending { view, end, .. }, stranded @ Stranded { pieces, .. }) in cut {
+            let survives = |piece: &&StrandedPiece| {
+                survivors.entries_of(piece).next().is_some() || survivors.marks_and_openings_of(piece).next().is_some()
+            };
+            let known = view.manifest.log.unmerged.iter().map(|logged| logged.epoch);
+            let epochs = known.chain(pieces.iter().map(|piece| piece.header.epoch));
+            let mut sequel = Sequel {
+                ending,
+                epoch: tree.partition(view.key.number).epoch_after_cut(view, *end),
+                pieces: pieces.iter().filter(survives).collect(),
+                cut_epochs: epochs.map(|epoch| epoch.id).collect(),
+                lacks_pieces: ending.lost.is_some() && !(view.manifest.version == 0 && stranded.has_all_from(*end)),
+                kept_nodes: 0,
+                given_up_nodes: pieces.iter().map(|piece| piece.header.tally.nodes()).sum(),
+            };
+            for (number, piece) in sequel.numbered_pieces() {
+                for ids in survivors.entries_of(piece) {
+                    sequel.kept_nodes += ids.end - ids.start;
+                    places.insert(ids.start, (number, sequel.epoch.id));
+                }
+            }
+            sequel.given_up_nodes -= sequel.kept_nodes;
+            sequels.push(sequel);
+        }
+        Rewriter { tree, survivors, sequels, places }
+    }
+
+    /// `None` if nothing survives.
+    #[boxed]
+    pub async fn write(&self, sequel: &Sequel<'a>) -> Result<Option<LoggedEpoch>> {
+        let Some(first) = sequel.pieces.first() else { return Ok(None) };
+        let make = |(number, piece)| self.make(sequel, number, piece);
+        let pieces = stream::iter(sequel.numbered_pieces().into_iter().map(make).collect_vec()).buffered(1);
+        let partition = self.tree.partition(sequel.ending.view.key.number);
+        partition.write_epoch(sequel.epoch, first.header.written_ms, pieces.boxed()).await.map(Some)
+    }
+
+    #[boxed]
+    async fn make(&self, sequel: &Sequel<'a>, number: u64, old: &StrandedPiece) -> Result<File> {
+        let (tree, own, epoch) = (self.tree, sequel.ending.view.key.number, sequel.epoch);
+        let mut blocks = tree.partition(own).blocks_of_stranded(old).await?.into_iter();
+        let mut index = Indexed::of(self.survivors.marks_and_openings_of(old).collect());
+        let (mut file, mut ties) = (FileWriter::default(), Vec::new());
+        for ids in self.survivors.entries_of(old) {
+            if ids.is_empty() {
+                file.push_item(Item::Seal(ids.start));
+                continue;
+            }
+            let whole = blocks.find(|block| block.head.ids().start == ids.start);
+            let block = whole.and_then(|block| match block.head.ids() == ids {
+                true => Some(block),
+                false => thin_unstamped(&block, std::slice::from_ref(&ids)),
+            });
+            let block = block.filter(|block| index.add(block, tree.levels()).is_some());
+            let block = block.ok_or_else(|| broken_links(ids.start))?;
+            let parents = block.head.topology.entry_parents().filter_map(|entry| entry?.1);
+            ties.extend(parents.filter(|&id| tree.known_partition_of(id) != Some(own)).map(|id| self.tie_to(id)));
+            file.push_item(Item::Block(block));
+        }
+        let Indexed { mut rows, mut tally, kinds } = index;
+        kinds.events.iter().for_each(|(kind, &events)| tally.count_events(kind, events));
+        // The merge makes those.
+        rows.retain(|row| Children::of(row).is_none());
+        if number == epoch.start + 1 && sequel.loses_anything() {
+            rows.extend(sequel.cut_epochs.iter().map(|&id| cut_epoch(id, epoch.start)));
+        }
+        rows.sort_unstable();
+        rows.chunks(tree.storage.settings.page_rows).for_each(|page| file.push_page(page));
+        let ties = ties.into_iter().collect();
+        let header = SlotHeader { number, tally, epoch, voucher: None, ties, ..old.header };
+        Ok(file.finish(Some(header), tree.storage.runtime.random()))
+    }
+
+    fn tie_to(&self, parent: NodeId) -> Tie {
+        self.survivors.tie_to_kept(parent).unwrap_or_else(|| {
+            let (_, &(slot, epoch)) = self.places.range(..=parent).next_back().expect("a survivor has its parent");
+            Tie { parent, slot, epoch }
+        })
+    }
+}
