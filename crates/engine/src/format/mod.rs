@@ -26,6 +26,7 @@ pub mod project;
 pub mod record;
 pub mod roster;
 pub mod rows;
+pub mod scratch;
 pub mod slot;
 pub mod soundness;
 pub mod span;

@@ -48,7 +48,7 @@ pub struct Rewritten {
 }
 
 impl Record for Rewritten {
-    const MAGIC: [u8; 4] = *b"RLRW";
+    const MAGIC: [u8; 4] = crate::format::scratch::REWRITTEN;
 }
 
 /// What is kept of one file.

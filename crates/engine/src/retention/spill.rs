@@ -18,6 +18,7 @@ use crate::base::wire::{frame, unframe};
 use crate::catalog::Tree;
 use crate::format::file::Extent;
 use crate::format::names;
+use crate::format::scratch::SPILL;
 use crate::lsm::FileBlocks;
 use crate::store::Fetched;
 
@@ -60,7 +61,7 @@ impl Spill {
         let mut opened = stream::iter(0..self.runs.len()).map(open).buffered(RUNS_IN_FLIGHT).fuse();
         let mut first = None;
         while let Some(unfound) = rest.any_id() {
-            let (file, mut bytes) = (storage.runtime.random().into(), Vec::new());
+            let (file, mut bytes) = (storage.runtime.random().into(), SPILL.to_vec());
             while bytes.len() < storage.settings.file_bytes
                 && rest.len() > 0
                 && let Some::<(usize, Vec<FileBlocks>)>((at, files)) = opened.try_next().await?
@@ -75,7 +76,7 @@ impl Spill {
                     first.get_or_insert(at);
                 }
             }
-            if bytes.is_empty() {
+            if bytes == SPILL {
                 return Err(lost_parent(unfound));
             }
             storage.store.upload(&names::scratch_file(self.scratch, file), bytes.into()).await?;

@@ -55,7 +55,7 @@ async fn assert_whole(cluster: &Cluster) {
 #[tokio::test(start_paused = true)]
 async fn it_is_whole_before_and_after_its_logs_are_merged() {
     let cluster = Cluster::from_files(BUCKET).await;
-    for (key, bytes) in cluster.objects().await.into_iter().filter(|(key, _)| !key.contains("/pruning/")) {
+    for (key, bytes) in cluster.objects().await {
         inspect(bytes).expect(&key);
     }
     assert_whole(&cluster).await;
