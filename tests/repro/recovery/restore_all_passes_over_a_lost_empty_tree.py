@@ -5,8 +5,6 @@ Cause: that object is the tree's whole backup, so nothing is left to show the lo
 Expected: the command restores both trees, or does not exit with 0.
 --control loses nothing."""
 
-# Open: restore all passes over a lost empty tree
-
 from rig_recovery import *
 
 c = small_cluster()

@@ -183,7 +183,7 @@ impl Staged {
             Ok(())
         };
         backup.store.swap(&names::BACKUP_RECORD.into(), commit).await?;
-        unfinished::unmark(backup).await?;
+        unfinished::mark_as_finished(backup).await?;
         shelf.settle(version + 1, &image.before_prunings).await?;
         backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
         delete_left_folders(backup, &image, version + 1).await?;

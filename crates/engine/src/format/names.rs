@@ -21,6 +21,8 @@ pub const BACKUPS: &str = "backups";
 pub const BACKUP_RECORD: &str = "snapshot";
 /// Beside the files of a first backup until that has its record.
 pub const UNFINISHED_BACKUP: &str = "unfinished";
+/// Beside the record, to show its loss.
+pub const FINISHED_BACKUP: &str = "finished";
 pub const DISPLACED: &str = "displaced";
 pub const CATALOG: &str = "catalog";
 pub const USED_NAMES: &str = "used-names";
