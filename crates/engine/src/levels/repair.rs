@@ -3,10 +3,14 @@
 //! A job may fail or lose its claim, so the caller checks afterwards what has been mended.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::{BoxFuture, OptionFuture};
 use itertools::Itertools;
 use rootline_protocol::{Result, Role};
+use tokio::time::sleep;
 
 use super::build::{Job, Memory};
 use super::read::files;
@@ -43,15 +47,37 @@ impl Repairer {
         }
     }
 
-    /// Builds these nodes' spans afresh. `lost` is the count and the bytes of the files that are gone.
-    pub async fn rebuild(&mut self, level: usize, nodes: &[Link], lost: [u64; 2]) -> Result<()> {
-        let tree = self.tree.clone();
+    /// Builds these nodes' spans afresh. If files are gone, `count_lost` gives the count and the bytes that the manifest still
+    /// includes. Repairers take turns at those, and ask it in their turn.
+    pub async fn rebuild(
+        &mut self,
+        level: usize,
+        nodes: &[Link],
+        count_lost: Option<&(dyn Fn() -> BoxFuture<'static, Result<[u64; 2]>> + Sync)>,
+    ) -> Result<()> {
+        let (tree, work) = (self.tree.clone(), Work::Lists { level, files: Vec::new() });
         let start = |_: &LevelsManifest, writer| {
             let memory = Memory::new(tree.storage.settings.shares(Role::Compact).levels / 2);
             let built = Job::new(tree.clone(), writer, memory).rebuild(level, nodes.to_vec());
-            async move { Ok(Output::Repaired(Box::new(built.await?), lost)) }
+            let lost = OptionFuture::from(count_lost.map(|count| count()));
+            async move {
+                let lost = lost.await.transpose()?.unwrap_or_default();
+                Ok(Output::Repaired(Box::new(built.await?), lost))
+            }
         };
-        self.run(Work::Lists { level, files: Vec::new() }, |_, _| false, |_| true, start).await
+        let is_rival = |claim: &Claim<Work>| count_lost.is_some() && claim.work == work;
+        let must_wait = AtomicBool::new(false);
+        let is_free = |manifest: &LevelsManifest| {
+            must_wait.store(manifest.jobs.claims.iter().any(is_rival), Relaxed);
+            !must_wait.load(Relaxed)
+        };
+        loop {
+            self.run(work.clone(), |claim, seen| is_rival(claim) && seen >= LONGEST_JOB, is_free, start).await?;
+            if !must_wait.swap(false, Relaxed) {
+                return Ok(());
+            }
+            sleep(TURN).await;
+        }
     }
 
     /// Takes a damaged file or list out of the root's `segment`, unless another repairer is at that.

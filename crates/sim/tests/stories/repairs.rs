@@ -540,9 +540,7 @@ fn a_repair_revokes_no_job_that_another_is_running() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "files are live")]
 fn overlapping_repairs_leave_the_count_of_files_right() {
     stories(0..2, |world| async move { assert_intact(&*overlapping_repairs(&world).await).await });
 }

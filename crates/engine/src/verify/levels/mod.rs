@@ -15,6 +15,7 @@ mod sums;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use futures::FutureExt;
 use itertools::Itertools;
 use rootline_protocol::Result;
 
@@ -65,8 +66,8 @@ type Counts = BTreeMap<(usize, String), u64>;
 struct Report {
     left: Counts,
     repaired: Counts,
-    lost_files: BTreeSet<u64>,
-    lost_frames: BTreeSet<Place>,
+    /// The files and the frames whose loss has been counted.
+    lost: (BTreeSet<u64>, BTreeSet<Place>),
     joined: Vec<SpanId>,
 }
 
@@ -108,11 +109,13 @@ impl Report {
             // From the lowest level up, since each is copied from the one below.
             due.sort_by_key(|(job, _, flaw)| (*job, flaw.file()));
             let jobs = due.chunk_by(|a, b| a.0 == b.0).flat_map(|alike| alike.chunks(alike[0].0.1));
+            let losses = losses_of(due.iter().map(|&(_, span, flaw)| (span, flaw)), &mut self.lost);
             for job in jobs.collect_vec() {
                 let nodes = job.iter().map(|(_, (_, node), _)| *node).collect_vec();
-                let lost = self.count_lost(job.iter().map(|(.., flaw)| *flaw));
+                let lost = job.iter().filter_map(|(_, span, _)| Some((*span, *losses.get(span)?))).collect_vec();
+                let count = || count_still_lost(tree.clone(), lost.clone()).boxed();
                 let repairer = repairer.as_mut().expect("nothing is due without one");
-                repairer.rebuild(job[0].0.0, &nodes, lost).await?;
+                repairer.rebuild(job[0].0.0, &nodes, (!lost.is_empty()).then_some(&count)).await?;
             }
             flaws.retain(|span, _| !left.contains_key(span));
             if flaws.is_empty()
@@ -129,14 +132,31 @@ impl Report {
         }
         Ok(())
     }
+}
 
-    /// The files and the bytes that the manifest must count no more.
-    fn count_lost<'a>(&mut self, flaws: impl Iterator<Item = &'a Flaw>) -> [u64; 2] {
-        let lost = flaws.flat_map(|flaw| if let Flaw::Lost(places) = flaw { &places[..] } else { &[] });
-        lost.filter(|&&place| self.lost_frames.insert(place)).fold([0, 0], |[files, bytes], place| {
-            [files + u64::from(self.lost_files.insert(place.file)), bytes + u64::from(place.extent.len)]
-        })
+/// The files and the bytes that the manifest must count no more once each span is repaired. A file goes with its last span,
+/// which is the same for a repair that has begun later.
+fn losses_of<'a>(
+    due: impl DoubleEndedIterator<Item = (SpanId, &'a Flaw)>,
+    (files, frames): &mut (BTreeSet<u64>, BTreeSet<Place>),
+) -> BTreeMap<SpanId, [u64; 2]> {
+    let mut losses = BTreeMap::<_, [u64; 2]>::new();
+    for (span, flaw) in due.rev() {
+        let Flaw::Lost(places) = flaw else { continue };
+        let [count, bytes] = losses.entry(span).or_default();
+        for place in places.iter().filter(|&&place| frames.insert(place)) {
+            *count += u64::from(files.insert(place.file));
+            *bytes += u64::from(place.extent.len);
+        }
     }
+    losses
+}
+
+async fn count_still_lost(tree: Arc<Tree>, losses: Vec<(SpanId, [u64; 2])>) -> Result<[u64; 2]> {
+    let spans = losses.iter().map(|&(span, _)| span).collect_vec();
+    let flaws = rows::check(&tree, spans.into_iter()).await?.flaws;
+    let left = losses.iter().filter(|(span, _)| matches!(flaws.get(span), Some(Flaw::Lost(_))));
+    Ok(left.fold([0, 0], |[files, bytes], (_, more)| [files + more[0], bytes + more[1]]))
 }
 
 /// Visits every span that the builders have yet to come to.
