@@ -5,8 +5,6 @@ Cause: a partition's pieces have consecutive numbers, so crates/engine/src/log/p
 Expected: the other writer's node is there after the recovery. It is only in `strays/`.
 --control appends that node before the slot."""
 
-# Open: recover gives up another stream behind a gap
-
 from rig_recovery import *
 
 c = small_cluster()

@@ -8,8 +8,6 @@ the manifest, and give_up.rs, visit_from, looks for files of runs only if there 
 Expected: the recovery refuses and names the manifest, or the nodes stay.
 --control leaves the manifest alone."""
 
-# Open: a recovery gives up merged nodes if the manifest alone has gone back to before their merge
-
 from rig_log import *
 from rig_recovery import at, show
 

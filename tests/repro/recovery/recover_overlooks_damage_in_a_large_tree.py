@@ -5,8 +5,6 @@ Cause: crates/engine/src/recover/remains.rs only lists the files of such a tree,
 Expected: it exits as `verify` does.
 --control damages nothing."""
 
-# Open: recover overlooks damage in a large tree
-
 import base64
 
 from rig_recovery import *

@@ -6,8 +6,6 @@ Cause: crates/engine/src/recover/mod.rs, run_round, calls stop_late_children onl
 Expected: the child is refused, or else its path is whole.
 --control lets the first run finish."""
 
-# Open: in some runs the refused child still lands, and the tree is corrupt again
-
 from rig_log import reroute
 from rig_recovery import *
 

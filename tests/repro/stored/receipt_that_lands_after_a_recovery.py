@@ -9,8 +9,6 @@ A recovery that gives nothing up leaves no mark by which the receipt could be kn
 Expected: the copy's one node.
 --control lets the receipt land before the recovery."""
 
-# Open: a receipt that lands after a recovery makes the tree corrupt again
-
 from rig_store import *
 
 c = Cluster("--ingest", "1", "--query", "1", "--compact", "0", *INSTANT, "--memory", "512MiB")
@@ -33,7 +31,7 @@ def delay_receipts(method, path, headers):
 
 def land():
     path, headers = min(late.items())
-    assert call(store, "PUT", path, headers.body, dict(headers))[0] == 200
+    assert call(store, "PUT", path, headers.body, dict(headers))[0] in (200, 412)
 
 
 owner = Node("ingest", "s3://rootline", Proxy(store, delay_receipts).url)

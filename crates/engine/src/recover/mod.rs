@@ -310,6 +310,7 @@ async fn finish(
         let partition = tree.partition(view.key.number);
         let set_aside = partition.set_strays_aside().await?;
         partition.write_receipts_of_sequels().await?;
+        partition.shut_out_late_receipt(view).await?;
         tree.renew_outdated_ties(view.key.number).await?;
         Result::<_>::Ok(set_aside)
     };

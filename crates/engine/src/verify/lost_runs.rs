@@ -68,8 +68,13 @@ async fn repair_partition(
 
 /// By their numbers. The manifest no longer names their logs, so all are searched.
 async fn pieces_of(partition: &Partition, runs: &[Run]) -> Result<BTreeMap<u64, Arc<Slot>>> {
-    let (logs, (epochs, _), mut pieces) =
+    let (logs, (mut epochs, _), mut pieces) =
         (&partition.storage.logs, fences::read_all(partition).await?, BTreeMap::new());
+    for number in Vec::from_iter(epochs.keys().copied()) {
+        if partition.has_void(number).await? {
+            epochs.remove(&number);
+        }
+    }
     for log in logs.keys.logs_with_slots(None).await? {
         let mut directories =
             logs.reader(log).directories(logs.keys.slots_of(log).await?.into_iter().collect());

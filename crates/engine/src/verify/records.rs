@@ -171,11 +171,13 @@ async fn watermark(partition: &Partition) -> Result<Watermark> {
 /// Fails at a hole: the damaged record may have said that the slots after it were acknowledged.
 async fn log_end(partition: &Arc<Partition>) -> Result<LogEnd> {
     let (store, key, trace) = (&partition.storage.store, partition.key, &Trace::default());
-    let last = store.list(&key.log()).await?.into_iter().map(|object| object.location).max();
+    let listed = store.list(&key.log()).await?;
     let view = partition.prove_up_to_a_hole(trace).await?;
-    // guard no-new-end-at-a-hole: `last >= key.slot(view.end()).path()` -> `$ && false`
-    if last.is_some_and(|last| last >= key.slot(view.end()).path()) {
-        return Err(Fault::Missing(key.slot(view.end()).path().into()).into());
+    for number in Vec::from_iter(listed.iter().filter_map(|object| key.folder().file_at(&object.location)?.name.piece())) {
+        // guard no-new-end-at-a-hole: if $ && false
+        if number >= view.end() && !partition.has_void(number).await? {
+            return Err(Fault::Missing(key.slot(view.end()).path().into()).into());
+        }
     }
     Ok(LogEnd { version: 1, end: view.end(), epoch: view.epoch(), ..LogEnd::default() })
 }

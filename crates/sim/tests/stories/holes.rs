@@ -111,6 +111,10 @@ fn no_repair_gives_up_the_slots_after_a_gap_and_a_recovery_gives_up_no_others() 
             let done = cluster.recover("main").await.unwrap();
             assert!(done.given_up.len() == 1 && done.given_up[0].cause.contains(&hole[0]), "{done:?}");
             let set_aside = world.stored(Object::SetAside);
+            let bytes = |key: &String| world.store.bucket.lock().get(key).unwrap().1;
+            for slot in later {
+                assert!(set_aside.iter().any(|key| bytes(slot).ends_with(&bytes(key))), "{slot} is not kept");
+            }
             assert!(
                 set_aside.len() == later_slots
                     && set_aside.iter().all(|key| world.inspect(key).contains("kind: Commit"))

@@ -66,6 +66,10 @@ impl Partition {
         Ok(slot.map(|slot| StoredSlot { slot: slot.into(), start }))
     }
 
+    pub async fn has_void(&self, number: u64) -> Outcome<bool> {
+        Ok(self.read_slot(number, &Trace::default()).await?.is_some_and(|slot| slot.is_a_repairs_void()))
+    }
+
     /// Takes the slots from this one on, up to an `end` or to one that is missing or does not follow. Returns that one's number.
     #[boxed]
     pub(super) async fn read_folder(

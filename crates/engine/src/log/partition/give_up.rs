@@ -19,7 +19,7 @@ use super::stranded::PIECES_IN_FLIGHT;
 use super::{Partition, Slot, View};
 use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::format::epoch::{Epoch, EpochEnd, LoggedEpoch, Recovery};
+use crate::format::epoch::{Epoch, EpochEnd, Home, LoggedEpoch, Recovery};
 use crate::format::file::{Extent, File, Index, SlotHeader, SlotKind};
 use crate::format::manifest::{Manifest, Work};
 use crate::format::names::{LogId, Place};
@@ -202,14 +202,33 @@ impl Partition {
                 Err(Fault::Damaged(_)) if !is_receipt => store.read_whole(file, Some).await?,
                 Err(_) => continue,
             };
-            let void = Epoch { id: runtime.random(), start: number, follows: runtime.random() };
-            let void = File::fence(void, SlotKind::Void, runtime.unix_ms()).bytes;
             store.upload(&aside, bytes).await?;
-            if store.replace_unless_changed(&file.path(), found, void).await? {
+            if store.replace_unless_changed(&file.path(), found, self.void(number)).await? {
                 set_aside.push(format!("{} has moved to {aside}", file.path()));
             }
         }
         Ok(set_aside)
+    }
+
+    /// Takes the key of the next receipt. One that is still on its way from before a failover would make the manifest look
+    /// too old. The next owner replaces the void.
+    #[boxed]
+    pub async fn shut_out_late_receipt(&self, view: &View) -> Result<()> {
+        if matches!(view.manifest.log.home_of(view.end()), Home::Folder { .. }) {
+            return Ok(());
+        }
+        let found = self.examine_slot(view.end()).await?;
+        if matches!(found.content, Err(Fault::Missing(_)) | Ok((SlotHeader { kind: SlotKind::Void, .. }, _))) {
+            let path = self.key.slot(view.end()).path();
+            self.storage.store.replace_unless_changed(&path, found, self.void(view.end())).await?;
+        }
+        Ok(())
+    }
+
+    fn void(&self, number: u64) -> Bytes {
+        let runtime = &self.storage.runtime;
+        let epoch = Epoch { id: runtime.random(), start: number, follows: runtime.random() };
+        File::fence(epoch, SlotKind::Void, runtime.unix_ms()).bytes
     }
 
     async fn examine_slot(&self, number: u64) -> Result<Examined<(SlotHeader, Bytes)>> {
