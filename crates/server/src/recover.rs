@@ -71,16 +71,12 @@ fn refuse_if_damaged(tree: &str, problems: &[String]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn report(
-    tree: &str,
-    Recovered { given_up, set_aside, replaced, .. }: &Recovered,
-    dry_run: bool,
-) -> String {
+fn report(tree: &str, Recovered { given_up, set_aside, replaced, .. }: &Recovered, dry_run: bool) -> String {
     let (verb, mut report) = (if dry_run { "would give up" } else { "gave up" }, String::new());
     for GivenUp { partition, after_ms, readable_nodes, kept_nodes, cause } in given_up {
         let age = |ms| (UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs_f64();
-        let appends = after_ms
-            .map_or("appends".to_owned(), |ms| format!("appends of the last {:.1} s", age(ms)));
+        let appends =
+            after_ms.map_or("appends".to_owned(), |ms| format!("appends of the last {:.1} s", age(ms)));
         report += &format!(
             "{tree}: {verb} {appends} in partition {partition}, of which {readable_nodes} nodes were readable\n  \
              cause: {cause}\n  later nodes that stay: {kept_nodes}\n"

@@ -27,7 +27,9 @@ pub async fn mark_as_finished(backup: &Storage) -> Result<()> {
 pub async fn load_unless_lost(backup: &Storage, tree: &str) -> Result<(u64, Option<Image>)> {
     let loaded = Image::load(backup).await?;
     let may_be_first = async || {
-        Result::<_>::Ok(!was_finished(backup).await? && (!has_files(backup).await? || is_marked(backup).await?))
+        Result::<_>::Ok(
+            !was_finished(backup).await? && (!has_files(backup).await? || is_marked(backup).await?),
+        )
     };
     if loaded.1.is_some() || may_be_first().await? {
         return Ok(loaded);

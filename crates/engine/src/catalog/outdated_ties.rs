@@ -41,7 +41,8 @@ impl Tree {
         let renew = |stored: &mut Manifest| {
             // A later merge may have added others like them.
             if stored.floor == manifest.floor && !stored.closed {
-                stored.ties = stored.ties.iter().filter(|tie| !outdated.contains(tie)).chain(renewed.iter()).collect();
+                stored.ties =
+                    stored.ties.iter().filter(|tie| !outdated.contains(tie)).chain(renewed.iter()).collect();
             }
             Ok(())
         };

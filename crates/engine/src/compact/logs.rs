@@ -289,7 +289,8 @@ impl Collector<'_> {
     async fn note_manifest(&self, tracked: &Tracked, due: u64) -> Result<bool> {
         let Tracked { partition, slots, versions, watermark, .. } = tracked;
         let (manifest, version) = (partition.known().manifest.clone(), versions.range(due..).next());
-        let version = version.filter(|_| slots.0 < due).map_or(0, |(_, &version)| version.min(manifest.version));
+        let version =
+            version.filter(|_| slots.0 < due).map_or(0, |(_, &version)| version.min(manifest.version));
         let is_due = version > watermark.load(Relaxed) && !manifest.closed;
         if is_due {
             note_manifest(self.storage, partition.key, version).await?;

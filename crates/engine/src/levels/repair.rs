@@ -72,7 +72,8 @@ impl Repairer {
             !must_wait.load(Relaxed)
         };
         loop {
-            self.run(work.clone(), |claim, seen| is_rival(claim) && seen >= LONGEST_JOB, is_free, start).await?;
+            self.run(work.clone(), |claim, seen| is_rival(claim) && seen >= LONGEST_JOB, is_free, start)
+                .await?;
             if !must_wait.swap(false, Relaxed) {
                 return Ok(());
             }

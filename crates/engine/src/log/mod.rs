@@ -32,7 +32,9 @@ use std::sync::{Arc, Weak};
 use futures::lock::OwnedMutexLockFuture;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
-pub use partition::{OwnEpoch, Partition, Slot, Standing, Stranded, StrandedPiece, Tenure, View, last_entry_up_to};
+pub use partition::{
+    OwnEpoch, Partition, Slot, Standing, Stranded, StrandedPiece, Tenure, View, last_entry_up_to,
+};
 pub use reader::{End, Reader};
 use steady::Steadiness;
 pub use storage::Storage;

@@ -26,10 +26,13 @@ pub async fn rule_out(tree: &Tree, cut: &Ending) -> Result<()> {
     if !may_be_collected(tree, cut, lost).await? {
         return Ok(());
     }
-    let is_later = |job| job >= manifest.jobs.next || manifest.jobs.claims.iter().any(|claim| claim.job == job);
+    let is_later =
+        |job| job >= manifest.jobs.next || manifest.jobs.claims.iter().any(|claim| claim.job == job);
     let listed = store.list(&key.folder().path().join("data")).await?;
     let files = listed.iter().filter_map(|object| key.folder().file_at(&object.location));
-    for file in files.filter(|file| matches!(file.name, FileName::Data(name) if is_later(job_of(name)))).collect_vec() {
+    for file in
+        files.filter(|file| matches!(file.name, FileName::Data(name) if is_later(job_of(name)))).collect_vec()
+    {
         match store.read_whole(file, |bytes| if_sound(bytes).map(|bytes| last_piece_in(&bytes))).await {
             Ok(last) if last >= Some(lost) => {
                 return Err(Code::Corrupt.error(format!(
@@ -58,6 +61,9 @@ async fn may_be_collected(tree: &Tree, Ending { view, .. }: &Ending, lost: u64) 
 
 /// `None` if it has no nodes.
 fn last_piece_in(file: &Bytes) -> Option<u64> {
-    let heads = Index::decode(file)?.blocks.into_iter().filter_map(|entry| Head::decode(&entry.head.within(file, 0)?));
+    let heads = Index::decode(file)?
+        .blocks
+        .into_iter()
+        .filter_map(|entry| Head::decode(&entry.head.within(file, 0)?));
     heads.map(|head| head.slot_of(head.ids().end - 1)).max()
 }

@@ -203,7 +203,8 @@ async fn give_up(
     };
     let stranded = try_join_all(cuts.iter().map(|cut| read(cut)).collect_vec()).await?;
     // What shows the loss goes last, so a recovery that is run again comes to the same result.
-    let stranded = cuts.iter().copied().zip(stranded).sorted_by_key(|(cut, _)| cut.lost.is_some()).collect_vec();
+    let stranded =
+        cuts.iter().copied().zip(stranded).sorted_by_key(|(cut, _)| cut.lost.is_some()).collect_vec();
     let rewriter = Rewriter::new(tree, Survivors::find(tree, endings, &stranded).await?, &stranded);
     if dry_run {
         rewriter.sequels.iter().for_each(|sequel| done.note(sequel, "would be"));
@@ -220,7 +221,9 @@ async fn give_up(
         let (ending @ Ending { view, end, .. }, number) = (sequel.ending, sequel.ending.view.key.number);
         let nodes = sequel.loses_anything().then(|| sequel.given_up_nodes + done.readable_nodes_of(number));
         forget_restores_past(tree, ending).await?;
-        let Some(seal) = tree.partition(number).give_up_from((view, *end), epoch, nodes).await? else { break };
+        let Some(seal) = tree.partition(number).give_up_from((view, *end), epoch, nodes).await? else {
+            break;
+        };
         (progress.seals[usize::from(number)], progress.has_cut) = (seal, Some(true));
         done.note(sequel, "have been");
     }
@@ -347,7 +350,13 @@ impl Recovered {
         }
         let readable_nodes = sequel.given_up_nodes + self.readable_nodes_of(partition);
         self.given_up.retain(|earlier| earlier.partition != partition);
-        self.given_up.push(GivenUp { partition, after_ms: view.written_before(*end), readable_nodes, kept_nodes, cause });
+        self.given_up.push(GivenUp {
+            partition,
+            after_ms: view.written_before(*end),
+            readable_nodes,
+            kept_nodes,
+            cause,
+        });
         self.given_up.sort_by_key(|given_up| given_up.partition);
     }
 

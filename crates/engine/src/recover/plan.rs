@@ -28,7 +28,8 @@ pub async fn plan(tree: &Tree) -> Result<Vec<Ending>> {
     let mut endings = try_join_all((0..tree.partition_count()).map(read)).await?;
     while let Some((number, end, parent)) = first_orphan(tree, &endings).await? {
         endings[number].end = end;
-        endings[number].cause = Some(format!("it has a child of node {parent}, which is lost or came after a loss"));
+        endings[number].cause =
+            Some(format!("it has a child of node {parent}, which is lost or came after a loss"));
     }
     Ok(endings)
 }

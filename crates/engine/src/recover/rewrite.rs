@@ -55,7 +55,8 @@ impl<'a> Rewriter<'a> {
         let (mut sequels, mut places) = (Vec::new(), BTreeMap::new());
         for (ending @ Ending { view, end, .. }, stranded @ Stranded { pieces, .. }) in cut {
             let survives = |piece: &&StrandedPiece| {
-                survivors.entries_of(piece).next().is_some() || survivors.marks_and_openings_of(piece).next().is_some()
+                survivors.entries_of(piece).next().is_some()
+                    || survivors.marks_and_openings_of(piece).next().is_some()
             };
             let known = view.manifest.log.unmerged.iter().map(|logged| logged.epoch);
             let epochs = known.chain(pieces.iter().map(|piece| piece.header.epoch));
@@ -64,7 +65,8 @@ impl<'a> Rewriter<'a> {
                 epoch: tree.partition(view.key.number).epoch_after_cut(view, *end),
                 pieces: pieces.iter().filter(survives).collect(),
                 cut_epochs: epochs.map(|epoch| epoch.id).collect(),
-                lacks_pieces: ending.lost.is_some() && !(view.manifest.version == 0 && stranded.has_all_from(*end)),
+                lacks_pieces: ending.lost.is_some()
+                    && !(view.manifest.version == 0 && stranded.has_all_from(*end)),
                 kept_nodes: 0,
                 given_up_nodes: pieces.iter().map(|piece| piece.header.tally.nodes()).sum(),
             };
@@ -109,7 +111,9 @@ impl<'a> Rewriter<'a> {
             let block = block.filter(|block| index.add(block, tree.levels()).is_some());
             let block = block.ok_or_else(|| broken_links(ids.start))?;
             let parents = block.head.topology.entry_parents().filter_map(|entry| entry?.1);
-            ties.extend(parents.filter(|&id| tree.known_partition_of(id) != Some(own)).map(|id| self.tie_to(id)));
+            ties.extend(
+                parents.filter(|&id| tree.known_partition_of(id) != Some(own)).map(|id| self.tie_to(id)),
+            );
             file.push_item(Item::Block(block));
         }
         let Indexed { mut rows, mut tally, kinds } = index;
@@ -128,7 +132,8 @@ impl<'a> Rewriter<'a> {
 
     fn tie_to(&self, parent: NodeId) -> Tie {
         self.survivors.tie_to_kept(parent).unwrap_or_else(|| {
-            let (_, &(slot, epoch)) = self.places.range(..=parent).next_back().expect("a survivor has its parent");
+            let (_, &(slot, epoch)) =
+                self.places.range(..=parent).next_back().expect("a survivor has its parent");
             Tie { parent, slot, epoch }
         })
     }

@@ -55,7 +55,8 @@ impl Survivors {
         let (mut needs, mut sought) = (Vec::new(), BTreeSet::new());
         for piece in pieces.sorted_by_key(|piece| piece.header.written_ms).collect_vec() {
             let is_divisible = trusts_records && piece.standing == Standing::Acknowledged;
-            let heads = piece.heads.iter().filter(|head| found.is_in_turn(piece, head.ids().start)).collect_vec();
+            let heads =
+                piece.heads.iter().filter(|head| found.is_in_turn(piece, head.ids().start)).collect_vec();
             for of_stream in heads.chunk_by(|a, b| id::same_stream(a.ids().start, b.ids().start)) {
                 let first_id = of_stream[0].ids().start;
                 for entry in of_stream.iter().flat_map(|head| head.topology.entry_parents()) {
@@ -79,7 +80,8 @@ impl Survivors {
     #[boxed]
     async fn follow_streams(&mut self, tree: &Tree, ending: &Ending, stranded: &Stranded) -> Result<()> {
         let (number, trace) = (ending.view.key.number, &Trace::default());
-        let opened = BTreeMap::from_iter(committed(stranded).flat_map(openings).map(|id| (id::stream_start(id), id)));
+        let opened =
+            BTreeMap::from_iter(committed(stranded).flat_map(openings).map(|id| (id::stream_start(id), id)));
         let entries = committed(stranded).flat_map(|piece| &piece.index.blocks);
         let mut streams = BTreeSet::from_iter(entries.map(|entry| id::stream_start(entry.first_id)));
         streams.extend(opened.keys());
@@ -97,10 +99,12 @@ impl Survivors {
             };
             Result::<_>::Ok(next_id.map(|next_id| (stream, next_id..next_id)))
         };
-        let open: Vec<_> = stream::iter(streams).map(next_id).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
+        let open: Vec<_> =
+            stream::iter(streams).map(next_id).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
         self.streams.extend(open.into_iter().flatten());
         for piece in committed(stranded) {
-            for ids in openings(piece).map(|id| id..id).chain(piece.index.blocks.iter().map(BlockEntry::ids)) {
+            for ids in openings(piece).map(|id| id..id).chain(piece.index.blocks.iter().map(BlockEntry::ids))
+            {
                 let stream = self.streams.get_mut(&id::stream_start(ids.start));
                 if let Some(stream) = stream.filter(|stream| stream.end == ids.start) {
                     stream.end = ids.end;

@@ -152,5 +152,5 @@ async fn write_manifest(
         Ok(())
     };
     storage.store.swap(&key.manifest(), create).await?;
-    note_manifest(storage, key).await
+    note_manifest(storage, key, 1).await
 }

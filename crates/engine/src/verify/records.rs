@@ -173,7 +173,9 @@ async fn log_end(partition: &Arc<Partition>) -> Result<LogEnd> {
     let (store, key, trace) = (&partition.storage.store, partition.key, &Trace::default());
     let listed = store.list(&key.log()).await?;
     let view = partition.prove_up_to_a_hole(trace).await?;
-    for number in Vec::from_iter(listed.iter().filter_map(|object| key.folder().file_at(&object.location)?.name.piece())) {
+    for number in Vec::from_iter(
+        listed.iter().filter_map(|object| key.folder().file_at(&object.location)?.name.piece()),
+    ) {
         // guard no-new-end-at-a-hole: if $ && false
         if number >= view.end() && !partition.has_void(number).await? {
             return Err(Fault::Missing(key.slot(view.end()).path().into()).into());

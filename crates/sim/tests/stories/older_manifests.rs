@@ -60,7 +60,11 @@ fn no_merged_node_is_given_up_for_its_manifest_with_or_without_the_watermark() {
         stories(0..2, |world| async move {
             let (tree, key, older) = merged_once(&world).await;
             let newest = get(&world, &key);
-            if is_lost { world.lose(&key) } else { put(&world, &key, older) }
+            if is_lost {
+                world.lose(&key)
+            } else {
+                put(&world, &key, older)
+            }
             if !has_watermark {
                 world.lose(&world.stored(Object::Watermark)[0]);
             }

@@ -238,7 +238,8 @@ fn no_child_of_a_lost_node_is_acknowledged_while_a_recovery_stalls_after_its_cut
 fn a_parent_that_is_cached_from_before_a_recovery_gets_no_stored_child() {
     story(|world| async move {
         let tree = unmerged(&world, 2).await;
-        let (cluster, mut parents, mut children) = (&tree.cluster, pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+        let (cluster, mut parents, mut children) =
+            (&tree.cluster, pen_in(&tree, 0).await, pen_in(&tree, 1).await);
         children.write(1).await;
         let (lost, slot) = (parents.write(1).await, slot_of(&world, 0));
         parents.write_slowly(6).await;

@@ -124,7 +124,8 @@ impl Partition {
             let entry = Entry { epoch, number, extent: Extent::default(), index_end, heads_end };
             let directory = Directory { place: log.at(slot), saved: 0, reach: slot, entries: Vec::new() };
             let (_, body) = directory.assemble(vec![(entry, bytes)]);
-            let offer = async |copy| store.offer(&log.at(slot).path(copy), Some(&body), || ready(Ok(()))).await;
+            let offer =
+                async |copy| store.offer(&log.at(slot).path(copy), Some(&body), || ready(Ok(()))).await;
             match try_join_all([0, 1].map(offer)).await?.contains(&Prelude::Fence) {
                 true => Err(Error::unavailable("a compact node has fenced the recovery's log")),
                 false => Ok(()),
@@ -135,7 +136,13 @@ impl Partition {
         let (slot, reader) = (written.len() as u64, self.storage.logs.reader(log));
         reader.note_counted(slot);
         reader.fence().await?;
-        Ok(LoggedEpoch { epoch, opened_ms, log, anchor: 0, end: Some(EpochEnd { piece: epoch.start + slot, slot }) })
+        Ok(LoggedEpoch {
+            epoch,
+            opened_ms,
+            log,
+            anchor: 0,
+            end: Some(EpochEnd { piece: epoch.start + slot, slot }),
+        })
     }
 
     /// Puts the `sequel` in the place of the pieces from `end` on, and leaves the partition frozen. Returns its new seal, unless
@@ -158,7 +165,8 @@ impl Partition {
             }
             Ok(())
         };
-        Ok(Some(self.storage.store.swap(&self.key.manifest(), cut).await?.log.seal).filter(|&now| now == seal))
+        Ok(Some(self.storage.store.swap(&self.key.manifest(), cut).await?.log.seal)
+            .filter(|&now| now == seal))
     }
 
     /// For the epochs that recoveries have written.
@@ -218,7 +226,8 @@ impl Partition {
             return Ok(());
         }
         let found = self.examine_slot(view.end()).await?;
-        if matches!(found.content, Err(Fault::Missing(_)) | Ok((SlotHeader { kind: SlotKind::Void, .. }, _))) {
+        if matches!(found.content, Err(Fault::Missing(_)) | Ok((SlotHeader { kind: SlotKind::Void, .. }, _)))
+        {
             let path = self.key.slot(view.end()).path();
             self.storage.store.replace_unless_changed(&path, found, self.void(view.end())).await?;
         }

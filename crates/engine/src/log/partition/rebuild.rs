@@ -158,7 +158,8 @@ impl Partition {
             let end = next
                 .map(|next| Some(EpochEnd { piece: next.start, slot: slots.get(&(next.start - 1))? + 1 }));
             // Only the first piece may say where a lost opening was, at the latest.
-            let anchor = slots.get(&epoch.start).copied().or_else(|| slots.get(&(epoch.start + 1))?.checked_sub(1));
+            let anchor =
+                slots.get(&epoch.start).copied().or_else(|| slots.get(&(epoch.start + 1))?.checked_sub(1));
             let (Some(anchor), None | Some(Some(_))) = (anchor, end) else {
                 return Ok(None);
             };

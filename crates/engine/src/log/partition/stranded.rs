@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
@@ -81,7 +82,8 @@ impl Partition {
     pub async fn blocks_of_stranded(&self, piece: &StrandedPiece) -> Outcome<Vec<Block>> {
         let (index, bytes) = self.read_whole_piece(piece.file, piece.extent).await?;
         let entries = index.blocks.iter().filter(|entry| !entry.is_seal());
-        let blocks = entries.map(|entry| Block::open(entry.head.within(&bytes, 0)?, entry.body.within(&bytes, 0)?));
+        let blocks =
+            entries.map(|entry| Block::open(entry.head.within(&bytes, 0)?, entry.body.within(&bytes, 0)?));
         Option::from_iter(blocks).ok_or_else(|| Fault::Damaged(piece.file.path().into()))
     }
 
@@ -130,7 +132,8 @@ impl Partition {
         };
         let numbers = self.list_slots_from(end, usize::MAX, trace).await?;
         let read: Vec<_> = stream::iter(numbers).map(read).buffered(PIECES_IN_FLIGHT).try_collect().await?;
-        let pieces = read.into_iter().flatten().filter(|piece| piece.header.kind != SlotKind::Void).collect_vec();
+        let pieces =
+            read.into_iter().flatten().filter(|piece| piece.header.kind != SlotKind::Void).collect_vec();
         let stored = pieces.iter().filter(|piece| piece.header.number < folder_end).count() as u64;
         let lacks_acknowledged = end + stored < folder_end && folder_end > 1;
         Ok(Stranded { pieces, lacks_acknowledged, may_lack_last: lacks_acknowledged })
@@ -149,9 +152,12 @@ impl Partition {
         let anchor = epochs.unmerged.iter().find(|logged| logged.log == log).map(|logged| logged.anchor);
         let last_kept = view.place_before(end).filter(|last| last.log == log).map(|last| last.slot);
         let first = last_kept.or(anchor).map_or(0, |slot| slot + 1);
-        let (needed, acknowledged) = logs.keys.acks(log, trace).await?.map_or((0, 0), |acks| (acks.start, acks.end));
+        let (needed, acknowledged) =
+            logs.keys.acks(log, trace).await?.map_or((0, 0), |acks| (acks.start, acks.end));
         let read = async |slot| match logs.reader(log).directory(slot, &Trace::default()).await {
-            Ok(directory) => Ok((slot, Some(directory.entries.iter().copied().filter(is_wanted).collect_vec()))),
+            Ok(directory) => {
+                Ok((slot, Some(directory.entries.iter().copied().filter(is_wanted).collect_vec())))
+            }
             Err(Fault::Missing(_) | Fault::Damaged(_)) => Ok((slot, None)),
             Err(Fault::Other(error)) => Err(error),
         };
@@ -160,7 +166,8 @@ impl Partition {
             stream::iter(slots).map(read).buffered(PIECES_IN_FLIGHT).boxed().try_collect::<Vec<_>>().await
         };
         let mut slots = read_all().await?;
-        let has_ended = |entry: &Entry| epochs.find(entry.epoch.id).is_some_and(|logged| logged.end.is_some());
+        let has_ended =
+            |entry: &Entry| epochs.find(entry.epoch.id).is_some_and(|logged| logged.end.is_some());
         let mut log_end = u64::MAX;
         if !slots.iter().filter_map(|(_, entries)| entries.as_ref()).flatten().all(has_ended) {
             let reader = self.reader_past_gaps(log).await?;
@@ -170,8 +177,10 @@ impl Partition {
             }
             log_end = reader.find_end(trace).await?.slot;
         }
-        let sound = slots.iter().filter(|(_, entries)| entries.is_some()).map(|(slot, _)| *slot).collect_vec();
-        let mut last_lost = (first.max(needed)..acknowledged).rfind(|slot| sound.binary_search(slot).is_err());
+        let sound =
+            slots.iter().filter(|(_, entries)| entries.is_some()).map(|(slot, _)| *slot).collect_vec();
+        let mut last_lost =
+            (first.max(needed)..acknowledged).rfind(|slot| sound.binary_search(slot).is_err());
 
         let mut reads = Vec::new();
         for (slot, entries) in slots {
@@ -182,8 +191,11 @@ impl Partition {
             };
             let whole_slot = vec![(end, Extent::first(u32::MAX), Standing::Uncommitted)];
             let wanted = |entry: &Entry| (entry.number, entry.extent, standing(entry));
-            for (number, extent, standing) in entries.map_or(whole_slot, |entries| entries.iter().map(wanted).collect()) {
-                let read = self.read_stranded(FileName::Piece(number, log.at(slot)), extent, standing, sets_aside);
+            for (number, extent, standing) in
+                entries.map_or(whole_slot, |entries| entries.iter().map(wanted).collect())
+            {
+                let read =
+                    self.read_stranded(FileName::Piece(number, log.at(slot)), extent, standing, sets_aside);
                 reads.push(async move { read.await.map(|piece| (piece, slot)) });
             }
         }
@@ -228,8 +240,17 @@ impl Partition {
             let heads = Option::from_iter(entries.map(|entry| Head::decode(&entry.head.within(&bytes, 0)?)))?;
             let pages = index.pages.iter().map(|page| decode_page(&page.extent.within(&bytes, 0)?));
             let rows = Option::<Vec<_>>::from_iter(pages)?.into_iter().flatten();
-            let marks_and_openings = rows.filter(|row| is_mark(row) || Term::of(row) == Term::STREAM).collect();
-            Some(StrandedPiece { header: index.slot.take()?, standing, index, heads, marks_and_openings, file, extent })
+            let marks_and_openings =
+                rows.filter(|row| is_mark(row) || Term::of(row) == Term::STREAM).collect();
+            Some(StrandedPiece {
+                header: index.slot.take()?,
+                standing,
+                index,
+                heads,
+                marks_and_openings,
+                file,
+                extent,
+            })
         }))
     }
 
@@ -247,15 +268,17 @@ impl Partition {
         let listed =
             try_join_all((0..KEYS).map(|copy| logs.keys.list(log, copy, 0, usize::MAX, trace))).await?;
         let reader = logs.reader(log);
-        reader.note_counted(match listed.iter().flatten().map(|listed| (!listed.is_fence, listed.slot)).max() {
-            None => 0,
-            Some((false, first_fence)) => first_fence,
-            Some((true, slot)) => match reader.directory(slot, trace).await {
-                Ok(directory) => directory.saved,
-                Err(Fault::Other(error)) => return Err(error),
-                Err(_) => slot + 1,
+        reader.note_counted(
+            match listed.iter().flatten().map(|listed| (!listed.is_fence, listed.slot)).max() {
+                None => 0,
+                Some((false, first_fence)) => first_fence,
+                Some((true, slot)) => match reader.directory(slot, trace).await {
+                    Ok(directory) => directory.saved,
+                    Err(Fault::Other(error)) => return Err(error),
+                    Err(_) => slot + 1,
+                },
             },
-        });
+        );
         Ok(reader)
     }
 }
@@ -268,7 +291,9 @@ impl Stranded {
         let mut numbers = commits.clone().map(|piece| piece.header.number);
         !self.may_lack_last
             && commits.clone().any(|piece| piece.header.kind == SlotKind::Commit)
-            && numbers.all(|number| (std::mem::replace(&mut next, number + 1)..number).all(|gap| starts.contains(&gap)))
+            && numbers.all(|number| {
+                (std::mem::replace(&mut next, number + 1)..number).all(|gap| starts.contains(&gap))
+            })
     }
 }
 
@@ -288,8 +313,10 @@ fn keep_one_history(pieces: &mut [StrandedPiece], last: Epoch, manifest: &Manife
     let headers = pieces.iter().map(|piece| &piece.header);
     let is_seen = |id| id == 0 || id == last.follows || headers.clone().any(|header| header.epoch.id == id);
     while let Some(&last) = history.last() {
-        let later = headers.clone().filter(|header| header.epoch.start > last.start && !is_known(header.epoch));
-        let next = later.clone().filter(|next| next.epoch.follows == last.id).max_by_key(|next| next.written_ms);
+        let later =
+            headers.clone().filter(|header| header.epoch.start > last.start && !is_known(header.epoch));
+        let next =
+            later.clone().filter(|next| next.epoch.follows == last.id).max_by_key(|next| next.written_ms);
         // The epochs in between may have left nothing.
         let next = next.or_else(|| later.clone().find(|next| !is_seen(next.epoch.follows)));
         let outlasts = |own: &SlotHeader, next: &SlotHeader| {

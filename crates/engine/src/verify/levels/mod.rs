@@ -112,7 +112,8 @@ impl Report {
             let losses = losses_of(due.iter().map(|&(_, span, flaw)| (span, flaw)), &mut self.lost);
             for job in jobs.collect_vec() {
                 let nodes = job.iter().map(|(_, (_, node), _)| *node).collect_vec();
-                let lost = job.iter().filter_map(|(_, span, _)| Some((*span, *losses.get(span)?))).collect_vec();
+                let lost =
+                    job.iter().filter_map(|(_, span, _)| Some((*span, *losses.get(span)?))).collect_vec();
                 let count = || count_still_lost(tree.clone(), lost.clone()).boxed();
                 let repairer = repairer.as_mut().expect("nothing is due without one");
                 repairer.rebuild(job[0].0.0, &nodes, (!lost.is_empty()).then_some(&count)).await?;
