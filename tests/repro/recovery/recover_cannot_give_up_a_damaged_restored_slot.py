@@ -7,8 +7,6 @@ error of a damaged one on. So the recovery fails before it has a plan.
 Right: the recovery sets the slot aside, and the nodes before it are served.
 --control deletes the slot instead."""
 
-# Open: `recover` cannot give up a restored tree's slot whose index is damaged
-
 from rig_recovery import *
 
 c = small_cluster()

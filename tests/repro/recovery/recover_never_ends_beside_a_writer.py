@@ -8,8 +8,6 @@ partition over again before it refuses. `still_holds` then finds another manifes
 Right: the recovery ends. An empty epoch should void no cut, or an owner that refuses for an orphan should take nothing over.
 --control has no worker."""
 
-# Open: `recover` never comes to its cut while a worker keeps calling the orphan's owner
-
 from rig_recovery import *
 
 c = small_cluster()

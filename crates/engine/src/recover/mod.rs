@@ -226,6 +226,8 @@ async fn give_up(
         };
         (progress.seals[usize::from(number)], progress.has_cut) = (seal, Some(true));
         done.note(sequel, "have been");
+        // A stray may be all that shows a loss, until the manifest records it.
+        done.set_aside.extend(tree.partition(number).set_strays_aside().await?);
     }
     Ok(())
 }
@@ -308,11 +310,9 @@ async fn finish(
     environment: &Environment,
     done: &mut Recovered,
 ) -> Result<()> {
-    // A stray may be all that shows a loss, until the manifest records it.
     let tidy = async |Ending { view, .. }: &Ending| {
         let partition = tree.partition(view.key.number);
         let set_aside = partition.set_strays_aside().await?;
-        partition.write_receipts_of_sequels().await?;
         partition.shut_out_late_receipt(view).await?;
         tree.renew_outdated_ties(view.key.number).await?;
         Result::<_>::Ok(set_aside)
@@ -328,6 +328,7 @@ async fn finish(
     let replace = async |number| {
         let partition = &tree.partition(number);
         let mut replaced = fences::repair(partition).await?;
+        partition.write_receipts_of_sequels().await?;
         while let Some(one) = fences::replace_lost(partition).await? {
             replaced.push(one);
         }

@@ -13,7 +13,7 @@ use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::epoch::{Epoch, LoggedEpoch};
 use crate::format::file::{File, FileWriter, Item, SlotHeader};
-use crate::format::rows::{Children, cut_epoch};
+use crate::format::rows::{Children, Term, cut_epoch, mark};
 use crate::format::ties::Tie;
 use crate::log::{Stranded, StrandedPiece};
 use crate::retention::{Indexed, thin_unstamped};
@@ -55,8 +55,7 @@ impl<'a> Rewriter<'a> {
         let (mut sequels, mut places) = (Vec::new(), BTreeMap::new());
         for (ending @ Ending { view, end, .. }, stranded @ Stranded { pieces, .. }) in cut {
             let survives = |piece: &&StrandedPiece| {
-                survivors.entries_of(piece).next().is_some()
-                    || survivors.marks_and_openings_of(piece).next().is_some()
+                survivors.entries_of(piece).next().is_some() || survivors.openings_of(piece).next().is_some()
             };
             let known = view.manifest.log.unmerged.iter().map(|logged| logged.epoch);
             let epochs = known.chain(pieces.iter().map(|piece| piece.header.epoch));
@@ -96,8 +95,8 @@ impl<'a> Rewriter<'a> {
     async fn make(&self, sequel: &Sequel<'a>, number: u64, old: &StrandedPiece) -> Result<File> {
         let (tree, own, epoch) = (self.tree, sequel.ending.view.key.number, sequel.epoch);
         let mut blocks = tree.partition(own).blocks_of_stranded(old).await?.into_iter();
-        let mut index = Indexed::of(self.survivors.marks_and_openings_of(old).collect());
-        let (mut file, mut ties) = (FileWriter::default(), Vec::new());
+        let mut index = Indexed::of(self.survivors.openings_of(old).map(|id| Term::STREAM.row(id)).collect());
+        let (mut file, mut ties, mut marks) = (FileWriter::default(), Vec::new(), BTreeSet::new());
         for ids in self.survivors.entries_of(old) {
             if ids.is_empty() {
                 file.push_item(Item::Seal(ids.start));
@@ -110,7 +109,11 @@ impl<'a> Rewriter<'a> {
             });
             let block = block.filter(|block| index.add(block, tree.levels()).is_some());
             let block = block.ok_or_else(|| broken_links(ids.start))?;
-            let parents = block.head.topology.entry_parents().filter_map(|entry| entry?.1);
+            let topology = &block.head.topology;
+            marks.extend(
+                topology.entry_ids().filter_map(|id| topology.climb(id)?.0.marked_anchor()).map(mark),
+            );
+            let parents = topology.entry_parents().filter_map(|entry| entry?.1);
             ties.extend(
                 parents.filter(|&id| tree.known_partition_of(id) != Some(own)).map(|id| self.tie_to(id)),
             );
@@ -120,6 +123,7 @@ impl<'a> Rewriter<'a> {
         kinds.events.iter().for_each(|(kind, &events)| tally.count_events(kind, events));
         // The merge makes those.
         rows.retain(|row| Children::of(row).is_none());
+        rows.extend(old.marks.iter().filter(|&row| marks.contains(row)));
         if number == epoch.start + 1 && sequel.loses_anything() {
             rows.extend(sequel.cut_epochs.iter().map(|&id| cut_epoch(id, epoch.start)));
         }

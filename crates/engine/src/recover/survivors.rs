@@ -17,7 +17,7 @@ use crate::base::fault::broken_links;
 use crate::base::{Trace, id};
 use crate::catalog::Tree;
 use crate::format::file::BlockEntry;
-use crate::format::rows::{Row, Term, is_mark, marked_anchor};
+use crate::format::rows::Term;
 use crate::format::ties::Tie;
 use crate::log::{Standing, Stranded, StrandedPiece};
 
@@ -29,16 +29,12 @@ pub struct Survivors {
     streams: BTreeMap<NodeId, Range<NodeId>>,
     /// The stranded blocks, seals and openings that continue their streams, by their piece's number and their first id.
     in_turn: BTreeSet<(u64, NodeId)>,
-    /// The parents and anchors that stay where they are.
+    /// The parents that stay where they are.
     kept: BTreeMap<NodeId, Tie>,
 }
 
 fn committed(stranded: &Stranded) -> impl Iterator<Item = &StrandedPiece> + Clone {
     stranded.pieces.iter().filter(|piece| piece.standing > Standing::Uncommitted)
-}
-
-fn openings(piece: &StrandedPiece) -> impl Iterator<Item = NodeId> {
-    piece.marks_and_openings.iter().filter(|row| !is_mark(row)).map(|&[_, _, first_id]| first_id)
 }
 
 impl Survivors {
@@ -52,7 +48,7 @@ impl Survivors {
         // After a failover, a batch may have been refused although its slot was recorded.
         let trusts_records = cut.iter().any(|(_, stranded)| stranded.lacks_acknowledged);
         let pieces = cut.iter().flat_map(|(_, stranded)| committed(stranded));
-        let (mut needs, mut sought) = (Vec::new(), BTreeSet::new());
+        let mut needs = Vec::new();
         for piece in pieces.sorted_by_key(|piece| piece.header.written_ms).collect_vec() {
             let is_divisible = trusts_records && piece.standing == Standing::Acknowledged;
             let heads =
@@ -64,11 +60,9 @@ impl Survivors {
                     needs.extend(parent.map(|parent| (if is_divisible { id } else { first_id }, parent)));
                 }
             }
-            let marks = piece.marks_and_openings.iter().filter(|row| is_mark(row));
-            sought.extend(marks.map(|mark| marked_anchor(mark).id));
         }
-        sought.extend(needs.iter().map(|&(_, parent)| parent));
-        sought.retain(|&id| !found.has(id));
+        let sought =
+            BTreeSet::from_iter(needs.iter().map(|&(_, parent)| parent).filter(|&id| !found.has(id)));
         let ties = stream::iter(sought).map(|id| tie_to_kept(tree, endings, id)).buffered(LOOKUPS_IN_FLIGHT);
         let ties: Vec<_> = ties.try_collect().await?;
         found.kept = ties.into_iter().flatten().map(|tie| (tie.parent, tie)).collect();
@@ -80,8 +74,9 @@ impl Survivors {
     #[boxed]
     async fn follow_streams(&mut self, tree: &Tree, ending: &Ending, stranded: &Stranded) -> Result<()> {
         let (number, trace) = (ending.view.key.number, &Trace::default());
-        let opened =
-            BTreeMap::from_iter(committed(stranded).flat_map(openings).map(|id| (id::stream_start(id), id)));
+        let opened = BTreeMap::from_iter(
+            committed(stranded).flat_map(|piece| &piece.openings).map(|&id| (id::stream_start(id), id)),
+        );
         let entries = committed(stranded).flat_map(|piece| &piece.index.blocks);
         let mut streams = BTreeSet::from_iter(entries.map(|entry| id::stream_start(entry.first_id)));
         streams.extend(opened.keys());
@@ -103,7 +98,8 @@ impl Survivors {
             stream::iter(streams).map(next_id).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
         self.streams.extend(open.into_iter().flatten());
         for piece in committed(stranded) {
-            for ids in openings(piece).map(|id| id..id).chain(piece.index.blocks.iter().map(BlockEntry::ids))
+            for ids in
+                piece.openings.iter().map(|&id| id..id).chain(piece.index.blocks.iter().map(BlockEntry::ids))
             {
                 let stream = self.streams.get_mut(&id::stream_start(ids.start));
                 if let Some(stream) = stream.filter(|stream| stream.end == ids.start) {
@@ -129,7 +125,7 @@ impl Survivors {
     }
 
     fn is_in_turn(&self, piece: &StrandedPiece, first_id: NodeId) -> bool {
-        self.in_turn.contains(&(piece.header.number, first_id))
+        piece.standing > Standing::Uncommitted && self.in_turn.contains(&(piece.header.number, first_id))
     }
 
     fn has(&self, id: NodeId) -> bool {
@@ -154,10 +150,7 @@ impl Survivors {
         })
     }
 
-    pub fn marks_and_openings_of<'a>(&'a self, piece: &'a StrandedPiece) -> impl Iterator<Item = Row> {
-        piece.marks_and_openings.iter().copied().filter(|row| match is_mark(row) {
-            true => self.stays(marked_anchor(row).id),
-            false => self.is_in_turn(piece, row[2]),
-        })
+    pub fn openings_of<'a>(&'a self, piece: &'a StrandedPiece) -> impl Iterator<Item = NodeId> {
+        piece.openings.iter().copied().filter(|&first_id| self.is_in_turn(piece, first_id))
     }
 }

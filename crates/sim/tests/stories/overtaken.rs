@@ -445,7 +445,9 @@ fn a_receipt_that_a_restore_overtakes_takes_a_recovery_that_keeps_the_copy() {
             let owner = cluster.add(Role::Ingest).await;
             let receipt = hold(&world, &owner, |request| request.writes(Object::FolderSlot));
             wait_until_presumed_dead().await;
-            let append = send_unchecked(&tree, &owner, pen.number(2));
+            let ids = pen.number(2);
+            let (sent, append) = (format!("ids {ids:?}"), send_unchecked(&tree, &owner, ids));
+            let model = tree.model.lock().clone();
             receipt.sprung().await;
             copy.restore_unwitnessed(&tree);
             *cluster.excuses_corrupt.lock() = true;
@@ -455,8 +457,16 @@ fn a_receipt_that_a_restore_overtakes_takes_a_recovery_that_keeps_the_copy() {
                 append.await.unwrap().is_err() || !lacks_more,
                 "an acknowledged append is lost unreported"
             );
+            let is_stored = world.commits().iter().any(|slot| world.inspect(slot).contains(&sent));
             assert_eq!(recover(&tree).await, !lacks_more);
-            assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
+            if is_stored && !lacks_more {
+                *tree.model.lock() = model;
+                tree.model.lock().learn_saved(pen.leaf());
+            }
+            assert_eq!(
+                tree.describe("query-0").await.unwrap().nodes,
+                if is_stored && !lacks_more { 7 } else { 5 }
+            );
             *cluster.excuses_corrupt.lock() = false;
             Pen::start(&tree, 5).await.write_slowly(3).await;
             cluster.add(Role::Compact).await;

@@ -53,7 +53,7 @@ fn with_its_count_only(witness: &[u8]) -> Vec<u8> {
 }
 
 /// What an operator does after a failover: ends every node, and gives up what a slot or a receipt in the copy shows to be lost.
-/// Until then the tree must be `corrupt` or whole. Says whether anything had to be given up.
+/// Until then the tree must be `corrupt` or whole. Says whether anything had to be given up, or to be taken from the logs.
 pub async fn recover(tree: &Tree) -> bool {
     let cluster = &tree.cluster;
     cluster.kill_all();
@@ -64,15 +64,13 @@ pub async fn recover(tree: &Tree) -> bool {
     let refusal = persist(|| cluster.call("query-0", describe)).await.err();
     cluster.kill("query-0");
     let done = cluster.recover("main").await.unwrap();
-    assert_eq!(
-        refusal.map(|error| error.code),
-        (!done.given_up.is_empty()).then_some(Code::Corrupt),
-        "{done:?}"
-    );
+    let is_mended = done.replaced.iter().any(|what| what.ends_with("written again from the logs"));
+    let was_needed = is_mended || !done.given_up.is_empty();
+    assert_eq!(refusal.map(|error| error.code), was_needed.then_some(Code::Corrupt), "{done:?}");
     assert_eq!(done.problems, [""; 0]);
     *cluster.excuses_corrupt.lock() = was_excused;
     cluster.restart_all().await;
-    !done.given_up.is_empty()
+    was_needed
 }
 
 /// Appends with no check against the model, to which these nodes are only in doubt.

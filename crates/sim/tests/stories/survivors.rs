@@ -266,7 +266,7 @@ fn appends_resume_by_themselves_if_a_recovery_has_failed_and_the_slot_is_put_bac
         let (cluster, (_, slot)) = (&tree.cluster, children_around_a_slot(&tree, true).await);
         cluster.kill_all();
         wait(1.0).await;
-        let (whole, copies) = (world.store.bucket.lock().clone(), world.copies_of(&slot));
+        let (copies, whole) = (world.copies_of(&slot), world.store.bucket.lock().clone());
         world.lose(&slot);
         let outage = world.store.trap_all(Mishap::Error, |request| request.writes(Object::SetAside));
         cluster.recover("main").await.unwrap_err();

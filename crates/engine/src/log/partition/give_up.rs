@@ -74,7 +74,8 @@ impl Partition {
         let check = async |piece: Arc<Slot>| {
             (piece.header.number, self.read_whole_piece(view.file_of(&piece), piece.extent()).await.map(drop))
         };
-        let stored = view.tail.iter().filter(|piece| piece.bytes > 0).cloned().collect_vec();
+        let stored =
+            view.tail.iter().filter(|piece| piece.header.kind == SlotKind::Commit).cloned().collect_vec();
         let mut checks = stream::iter(stored).map(check).buffered(PIECES_IN_FLIGHT);
         while let Some((number, checked)) = checks.next().await {
             match checked {

@@ -11,6 +11,7 @@ use rootline_protocol::{Code, Error, Result};
 
 use super::Partition;
 use crate::base::Trace;
+use crate::base::fault::Fault;
 use crate::format::epoch::{Epoch, EpochEnd, Epochs, LoggedEpoch};
 use crate::format::file::{SlotHeader, SlotKind};
 use crate::format::manifest::Manifest;
@@ -144,7 +145,11 @@ impl Partition {
     async fn epochs_by_receipts(&self, start: u64, numbers: &[u64]) -> Result<Option<Vec<LoggedEpoch>>> {
         let (mut epochs, mut next) = (Vec::new(), None::<Epoch>);
         for &number in numbers.iter().rev() {
-            let Some(stored) = self.read_slot(number, &Trace::default()).await? else { return Ok(None) };
+            let stored = match self.read_slot(number, &Trace::default()).await {
+                Ok(Some(stored)) => stored,
+                Err(Fault::Other(unknown)) => return Err(unknown),
+                Ok(None) | Err(_) => return Ok(None),
+            };
             let header @ &SlotHeader { kind, epoch, written_ms: opened_ms, .. } = &stored.slot.header;
             if kind == SlotKind::Void && stored.is_a_repairs_void() {
                 continue;

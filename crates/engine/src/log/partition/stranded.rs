@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::Result;
+use rootline_protocol::{NodeId, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::freeze::is_of_a_recovery;
@@ -46,8 +46,9 @@ pub struct StrandedPiece {
     pub standing: Standing,
     pub index: Index,
     pub heads: Vec<Head>,
-    /// Those that do not follow from its blocks.
-    pub marks_and_openings: Vec<Row>,
+    pub marks: Vec<Row>,
+    /// The first ids of the streams that it has opened.
+    pub openings: Vec<NodeId>,
     file: FileKey,
     extent: Extent,
 }
@@ -240,14 +241,16 @@ impl Partition {
             let heads = Option::from_iter(entries.map(|entry| Head::decode(&entry.head.within(&bytes, 0)?)))?;
             let pages = index.pages.iter().map(|page| decode_page(&page.extent.within(&bytes, 0)?));
             let rows = Option::<Vec<_>>::from_iter(pages)?.into_iter().flatten();
-            let marks_and_openings =
-                rows.filter(|row| is_mark(row) || Term::of(row) == Term::STREAM).collect();
+            let (marks, others): (Vec<_>, Vec<_>) = rows.partition(is_mark);
+            let openings =
+                others.iter().filter(|row| Term::of(row) == Term::STREAM).map(|row| row[2]).collect();
             Some(StrandedPiece {
                 header: index.slot.take()?,
                 standing,
                 index,
                 heads,
-                marks_and_openings,
+                marks,
+                openings,
                 file,
                 extent,
             })
@@ -309,12 +312,12 @@ impl StrandedPiece {
 /// Follows the epochs from the `last` that is sure. Where two histories part, the one that was written last stays.
 fn keep_one_history(pieces: &mut [StrandedPiece], last: Epoch, manifest: &Manifest) {
     let is_known = |epoch: Epoch| manifest.log.find(epoch.id).is_some();
+    let is_after = |epoch: Epoch, last: Epoch| epoch.start > last.start || last.id == 0 && epoch.id != 0;
     let mut history = vec![last];
     let headers = pieces.iter().map(|piece| &piece.header);
     let is_seen = |id| id == 0 || id == last.follows || headers.clone().any(|header| header.epoch.id == id);
     while let Some(&last) = history.last() {
-        let later =
-            headers.clone().filter(|header| header.epoch.start > last.start && !is_known(header.epoch));
+        let later = headers.clone().filter(|header| is_after(header.epoch, last) && !is_known(header.epoch));
         let next =
             later.clone().filter(|next| next.epoch.follows == last.id).max_by_key(|next| next.written_ms);
         // The epochs in between may have left nothing.

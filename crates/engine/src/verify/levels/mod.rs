@@ -135,14 +135,13 @@ impl Report {
     }
 }
 
-/// The files and the bytes that the manifest must count no more once each span is repaired. A file goes with its last span,
-/// which is the same for a repair that has begun later.
+/// The files and the bytes that the manifest must count no more once each span is repaired. A file goes with its first span.
 fn losses_of<'a>(
-    due: impl DoubleEndedIterator<Item = (SpanId, &'a Flaw)>,
+    due: impl Iterator<Item = (SpanId, &'a Flaw)>,
     (files, frames): &mut (BTreeSet<u64>, BTreeSet<Place>),
 ) -> BTreeMap<SpanId, [u64; 2]> {
     let mut losses = BTreeMap::<_, [u64; 2]>::new();
-    for (span, flaw) in due.rev() {
+    for (span, flaw) in due {
         let Flaw::Lost(places) = flaw else { continue };
         let [count, bytes] = losses.entry(span).or_default();
         for place in places.iter().filter(|&&place| frames.insert(place)) {
