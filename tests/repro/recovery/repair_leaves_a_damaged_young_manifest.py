@@ -7,8 +7,6 @@ Cause: crates/engine/src/log/partition/rebuild.rs, `manifest_by_receipts`, gives
 Right: the repair sets the damaged one aside, and writes it again from the logs.
 --control deletes the manifest instead."""
 
-# Open: a young partition's manifest is rebuilt if it is lost, but not if it is damaged
-
 from rig_recovery import *
 
 c = small_cluster()

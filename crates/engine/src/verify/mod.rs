@@ -137,7 +137,11 @@ async fn verify_incarnation(
 async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
     let repair = async |number| {
         let partition = tree.partition(number);
-        if partition.rebuild_manifest(&tree.name).await.or_else(|error| as_problem(error).map(|_| false))? {
+        if partition
+            .rebuild_or_assume_manifest(&tree.name, false)
+            .await
+            .or_else(|error| as_problem(error).map(|_| false))?
+        {
             return Ok(vec![format!(
                 "the lost manifest {} has been written again",
                 partition.key.manifest()

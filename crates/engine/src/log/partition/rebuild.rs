@@ -22,16 +22,33 @@ impl Partition {
     /// For a partition of the live tree with this `name`. Says whether it has a manifest again.
     #[boxed]
     pub async fn rebuild_manifest(&self, name: &str) -> Result<bool> {
+        if self.storage.store.lists(&self.key.manifest()).await? {
+            return Ok(false);
+        }
         let Some(manifest) = self.manifest_by_receipts(name).await? else { return Ok(false) };
         self.storage.store.create(&self.key.manifest(), manifest.encode()).await?;
         tracing::warn!("something has deleted {}; it is written again", self.key.manifest());
         Ok(true)
     }
 
-    /// The same, but a `dry_run` keeps it in memory.
+    /// For a command, which also replaces one that is damaged. A `dry_run` keeps it in memory.
+    #[boxed]
     pub async fn rebuild_or_assume_manifest(self: &Arc<Self>, name: &str, dry_run: bool) -> Result<bool> {
+        let (store, path) = (&self.storage.store, self.key.manifest());
+        let found = store.examine(&path, |bytes| unframe(&bytes).map(drop)).await?;
+        if found.content.is_ok() {
+            return Ok(false);
+        }
         let Some(manifest) = self.manifest_by_receipts(name).await? else { return Ok(false) };
-        self.create_manifest(manifest, dry_run).await
+        match found.content {
+            Err(Fault::Missing(_)) => self.create_manifest(manifest, dry_run).await,
+            _ if dry_run => self.assume(manifest).map(|()| true),
+            _ => {
+                let aside = self.key.set_aside(self.storage.runtime.random());
+                store.upload(&aside, store.examine(&path, Some).await?.content?).await?;
+                store.replace_unless_changed(&path, found, manifest.encode()).await
+            }
+        }
     }
 
     /// False if another has come first.
@@ -56,10 +73,11 @@ impl Partition {
     #[boxed]
     async fn manifest_by_receipts(&self, name: &str) -> Result<Option<Manifest>> {
         let (store, key) = (&self.storage.store, self.key);
-        if name.is_empty() || store.lists(&key.manifest()).await? || store.lists(&key.watermark()).await? {
+        if name.is_empty() || store.lists(&key.watermark()).await? {
             return Ok(None);
         }
-        let listed = store.list(&key.folder().path()).await?;
+        let mut listed = store.list(&key.folder().path()).await?;
+        listed.retain(|object| object.location != key.manifest());
         let files = listed.iter().map(|object| Some(key.folder().file_at(&object.location)?.name));
         let Some(files) = Option::<Vec<_>>::from_iter(files) else { return Ok(None) };
         let numbers = Vec::from_iter(files.iter().filter_map(|file| file.piece()));
