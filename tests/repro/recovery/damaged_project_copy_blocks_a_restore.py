@@ -8,8 +8,6 @@ only the live store has a repair.
 Right: the restore takes the sound copy, and the next backup writes the damaged one again, as it does with any other file.
 --control damages nothing."""
 
-# Open: one damaged copy of a project's record in a backup stops its restores and backups
-
 from rig_recovery import *
 
 c = small_cluster()
