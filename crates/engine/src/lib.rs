@@ -55,7 +55,9 @@ pub use admission::{PATIENCE, Permit, Queue};
 pub use backup::{
     Copied, Records, RestoreOptions, back_up, back_up_with_records, restore, restore_with_records,
 };
-pub use backup::{back_up_project, has_tree, list_backups, list_other_projects, list_trees, restore_project};
+pub use backup::{
+    back_up_project, has_tree, list_backups, list_other_projects, list_trees, newest_first, restore_project,
+};
 pub use base::{
     Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
     may_be_refused, run_contained,

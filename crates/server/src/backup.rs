@@ -8,7 +8,7 @@ use futures::FutureExt;
 use reqwest::Url;
 use rootline_engine::{
     Copied, Records, RestoreOptions, back_up_project, back_up_with_records, list_backups,
-    list_other_projects, list_trees, restore_project, restore_with_records,
+    list_other_projects, list_trees, newest_first, restore_project, restore_with_records,
 };
 use rootline_macros::boxed;
 use rootline_protocol::{Code, copies_target, copies_tree};
@@ -103,9 +103,9 @@ pub async fn run_restore(RestoreArgs { before_pruning, places: args }: RestoreAr
     if let Some(tree) = &args.tree {
         return restore(&args, tree, options).await;
     }
-    match list_backups(environment, backups).await {
+    match list_backups(environment.clone(), backups.clone()).await {
         Ok(trees) => {
-            let trees = without_records(trees, "restored")?;
+            let trees = newest_first(environment, backups, without_records(trees, "restored")?).await?;
             with_each(&trees, 1, "restored", |tree| restore_listed(&args, tree, options)).await
         }
         Err(failure) => Err(args.backups().explain(failure).await),

@@ -7,7 +7,6 @@ lists for one scope the one that is there stays. So the first tree in the alphab
 Right: the restored tree has both rules. The old records' versions tell which list is the later.
 --control upgrades before it adds the second rule."""
 
-# Open: `restore --all` takes the rules of 0.8.0 from the first backup in the alphabet, however old that is
 # Needs: RELEASE_0_8_0
 
 import rig

@@ -28,6 +28,7 @@ mod save;
 mod shelf;
 mod unfinished;
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -112,6 +113,27 @@ pub async fn list_backups(environment: Environment, backups: Arc<dyn ObjectStore
         }
     }
     Ok(trees)
+}
+
+/// Format 8's rules have no time, so of two backups the one that is restored first decides them.
+#[boxed]
+pub async fn newest_first(
+    environment: Environment,
+    backups: Arc<dyn ObjectStore>,
+    trees: Vec<String>,
+) -> Result<Vec<String>> {
+    let mut by_age = BTreeSet::new();
+    for tree in trees {
+        let [_, backup] = storages(&environment, backups.clone(), &tree)?;
+        let unix_ms = match image::Image::load(&backup).await {
+            // A project with no trees is saved with no snapshot, by each run.
+            Ok((_, image)) => image.map_or(u64::MAX, |image| image.unix_ms),
+            Err(damage) if damage.code == Code::Corrupt => 0,
+            Err(unknown) => return Err(unknown),
+        };
+        by_age.insert((Reverse(unix_ms), tree));
+    }
+    Ok(by_age.into_iter().map(|(_, tree)| tree).collect())
 }
 
 /// The tree's store, and the folder of its backup.
