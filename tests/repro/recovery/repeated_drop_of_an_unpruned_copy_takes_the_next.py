@@ -8,8 +8,6 @@ help, since the second has the first's among its own, and a policy's pruning is 
 Right: the repeat gets 404, and the tree stays.
 --control does not repeat the drop."""
 
-# Open: a repeated drop of a copy from before a pruning takes the pruned copy that was restored after it
-
 from rig_recovery import *
 
 c = small_cluster()

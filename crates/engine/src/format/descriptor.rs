@@ -91,9 +91,8 @@ impl Descriptor {
     /// Turns a backup's into that of the tree which is restored from it.
     pub fn restore_as(&mut self, id: u64) {
         let life = &mut self.life;
-        if std::mem::replace(&mut self.current.id, id) != id {
-            life.inherited_prunings = life.pruned.len();
-        }
+        // An earlier incarnation may have been restored as a tree of its own.
+        (self.current.id, life.inherited_prunings) = (id, life.pruned.len());
         life.pruning = None;
         life.policy.iter_mut().for_each(|policy| policy.phase = Phase::Counting);
         // guard restored-policies-are-held: drop
