@@ -8,7 +8,6 @@ that runs takes the roster for damaged, and goes on with the last that it knew.
 Right: the old node exits or is not ready, or its answer is right or retryable. Setting its witness back might end it.
 --control kills the old node, and starts a new one in its place."""
 
-# Open: a node of 0.8.0 that was paused through the upgrade stays ready, and calls sound trees corrupt
 # Needs: RELEASE_0_8_0
 
 import rig

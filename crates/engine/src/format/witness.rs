@@ -16,11 +16,19 @@ pub struct StoredWitness {
     pub log_ends: BTreeMap<u32, u64>,
 }
 
+impl StoredWitness {
+    /// The version that an upgrade gives one, so that its node cannot read it.
+    pub const OF_AN_EARLIER_RELEASE: u16 = 9;
+}
+
 impl Record for StoredWitness {
     const MAGIC: [u8; 4] = *b"RLWI";
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        old::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, BTreeMap::<u32, u64>::new())
+        old::extended(
+            after_header(unframe(bytes)?, Self::MAGIC, Self::OF_AN_EARLIER_RELEASE)?,
+            BTreeMap::<u32, u64>::new(),
+        )
     }
 }
 

@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Result, Role};
 use tokio::time::sleep;
 
-use super::{Examined, Store};
+use super::{DELETES_IN_FLIGHT, Examined, Store};
 use crate::base::{Environment, Runtime, Settings};
-use crate::format::names::ROSTER;
+use crate::format::names::{ROSTER, WITNESSES};
 use crate::format::record::Record;
 use crate::format::roster::StoredRoster;
+use crate::format::witness::StoredWitness;
 
 /// Twice the time after which any running node of those releases has taken an abandoned roster over.
 const ENDED_AFTER: Duration = Duration::from_millis(6400);
@@ -52,12 +54,46 @@ impl Store {
                 tracing::warn!("waiting until every node of the earlier release has stopped");
                 sleep(ENDED_AFTER).await;
             }
+            // A node of this format writes its witness only once the roster is replaced.
+            let witnesses = self.list(&WITNESSES.into()).await?;
+            if self.roster_of_earlier_format().await?.is_none_or(|(now, _)| now != old) {
+                continue;
+            }
             let (version, epoch) = (old.version + 1, old.epoch + 1);
             let empty =
                 StoredRoster { version, epoch, written_ms: old.written_ms, ..StoredRoster::default() };
+            let has_vouchers =
+                found.content.as_ref().is_ok_and(|(_, bytes)| StoredRoster::is_before_format_8(bytes));
             self.replace(&ROSTER.into(), found, empty.encode()).await?;
+            if self.roster_of_earlier_format().await?.is_none() {
+                let ends =
+                    witnesses.iter().map(|witness| self.end_earlier_node(&witness.location, has_vouchers));
+                stream::iter(Vec::from_iter(ends))
+                    .buffer_unordered(DELETES_IN_FLIGHT)
+                    .try_collect::<()>()
+                    .await?;
+            }
         }
         Ok(())
+    }
+
+    /// It may only be paused. It exits if its count has fallen, and refuses all calls if it cannot read its witness. But no
+    /// count falls below 1, nor one that slots vouch for, since those would then pass for strays.
+    async fn end_earlier_node(&self, witness: &Path, has_vouchers: bool) -> Result<()> {
+        loop {
+            let found = self.examine(witness, |bytes| StoredWitness::decode(&bytes)).await?;
+            let ended = match found.content.clone() {
+                Ok(mut stored) if stored.count > 1 && !has_vouchers => {
+                    stored.count = 1;
+                    stored.encode()
+                }
+                Ok(stored) => stored.encode_as(StoredWitness::OF_AN_EARLIER_RELEASE),
+                Err(_) => return Ok(()),
+            };
+            if self.replace_unless_changed(witness, found, ended).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// There is none once a node of this format has started.
