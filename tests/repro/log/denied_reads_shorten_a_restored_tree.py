@@ -10,8 +10,6 @@ the slot, but one that `is_next` is taken to have been written since, although n
 Right result: the whole count, or a retryable error. With --control the store answers those reads with 500.
 """
 
-# Open: denied reads pass for the end of a restored log
-
 from rig_log import *
 
 c = small_cluster()

@@ -9,8 +9,6 @@ The check of the copy then misses it, and `Retention::lead` records damage.
 Right result: the pruning waits, and ends once the store gives the object. With --control the store answers 500.
 """
 
-# Open: a denied receipt is left out of a pruned copy
-
 from rig_log import NO_SUCH_KEY, reroute, restart
 from rig_retention import *
 

@@ -117,6 +117,9 @@ pub async fn fences(storage: &Storage, part: &PartitionImage) -> Result<BTreeMap
             if number < part.end() && is_fence(storage, file, size).await? =>
         {
             let nonce = storage.store.slot_nonce(&location, &Trace::default()).await?;
+            if nonce.is_none() {
+                storage.store.confirm_absent(&location).await?;
+            }
             // It may have refilled a slot of the image's that was collected.
             let nonce = nonce.filter(|&nonce| part.nonce(number).is_none_or(|own| own == nonce));
             Ok(nonce.map(|nonce| (number, nonce)))

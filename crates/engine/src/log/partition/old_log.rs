@@ -31,6 +31,15 @@ impl Partition {
         let (mut listed, record): (_, LogEnd) =
             try_join(list, self.storage.store.glance(&path, &beside)).await?;
         let lost = |number| Ok(Some(self.lost(Fault::Missing(self.key.slot(number).path().into()))));
+        if listed.first() == Some(&view.end())
+            && let Some(StoredSlot { slot, .. }) = self.read_slot(view.end(), trace).await?
+            && slot.header.kind != SlotKind::Receipt
+            && slot.header.follows() == view.epoch().id
+        {
+            // Or it has been written since, and the next reading takes it.
+            let path = self.key.slot(view.end()).path();
+            return Ok(Some(Error::unavailable(format!("the object store denies {path} now and then"))));
+        }
         let has_departed =
             view.epoch_before(record.end).is_some_and(|id| record.end > 0 && id != record.epoch.id);
         if (record.end > view.end() || has_departed)
