@@ -8,8 +8,6 @@ may also be cached, and a merge that fails on a piece casts no suspicion. recove
 Right: the child's merge waits while its parent's partition cannot be merged, so that the recovery makes the tree serve again.
 --control appends the child while no compact node runs, and recovers before it is merged."""
 
-# Open: children are merged although their parents lie behind a damaged slot, and then `recover` cannot mend the tree
-
 from rig_recovery import *
 
 c = small_cluster()

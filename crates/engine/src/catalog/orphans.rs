@@ -28,6 +28,8 @@ use crate::log::{Partition, Slot};
 pub(super) struct Orphans {
     /// When it began, and its outcome. The lock is held during a search.
     last_search: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
+    /// The partitions whose logs this node has failed to merge.
+    unmerged: Mutex<Vec<u16>>,
     /// Appends wait until a search that began after this has found no orphan.
     suspected: Mutex<Option<Instant>>,
     /// The start of the cluster's uptime when this node last took a partition over.
@@ -55,12 +57,34 @@ impl Tree {
         if !have_ties(pieces) {
             return Ok(());
         }
+        self.rule_out_damaged_pieces().await?;
         // guard orphans-in-other-partitions: drop
         self.confirm_no_orphans().await?;
         // Any other piece may have landed since the last search, long after its writer's end.
         let acknowledged = partition.acknowledged_by_owner(&Trace::default()).await?;
         let others = pieces.iter().filter(|piece| !acknowledged.contains(&piece.header.number));
         self.find_parents(others.flat_map(|piece| piece.header.ties.iter()).collect()).await
+    }
+
+    pub fn note_failed_merge(&self, number: u16) {
+        let mut unmerged = self.orphans.unmerged.lock();
+        if !unmerged.contains(&number) {
+            unmerged.push(number);
+        }
+    }
+
+    /// A view has the nodes of a piece that is damaged behind its index, and those after it. A recovery may give them up.
+    #[boxed]
+    async fn rule_out_damaged_pieces(&self) -> Result<()> {
+        let unmerged = self.orphans.unmerged.lock().clone();
+        for partition in unmerged.into_iter().map(|number| self.partition(number)).collect_vec() {
+            if let Some((_, damage)) = partition.first_damaged_piece(&partition.known()).await? {
+                self.storage.logs.note_loss(&self.name);
+                return Err(Code::Corrupt.error(damage));
+            }
+            self.orphans.unmerged.lock().retain(|&number| number != partition.key.number);
+        }
+        Ok(())
     }
 
     /// For a new owner of this `partition`. Appends wait for a search if the tree is older than the cluster's uptime, which may

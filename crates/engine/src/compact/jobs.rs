@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rootline_protocol::Result;
+use rootline_protocol::{Code, Result};
 
 use super::archive::{self, Archived};
 use super::merge::{self, Budgets, Merged};
@@ -142,7 +142,12 @@ pub async fn run(
                 // guard owners-memory-is-confirmed: drop
                 partition.confirm_view(&Trace::default()).await?;
             }
-            Output::Merged(merge::merge(files, &budgets, &view, &tree, slots, job).await?.into())
+            let is_of_log = slots.start == manifest.floor;
+            let merged = merge::merge(files, &budgets, &view, &tree, slots, job).await;
+            if is_of_log && merged.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
+                tree.note_failed_merge(view.key.number);
+            }
+            Output::Merged(merged?.into())
         }
         Work::Archive(_) => {
             let run = manifest.runs[0].clone();
