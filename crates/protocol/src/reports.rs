@@ -129,9 +129,9 @@ impl std::fmt::Display for RecoveryStatus {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         let time = |ms| chrono::DateTime::from_timestamp_millis(ms as i64).unwrap_or_default();
         let RecoveryStatus { partition, at_ms, kept_until_ms, readable_nodes } = *self;
-        let appends = kept_until_ms.map_or("appends".into(), |ms| format!("appends after {}", time(ms)));
+        let appends = kept_until_ms.map_or("the appends".into(), |ms| format!("the appends after {}", time(ms)));
         write!(formatter, "a recovery at {} gave up {appends} in partition {partition}", time(at_ms))?;
-        write!(formatter, ", of which {readable_nodes} nodes were readable")
+        write!(formatter, " that were lost or depended on those, of which {readable_nodes} nodes were readable")
     }
 }
 

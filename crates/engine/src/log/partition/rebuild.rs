@@ -12,6 +12,7 @@ use rootline_protocol::{Code, Error, Result};
 use super::Partition;
 use crate::base::Trace;
 use crate::base::fault::Fault;
+use crate::base::wire::unframe;
 use crate::format::epoch::{Epoch, EpochEnd, Epochs, LoggedEpoch};
 use crate::format::file::{SlotHeader, SlotKind};
 use crate::format::manifest::Manifest;
