@@ -9,4 +9,7 @@
 - **Tests.** `no_child_of_a_node_that_was_given_up_is_acknowledged`; the script `recovery/child_of_a_given_up_node_is_acknowledged`.
 - **The first fix had a hole,** which a tester of the fixes, a model, showed: a recovery that was killed after its cut and run again skipped the fences (`recovery/repeated_recovery_lets_a_late_child_in`). Now every recovery of a tree that has ever been cut waits and fences once.
 
-**Still open.** In one of two later runs of `repeated_recovery_lets_a_late_child_in`, the child was not acknowledged, but its slot landed and the tree was `corrupt` again. That is not traced.
+- **Two more holes.** The logs were fenced only after the cut, so a child could be acknowledged while the command stalled there. They are now [fenced before](../keeping-what-survives.md#freezing).
+  And a parent from the node's own cache was checked only after the child's write. The child was refused but stored, and the tree was `corrupt` again. That is what `repeated_recovery_lets_a_late_child_in` showed now and then. I did not trace a failing run of it: a story with a cached parent has the same end.
+  A cached parent now needs a manifest that is at most 3 s old, which costs one round trip after a pause.
+  The tests are `no_child_of_a_lost_node_is_acknowledged_while_a_recovery_stalls_after_its_cut` and `a_parent_that_is_cached_from_before_a_recovery_gets_no_stored_child`.

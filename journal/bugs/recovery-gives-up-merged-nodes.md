@@ -1,7 +1,11 @@
-# A recovery gives up merged nodes for an older manifest (open)
+# A recovery gave up merged nodes for an older manifest
 
 - **Found by** a tester of the fixes, a model.
-- **Shows as** 20 of 20 merged nodes given up with status 0, beside their sound file, after the manifest alone has gone back.
-- **Cause,** by its finder's reading. Before slots are collected, the watermark is raised only to version 1. So the older manifest passes, and its collected slots look lost. A recovery looks for runs that it cannot account for only if the manifest is absent.
-- **Not tried yet.** Raise the watermark to the version that let the slots go.
-- **Test.** The script `recovery/recover_gives_up_merged_nodes_for_an_older_manifest`, which is expected to fail.
+- **Showed as** 20 of 20 merged nodes given up with status 0, beside their sound file, after the manifest alone had gone back.
+- **Cause.** Before slots were collected, the watermark was raised only to version 1. So the older manifest passed, and its collected slots looked lost.
+- **Fix.** The collector raises the watermark to the first version that it saw do without those slots. The newest version would be simpler, but would condemn a manifest that has gone back by less than `--replica-lag`.
+  A watermark may be lost, or be from before this fix. Then a recovery looks for files of later merges that hold the missing pieces, and refuses. It does not do so after every loss, since an upload that lands in a replica is such a file too.
+- **The same mistake.** With the manifest and the watermark both lost, the files passed for late uploads and were given up. The record under `ends/` now tells the two apart.
+- **Not built.** Writing the manifest again from the files. Nothing shows that a job's files are all there, or which of several jobs was published. The remedy is the manifest's newest version, or a backup.
+- **Cost.** One write and about four reads for each partition whose slots a pass of the collector deletes.
+- **Tests.** `a_manifest_that_needs_collected_slots_is_named_by_calls`, `no_merged_node_is_given_up_for_its_manifest_with_or_without_the_watermark`; the script `recovery/recover_gives_up_merged_nodes_for_an_older_manifest`.
