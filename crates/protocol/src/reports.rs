@@ -119,7 +119,7 @@ pub struct TreeStatus {
 pub struct RecoveryStatus {
     pub partition: u16,
     pub at_ms: u64,
-    /// The partition lacks the appends from then until the recovery. Null if it kept none.
+    /// The partition has lost appends from after then. Null if the loss begins at its start.
     pub kept_until_ms: Option<u64>,
     /// How many of their nodes could still be read. How many more were lost is not known.
     pub readable_nodes: u64,
@@ -129,9 +129,13 @@ impl std::fmt::Display for RecoveryStatus {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         let time = |ms| chrono::DateTime::from_timestamp_millis(ms as i64).unwrap_or_default();
         let RecoveryStatus { partition, at_ms, kept_until_ms, readable_nodes } = *self;
-        let appends = kept_until_ms.map_or("the appends".into(), |ms| format!("the appends after {}", time(ms)));
+        let appends =
+            kept_until_ms.map_or("the appends".into(), |ms| format!("the appends after {}", time(ms)));
         write!(formatter, "a recovery at {} gave up {appends} in partition {partition}", time(at_ms))?;
-        write!(formatter, " that were lost or depended on those, of which {readable_nodes} nodes were readable")
+        write!(
+            formatter,
+            " that were lost or depended on those, of which {readable_nodes} nodes were readable"
+        )
     }
 }
 

@@ -75,8 +75,8 @@ fn report(tree: &str, Recovered { given_up, set_aside, replaced, .. }: &Recovere
     let (verb, mut report) = (if dry_run { "would give up" } else { "gave up" }, String::new());
     for GivenUp { partition, after_ms, readable_nodes, kept_nodes, cause } in given_up {
         let age = |ms| (UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs_f64();
-        let appends =
-            after_ms.map_or("the appends".to_owned(), |ms| format!("the appends of the last {:.1} s", age(ms)));
+        let appends = after_ms
+            .map_or("the appends".to_owned(), |ms| format!("the appends of the last {:.1} s", age(ms)));
         report += &format!(
             "{tree}: {verb} {appends} in partition {partition} that were lost or depended on those, \
              of which {readable_nodes} nodes were readable\n  \

@@ -89,7 +89,7 @@ class RecoveryStatus:
 
     partition: int
     at_ms: int
-    #: The partition lacks the appends from then until the recovery.
+    #: The partition has lost appends from after then.
     kept_until_ms: int | None
     readable_nodes: int
 

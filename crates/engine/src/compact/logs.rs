@@ -67,8 +67,8 @@ struct Tracked {
     is_open: bool,
     /// The first slot that it needed at the last look.
     needs: u64,
-    /// By the first slot that it needed, the earliest version of the manifest that was seen to need no more.
-    versions: BTreeMap<u64, u64>,
+    /// By the first slot that it needed, the earliest version of the manifest that was seen to need no more, and when.
+    versions: BTreeMap<u64, (u64, Instant)>,
     /// The partition's watermark is at least this.
     watermark: AtomicU64,
     damaged_since: Option<Instant>,
@@ -90,8 +90,8 @@ impl Tracked {
         let manifest = self.partition.known().manifest.clone();
         self.versions.retain(|needs, _| (due..=self.needs).contains(needs));
         if manifest.floor > 0 && self.needs > self.slots.0 {
-            let version = self.versions.entry(self.needs).or_insert(manifest.version);
-            *version = manifest.version.min(*version);
+            let seen = (manifest.version, Instant::now());
+            self.versions.entry(self.needs).and_modify(|first| *first = seen.min(*first)).or_insert(seen);
         }
     }
 }
@@ -227,7 +227,7 @@ impl Collector<'_> {
         };
         let looks = looks.map(async |(&key, tracked)| (key, look(key, tracked).await)).collect_vec();
         let (found, mut failure) =
-            (stream::iter(looks).buffered(READS_IN_FLIGHT).collect::<Vec<_>>().await, Ok(()));
+            (stream::iter(looks).buffer_unordered(READS_IN_FLIGHT).collect::<Vec<_>>().await, Ok(()));
         for (key, needs) in found {
             let tracked = self.epochs.get_mut(&key).expect("it was just looked at");
             // In doubt it needs all that it has. Only its writer knows where that begins.
@@ -288,9 +288,12 @@ impl Collector<'_> {
     /// Before the slots below `due` go. Says whether it has had to, so that the last look is old.
     async fn note_manifest(&self, tracked: &Tracked, due: u64) -> Result<bool> {
         let Tracked { partition, slots, versions, watermark, .. } = tracked;
-        let (manifest, version) = (partition.known().manifest.clone(), versions.range(due..).next());
+        let manifest = partition.known().manifest.clone();
+        let needed = versions.range(due..).next().filter(|_| slots.0 < due).map(|(_, seen)| seen);
+        // Any that has outlasted the grace period spares a later pass its requests.
+        let ripe = versions.values().filter(|(_, seen)| seen.elapsed() >= self.grace());
         let version =
-            version.filter(|_| slots.0 < due).map_or(0, |(_, &version)| version.min(manifest.version));
+            ripe.chain(needed).map(|&(version, _)| version.min(manifest.version)).max().unwrap_or(0);
         let is_due = version > watermark.load(Relaxed) && !manifest.closed;
         if is_due {
             note_manifest(self.storage, partition.key, version).await?;

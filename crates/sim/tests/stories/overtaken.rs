@@ -461,6 +461,7 @@ fn a_receipt_that_a_restore_overtakes_takes_a_recovery_that_keeps_the_copy() {
             assert_eq!(recover(&tree).await, !lacks_more);
             if is_stored && !lacks_more {
                 *tree.model.lock() = model;
+                tree.model.lock().stream_of(pen.stream).batch_ends.insert(pen.leaf() + 1);
                 tree.model.lock().learn_saved(pen.leaf());
             }
             assert_eq!(

@@ -168,23 +168,40 @@ fn a_recovery_that_ends_at_any_write_hides_no_orphan_and_can_be_run_again() {
     });
 }
 
+/// The same, where that batch is merged and the slot is lost. Returns the lost node.
+async fn merged_children_around_a_loss(tree: &Arc<Tree>, has_orphan: bool) -> NodeId {
+    let (world, (lost, slot)) = (tree.world(), children_around_a_slot(tree, has_orphan).await);
+    let merges = world.store.trap_all(Mishap::Error, |request| {
+        request.writes(Object::Data) && request.key.as_ref().contains("/0/")
+    });
+    tree.cluster.add(Role::Compact).await;
+    while world.commits().iter().any(|slot| world.partitions_in(slot).contains(&1)) {
+        wait(1.0).await;
+    }
+    tree.cluster.kill_all();
+    wait(1.0).await;
+    merges.release();
+    world.lose(&slot);
+    lost
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the tree stays damaged")]
+fn a_recovery_gives_up_merged_orphans() {
+    stories(0..1, |world| async move {
+        let tree = unmerged(&world, 2).await;
+        merged_children_around_a_loss(&tree, true).await;
+        assert!(tree.cluster.recover("main").await.unwrap().problems.is_empty(), "the tree stays damaged");
+    });
+}
+
 #[test]
 fn merged_children_of_survivors_stay_and_hide_no_merged_orphan() {
     for has_orphan in [false, true] {
         story(|world| async move {
             let tree = unmerged(&world, 2).await;
-            let (cluster, (lost, slot)) = (&tree.cluster, children_around_a_slot(&tree, has_orphan).await);
-            let merges = world.store.trap_all(Mishap::Error, |request| {
-                request.writes(Object::Data) && request.key.as_ref().contains("/0/")
-            });
-            cluster.add(Role::Compact).await;
-            while world.commits().iter().any(|slot| world.partitions_in(slot).contains(&1)) {
-                wait(1.0).await;
-            }
-            cluster.kill_all();
-            wait(1.0).await;
-            merges.release();
-            world.lose(&slot);
+            let (cluster, lost) = (&tree.cluster, merged_children_around_a_loss(&tree, has_orphan).await);
             let problems = cluster.recover("main").await.unwrap().problems;
             if has_orphan {
                 assert!(problems.concat().contains(&format!("node {lost} is lost")), "{problems:?}");

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
-use super::Partition;
+use super::{Partition, Standing, StrandedPiece, View};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::wire::unframe;
@@ -41,6 +41,15 @@ impl Partition {
             return Ok(false);
         }
         let Some(manifest) = self.manifest_by_receipts(name).await? else { return Ok(false) };
+        // The last receipt may be lost too. Then a recovery takes the pieces from the logs.
+        let none = View { key: self.key, manifest: Arc::default(), tail: Vec::new() };
+        let is_left_out = |StrandedPiece { header, standing, .. }: &StrandedPiece| {
+            *standing == Standing::Acknowledged
+                && Some(header.epoch.start) > manifest.log.open().map(|last| last.epoch.start)
+        };
+        if self.stranded_from(&none, 0, false).await?.pieces.iter().any(is_left_out) {
+            return Ok(false);
+        }
         match found.content {
             Err(Fault::Missing(_)) => self.create_manifest(manifest, dry_run).await,
             _ if dry_run => self.assume(manifest).map(|()| true),
