@@ -15,17 +15,6 @@ from rig_recovery import *
 
 rig.BIN = os.environ["RELEASE_0_8_0"]
 c = small_cluster(ingest=2)
-url, sleeper = c.url("query0"), c.url("ingest1")
-plant(url, "earlier")
-c.signal("ingest1", signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)
-upgraded = [name for name in nodes_of(c) if IS_CONTROL or name != "ingest1"]
-for name in upgraded:
-    c.procs[name]["command"][0] = BIN
-restart(c, upgraded)
-root = plant(url, "later")
-
-c.signal("ingest1", signal.SIGCONT)
-is_ready = not wait_for(lambda: call(sleeper, "GET", "/healthz")[0] != 200, 15)
-status, said, _ = call(sleeper, "POST", "/v1/trees/later/nodes", {"nodes": [node(root + 1, root)]})
-assert path_status(url, "later", root) == 200
-verdict(is_ready and status == 500, f"15 s after its pause the old node is ready, and an append gets {said}")
+plant(c.url("ingest1"), "earlier")
+time.sleep(5)  # until its witness has been raised
+judge_a_node_that_sleeps_through_the_upgrade(c)

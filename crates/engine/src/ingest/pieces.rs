@@ -209,6 +209,10 @@ impl Pieces {
 
     async fn try_commit(&self, seat: Seat, number: u64, before: Option<Commit>) -> Result<()> {
         let (storage, tree, slot) = (&self.partition.storage, &self.nudger.tree, seat.slot);
+        // A recovery is fencing the log, and might lose every race for its next place.
+        if self.partition.known().manifest.is_frozen() {
+            self.epoch.tenure.writer.retire();
+        }
         let cut = seat.until_cut().await;
         let mut piece = self.state.lock().gathering.remove(&number).expect("a seat comes with an entry");
         let (cut, has_marks, unconfirmed) = (cut?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));

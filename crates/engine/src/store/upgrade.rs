@@ -77,7 +77,7 @@ impl Store {
         Ok(())
     }
 
-    /// It may only be paused. It exits if its count has fallen, and refuses all calls if it cannot read its witness. But no
+    /// It may only be paused. It exits if its count has fallen, and takes no partition if it cannot read its witness. But no
     /// count falls below 1, nor one that slots vouch for, since those would then pass for strays.
     async fn end_earlier_node(&self, witness: &Path, has_vouchers: bool) -> Result<()> {
         loop {
