@@ -125,7 +125,9 @@ impl Partition {
         }
         let view = self.prove_up_to_a_hole(trace).await?;
         let (end, later) = (view.end(), self.epochs_with_commits(view.end()).await?);
-        if later.first().is_none_or(|first| first.epoch.follows != view.epoch().id) {
+        if view.manifest.version == 0
+            || later.first().is_none_or(|first| first.epoch.follows != view.epoch().id)
+        {
             return Ok(false);
         }
         let seal = self.storage.runtime.random();
