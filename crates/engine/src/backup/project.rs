@@ -50,7 +50,7 @@ pub async fn restore_project(
     for name in names_of(tree) {
         let saved = load_sound(&backup.store, name)
             .await
-            .map_err(|error| error.at(&format!("the backup of {tree}")))?;
+            .map_err(|error| error.at(format!("the backup of {tree}")))?;
         let add = |live: &mut ProjectRecord| {
             live.merge(&saved);
             Ok(())
