@@ -146,7 +146,7 @@ impl RunArgs {
             };
             let load = async {
                 faults.await?;
-                read_back(&api, workload).await;
+                tokio::join!(read_back(&api, workload), injector.give_nodes_time_to_serve());
                 Ok(())
             };
             let relays = async {

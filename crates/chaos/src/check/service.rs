@@ -20,7 +20,7 @@ pub fn check(history: &[Entry], faults: &[&Fault], findings: &mut Findings) {
             Entry::Fault(_) => require(Promise::NoCrashes, true, &String::new),
             Entry::Crashed { at, what, status } => {
                 let has_cause =
-                    *status == Some(1) && faults.iter().any(|fault| may_stop_nodes(fault, faults, *at));
+                    *status == Some(1) && faults.iter().any(|fault| may_stop_nodes(fault, faults, *at, what));
                 require(Promise::NoCrashes, has_cause, &|| format!("at {:.3} s, {what}", seconds(*at)));
             }
             Entry::GaveUp { what, .. } => require(Promise::Resumes, false, &|| what.clone()),
@@ -68,12 +68,21 @@ pub fn check(history: &[Entry], faults: &[&Fault], findings: &mut Findings) {
     }
 }
 
-/// Whether a node may take it for a store that has gone back, or is being emptied.
-fn may_stop_nodes(fault: &Fault, all: &[&Fault], at: Micros) -> bool {
+/// Whether a node may take it for a store that has gone back, or is being emptied, and has `said` so.
+fn may_stop_nodes(fault: &Fault, all: &[&Fault], at: Micros, said: &str) -> bool {
+    let Some((missed, _)) =
+        said.split_once("has lost a write to ").and_then(|(_, rest)| rest.split_once(':'))
+    else {
+        return false;
+    };
+    let missed = Loss::of(missed, fault.tree.as_deref().unwrap_or_default());
     let was_lost = |loss| all.iter().any(|fault| fault.harm == Harm::Lose(loss) && fault.start <= at);
     let is_loss = match fault.harm {
-        Harm::RollBack(_) | Harm::Lose(Loss::Manifest | Loss::Descriptor) => true,
-        Harm::Lose(Loss::Roster | Loss::Witness) => was_lost(Loss::Roster) && was_lost(Loss::Witness),
+        Harm::RollBack(_) => true,
+        Harm::Lose(loss @ (Loss::Manifest | Loss::Descriptor | Loss::Slot)) => missed == Some(loss),
+        Harm::Lose(Loss::Roster | Loss::Witness) => {
+            missed == Some(Loss::Witness) && was_lost(Loss::Roster) && was_lost(Loss::Witness)
+        }
         _ => false,
     };
     is_loss && (fault.start..fault.end + LOSS_ECHO).contains(&at)

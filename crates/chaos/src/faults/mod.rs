@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
@@ -99,13 +99,22 @@ impl Injector {
         Ok(())
     }
 
+    /// From the healing on.
+    pub async fn give_nodes_time_to_serve(&self) {
+        let all_serve = join_all((0..self.processes.len()).map(|index| self.until_serving(index)));
+        if self.recorder.deadlines.timeout(GRACE, all_serve).await.is_none() {
+            let what = "not all nodes serve after the healing".into();
+            self.recorder.record(&Entry::GaveUp { at: self.recorder.now(), what });
+        }
+    }
+
     /// Each node's peak of memory, and the panics in its log. One in a request or a job ends no process.
     pub async fn record_health(&self) -> anyhow::Result<()> {
         let peaks = self.peaks.lock().clone();
         for (index, (process, peak)) in self.processes.iter().zip(peaks).enumerate().skip(1) {
             let node = format!("{} {}", process.role.name(), process.url);
             let budget = async {
-                self.until_serving(index).await;
+                process.is_serving().await.then_some(())?;
                 self.operator.metric(&process.url, &["rootline_memory_budget_bytes"]).await
             };
             self.recorder.record(&match self.recorder.deadlines.timeout(GRACE, budget).await {
@@ -321,7 +330,9 @@ impl Injector {
         if self.cluster.lock().is_running(index) {
             return Ok(());
         }
-        self.report(index, "ended by itself", self.exit_status(index));
+        let log = std::fs::read(self.cluster.lock().log(index))?;
+        let last_words = String::from_utf8_lossy(&log).lines().next_back().unwrap_or_default().to_owned();
+        self.report(index, &format!("ended by itself, saying {last_words:.400}"), self.exit_status(index));
         self.respawn(index)
     }
 

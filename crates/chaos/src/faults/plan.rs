@@ -54,6 +54,8 @@ pub enum Family {
     TimedCuts,
     /// One object is lost for 15 s
     Losses,
+    /// The objects of one kind are denied or garbled, which may only cost time
+    BadReads,
     /// The store goes back to a copy, under a load that expects that
     Rollbacks,
 }
@@ -136,6 +138,7 @@ fn shuffled_deck(roles: &[Role], families: &[Family], rng: &mut StdRng) -> Vec<C
             Family::TimedStops => timed_stops(roles, rng),
             Family::TimedCuts => around_an_owner(links::cuts(rng), 3, roles, rng),
             Family::Losses => Loss::ALL.map(Harm::Lose).map(of_the_store).into(),
+            Family::BadReads => bad_reads().map(of_the_store).collect(),
             Family::Rollbacks => {
                 [300, 1_500, 3_000, 6_000, 14_000, 20_000].map(Harm::RollBack).map(of_the_store).into()
             }
@@ -258,6 +261,22 @@ fn timed_stops(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>, Aim)>
         cards.extend(aims.iter().map(|&(wanted, aim)| (harm.clone(), one_of_each(wanted, roles, rng), aim)));
     }
     cards
+}
+
+fn bad_reads() -> impl Iterator<Item = Harm> {
+    let kinds = [
+        "/log-",
+        "/log-a/",
+        "/acks/",
+        "/manifest",
+        "/log/",
+        "/data/",
+        "/catalog/",
+        "/witnesses/",
+        "/members/",
+    ];
+    let faults = |keys| [json!({"denied_keys": keys}), json!({"garbled_keys": keys})];
+    kinds.into_iter().flat_map(faults).map(Harm::Store)
 }
 
 fn of_the_store(harm: Harm) -> (Harm, Vec<usize>, Aim) {

@@ -26,6 +26,10 @@ pub struct Faults {
     pub stall_rate: f64,
     /// One bit of a GET's body is flipped; the stored object stays whole.
     pub corrupt_read_rate: f64,
+    /// The same for every GET whose `bucket/key` has this text.
+    pub garbled_keys: Option<String>,
+    /// Every GET whose `bucket/key` has this text is told that the object is absent. Listings still show it.
+    pub denied_keys: Option<String>,
     /// Every request gets a 503.
     pub outage: bool,
     /// A conditional write gets a 409 and has no effect.
@@ -52,6 +56,8 @@ impl Default for Faults {
             lost_reply_rate: 0.0,
             stall_rate: 0.0,
             corrupt_read_rate: 0.0,
+            garbled_keys: None,
+            denied_keys: None,
             outage: false,
             conflict_rate: 0.0,
             late_write_rate: 0.0,

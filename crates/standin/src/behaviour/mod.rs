@@ -71,6 +71,7 @@ pub struct Fate {
     /// The write takes effect this long after its client was told that it failed.
     pub lateness: Option<Duration>,
     pub corrupt: bool,
+    pub is_denied: bool,
     pub ignore_conditions: bool,
     pub list_page: usize,
     /// When the reply's first byte is due, were there no body to move.
@@ -200,12 +201,14 @@ impl Behaviour {
         };
         let latency = profile.latency(verb.writes(), &mut rng) + faults.slowness(keys);
         let is_late = verb.writes() && rng.random_bool(faults.late_write_rate);
+        let has = |text: &Option<String>| text.iter().any(|text| keys.iter().any(|key| key.contains(text)));
         Fate {
             profile,
             refusal,
             loss: either(&mut rng, faults.lost_reply_rate, [Loss::ErrorReply, Loss::ClosedConnection]),
             lateness: is_late.then(|| MAX_LATENESS.mul_f64(rng.random())),
-            corrupt: rng.random_bool(faults.corrupt_read_rate),
+            corrupt: rng.random_bool(faults.corrupt_read_rate) || has(&faults.garbled_keys),
+            is_denied: has(&faults.denied_keys),
             ignore_conditions: faults.ignore_conditions,
             list_page: faults.list_page,
             due: now + latency,

@@ -25,7 +25,7 @@ use crate::server::State;
 const PIECE_BYTES: u64 = 256 << 10;
 
 pub async fn get(state: &Arc<State>, key: String, head: &Parts, fate: &mut Fate) -> Result<Reply, S3Error> {
-    let found = state.disk.find(&key).ok_or_else(S3Error::no_such_key)?;
+    let found = state.disk.find(&key).filter(|_| !fate.is_denied).ok_or_else(S3Error::no_such_key)?;
     let opened = match state.disk.open_cached(&key, found) {
         Some(opened) => opened,
         None => on_disk(state, |disk| disk.open_current(key)).await?.ok_or_else(S3Error::no_such_key)?,

@@ -316,6 +316,9 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Errors, "a client prints rubbish during a loss", |s| {
         s.fault(Harm::Lose(Loss::Data)).call(path(109), Outcome::Unknown(Problem::Malformed("cut".into())))
     }),
+    (NoCrashes, "a node misses another object than the lost one", |s| {
+        s.fault(Harm::Lose(Loss::Descriptor)).exit(1)
+    }),
     (NoCrashes, "a lost roster stops a node", |s| s.fault(Harm::Lose(Loss::Roster)).exit(1)),
     (Paths, "a lost node's path has a gap", |s| s.go_back().call(path(114), whole(101..115))),
     (NoPhantoms, "a node that was never sent, from a cache", |s| {

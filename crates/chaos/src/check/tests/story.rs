@@ -102,7 +102,8 @@ impl Story {
     }
 
     pub fn exit(&mut self, status: i32) -> &mut Self {
-        self.note(Entry::Crashed { at: self.now, what: "ingest".into(), status: Some(status) })
+        let what = "the object store has lost a write to trees/1/0/manifest: it was restored".into();
+        self.note(Entry::Crashed { at: self.now, what, status: Some(status) })
     }
 
     /// A greedy caller is refused after this time.
