@@ -157,6 +157,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [A read has three outcomes](three-outcomes.md)
 - [A record before each acknowledgement](record-of-acknowledgements.md)
+- [A record for each section of a log](sections-of-the-record.md)
 - [Judging an owner by its real work](judging-by-real-work.md)
 - [Telling twins apart in an import or a copy](telling-twins-apart.md)
 - [The Python client under gevent](python-under-gevent.md)

@@ -41,7 +41,7 @@ A slot that lands in a replica behind a gap still makes the tree `corrupt` until
 But a writer that has passed the gap must be stopped too, so the fence would first have to replace every key of the record. That is not built.
 
 A tester then found a cost that I had missed. MinIO with versioning rewrites all versions of a key in one file, so its drive writes for each append grew from 12 to 173 KiB over 1,100 appends.
-The keys need new names now and then. That is open, as `log/versioned_minio_writes_more_for_each_append`.
+The keys need new names now and then. Both [were done later](sections-of-the-record.md).
 
 ## The main job, with all of format 9's fixes
 

@@ -10,6 +10,6 @@
 
 **Not chosen.** Ending before the slot would let `recover` miss an orphan that a node completes later. A ballast object would have to be larger than any overshoot of the quota.
 
-**What is left.** `log/full_store_starts_no_query_node`: a node without a witness could not notice a rollback, and cannot join the roster.
+**What is left.** `log/full_store_starts_no_query_node`: a node without a witness could not notice a rollback, and cannot join the roster. It [was fixed later](full-store-starts-no-node.md).
 
 **Tests.** Scripts `log/verify_and_backup_write_to_the_store`, `log/full_store_fails_queries` and `log/full_store_cannot_drop_a_tree_in_the_log`.

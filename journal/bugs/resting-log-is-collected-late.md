@@ -1,7 +1,13 @@
-# A log that rests is sometimes collected minutes late
+# A resting log was collected minutes late
 
-- **Found by** the `serve` tests, which [failed now and then](../chance-failures.md). A developer, a model, traced it.
-- **Shows as** merged slots that stay for over a minute. No answer depends on that.
-- **Cause.** The collector reads no manifest for a log that has not grown since its last pass, which saves requests. So it misses a merge that came after that pass.
-- **Not fixed,** and nothing was tried. More looks would cost a read for each open epoch.
-- **Test.** `stored/resting_log_is_collected_late`, which is expected to fail.
+**Found by.** A tester who read the changed tests, a model.
+
+**How it showed.** Writers stopped shortly before a pass of the collector, and no slot went for minutes after their merge.
+
+**Cause.** The collector read no manifest for a log that had not grown.
+
+**Fix.** It spares those reads only while no compact node serves, when nothing merges a resting log.
+
+**What failed.** I first counted a suspended compact node as one that merges. A dead one stays suspended, and 1,000 idle trees then cost 3,000 requests in 30 s.
+
+**Tests.** The script `stored/resting_log_is_collected_late`.

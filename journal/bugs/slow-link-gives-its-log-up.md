@@ -4,8 +4,10 @@
 
 **How it showed.** After a surge on a link of 20 kB/s, with a store deadline of 1 s, appends were still refused after 90 s. No answer was wrong.
 
-**Cause.** The owner gave its log up six times. It is not known whether the [record of acknowledgements](../record-of-acknowledgements.md) makes that likelier, or has only moved this seed onto the known stall of slow links.
+**Cause.** A trace of seed 1000000811691 showed a slot of 3 kB that missed its deadline twice, on a link that it shared, while the store answered every read. No other request of that log had succeeded meanwhile, which `Writer::persist` took for an outage. Each new log then sent all batches again.
 
-**Fix.** None yet. A change to `Writer::persist` was begun, and not tested.
+**Fix.** It also repeats the request while the store answers any other of the node's, for as long as a caller waits, which is 28 s. A write of the record that nothing waits for never ends the log.
 
-**Test.** `a_log_on_a_very_slow_link_is_not_given_up_again_and_again` runs the seed with its limits unchanged, and is expected to fail. The seed goes back into `failed-seeds.txt` with the fix.
+**Cost.** An owner whose uploads hang for good gives its log up after 21 s, and not 14.
+
+**Test.** The seed is in `failed-seeds.txt` again. It passed before this change too, once others had moved it, so `slow_commits::a_log_outlasts_several_deadlines_while_the_store_answers` shows the cause.

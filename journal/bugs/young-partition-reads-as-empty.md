@@ -8,6 +8,6 @@
 
 **Fix.** A partition's first commit also creates `trees/ID/ends/P`. Readers of an unwritten partition read that key already, so it costs one write for each partition and no read.
 
-**What is left.** `log/minio_drive_outage_answers_with_a_shorter_tree`, where MinIO neither gives nor lists any object of that time, this one included. Only the descriptor would show that. It was not tried: up to 512 first commits would then contend for one key.
+**What is left.** `log/minio_drive_outage_answers_with_a_shorter_tree`, where MinIO neither gives nor lists any object of that time, this one included. Only the descriptor would show that. It was not tried: up to 512 first commits would then contend for one key. It [was done later](vanished-partition-reads-as-empty.md).
 
 **Tests.** `shared_logs::a_young_partition_that_has_lost_its_folder_is_not_empty`.

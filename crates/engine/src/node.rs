@@ -42,6 +42,7 @@ use crate::retention::Retention;
 use crate::store::{Cache, is_full};
 use crate::triage::Triage;
 
+mod entry;
 mod retention;
 mod triage;
 
@@ -75,13 +76,7 @@ impl Node {
     ) -> Result<Node> {
         let shares = settings.shares(role);
         let storage = Storage::new(&environment, settings, role);
-        // guard store-probe: drop
-        storage.store.probe_conditional_writes().await?;
-        storage.store.shut_earlier_releases_out().await?;
-        storage.witness.start().await?;
-        storage.runtime.spawn(storage.store.clone().keep_time());
-        let membership =
-            Membership::join(storage.witness.clone(), environment.peers.clone(), role, url).await?;
+        let membership = entry::enter(&storage, &environment, role, url).await?;
         storage.membership.get_or_init(|| Arc::downgrade(&membership));
         if storage.settings.auto_recover {
             storage.runtime.spawn(crate::recover::keep_recovering(storage.clone(), environment));
@@ -134,21 +129,16 @@ impl Node {
     #[boxed]
     pub async fn drain(&self) {
         self.0.membership.leave().await;
-        // guard log-ends-of-a-node-that-leaves: drop
-        self.0.storage.witness.record_log_ends().await;
     }
 
-    /// Ends when the node has found that it must not go on, and gives the cause. It first records how far its
-    /// logs have come, and puts back what its last requests have taken from a restored store.
+    /// Ends when the node has found that it must not go on, and gives the cause. It first puts back
+    /// what its last requests have taken from a restored store.
     #[boxed]
     pub async fn stopped(&self) -> Error {
-        let Storage { runtime, settings, spares, witness, .. } = &*self.0.storage;
+        let Storage { runtime, settings, spares, .. } = &*self.0.storage;
         let cause = runtime.stopped().await;
         // guard stops-end-the-uptime: drop
         self.0.membership.end_uptime().await;
-        // guard log-ends-of-a-node-that-stops: drop
-        let _if_the_store_answers =
-            tokio::time::timeout(settings.store_deadline, witness.record_log_ends()).await;
         let _all_are_settled = tokio::time::timeout(settings.store_deadline, spares.reserve(u64::MAX)).await;
         cause
     }

@@ -9,8 +9,6 @@ no pause, for as long as `read_slot` gives `None`.
 Right result: a retryable error after a few reads. With --control the store gives the receipt.
 """
 
-# Open: a denied receipt is listed and read again and again
-
 from rig_log import *
 
 MOST_READS = 300

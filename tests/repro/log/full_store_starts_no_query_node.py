@@ -6,10 +6,8 @@ Promise F15: on a full store, queries and drops work.
 Cause: a starting node must write its probe (crates/engine/src/store/probe.rs) and its witness (store/witness.rs), and refuses every
 call until it has.
 
-Expected: the restarted node counts the tree within 30 s.
+Expected: the restarted node counts the tree within 30 s, and joins the cluster once there is room.
 --control does not restart the node."""
-
-# Open: full store starts no query node
 
 from rig_log import *
 
@@ -26,4 +24,7 @@ if not CONTROL:
     c.stop("query0")
     c.start("query0", wait=False)
 total = counted(c.url("query0"), "t", patience=30)
+proxy.answer = lambda *_: None
+members = lambda: [member["url"] for member in must(c.url("ingest0"), "GET", "/v1/status")["members"]]
+assert wait_for(lambda: c.url("query0") in members(), 120)
 verdict(total != 3, f"on a full store, a restarted query node gives {total}")

@@ -7,7 +7,6 @@ key in one file, and writes that whole for each new one. Every acknowledgement w
 Expected: later appends cost about as much as the first.
 --control has no versioning."""
 
-# Open: on MinIO with versioning, each acknowledgement rewrites a file that grows with every commit
 # Needs: MINIO
 
 from rig_log import CONTROL, Chain

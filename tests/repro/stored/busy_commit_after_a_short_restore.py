@@ -1,14 +1,14 @@
 """The store fails over to a replica that lags by two seconds, between two appends to a busy log. No request crosses the failover. The owner writes its
-next slot into the replica, since a slot is written beside the look at the slots before it. It vouches for them.
+next slot into the replica, behind a gap.
 
-Promise: the loss of acknowledged appends is reported.
+Promise: started again, the nodes serve what the copy holds.
 
-Expected: `corrupt` until `rootline recover`, and then the nodes that the replica held."""
+Expected: the nodes that the replica held, with no recovery."""
 
 from rig_gateway import *
 
 
-def is_reported():
+def needs_recovery():
     c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
     ingest, gateway = c.url("ingest0"), Gateway(c)
     c.stop("compact0", signal.SIGTERM)
@@ -37,5 +37,5 @@ def is_reported():
     return was_corrupt
 
 
-# If the witness rises in between, the owner may exit before its slot has landed. The copy then serves as it is.
-verdict(not any([is_reported() for _ in range(3)]), "the loss is not reported")  # noqa: C419 (each trial asserts)
+# If the witness rises in between, the owner may exit before its slot has landed.
+verdict(any(needs_recovery() for _ in range(3)), "the sound copy is corrupt")

@@ -1,10 +1,10 @@
 """The store fails over to a replica that lags by 6 s, while a commit is on its way whose parent, in another partition, the replica lacks.
 
-Promise: an append that was on its way "is kept, or its loss is reported".
+Promise: started again, the nodes serve what the copy holds.
 
-Cause: the late slot vouches for the lost one, so the replica has the same bytes as a store that has lost an acknowledged slot.
+Cause: the late slot vouched for the lost one, although the replica's record of acknowledgements ends before both.
 
-Expected: `corrupt` until `rootline recover`. Then the child is absent, and the tree takes appends.
+Expected: the tree is what the replica held, and takes appends, with no recovery.
 --control lets the commit land just before the failover."""
 
 from rig_gateway import *
@@ -30,5 +30,4 @@ path = f"/v1/trees/t/nodes/{b}/path"
 assert final(query, "GET", path)[0] in (404, 500), "the child has a path without its parent"
 was_corrupt, events = gateway.restart_and_recover()
 assert final(query, "GET", path)[0] == 404
-is_reported = was_corrupt or "--control" in sys.argv
-verdict(not is_reported or events != 1, "the loss is not reported, or the recovery has not kept the copy")
+verdict(was_corrupt or events != 1, "the sound copy is corrupt, or has other nodes")

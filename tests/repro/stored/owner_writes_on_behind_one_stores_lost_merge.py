@@ -1,9 +1,9 @@
 """A cluster has two stores, and one comes back as a copy from 2.3 s earlier, while no request is on its way. It held the file of a merge that
-was published since, but not the manifest. The owner may acknowledge children of the lost nodes, as after the loss of any run's file.
+was published since, but not the manifest.
 
-Promise: calls that need a lost file get `corrupt`, and nothing else is lost. To notice it sooner, each commit would have to read every store.
+Promise: acknowledged nodes survive, with their whole paths.
 
-Expected: those children's paths are `corrupt`, and `verify` names the file. Once that is put back, they are whole.
+Expected: every append that was sent after the loss and acknowledged can be read, with no repair.
 --control takes both stores back."""
 
 from rig_store import *
@@ -45,8 +45,6 @@ def loses_appends():
     # Where each object lands is a matter of its key's hash. A roster that goes back would show the loss.
     lost = next(index for index, url in enumerate(urls) if not objects(url, "members/roster"))
     is_placed = has(urls[lost], "/data/") and not has(urls[lost], "/manifest")
-    files = [key for key in objects(urls[lost], "trees/") if "/0/" in key]
-    kept = {key: call(urls[lost], "GET", "/rootline/" + key)[1] for key in files}
     later, failed = [], []
     if is_placed:
         for index in range(2) if "--control" in sys.argv else [lost]:
@@ -70,13 +68,7 @@ def loses_appends():
     compact.process.kill()
     if later:
         query = Node("query", "s3://rootline", endpoints)
-        paths = [f"/v1/trees/t/nodes/{id}/path" for id in later]
-        assert all(is_corrupt(final(query.url, "GET", path)) for path in paths)
-        code, said = run("verify", "t", "--store", "s3://rootline", "--endpoint", endpoints)
-        assert code == 1 and any(key in said for key in kept if "/data/" in key), said
-        put_back(urls[lost], kept)
-        depths = [len(must(query.url, "GET", path)["nodes"]) - 1 for path in paths]
-        failed = [id for at, id in enumerate(later) if depths[at] != at + 1]
+        failed = [id for id in later if final(query.url, "GET", f"/v1/trees/t/nodes/{id}/path")[0] != 200]
         query.process.kill()
     for store in stores:
         store.kill()
@@ -91,5 +83,5 @@ with ThreadPoolExecutor(4) as pool:
         outcomes += [one.result() for one in tries if one.result() is not None]
 verdict(
     any(outcomes),
-    "appends that were sent after one store had gone back are lost, although its file is put back",
+    "appends that were sent after one store had gone back are acknowledged, and cannot be read",
 )

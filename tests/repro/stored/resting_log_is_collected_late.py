@@ -8,8 +8,6 @@ and its merge, the collector never learns of the merge.
 Expected: some slot is collected within 60 s.
 --control appends one more node after the merge."""
 
-# Open: a log that has rested since before its merge is collected minutes late
-
 from rig_store import *
 
 c = Cluster(*SMALL, "--store-profile", "one-write-a-second", "--memory", "512MiB")

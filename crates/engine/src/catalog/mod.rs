@@ -18,6 +18,7 @@ mod ties;
 mod tree;
 mod untied;
 mod used_names;
+mod written;
 
 pub use damaged::incarnation_if_damaged;
 pub use directory::{Catalog, Freshness, unknown_tree};

@@ -4,13 +4,18 @@
 //! in any partition, whose own ties hold. So while any partition has an unmerged orphan, no piece with ties is merged.
 //! An owner that knows of one also refuses appends, which the recovery might have to give up.
 //!
+//! Nor does an orphan get a child. A piece that was never acknowledged may be one, so its nodes are taken for parents only
+//! once its own ties hold.
+//!
 //! The search reads every partition. Only a rollback makes orphans, so it is repeated only if one cannot be ruled out.
 //! While it cannot read a partition, those merges wait, and appends get a retryable refusal once their log is full.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
+use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -20,9 +25,9 @@ use tokio::time::Instant;
 
 use super::Tree;
 use super::ties::LOOKUPS_IN_FLIGHT;
-use crate::base::Trace;
+use crate::base::{Flights, Trace, id};
 use crate::format::ties::{Tie, Ties};
-use crate::log::{Partition, Slot};
+use crate::log::{Partition, Slot, View};
 
 #[derive(Default)]
 pub(super) struct Orphans {
@@ -34,6 +39,9 @@ pub(super) struct Orphans {
     suspected: Mutex<Option<Instant>>,
     /// The start of the cluster's uptime when this node last took a partition over.
     up_since_ms: AtomicU64,
+    /// For each partition, the end of the pieces whose ties have been found to hold, and the epoch of the last.
+    rooted: Mutex<BTreeMap<u16, (u64, u64)>>,
+    rootings: Flights<u16, ()>,
 }
 
 impl Orphans {
@@ -107,6 +115,58 @@ impl Tree {
                 }
             });
         }
+    }
+
+    /// Succeeds if these committed `parents`, which this node has found by itself, descend from no lost node.
+    pub async fn confirm_rooted(self: &Arc<Self>, parents: &[Tie]) -> Result<()> {
+        loop {
+            let banks = parents.chunk_by(|a, b| id::bank(a.parent) == id::bank(b.parent));
+            let youngest = banks.filter_map(|ties| ties.iter().max_by_key(|tie| tie.slot));
+            let doubted = youngest.filter_map(|&tie| self.doubted_partition(tie));
+            let checks = doubted.map(|number| self.confirm_tail(number)).collect_vec();
+            // guard parents-are-no-orphans: if $ || true
+            if checks.is_empty() {
+                return Ok(());
+            }
+            try_join_all(checks).await?;
+        }
+    }
+
+    /// That of a parent which this node has not committed, if the ties of the unmerged pieces up to it are not checked yet.
+    fn doubted_partition(&self, parent: Tie) -> Option<u16> {
+        let number = self.known_partition_of(parent.parent)?;
+        let view = self.partition(number).known();
+        if view.slot(parent.slot).is_some_and(|piece| piece.was_committed_here) {
+            return None;
+        }
+        let unchecked = self.unchecked_pieces(&view);
+        have_ties(&unchecked[..unchecked.partition_point(|piece| piece.header.number <= parent.slot)])
+            .then_some(number)
+    }
+
+    fn unchecked_pieces<'a>(&self, view: &'a View) -> &'a [Arc<Slot>] {
+        let rooted = self.orphans.rooted.lock().get(&view.key.number).copied();
+        // A recovery may have given their numbers to other pieces.
+        let end = rooted.filter(|&(end, epoch)| view.epoch_before(end) == Some(epoch)).map(|(end, _)| end);
+        &view.tail[end.map_or(0, |end| (end - view.manifest.floor) as usize)..]
+    }
+
+    #[boxed]
+    async fn confirm_tail(self: &Arc<Self>, number: u16) -> Result<()> {
+        let tree = self.clone();
+        let check = move |_| async move {
+            let view = tree.partition(number).known();
+            let ties =
+                tree.unchecked_pieces(&view).iter().flat_map(|piece| piece.header.ties.iter()).collect();
+            let found = tree.find_parents(ties).await;
+            if found.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
+                tree.orphans.suspect();
+            }
+            found?;
+            tree.orphans.rooted.lock().insert(number, (view.end(), view.epoch().id));
+            Ok(())
+        };
+        Ok(self.orphans.rootings.run(&self.storage.runtime, number, &Trace::default(), check).await?)
     }
 
     pub async fn refuse_if_orphaned(&self) -> Result<()> {

@@ -18,6 +18,7 @@ use super::orphans::Orphans;
 use super::spread::Spread;
 use super::unknown_tree;
 use super::used_names::load_descriptor;
+use super::written::Written;
 use crate::base::fault::broken_links;
 use crate::base::metrics::tree_label;
 use crate::base::{Trace, id};
@@ -58,6 +59,7 @@ pub struct Tree {
     /// Those that the last check of the ties had to look up.
     pub(super) found_parents: Mutex<FxHashSet<NodeId>>,
     pub(super) orphans: Orphans,
+    pub(super) written: Written,
 }
 
 #[derive(Default)]
@@ -105,6 +107,7 @@ impl Tree {
             doubt: Mutex::default(),
             partitions: RwLock::default(),
             orphans: Orphans::default(),
+            written: Written::default(),
             found_parents: Mutex::default(),
         })
     }
@@ -197,6 +200,7 @@ impl Tree {
             salt: self.salt,
             restores: self.restores.clone(),
             life: Life::clone(&life),
+            written: Default::default(),
         }
     }
 

@@ -24,6 +24,7 @@ use tokio::time::{Instant, sleep};
 use self::survey::Survey;
 use super::Compactor;
 use crate::base::{Settings, Stage, Trace};
+use crate::format::acks::section_of;
 use crate::format::manifest::Manifest;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::slot::EpochKey;
@@ -47,6 +48,8 @@ struct Collector<'a> {
     unneeded: VecDeque<(Instant, u64)>,
     /// For each copy, the slots before this one are gone.
     deleted: [u64; KEYS],
+    /// The same for the record of acknowledgements.
+    deleted_acks: u64,
     /// How many slots its writer had saved at the last pass.
     written: Option<u64>,
     /// Of another node's log.
@@ -123,6 +126,7 @@ impl Compactor {
             epochs: BTreeMap::new(),
             unneeded: VecDeque::new(),
             deleted: [0; KEYS],
+            deleted_acks: 0,
             written: None,
             survey: None,
         };
@@ -197,9 +201,10 @@ impl Collector<'_> {
             }
             listed.iter_mut().for_each(|slots| slots.retain(|slot| survey.read.contains(slot)));
         }
-        // A log that rests makes no more garbage, so its open epochs can wait until they end.
+        // With no compact node, only a log that grows is merged.
         let rests = needed_by_looks.is_some()
-            && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written;
+            && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written
+            && self.compactor.membership.roster().count(Role::Compact) == 0;
         // The last compact node goes on merging while it is suspended.
         let has_mergers = self.compactor.membership.roster().member_for(Role::Compact, 0, 0, 1).is_some();
         let may_have_changed = |(key, tracked): (&EpochKey, &Tracked)| match tracked.needs {
@@ -266,11 +271,12 @@ impl Collector<'_> {
                 writer.inspect(|writer| writer.forget(key));
             }
         }
-        failure?;
-        if self.deleted != [ALL; KEYS] {
-            return Ok(Progress::GoesOn);
+        let deleted = self.deleted[KEYS - 1];
+        if section_of(deleted) > self.deleted_acks {
+            self.storage.logs.keys.delete_acks_before(self.log.at(deleted)).await?;
+            self.deleted_acks = deleted;
         }
-        self.storage.logs.keys.delete_acks(self.log).await.map(|()| Progress::IsDone)
+        failure.map(|()| if deleted == ALL { Progress::IsDone } else { Progress::GoesOn })
     }
 
     /// A damaged partition keeps all later slots of its log, so the sound ones move to a new log.

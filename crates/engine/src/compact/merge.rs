@@ -70,7 +70,7 @@ impl Budgets {
 }
 
 pub struct Merged {
-    run: Run,
+    pub run: Run,
     /// What the manifest takes over from the slots, if the input was the log.
     log: Option<LogSummary>,
 }

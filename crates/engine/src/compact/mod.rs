@@ -4,7 +4,7 @@
 //! It hears of work from the partition's owner, and from a `sweep` in case a node
 //! died before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
 //! `merge` runs or `archive` them. `own_logs` says when an owner merges.
-//! `logs` collects the slots that all their partitions have merged.
+//! `logs` collects the slots that all their partitions have merged. `young_runs` replaces new files that a store has lost.
 
 mod archive;
 mod jobs;
@@ -15,6 +15,7 @@ mod policy;
 mod summary;
 mod sweep;
 mod visit;
+mod young_runs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,7 +26,6 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 pub use jobs::is_archived;
 use merge::Budgets;
-pub use merge::write_run;
 use own_logs::OwnLogs;
 use parking_lot::Mutex;
 pub use policy::has_no_jobs;
@@ -36,6 +36,7 @@ use rootline_protocol::{Result, Role};
 use sweep::{SWEEP_PACE, Sweeps};
 use tokio::time::{Instant, sleep};
 use visit::Visit;
+pub use young_runs::write_again;
 
 use crate::base::metrics::tree_label;
 use crate::base::{Budget, Settings, Shares, Trace};

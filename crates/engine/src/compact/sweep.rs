@@ -138,8 +138,11 @@ impl Compactor {
     }
 
     pub(super) async fn sweep_logs(self: &Arc<Self>, writer: Option<u64>) -> Result<()> {
-        let logs = self.storage.logs.keys.logs_with_slots(writer).await?.into_iter();
-        logs.filter(|&log| self.collects(log)).for_each(|log| self.request(Chore::Log(log)));
+        let keys = &self.storage.logs.keys;
+        let mut logs = keys.logs_with_slots(writer).await?;
+        // guard records-without-slots-are-swept: `.await?` -> `$.into_iter().take(0)`
+        logs.extend(keys.logs_with_acks(writer).await?);
+        logs.into_iter().filter(|&log| self.collects(log)).for_each(|log| self.request(Chore::Log(log)));
         Ok(())
     }
 

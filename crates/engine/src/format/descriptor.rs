@@ -1,10 +1,13 @@
 //! What a tree's name stands for. It outlives a drop, so that ids are never reused under the name.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::life::{Life, Phase, Policy, Pruning, Step};
+use super::names::PartitionKey;
 use super::old::life::OldLife;
 use super::record::{Record, Versioned, framed};
 use super::{after_header, old};
@@ -23,11 +26,14 @@ pub struct Descriptor {
     pub banks: Banks,
     /// Of the levels and the index rows. It is the id of the current incarnation, or of the one that it was restored from.
     pub salt: u64,
-    /// Where each partition's log ended, at each restore that the tree has come through. These two follow the rest.
+    /// Where each partition's log ended, at each restore that the tree has come through. These three follow the rest.
     #[serde(skip)]
     pub restores: Vec<Vec<u64>>,
     #[serde(skip)]
     pub life: Life,
+    /// An incarnation's id, and partitions of it that have had a commit.
+    #[serde(skip)]
+    pub written: (u64, BTreeSet<u16>),
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -88,6 +94,17 @@ impl Descriptor {
         self.current.id == id || own.any(|pruned| pruned.replaced == id)
     }
 
+    pub fn note_written(&mut self, partitions: &BTreeSet<u16>) {
+        if self.written.0 != self.current.id {
+            self.written = (self.current.id, BTreeSet::new());
+        }
+        self.written.1.extend(partitions);
+    }
+
+    pub fn is_written(&self, PartitionKey { tree, number }: PartitionKey) -> bool {
+        self.written.0 == tree && self.written.1.contains(&number)
+    }
+
     /// Turns a backup's into that of the tree which is restored from it.
     pub fn restore_as(&mut self, id: u64) {
         let life = &mut self.life;
@@ -97,6 +114,7 @@ impl Descriptor {
         life.policy.iter_mut().for_each(|policy| policy.phase = Phase::Counting);
         // guard restored-policies-are-held: drop
         life.policy_uptime = None;
+        self.written = Default::default();
     }
 
     /// A pruning that the last one has begun ends.
@@ -136,10 +154,10 @@ impl Descriptor {
 
 impl Record for Descriptor {
     const MAGIC: [u8; 4] = *b"RLTR";
-    const VERSION: u16 = 9;
+    const VERSION: u16 = 10;
 
     fn encode(&self) -> Bytes {
-        framed(Self::MAGIC, Self::VERSION, &(self, &self.restores, &self.life))
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.restores, &self.life, &self.written))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -156,7 +174,8 @@ impl Record for Descriptor {
         }
         let (_, rest) = postcard::take_from_bytes::<Descriptor>(fields).ok()?;
         if !is_before(9) {
-            (descriptor.restores, descriptor.life) = postcard::from_bytes(rest).ok()?;
+            (descriptor.restores, descriptor.life, descriptor.written) =
+                old::extended(rest, &descriptor.written)?;
         } else if !is_before(8) {
             let (restores, life): (_, OldLife) = old::extended(rest, None::<u64>)?;
             (descriptor.restores, descriptor.life) = (restores, life.into());
@@ -191,7 +210,7 @@ mod tests {
     }
 
     #[test]
-    fn the_bytes_of_formats_8_and_9_stay_readable() {
+    fn the_bytes_of_formats_8_to_10_stay_readable() {
         let keep = KeptKinds([("a".to_owned(), 9)].into());
         let sizes = Sizes { nodes_before: 11, nodes_kept: 12, bytes_before: 13, bytes_kept: 14 };
         let steps: [(Step, &[u8]); 5] = [
@@ -237,6 +256,10 @@ mod tests {
             let [_, start, _, _, end] = parts;
             let middle = [1, 5, 2, 1, 6, 0, 7, 8, 17, 2, 1, 1, 1, b'a', 9, 0];
             let parts = [b"RLTR\x09\0", start, &middle, of_step, end, &[1, 18, 4, 1]];
+            assert_eq!(Descriptor::decode(&frame(parts.concat())).as_ref(), Some(&descriptor));
+
+            descriptor.written = (19, [2].into());
+            let parts = [b"RLTR\x0a\0", &parts[1..].concat()[..], &[19, 1, 2]];
             assert_eq!(unframe(&descriptor.encode()).unwrap(), parts.concat());
             assert_eq!(Descriptor::decode(&descriptor.encode()), Some(descriptor));
         }

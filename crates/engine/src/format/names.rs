@@ -7,6 +7,7 @@ use object_store::path::Path;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::acks::section_of;
 use crate::base::id::mix;
 
 /// Stores limit requests by directory.
@@ -17,6 +18,7 @@ const FILES_OF_AN_ATTEMPT: usize = 256;
 /// How many files a job may have numbered but not yet written.
 pub const FILES_IN_FLIGHT: usize = 8;
 
+pub const ACKS: &str = "acks";
 pub const BACKUPS: &str = "backups";
 pub const BACKUP_RECORD: &str = "snapshot";
 /// Beside the files of a first backup until that has its record.
@@ -82,9 +84,17 @@ impl LogId {
         Place { log: self, slot }
     }
 
-    /// One of the keys of its record of acknowledgements.
-    pub fn acks(self, key: u8) -> Path {
-        format!("acks/{self}/{key}").into()
+    /// The folder of its record of acknowledgements.
+    pub fn acks(self) -> Path {
+        format!("{ACKS}/{self}").into()
+    }
+
+    fn parse(name: &str) -> Option<LogId> {
+        let (writer, serial) = name.split_once('-')?;
+        Some(LogId {
+            writer: u64::from_str_radix(writer, 16).ok()?,
+            serial: u32::from_str_radix(serial, 16).ok()?,
+        })
     }
 
     pub fn folder(self, copy: usize) -> Path {
@@ -102,11 +112,24 @@ impl Place {
     /// The place that a listed key belongs to.
     pub fn of_key(key: &Path) -> Option<Place> {
         let [_, log, slot] = key.as_ref().split('/').collect_array()?;
-        let (writer, serial) = log.split_once('-')?;
-        let [writer, serial, slot] =
-            [writer, serial, slot].map(|digits| u64::from_str_radix(digits, 16).ok());
-        let place = LogId { writer: writer?, serial: serial?.try_into().ok()? }.at(slot?);
+        let place = LogId::parse(log)?.at(u64::from_str_radix(slot, 16).ok()?);
         (0..COPIES.len()).any(|copy| place.path(copy) == *key).then_some(place)
+    }
+
+    /// One of the keys of its section's record of acknowledgements.
+    pub fn acks(self, key: u8) -> Path {
+        self.log.acks().join(match section_of(self.slot) {
+            0 => key.to_string(),
+            first => format!("{first:016x}-{key}"),
+        })
+    }
+
+    /// The first place of the section that has this key.
+    pub fn of_acks(key: &Path) -> Option<Place> {
+        let [_, log, name] = key.as_ref().split('/').collect_array()?;
+        let (first, number) = name.split_once('-').unwrap_or(("0", name));
+        let place = LogId::parse(log)?.at(u64::from_str_radix(first, 16).ok()?);
+        (place.acks(number.parse().ok()?) == *key).then_some(place)
     }
 
     pub fn path(self, copy: usize) -> Path {

@@ -43,11 +43,15 @@ impl Record for Beat {
     const MAGIC: [u8; 4] = *b"RLHB";
 }
 
-/// The second record of a tree's name. It has the bytes of a witness with no logs.
+/// The second record of a tree's name, or of a witness. It has the bytes of a witness with no logs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, serde::Deserialize)]
 pub struct Count {
     version: u64,
     pub count: u64,
+}
+
+impl Count {
+    pub const ONE: Count = Count { version: 1, count: 1 };
 }
 
 impl Record for Count {

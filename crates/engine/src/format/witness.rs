@@ -12,7 +12,8 @@ use crate::base::wire::unframe;
 pub struct StoredWitness {
     version: u64,
     pub count: u64,
-    /// For each of the node's logs, by its serial number: the slots before this one were saved. Formats 4 to 7 end before it.
+    /// For each of the node's logs, by its serial number: the slots before this one were saved. Only formats 8 and 9
+    /// filled it, and formats 4 to 7 end before it.
     pub log_ends: BTreeMap<u32, u64>,
 }
 

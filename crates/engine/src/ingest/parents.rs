@@ -188,8 +188,10 @@ fn partitions_of(tree: &Tree, ids: &[NodeId]) -> BTreeSet<u16> {
 }
 
 /// For each id a field, and the slot and the epoch of its [`Tie`].
-async fn confirmed_ancestries(tree: &Tree, ids: &[NodeId]) -> Result<Reply> {
+async fn confirmed_ancestries(tree: &Arc<Tree>, ids: &[NodeId]) -> Result<Reply> {
     let (answers, given) = ancestries_at_hand(tree, ids);
+    tree.confirm_rooted(&given).await?;
+    let given = given.into_iter().map(|tie| tie.parent).collect_vec();
     let (mut mark, mut checks) = (None::<Mark>, Vec::new());
     for partition in partitions_of(tree, &given).into_iter().map(|number| tree.partition(number)) {
         let later = partition.mark().filter(|new| mark.as_ref().is_none_or(|mark| mark.log == new.log));
@@ -227,16 +229,16 @@ fn take_at_hand(tree: &Tree, ids: &mut Vec<NodeId>, pending: &[PackedBlock]) -> 
     (found, taken)
 }
 
-/// Also returns the ids that have one.
-fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> (Vec<u8>, Vec<NodeId>) {
+/// Also returns the ties of those that have one.
+fn ancestries_at_hand(tree: &Tree, ids: &[NodeId]) -> (Vec<u8>, Vec<Tie>) {
     let (mut at_hand, mut given) = (AtHand::new(tree, &[]), Vec::with_capacity(ids.len()));
     let (mut answers, mut packed) = (Vec::with_capacity(USUAL_BYTES * ids.len()), Vec::new());
     for &id in ids {
         packed.clear();
         at_hand.pack(id, &mut packed);
         answers.field(&packed);
-        given.extend((!packed.is_empty()).then_some(id));
         let tie = at_hand.committed(id);
+        given.extend(tie.filter(|_| !packed.is_empty()));
         answers.number(tie.map_or(0, |tie| tie.slot));
         answers.number(tie.map_or(0, |tie| tie.epoch));
     }
@@ -251,7 +253,7 @@ impl Parents {
     }
 
     /// Answers [`Request::Ancestries`].
-    pub async fn answer(&self, tree: &Tree, ids: &[NodeId], reads: bool) -> Result<Reply> {
+    pub async fn answer(&self, tree: &Arc<Tree>, ids: &[NodeId], reads: bool) -> Result<Reply> {
         if reads {
             Box::pin(self.read_from_store(tree, ids.to_vec(), &mut Ancestries::default())).await?;
         }
@@ -278,6 +280,7 @@ impl Parents {
         own: u16,
     ) -> Result<Ancestries> {
         let (mut found, mut unmarked) = take_at_hand(tree, &mut ids, &[]);
+        tree.confirm_rooted(&found.youngest).await?;
         if !ids.is_empty() || !found.thin.is_empty() {
             unmarked.extend(Box::pin(self.fetch(tree, ids, &mut found)).await?);
             Box::pin(self.complete(tree, &mut found)).await?;
@@ -318,6 +321,7 @@ impl Parents {
         pending: &[PackedBlock],
     ) -> Result<Ancestries> {
         let (mut found, _) = take_at_hand(tree, &mut ids, pending);
+        tree.confirm_rooted(&found.youngest).await?;
         self.fetch(tree, ids, &mut found).await?;
         Ok(found)
     }
@@ -325,7 +329,7 @@ impl Parents {
     /// Returns the `ids` that no other node has given.
     async fn fetch(
         self: &Arc<Self>,
-        tree: &Tree,
+        tree: &Arc<Tree>,
         mut ids: Vec<NodeId>,
         found: &mut Ancestries,
     ) -> Result<Vec<NodeId>> {
@@ -345,7 +349,12 @@ impl Parents {
         Ok(ids)
     }
 
-    async fn read_from_store(&self, tree: &Tree, ids: Vec<NodeId>, found: &mut Ancestries) -> Result<()> {
+    async fn read_from_store(
+        &self,
+        tree: &Arc<Tree>,
+        ids: Vec<NodeId>,
+        found: &mut Ancestries,
+    ) -> Result<()> {
         let admit = |id| self.store_lookups.clone().acquire_owned().map(move |place| (id, place));
         let read = |(id, place)| async move {
             let _place = place;
@@ -353,15 +362,17 @@ impl Parents {
         };
         let mut reads =
             pin!(stream::iter(ids).then(admit).map(read).buffer_unordered(STORE_LOOKUPS_IN_FLIGHT));
+        let mut ties = Vec::new();
         while let Some((id, head)) = reads.next().await {
             if let Some(head) = head? {
                 let ancestry = head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
                 found.add(id, |out| ancestry.pack(out));
                 let tie = Tie { parent: id, slot: head.slot_of(id), epoch: tree.known_epoch_of(id) };
                 found.note_committed(tie);
+                ties.push(tie);
             }
         }
-        Ok(())
+        tree.confirm_rooted(&ties).await
     }
 
     async fn ask_owners(self: &Arc<Self>, tree: &Tree, whom: Whom, ids: &[NodeId], found: &mut Ancestries) {

@@ -257,6 +257,9 @@ impl Pieces {
         storage.metrics.appended_nodes.inc_by(nodes);
         storage.metrics.tree_appended_nodes.get_or_create(&tree_label(&tree.name)).inc_by(nodes);
         drop(held);
+        if number == self.epoch.tenure.logged.epoch.start + 1 && self.partition.known().manifest.floor == 0 {
+            tree.note_written(self.partition.key.number);
+        }
         if earliest > Instant::now() {
             sleep_until(earliest).await;
         }

@@ -15,9 +15,10 @@ fn every_entry_gets_into_a_slot() {
     check(async |environment| {
         let storage = Storage::new(&environment, Settings::tiny(), Role::Ingest);
         let membership =
-            Membership::join(storage.witness.clone(), environment.peers, Role::Ingest, "here".into())
+            Membership::new(storage.witness.clone(), environment.peers, Role::Ingest, "here".into())
                 .await
                 .unwrap();
+        membership.join().await.unwrap();
         let outbox = Outbox::new(storage.runtime.clone(), membership.clone());
         lifecycle::create(&storage, "t", Some(1)).await.unwrap();
         let tree = Catalog::new(storage).reopen("t", &Trace::default()).await.unwrap();

@@ -180,17 +180,14 @@ impl<T: Versioned + Send + Sync + 'static> Gate<T> {
     #[boxed]
     async fn raise_watermark(&self, key: PartitionKey) -> Result<()> {
         let (store, path) = (&self.storage.store, key.watermark());
-        let found: Watermark = store.glance(&path, &Trace::default()).await?;
-        if found.least >= self.version {
+        let announce = |mark: &mut Watermark| {
+            // guard late-watermarks: `mark.reached = mark.reached.max(self.version)`
+            //   -> `(mark.reached, mark.least) = (mark.reached.max(self.version), self.version)`
+            mark.reached = mark.reached.max(self.version);
+            Ok(())
+        };
+        if store.swap(&path, announce).await?.least >= self.version {
             return Ok(());
-        } else if found.reached < self.version {
-            let announce = |mark: &mut Watermark| {
-                // guard late-watermarks: `mark.reached = mark.reached.max(self.version)`
-                //   -> `(mark.reached, mark.least) = (mark.reached.max(self.version), self.version)`
-                mark.reached = mark.reached.max(self.version);
-                Ok(())
-            };
-            store.swap(&path, announce).await?;
         }
         let newest = *T::clone(&*self.look().await?).version();
         let raise = |mark: &mut Watermark| {

@@ -83,9 +83,11 @@ fn a_message_follows_each_nudge() {
     check(async |environment| {
         let (storage, work) =
             (Storage::new(&environment, Settings::tiny(), Role::Compact), Arc::new(Work::default()));
-        let membership =
-            Membership::join(storage.witness.clone(), work.clone(), Role::Compact, "here".into()).await;
-        let outbox = Outbox::new(storage.runtime.clone(), membership.unwrap());
+        let membership = Membership::new(storage.witness.clone(), work.clone(), Role::Compact, "here".into())
+            .await
+            .unwrap();
+        membership.join().await.unwrap();
+        let outbox = Outbox::new(storage.runtime.clone(), membership);
         let tree = Tree::new(storage, "t", &Descriptor::default());
         on_two_threads(|| {
             let (outbox, tree) = (outbox.clone(), tree.clone());

@@ -6,11 +6,11 @@
 //! ```
 //!
 //! A slot is **saved** once it and all before it have two copies. It is acknowledged, but for its record, once it is saved and its **look** has
-//! passed: reads that began after its cut have found the slots just before it. Then no rollback before that cut has lost any slot.
+//! passed: reads that began after it was saved have found the slots just before it. Then it has not landed behind a lost slot.
 //!
 //! For slot N, take the last slot K that was saved when N − 1 was cut. A rollback before that cut fails the look of N − 1. After
 //! a later one, a store that has K as it was written also has all that had landed when K was cut. The look reads the rest.
-//! It needs only one copy of each, so it seldom outlasts the slot's own write.
+//! It needs only one copy of each, so it seldom outlasts the write of the record.
 
 use std::collections::VecDeque;
 
@@ -35,15 +35,13 @@ struct Slot {
     next_reach: u64,
     /// In the order in which they are read.
     replicas: Vec<Replica>,
-    /// How many of those a read has missed.
-    missed: usize,
     /// It has been found for the looks of the slots before this one.
     found_for: u64,
     /// One read at a time, so that a slow store gets fewer.
     is_sought: bool,
 }
 
-/// A search for any of a slot's `replicas`. It serves the looks of all slots that were cut before it.
+/// A search for any of a slot's `replicas`. It serves the looks of all slots that were saved before it.
 pub struct Read {
     pub slot: u64,
     pub replicas: Vec<Replica>,
@@ -91,12 +89,13 @@ impl Commits {
     }
 
     pub fn next_read(&mut self) -> Option<Read> {
-        let serves = self.next();
+        // guard look-after-the-write: `self.saved` -> `self.next()`
+        let serves = self.saved;
         let is_due = |&number: &u64| {
-            let Slot { replicas, missed, found_for, is_sought, .. } = self.slot(number);
-            !is_sought && replicas.len() > *missed && *found_for < serves && self.reach(*found_for) <= number
+            let Slot { found_for, is_sought, .. } = self.slot(number);
+            !is_sought && *found_for < serves && self.reach(*found_for) <= number
         };
-        let slot = (self.first..serves).find(is_due)?;
+        let slot = (self.first..self.saved).find(is_due)?;
         self.slot_mut(slot).is_sought = true;
         Some(Read { slot, replicas: self.slot(slot).replicas.clone(), serves })
     }
@@ -104,13 +103,6 @@ impl Commits {
     pub fn note_found(&mut self, read: Read) {
         let slot = self.slot_mut(read.slot);
         (slot.found_for, slot.is_sought) = (read.serves, false);
-    }
-
-    /// One copy may have been lost alone, so the slot is sought again once it has the other.
-    pub fn note_missed(&mut self, read: Read) {
-        assert!(read.replicas.len() < 2, "a saved slot that is missed ends the log");
-        let slot = self.slot_mut(read.slot);
-        (slot.missed, slot.is_sought) = (read.replicas.len(), false);
     }
 
     pub fn next_acknowledgement(&mut self) -> Option<u64> {
@@ -170,17 +162,16 @@ mod tests {
         let commits = &mut Commits::new(LogId { writer: 1, serial: 0 });
         assert_eq!([(); 3].map(|()| commits.cut()), [0, 1, 2]);
         write(commits, 1, &[1, 2]);
-        assert_eq!(look(commits), (vec![1], vec![]));
         write(commits, 0, &[0]);
-        assert_eq!(look(commits), (vec![0], vec![]), "one copy is read, and saves nothing");
+        assert_eq!(look(commits), (vec![], vec![]), "one copy saves nothing");
         write(commits, 0, &[1]);
-        assert_eq!(look(commits), (vec![], vec![0, 1]), "no read follows the last write");
+        assert_eq!(look(commits), (vec![0], vec![0, 1]));
 
         assert_eq!(commits.cut(), 3);
+        assert_eq!(look(commits), (vec![], vec![]), "a look follows its slot's write");
         (2..4).for_each(|slot| write(commits, slot, &[0, 1]));
-        assert_eq!(commits.next_acknowledgement(), Some(2));
-        assert_eq!(commits.next_acknowledgement(), None, "reads from before a cut do not count");
-        assert_eq!(look(commits), (vec![0, 1, 2], vec![3]));
+        assert_eq!(commits.next_acknowledgement(), None, "earlier reads do not count");
+        assert_eq!(look(commits), (vec![0, 1, 2], vec![2, 3]));
         for (slot, reach) in [(4, 0), (5, 2), (6, 4), (7, 5)] {
             assert_eq!((commits.mark().first, commits.cut()), (reach, slot));
             write(commits, slot, &[0, 1]);
@@ -188,19 +179,5 @@ mod tests {
         }
         let Mark { first, replicas, .. } = commits.mark();
         assert_eq!((first, replicas), (6, [6, 7].map(|slot| [0, 1].map(|key| replica(slot, key))).to_vec()));
-    }
-
-    #[test]
-    fn a_slot_whose_first_copy_is_missed_is_sought_again_when_it_has_two() {
-        let commits = &mut Commits::new(LogId { writer: 1, serial: 0 });
-        assert_eq!([(); 2].map(|()| commits.cut()), [0, 1]);
-        write(commits, 0, &[0]);
-        write(commits, 1, &[0, 1]);
-        let read = commits.next_read().unwrap();
-        commits.note_missed(read);
-        assert_eq!(look(commits), (vec![], vec![]));
-        write(commits, 0, &[2]);
-        assert_eq!([(); 2].map(|()| commits.next_acknowledgement()), [Some(0), None]);
-        assert_eq!(look(commits), (vec![0], vec![1]));
     }
 }

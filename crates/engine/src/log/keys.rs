@@ -17,12 +17,10 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::names::Place;
 use crate::format::slot::{Mark, PRELUDE_BYTES, Prelude, Replica};
-use crate::store::{Fetched, Store, Witness};
+use crate::store::{Fetched, SLOW_KEY, Store, Witness};
 
 /// A slot is saved in any two of its place's keys. The third stands in for one that is slow, or that a fence has taken.
 pub const KEYS: usize = 3;
-/// Nothing waits longer for one key of a place if another will do.
-pub const SLOW_KEY: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
 pub struct Keys {
@@ -40,9 +38,9 @@ impl Keys {
     }
 
     /// Whether a slot that has one copy, and that no later one vouches for, is left out.
-    pub(super) async fn omits(&self, Place { log, slot }: Place, trace: &Trace) -> Result<bool> {
+    pub(super) async fn omits(&self, place: Place, trace: &Trace) -> Result<bool> {
         Ok(self.omits_unsaved.load(SeqCst)
-            && self.acks(log, trace).await?.is_some_and(|acks| acks.end <= slot))
+            && self.acks_at(place, trace).await?.is_some_and(|acks| acks.end <= place.slot))
     }
 
     /// Whether any key holds the slot.

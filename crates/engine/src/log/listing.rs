@@ -90,6 +90,20 @@ impl Keys {
         };
         Ok(try_join_all((0..KEYS).map(in_copy)).await?.into_iter().flatten().collect())
     }
+
+    /// The logs that have a record of acknowledgements, of one `writer` or of all. A late write may leave one that has no slot.
+    #[boxed]
+    pub async fn logs_with_acks(&self, writer: Option<u64>) -> Result<BTreeSet<LogId>> {
+        let folder = names::ACKS.into();
+        let keys = match writer {
+            Some(writer) => {
+                self.store.list_page(&folder, &LogId { writer, serial: 0 }.acks(), PAGE_OBJECTS).await?
+            }
+            None => self.store.list(&folder).await?,
+        };
+        let logs = keys.iter().filter_map(|key| Some(Place::of_acks(&key.location)?.log));
+        Ok(logs.filter(|log| writer.is_none_or(|writer| writer == log.writer)).collect())
+    }
 }
 
 impl Reader {

@@ -146,7 +146,6 @@ impl Logs {
     /// For one that is collected.
     pub fn forget(&self, log: LogId) {
         self.own.lock().writers.remove(&log);
-        self.keys.witness.forget_log(log);
     }
 
     pub fn has_forgotten_any(&self) -> bool {

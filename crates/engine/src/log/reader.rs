@@ -9,7 +9,10 @@
 //! | a fence, and no slot | is decided by the third key. Whoever ends the log offers that a fence once it has seen two |
 //! | nothing | is the end, unless a later slot, a fence or the record of acknowledgements vouches for it |
 //!
-//! So one lost object cannot undo a slot that was saved, nor bring one to life behind a fence.
+//! A whole record overrules slots and fences. If it ends at a gap, what lies behind that has landed late in an older copy of the
+//! store. Its writer acknowledges none of it, since its look misses the slots of the gap.
+//!
+//! One lost object cannot undo a slot that was saved, nor bring one to life behind a fence.
 //!
 //! A place that was collected looks like the end, and a stalled node may fence it. Only a manifest that is read afterwards
 //! tells: no slot is collected from its anchor on.
@@ -20,7 +23,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Duration;
 
-use futures::future::{BoxFuture, Either, OptionFuture, Shared, select, try_join, try_join_all};
+use futures::future::{BoxFuture, Either, OptionFuture, Shared, select, try_join, try_join_all, try_join3};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt, TryFutureExt};
 use itertools::Itertools;
@@ -33,6 +36,7 @@ use super::keys::{KEYS, Keys};
 use super::listing::Listed;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Refresher, Trace};
+use crate::format::acks::section_of;
 use crate::format::file::Extent;
 use crate::format::names::{LogId, Place};
 use crate::format::slot::{Body, Directory, Prelude, is_sound};
@@ -120,9 +124,21 @@ impl Reader {
         }
     }
 
-    /// For slots that a manifest, a later slot or their writer shows to have been saved.
+    /// For slots that a manifest, a record or their writer shows to have been saved.
     pub fn note_counted(&self, end: u64) {
         self.counted.fetch_max(end, SeqCst);
+    }
+
+    /// For slots that only a later slot or a fence vouches for.
+    #[boxed]
+    pub async fn note_vouched(&self, end: u64, trace: &Trace) -> Result<()> {
+        let counted = self.counted.load(SeqCst);
+        if end > counted {
+            let recorded = self.keys.recorded_from(self.log.at(counted), trace).await?;
+            // guard records-overrule-late-slots: `recorded.is_whole` -> `$ && false`
+            self.note_counted(if recorded.is_whole { recorded.end } else { recorded.end.max(end) });
+        }
+        Ok(())
     }
 
     /// Of a slot that counts.
@@ -259,26 +275,36 @@ impl Reader {
         loop {
             let from = self.counted.load(SeqCst);
             let list = async |copy| self.keys.list(self.log, copy, from, PAGE_OBJECTS, &trace.fork()).await;
-            let (listed, witnessed) =
-                try_join(try_join_all((0..KEYS).map(list)), self.keys.recorded_end(self.log, &trace.fork()))
-                    .await?;
+            let (listed, acks, witnessed) = try_join3(
+                try_join_all((0..KEYS).map(list)),
+                self.keys.acks_at(self.log.at(from), &trace.fork()),
+                self.keys.witness.end_of(self.log, &trace.fork()),
+            )
+            .await?;
             let slots = listed.iter().flatten().filter(|listed| !listed.is_fence).map(|listed| listed.slot);
             let copies = slots.sorted_unstable().dedup_with_count().collect_vec();
             let slots = copies.iter().map(|&(_, slot)| slot).collect_vec();
             let last = slots.last();
-            self.note_counted(first_fence(&listed).max(witnessed));
+            self.note_counted(witnessed.max(acks.map_or(0, |acks| acks.end)));
             let count_whole_slots = || {
                 for &(_, slot) in copies.iter().filter(|&&(copies, _)| copies > 1) {
                     let _if_it_is_next = self.counted.compare_exchange(slot, slot + 1, SeqCst, SeqCst);
                 }
                 self.counted.load(SeqCst)
             };
+            count_whole_slots();
+            self.note_vouched(first_fence(&listed), trace).await?;
             if last >= Some(&(count_whole_slots() + NEAR_SLOTS - 2 * FIRST_PROBES)) {
-                self.note_counted(self.vouched_by(&slots, trace).await?);
+                self.note_vouched(self.vouched_by(&slots, trace).await?, trace).await?;
+            }
+            let listed_end = count_whole_slots();
+            self.is_at_end.notify_waiters();
+            // guard record-of-the-last-section: if $ && false
+            if section_of(listed_end) > from {
+                self.note_counted(self.keys.recorded_from(self.log.at(listed_end), trace).await?.end);
             }
             // The usual end of a dead writer's log needs no probes: two copies of each slot, and then nothing or three fences.
             let end = count_whole_slots();
-            self.is_at_end.notify_waiters();
             let rest = listed.iter().flatten().filter(|key| key.slot >= end).collect_vec();
             let is_fenced = rest.len() == KEYS && rest.iter().all(|key| key.is_fence && key.slot == end);
             if (rest.is_empty() || is_fenced) && listed.iter().all(|page| page.len() < PAGE_OBJECTS) {
@@ -426,12 +452,13 @@ impl Reader {
     }
 
     async fn is_hole(self: Arc<Self>, end: u64, is_fenced: bool) -> Result<bool> {
-        let (listed, witnessed) =
-            try_join(self.list_near(end), self.keys.recorded_end(self.log, &Trace::default())).await?;
-        let vouched = witnessed.max(if is_fenced { 0 } else { first_fence(&listed) });
+        let (listed, recorded) =
+            try_join(self.list_near(end), self.keys.recorded_from(self.log.at(end), &Trace::default()))
+                .await?;
+        let vouched = recorded.end.max(if is_fenced || recorded.is_whole { 0 } else { first_fence(&listed) });
         self.note_counted(vouched);
         let mut later = slots_among(&listed);
-        later.retain(|&slot| slot > end || !is_fenced);
+        later.retain(|&slot| if slot == end { !is_fenced } else { !recorded.is_whole });
         Ok(vouched > end || self.goes_on_after(end, later).await?)
     }
 
@@ -461,9 +488,9 @@ impl Reader {
         loop {
             let later = &listed[listed.partition_point(|&listed| listed <= slot)..];
             let vouched = self.vouched_by(later, &Trace::default()).await?;
-            self.note_counted(vouched);
+            self.note_vouched(vouched, &Trace::default()).await?;
             if vouched > slot || listed.len() < NEAR_SLOTS as usize {
-                return Ok(vouched > slot);
+                return Ok(vouched.min(self.counted.load(SeqCst)) > slot);
             }
             listed = self.later_slots(listed[listed.len() - 1] + 1).await?;
         }

@@ -44,7 +44,7 @@ pub use traffic::{REWRITE_INTERVAL, is_hedge, is_urgent};
 pub use upgrade::refuse_beside_another_release;
 use verdict::READS_BEFORE_DAMAGED;
 pub use verdict::{denied, is_garbled};
-pub use witness::{WITNESSED_AFTER, Witness};
+pub use witness::{SLOW_KEY, WITNESSED_AFTER, Witness};
 
 use crate::base::fault::{Fault, Outcome};
 use crate::base::limits::REFUSAL_DEADLINE;
@@ -150,6 +150,11 @@ impl Store {
     /// Until the result is dropped, this node's writes to the name go first on a store that limits them.
     pub fn hurry(&self, path: Path) -> impl Send + '_ {
         self.0.traffic.pacer.hurry(path)
+    }
+
+    /// Any request of this node.
+    pub fn has_answered_since(&self, time: Instant) -> bool {
+        *self.0.traffic.answered.lock() > time
     }
 
     /// Whether the reads in flight, or one more of a scan, need the node's link for seconds.

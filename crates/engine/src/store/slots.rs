@@ -8,7 +8,7 @@ use rootline_protocol::Result;
 use super::traffic::{Attempt, Class};
 use super::{Fetched, Store, checking_repeats};
 use crate::base::Trace;
-use crate::base::fault::Outcome;
+use crate::base::fault::{Fault, Outcome};
 use crate::base::metrics::Verb;
 use crate::format::file::{self, Extent, PRELUDE_BYTES};
 use crate::format::slot::{Body, Prelude};
@@ -79,10 +79,13 @@ impl Store {
         self.read_key(class, path, Some(Extent::first(bytes)), trace, decode).await
     }
 
-    /// The nonce of a slot in a partition's folder, if it is there.
+    /// The nonce of a slot in a partition's folder. `None` is a confirmed absence.
     pub async fn slot_nonce(&self, path: &Path, trace: &Trace) -> Result<Option<u64>> {
         let decode = |read: Fetched| Some(file::Prelude::decode(&read.bytes)?.nonce);
-        Ok(self.read_start(path, PRELUDE_BYTES, trace, decode).await?)
+        match self.read_in(Class::Record, path, Some(Extent::first(PRELUDE_BYTES)), trace, decode).await {
+            Err(Fault::Missing(_)) => Ok(None),
+            nonce => Ok(Some(nonce?)),
+        }
     }
 
     /// One request. False if the key is taken, or if it clashed with another write.

@@ -4,13 +4,14 @@
 //! own, whose count it raises while it is in use. A store with a lower count has lost writes, however much
 //! other nodes have written since, and the node stops. Of several stores any may go back alone, so each has one.
 //!
-//! It also says how far the node's logs have come. So a copy of the store that is too young for the count learns what it lacks.
-//!
 //! A witness may also be deleted alone. Then the record of its **birth**, which is written after it, shows that the store has not
 //! gone back to before it, and it is written again. But a store that is being emptied loses the roster or that record too, one
 //! after the other, so a node that has seen two of them go stops.
+//!
+//! An ingest node raises a count in that record too, so that it can stand in for a witness whose key is slow.
+//! A node that has started on a full store has no witness yet, and goes by the roster's version.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -20,18 +21,20 @@ use futures::future::{join_all, try_join_all};
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, Result};
+use rootline_protocol::{Code, Error, Result, Role};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Store;
 use crate::base::{Refresher, Trace};
 use crate::format::file::Voucher;
-use crate::format::names::{self, LogId, Place, WITNESSES};
-use crate::format::record::{Beat, Record};
+use crate::format::names::{self, LogId, WITNESSES};
+use crate::format::record::{Count, Record};
 use crate::format::roster::StoredRoster;
 use crate::format::witness::StoredWitness;
 
+/// Nothing waits longer for one key if another will do.
+pub const SLOW_KEY: Duration = Duration::from_millis(250);
 /// How often a node in use raises its count. A copy of the store that is younger may pass for the store.
 const INTERVAL: Duration = Duration::from_secs(4);
 /// What a node has learned this long ago is older than its last count.
@@ -53,6 +56,10 @@ pub struct Witness {
     written: AtomicU64,
     /// It may have this one.
     offered: AtomicU64,
+    /// The records of its birth got this count before the witness did.
+    births: AtomicU64,
+    /// One of them has stood in for it at the last check.
+    is_slow: AtomicBool,
     /// When the request began that last found the count.
     confirmed: Mutex<Instant>,
     used: Mutex<Instant>,
@@ -60,7 +67,6 @@ pub struct Witness {
     reads: Refresher<()>,
     /// The version of the newest roster that this node knows.
     roster: AtomicU64,
-    log_ends: Mutex<BTreeMap<u32, u64>>,
     was_deleted: AtomicBool,
     was_roster_deleted: AtomicBool,
 }
@@ -78,22 +84,25 @@ impl Witness {
             store,
             written: 0.into(),
             offered: 0.into(),
+            births: 0.into(),
+            is_slow: false.into(),
             confirmed: Instant::now().into(),
             used: Instant::now().into(),
             in_use: Notify::new(),
             reads: Refresher::default(),
             roster: 0.into(),
-            log_ends: Mutex::default(),
             was_deleted: false.into(),
             was_roster_deleted: false.into(),
         })
     }
 
     /// Writes the object, and keeps it up from then on.
-    pub async fn start(self: &Arc<Self>) -> Result<()> {
+    pub async fn start(self: &Arc<Self>, role: Role) -> Result<()> {
         self.raise().await?;
+        self.confirm_roster().await?;
         let births = Vec::from_iter(self.paths.iter().map(|path| names::birth_of(path, self.stores())));
-        try_join_all(births.iter().map(|birth| self.store.create(birth, Beat(self.id).encode()))).await?;
+        try_join_all(births.iter().map(|birth| self.store.create(birth, Count::ONE.encode()))).await?;
+        self.births.store((role == Role::Ingest).into(), SeqCst);
         self.store.runtime().spawn(self.clone().keep_raising());
         self.store.runtime().spawn(self.clone().delete_ended());
         Ok(())
@@ -104,13 +113,20 @@ impl Witness {
     pub async fn confirm(self: &Arc<Self>, before: Duration, trace: &Trace) -> Result<()> {
         self.store.runtime().unless_stopped()?;
         self.note_use();
-        if self.confirmed.lock().elapsed() < before || self.written.load(SeqCst) == 0 {
+        if self.confirmed.lock().elapsed() < before
+            || self.written.load(SeqCst).max(self.roster.load(SeqCst)) == 0
+        {
             return Ok(());
         }
         let witness = self.clone();
         let read = |trace: Trace| async move {
             let (began, written) = (Instant::now(), witness.written.load(SeqCst));
-            try_join_all(witness.paths.iter().map(|path| witness.check(path, written, trace.fork()))).await?;
+            let check = |path| witness.check(path, written, trace.fork());
+            match written {
+                // guard rosters-stand-in-for-witnesses: `witness.confirm_roster().await?` -> `()`
+                0 => witness.confirm_roster().await?,
+                _ => _ = try_join_all(witness.paths.iter().map(check)).await?,
+            }
             witness.note_found(began);
             Ok(())
         };
@@ -127,34 +143,7 @@ impl Witness {
         self.check(&self.paths[names::stripe_of(object, self.paths.len())], written, Trace::default()).await
     }
 
-    /// From its next write on, the witness vouches for this slot and all before it.
-    pub fn vouch_for(&self, Place { log, slot }: Place) {
-        self.log_ends.lock().insert(log.serial, slot + 1);
-        self.note_use();
-    }
-
-    /// For one that is collected.
-    pub fn forget_log(&self, log: LogId) {
-        self.log_ends.lock().remove(&log.serial);
-    }
-
-    /// For a node that ends. A store with a lower count has certainly gone back, and is left as it is.
-    #[boxed]
-    pub async fn record_log_ends(&self) {
-        if self.log_ends.lock().is_empty() {
-            return;
-        }
-        let written = self.written.load(SeqCst);
-        let record = |stored: &mut StoredWitness| {
-            if stored.count >= written {
-                stored.log_ends.clone_from(&self.log_ends.lock());
-            }
-            Ok(())
-        };
-        let _or_a_fence_follows = join_all(self.paths.iter().map(|path| self.store.swap(path, record))).await;
-    }
-
-    /// The first slot of any node's log that its witness does not vouch for.
+    /// The first slot of a log that its writer's witness does not vouch for. Only those of formats 8 and 9 vouch for any.
     #[boxed]
     pub async fn end_of(&self, log: LogId, trace: &Trace) -> Result<u64> {
         let stripe = names::stripe_of(&log.folder(0), self.stores());
@@ -235,12 +224,12 @@ impl Witness {
 
     async fn raise(&self) -> Result<()> {
         let (began, written) = (Instant::now(), self.written.load(SeqCst));
+        let has_births = self.raise_births(written + 1).await;
         self.offered.store(written + 1, SeqCst);
         let raise = |stored: &mut StoredWitness| {
             // One that has fallen is left as it is.
             if stored.count == written {
                 stored.count += 1;
-                stored.log_ends.clone_from(&self.log_ends.lock());
             }
             Ok(())
         };
@@ -251,11 +240,54 @@ impl Witness {
         }
         self.note_found(began);
         self.written.store(written + 1, SeqCst);
+        if has_births {
+            self.births.store(written + 1, SeqCst);
+        }
         Ok(())
     }
 
+    /// One that is lost, or has gone back, stays so and stands in no more.
+    #[boxed]
+    async fn raise_births(&self, count: u64) -> bool {
+        let last = self.births.load(SeqCst);
+        let raise = |birth: &mut Count| {
+            birth.count = if birth.count >= last { count } else { birth.count };
+            Ok(())
+        };
+        let is_raised = async |path| {
+            let birth = self.store.swap(&names::birth_of(path, self.stores()), raise).await;
+            birth.is_ok_and(|birth| birth.count == count)
+        };
+        last > 0 && !join_all(Vec::from_iter(self.paths.iter().map(is_raised))).await.contains(&false)
+    }
+
+    #[boxed]
+    async fn confirm_roster(&self) -> Result<()> {
+        let known = self.roster.load(SeqCst);
+        match known > 0 && self.store.load_roster().await?.version < known {
+            true => Err(self.store.has_lost(&names::ROSTER.into())),
+            false => Ok(()),
+        }
+    }
+
+    #[boxed]
     async fn check(&self, path: &Path, least: u64, trace: Trace) -> Result<()> {
-        self.find(path, least, || self.store.load(path, &trace)).await
+        let birth_stands_in = async {
+            if !self.is_slow.load(SeqCst) {
+                sleep(SLOW_KEY).await;
+            }
+            let (birth, trace) = (names::birth_of(path, self.stores()), &Trace::default());
+            // guard births-stand-in: `self.births.load(SeqCst) >= least` -> `false`
+            self.births.load(SeqCst) >= least
+                && self.store.glance::<Count>(&birth, trace).await.is_ok_and(|birth| birth.count >= least)
+        };
+        let (found, is_slow) = tokio::select! {
+            biased;
+            found = self.find(path, least, || self.store.load(path, &trace)) => (found, false),
+            true = birth_stands_in => (Ok(()), true),
+        };
+        self.is_slow.store(is_slow, SeqCst);
+        found
     }
 
     /// Succeeds if `request` finds a count of at `least` this, if need be after the witness is written again.

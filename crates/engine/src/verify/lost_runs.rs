@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
@@ -16,10 +15,9 @@ use super::{as_problem, fences};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
-use crate::compact::write_run;
+use crate::compact::write_again;
 use crate::format::file::Extent;
 use crate::format::manifest::{Run, RunFile};
-use crate::format::names::job_of;
 use crate::lsm::{Partition, Slot};
 
 /// For the files that these `problems` call missing. Returns what it has done.
@@ -51,13 +49,7 @@ async fn repair_partition(
     let (pieces, view, mut done) = (pieces_of(partition, &runs).await?, partition.known(), Vec::new());
     for run in &runs {
         let pieces = pieces.range(run.slots.clone()).map(|(_, piece)| piece.clone()).collect_vec();
-        let read =
-            try_join_all(pieces.iter().map(|piece| view.whole_slot_source(&tree.storage, piece))).await?;
-        let merge =
-            |is_dry_run| write_run(tree, &view, &[], (&pieces, &read), job_of(run.files[0].name), is_dry_run);
-        // guard lost-runs-are-compared: if $ || true
-        if merge(true).await? == (run.files.clone(), run.sum) {
-            merge(false).await?;
+        if write_again(tree, &view, &[], &pieces, run).await? {
             done.extend(
                 losses(run).iter().map(|loss| format!("{loss}; it has been made again from the log")),
             );

@@ -19,7 +19,7 @@ use crate::parents::fork;
 const PARTITIONS: usize = 8;
 const BATCH_INTERVAL: Duration = Duration::from_millis(250);
 /// What a write takes on average, and so the record before an acknowledgement.
-const RECORD_MS: u128 = 50;
+pub const RECORD_MS: u128 = 50;
 
 /// Writers that each have a batch due every 250 ms, on a store with S3's latencies. Its parents are the batches of the
 /// next so many `others`, from `before` turns earlier. Returns the mean time from sending one to its acknowledgement.

@@ -114,13 +114,15 @@ fn a_stalled_swap_fails_although_the_tree_is_back_as_it_was() {
         cluster.kill("compact-0");
         tree.drop_tree().await;
         let tree = tree.create_again(1).await;
+        assert!(world.inspect("catalog/main").contains("version: 4"), "each swap raised the version");
         Pen::start(&tree, 5).await;
+        // Until the descriptor says that the partition is written.
+        wait(1.0).await;
 
         let before = descriptor();
         late.release();
         wait(0.1).await;
         assert_eq!(descriptor(), before);
-        assert!(world.inspect("catalog/main").contains("version: 4"), "each swap raised the version");
         assert_intact(&tree).await;
     });
 }

@@ -354,11 +354,11 @@ fn a_node_whose_witness_is_damaged_for_good_leaves_its_partitions_to_another() {
         let requests = world.store.requests_during(wait(20.0)).await;
         let raise =
             requests.iter().find(|request| request.is_from(&owner) && request.writes(Object::Witness));
-        world
-            .store
-            .bucket
-            .lock()
-            .damage(raise.unwrap().key.as_ref(), |bytes| *bytes.last_mut().unwrap() ^= 1);
+        // As a new version, so that no raise which is on its way replaces the damage.
+        let key = &raise.unwrap().key;
+        let mut bytes = world.store.bucket.lock().get(key.as_ref()).unwrap().1.to_vec();
+        *bytes.last_mut().unwrap() ^= 1;
+        world.store.bucket.lock().put(key, bytes.into(), &Default::default(), world.unix_ms()).unwrap();
         cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
 
         let began = world.now();

@@ -3,13 +3,17 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use itertools::Itertools;
+use rootline_engine::Settings;
 use rootline_protocol::{Code, Role};
 use rootline_sim::layout::{Object, SlotKey};
+use rootline_sim::workload::{assert_verified, read_back};
 use rootline_sim::world::World;
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
 use crate::restores::recover;
+use crate::shared_logs::lose;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Writer {
@@ -160,19 +164,116 @@ fn a_fence_that_replaces_a_half_slot_under_its_reader_is_no_damage() {
 fn a_recovery_finds_a_late_slot_that_has_reached_only_the_third_key() {
     story(|world| async move {
         let (tree, _) = tree_with_a_lone_copy(&world, 20, 2).await;
+        // Otherwise the record would show that the slot is late.
+        world.lose(&world.stored(Object::Acks)[0]);
         assert_eq!(tree.cluster.recover("main").await.unwrap().given_up.len(), 1);
         tree.cluster.add(Role::Compact).await;
         assert_intact(&tree).await;
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "reports damage where there is none")]
 fn a_late_slot_leaves_a_sound_copy_readable() {
-    story(|world| async move {
-        let (tree, _) = tree_with_a_lone_copy(&world, 20, 0).await;
-        tree.cluster.restart("query-0").await;
-        tree.describe("query-0").await.unwrap();
+    for (slots, copy) in [(2, 0), (20, 0), (20, 2), (300, 1)] {
+        for is_collected_first in [false, true] {
+            stories(0..2, |world| async move {
+                let (tree, _) = tree_with_a_lone_copy(&world, slots, copy).await;
+                tree.cluster.restart("query-0").await;
+                assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
+                assert_verified(&tree).await;
+                assert!(tree.cluster.recover("main").await.unwrap().given_up.is_empty());
+                tree.cluster.add(Role::Compact).await;
+                wait(if is_collected_first { 20.0 } else { 0.0 }).await;
+                tree.cluster.restart("ingest-0").await;
+                Pen::start(&tree, 3).await;
+                assert_intact(&tree).await;
+            });
+        }
+    }
+}
+
+/// Each section of 128 slots has a record of its own.
+#[test]
+fn the_loss_shows_wherever_it_begins_and_ends() {
+    lose_the_end_of_a_long_log(|_, _| {});
+}
+
+#[test]
+fn the_loss_shows_by_the_one_record_of_format_9() {
+    lose_the_end_of_a_long_log(|world, end| {
+        let keys = world.stored(Object::Acks);
+        keys.iter().for_each(|key| world.lose(key));
+        put_record(world, &keys[0], [b"RLAK\x09\0", &[1, 0, end as u8 | 0x80, (end >> 7) as u8, 3]]);
+    });
+}
+
+#[test]
+fn the_loss_shows_by_the_witness_of_format_8() {
+    lose_the_end_of_a_long_log(|world, end| {
+        world.stored(Object::Acks).iter().for_each(|key| world.lose(key));
+        let witness = format!("witnesses/{:.16}", SlotKey::parse(&world.slots()[0]).unwrap().log);
+        put_record(world, &witness, [b"RLWI\x01\0", &[1, 1, 1, 0, end as u8 | 0x80, (end >> 7) as u8]]);
+    });
+}
+
+fn put_record(world: &World, key: &str, parts: [&[u8]; 2]) {
+    let record = [parts.concat(), crc32c::crc32c(&parts.concat()).to_le_bytes().into()].concat();
+    world.store.bucket.lock().put(&key.into(), record.into(), &Default::default(), 0).unwrap();
+}
+
+fn lose_the_end_of_a_long_log(change_record: fn(&World, usize)) {
+    for (kept, written) in [(127, 128), (128, 129), (126, 131), (100, 300), (290, 300)] {
+        stories(0..1, |world| async move {
+            let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+            let mut pen = Pen::start(&tree, 1).await;
+            while world.slots().len() < written {
+                pen.write(1).await;
+            }
+            cluster.kill_all();
+            world.store.all_writes_landed().await;
+            world.stored(Object::Witness).iter().for_each(|witness| world.lose(witness));
+            change_record(&world, written);
+            let put_back =
+                lose(&world, world.slots()[kept..].iter().flat_map(|slot| world.copies_of(slot)).collect());
+            *cluster.excuses_corrupt.lock() = true;
+            cluster.restart_all().await;
+            assert_eq!(persist(|| tree.open_stream("query-0")).await.unwrap_err().code, Code::Corrupt);
+            assert_eq!(persist(|| tree.describe("query-0")).await.unwrap_err().code, Code::Corrupt);
+            put_back();
+            read_back(&tree).await;
+        });
+    }
+}
+
+/// A store with versioning slows down on a name with many versions.
+#[test]
+fn no_key_of_a_record_is_written_often_or_outlasts_its_slots() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        for _ in 0..700 {
+            pen.write_alike(1, None, b"").await;
+        }
+        let writes =
+            world.store.history.lock().clone().into_iter().filter(|request| request.writes(Object::Acks));
+        assert!(writes.counts_by(|write| write.key).into_values().max() < Some(160));
+        let (keys, bucket) = (world.stored(Object::Acks), world.store.bucket.lock().clone());
+        assert!(keys.len() <= 12, "{keys:?}");
+        let are_collected = async || {
+            wait_until_slots_are_collected(&cluster).await;
+            wait(20.0).await;
+            assert_eq!(world.stored(Object::Acks), [""; 0]);
+        };
+        are_collected().await;
+
+        let late = keys[1].as_str();
+        world
+            .store
+            .bucket
+            .lock()
+            .put(&late.into(), bucket.get(late).unwrap().1, &Default::default(), 0)
+            .unwrap();
+        cluster.restart("compact-0").await;
+        are_collected().await;
     });
 }

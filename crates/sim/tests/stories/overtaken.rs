@@ -199,8 +199,6 @@ fn overtaken_deletes_cost_a_copy_no_node_while_their_collector_lives() {
             let _or_it_has_not_noticed = timeout(Duration::from_secs(2), ended).await;
             cluster.kill(&collector);
             cluster.settings.lock().replica_lag = Duration::ZERO;
-            // An owner whose witness is whole reports the appends that the copy lacks.
-            assert!(is_witnessed || recover(&tree).await);
             assert_intact(&tree).await;
         });
     }
@@ -275,18 +273,7 @@ fn garbage_waits_for_a_replica_at_no_cost_in_requests_and_is_then_collected() {
 /// The copy has the child's log, but not its parent. One copy of its slot is overtaken, or both. Its owner is killed
 /// either before it hears of that or only later. The parent comes from its cache, from a peer's, or from the store.
 #[test]
-fn no_commit_that_a_restore_overtakes_outlives_its_parent() {
-    overtake_a_childs_commit(true);
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "acknowledged on a lost parent")]
 fn no_commit_that_a_very_short_rollback_overtakes_is_acknowledged() {
-    overtake_a_childs_commit(false);
-}
-
-fn overtake_a_childs_commit(may_be_acknowledged: bool) {
     for (owners, is_cached) in [(1, true), (2, true), (1, false)] {
         for (lands_early, is_killed) in [(false, false), (false, true), (true, false), (true, true)] {
             story(|world| async move {
@@ -319,15 +306,9 @@ fn overtake_a_childs_commit(may_be_acknowledged: bool) {
                     held.release();
                 });
                 *cluster.excuses_corrupt.lock() = false;
-                assert!(
-                    may_be_acknowledged || appended.is_err(),
-                    "an append is acknowledged on a lost parent"
-                );
+                assert!(appended.is_err(), "an append is acknowledged on a lost parent");
                 wait(0.5).await;
-                assert!(
-                    recover(&tree).await || appended.is_err(),
-                    "an acknowledged append is lost unreported"
-                );
+                recover(&tree).await;
                 assert_eq!(persist(|| tree.describe("query-0")).await.unwrap().nodes, 10);
                 cluster.add(Role::Compact).await;
                 pen_in(&tree, 0).await.write_slowly(3).await;
@@ -363,7 +344,7 @@ fn a_slot_that_lands_a_second_time_before_a_child_hides_no_lost_parent() {
             [late, held].iter().for_each(|trap| trap.release());
         });
         wait(0.5).await;
-        assert!(recover(&tree).await);
+        assert!(!recover(&tree).await);
         assert_eq!(persist(|| tree.describe("query-0")).await.unwrap().nodes, 10);
     });
 }
@@ -494,7 +475,6 @@ fn slots_that_a_restore_overtakes_stay_unless_they_have_lost_a_parent() {
             pen.tip = Some(if is_parent_lost { lost } else { kept });
             send_unchecked(&tree, &owner, pen.number(1));
             wait(0.2).await;
-            // Its witness would report the loss by itself.
             cluster.kill(&other.owner);
             copy.restore_unwitnessed(&tree);
             *cluster.excuses_corrupt.lock() = true;
@@ -531,7 +511,7 @@ fn a_copy_of_a_slot_that_lands_a_second_time_in_an_older_store_is_kept() {
                 wait(8.0).await;
                 assert!(later_appends == 0 || cluster.has_stopped("ingest-0"));
 
-                assert_eq!(recover(&tree).await, later_appends > 0);
+                assert!(!recover(&tree).await);
                 tree.path("query-0", leaf).await.unwrap();
                 assert_eq!(tree.describe("query-0").await.unwrap().nodes, 7);
                 Pen::start(&tree, 5).await;

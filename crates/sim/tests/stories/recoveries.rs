@@ -158,6 +158,46 @@ fn a_child_that_lands_during_a_failover_is_not_merged_without_its_parent() {
     }
 }
 
+/// No node is left that has seen the loss. The append goes to an owner that has kept its partition, or to the orphan's next one.
+#[test]
+fn no_owner_that_lives_through_a_rollback_acknowledges_the_child_of_an_orphan() {
+    for is_in_its_partition in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [3, 1, 0]).await;
+            tree.grow_to(3).await;
+            wait(2.0).await;
+            let [mut parents, mut children, others] =
+                [pen_in(&tree, 0).await, pen_in(&tree, 1).await, pen_in(&tree, 2).await];
+            let mut grandchildren = if is_in_its_partition { pen_in(&tree, 1).await } else { others };
+            for pen in [&mut parents, &mut children, &mut grandchildren] {
+                pen.write(1).await;
+            }
+            wait(1.0).await;
+            let copy = Backup::of(&tree);
+            children.tip = Some(parents.write(1).await);
+            let held = hold(&world, &children.owner, |request| request.writes(Object::Slot));
+            let _never_answered = children.attempt(&children.owner.clone(), 1);
+            grandchildren.tip = children.tip;
+            let ids = grandchildren.number(1);
+            let batch = tree.model.lock().batch(ids);
+            held.sprung().await;
+            [&parents.owner, &children.owner].iter().for_each(|owner| cluster.kill(owner));
+            wait(0.1).await;
+            copy.restore_unwitnessed(&tree);
+            held.release();
+            wait(0.1).await;
+
+            *cluster.excuses_corrupt.lock() = true;
+            let append = || {
+                let batch = batch.clone();
+                cluster.call("query-0", |node| async move { node.append("main", batch).await.map(drop) })
+            };
+            assert_eq!(persist(append).await.expect_err("its grandparent is lost").code, Code::Corrupt);
+            assert!(recover(&tree).await);
+        });
+    }
+}
+
 /// Its own parent is there, and it comes after the nodes have been started again.
 #[test]
 fn no_descendant_of_an_orphan_is_merged_in_another_partition() {

@@ -109,7 +109,7 @@ fn an_owner_merges_nothing_from_memory_that_a_restore_has_lost() {
         claim.release();
         wait(3.0).await;
         assert_eq!(world.stored(Object::Data), [""; 0]);
-        assert!(recover(&tree).await, "the owner reports what it has acknowledged");
+        assert!(!recover(&tree).await);
         cluster.add(Role::Compact).await;
         assert_intact(&tree).await;
     });

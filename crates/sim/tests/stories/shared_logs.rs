@@ -14,7 +14,7 @@ use rootline_sim::{Tree, persist};
 use crate::kit::*;
 
 /// Returns what puts them back.
-fn lose(world: &Arc<World>, keys: Vec<String>) -> impl FnOnce() + use<> {
+pub fn lose(world: &Arc<World>, keys: Vec<String>) -> impl FnOnce() + use<> {
     let (world, sound) = (world.clone(), world.store.bucket.lock().clone());
     keys.iter().for_each(|key| world.store.bucket.lock().delete(key));
     move || {
@@ -191,14 +191,36 @@ fn a_drop_stops_a_cut_off_owner_whose_manifest_is_lost() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "reports damage where there is none")]
 fn a_tree_with_nothing_in_or_after_the_lost_slots_goes_on() {
     story(|world| async move {
         let (short, _, long) = short_and_long_tree(&world, true).await;
         world.lose(world.slots().last().unwrap());
         long.cluster.restart_all().await;
         read_back(&short).await;
+        Pen::start(&short, 2).await;
+        *long.cluster.excuses_corrupt.lock() = true;
+        assert_eq!(persist(|| long.describe("query-0")).await.unwrap_err().code, Code::Corrupt);
+    });
+}
+
+/// As when MinIO has too few of the drives that hold them.
+#[test]
+fn a_partition_that_has_lost_all_its_objects_is_not_empty() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 6).await;
+        tree.grow_to(2).await;
+        wait(1.0).await;
+        cluster.kill_all();
+        let kinds = [Object::Manifest, Object::FolderSlot, Object::LogEnd, Object::Slot, Object::Acks];
+        let put_back = lose(&world, kinds.map(|kind| world.stored(kind)).concat());
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart_all().await;
+        assert_eq!(persist(|| tree.describe("query-0")).await.unwrap_err().code, Code::Corrupt);
+        assert!(!cluster.verify("main").await.unwrap().problems.is_empty());
+        put_back();
+        cluster.add(Role::Compact).await;
+        assert_intact(&tree).await;
     });
 }

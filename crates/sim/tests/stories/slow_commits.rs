@@ -11,6 +11,7 @@ use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::world::{Mishap, Request, SlowKeys, World};
 use tokio::time::timeout;
 
+use crate::acknowledgements::RECORD_MS;
 use crate::kit::*;
 
 /// A pen that has written, and the last slot of its log. Nothing is merged meanwhile.
@@ -43,6 +44,28 @@ fn the_third_key_stands_in_for_one_that_does_not_answer_and_is_enough_to_read_th
 }
 
 #[test]
+fn no_key_of_an_owners_own_holds_an_append_up() {
+    for (object, nth) in [(Object::Witness, 0), (Object::Birth, 0), (Object::Acks, 0), (Object::Acks, 2)] {
+        story(|world| async move {
+            let (mut pen, _) = quiet_log(&world).await;
+            let history = world.store.history.lock().clone();
+            let mut own =
+                history.into_iter().filter(|request| request.is_from("ingest-0") && request.writes(object));
+            let silent = own.nth(nth).unwrap().key;
+            let _never = hold(&world, "ingest-0", move |request| request.key == silent);
+            for pause in [0.0, 0.5, 0.5, 5.0, 0.0, 20.0, 0.5] {
+                wait(pause).await;
+                timeout(Duration::from_millis(500), pen.attempt("ingest-0", 1))
+                    .await
+                    .unwrap()
+                    .unwrap()
+                    .unwrap();
+            }
+        });
+    }
+}
+
+#[test]
 fn requests_that_miss_their_deadline_do_not_end_the_log() {
     for is_the_look in [true, false] {
         story(|world| async move {
@@ -60,6 +83,22 @@ fn requests_that_miss_their_deadline_do_not_end_the_log() {
             pen.tree.path("query-0", pen.leaf()).await.unwrap();
         });
     }
+}
+
+/// As on a slow link, where a new log would have to send all batches again.
+#[test]
+fn a_log_outlasts_several_deadlines_while_the_store_answers() {
+    story(|world| async move {
+        let settings = Settings { store_deadline: Duration::from_secs(2), ..Settings::tiny() };
+        let mut pen = Pen::start(&scene_with(&world, [1, 1, 0], settings).await.1, 5).await;
+        let (epochs, slow) =
+            (receipts(&world), hold(&world, "ingest-0", |request| request.writes(Object::Slot)));
+        let append = pen.attempt("ingest-0", 5);
+        wait(9.0).await;
+        slow.release();
+        append.await.unwrap().unwrap();
+        assert_eq!(receipts(&world), epochs);
+    });
 }
 
 #[test]
@@ -128,7 +167,7 @@ fn median_beside_slow_keys(most_ms: u128) {
 fn a_few_slow_keys_hold_few_appends_up() {
     stories(0..24, |world| async move {
         let waits = waits_with(&world, A_FEW).await;
-        assert!(waits[0] < 150 && waits[1] < 300, "slow keys held appends up: {waits:?}");
+        assert!(waits[1] < 300 + RECORD_MS, "slow keys held appends up: {waits:?}");
     });
 }
 

@@ -191,20 +191,18 @@ fn a_busy_owner_acknowledges_nothing_into_an_emptied_store() {
 }
 
 /// The store of a merge's file goes back to just before the upload, and that of the manifest does not. The owner has
-/// the parent in its cache, whether the child is of the same partition or of another. It may be acknowledged.
+/// the parent in its cache, whether the child is of the same partition or of another.
 #[test]
-fn a_childs_path_is_corrupt_until_a_repair_once_one_store_has_lost_the_merge_of_its_parent() {
+fn a_childs_path_is_whole_although_one_store_has_lost_the_merge_of_its_parent() {
     lose_the_merge_of_a_parent(true);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "a child of a lost file is acknowledged")]
-fn no_child_is_acknowledged_once_one_store_has_lost_its_parents_file() {
+fn that_needs_a_repair_if_the_merging_node_ends_too() {
     lose_the_merge_of_a_parent(false);
 }
 
-fn lose_the_merge_of_a_parent(may_be_acknowledged: bool) {
+fn lose_the_merge_of_a_parent(merger_lives: bool) {
     for partition in [1, 0] {
         stories(0..8, |world| async move {
             let (cluster, tree, mut pen) = scene_before_a_merge(&world, partition).await;
@@ -223,8 +221,16 @@ fn lose_the_merge_of_a_parent(may_be_acknowledged: bool) {
             *cluster.excuses_corrupt.lock() = true;
             take_stripe_back(&world, lost, &copy);
             cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
-            if tree.append("ingest-0", pen.number(1)).await.is_ok() {
-                assert!(may_be_acknowledged, "a child of a lost file is acknowledged");
+            let appended = tree.append("ingest-0", pen.number(1)).await;
+            if merger_lives {
+                wait(1.5).await;
+                *cluster.excuses_corrupt.lock() = false;
+                cluster.restart_all().await;
+                tree.seal_all().await;
+                return assert_intact(&tree).await;
+            }
+            cluster.kill("compact-0");
+            if appended.is_ok() {
                 cluster.restart_all().await;
                 let path = rootline_sim::persist(|| tree.path("query-0", pen.leaf())).await;
                 assert_eq!(path.unwrap_err().code, rootline_protocol::Code::Corrupt);

@@ -35,7 +35,7 @@ const NOTABLY_AHEAD: Duration = Duration::from_secs(60);
 pub(super) const UNWRITTEN_MS: u64 = RENEWAL.saturating_add(HEARTBEAT).as_millis() as u64;
 
 impl Membership {
-    pub(super) async fn read_roster(&self) -> Result<()> {
+    pub async fn read_roster(&self) -> Result<()> {
         let known = self.state.lock().stored.version;
         self.install_from_store(known, self.store.load_roster().await?).await
     }

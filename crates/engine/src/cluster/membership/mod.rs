@@ -62,8 +62,8 @@ pub struct Membership {
 }
 
 impl Membership {
-    /// Founds the cluster if it has no members. Otherwise the node gets work once it answers at `url`.
-    pub async fn join(
+    /// Reads the roster, for a node that answers at `url`.
+    pub async fn new(
         witness: Arc<Witness>,
         peers: Arc<dyn Peers>,
         role: Role,
@@ -94,14 +94,19 @@ impl Membership {
         });
         membership.read_roster().await?;
         membership.resume_time();
-        if membership.state.lock().stored.coordinator.is_none() {
-            membership.stand().await?;
-        }
-        *membership.awake.lock() = Instant::now();
-        runtime.spawn(membership.clone().keep_beating());
-        runtime.spawn(membership.clone().keep_probing_store());
-        runtime.spawn(membership.clone().keep_connecting());
         Ok(membership)
+    }
+
+    /// Founds the cluster if it has no members. Otherwise the node gets work once it answers.
+    pub async fn join(self: &Arc<Self>) -> Result<()> {
+        if self.state.lock().stored.coordinator.is_none() {
+            self.stand().await?;
+        }
+        *self.awake.lock() = Instant::now();
+        self.runtime().spawn(self.clone().keep_beating());
+        self.runtime().spawn(self.clone().keep_probing_store());
+        self.runtime().spawn(self.clone().keep_connecting());
+        Ok(())
     }
 
     pub fn roster(&self) -> Arc<Roster> {

@@ -55,7 +55,7 @@ impl Collector<'_> {
 
     async fn fence_and_read(&mut self) -> Result<Survey> {
         let (reader, trace) = (&self.storage.logs.reader(self.log), &Trace::default());
-        let (mut survey, mut was_fenced) = (Survey::default(), false);
+        let (mut survey, mut was_fenced, mut vouched) = (Survey::default(), false, 0);
         loop {
             let listed = self.storage.logs.keys.slots_of(self.log).await?;
             let read = async |slot| (slot, reader.directory(slot, &Trace::default()).await);
@@ -64,7 +64,7 @@ impl Collector<'_> {
             while let Some((slot, directory)) = directories.next().await {
                 match directory {
                     Ok(directory) => {
-                        reader.note_counted(directory.saved);
+                        vouched = vouched.max(directory.saved);
                         directory
                             .entries
                             .iter()
@@ -84,6 +84,7 @@ impl Collector<'_> {
                 // guard fences-spare-ended-epochs: `self.end_by_manifests().await?` -> `$ * 0`
                 reader.note_counted(self.end_by_manifests().await?);
             }
+            reader.note_vouched(vouched, trace).await?;
             reader.fence().await?;
             was_fenced = true;
         }

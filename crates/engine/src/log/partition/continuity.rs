@@ -68,13 +68,10 @@ impl Partition {
                     None => return Ok(true),
                 },
             }
-        } else {
-            let path = view.file_of(piece).path();
-            match self.storage.store.slot_nonce(&path, trace).await? {
-                Some(nonce) if nonce == piece.nonce => return Ok(true),
-                Some(_) => {}
-                None => self.storage.store.confirm_absent(&path).await?,
-            }
+        } else if self.storage.store.slot_nonce(&view.file_of(piece).path(), trace).await?
+            == Some(piece.nonce)
+        {
+            return Ok(true);
         }
         self.reload_manifest(trace).await?;
         let manifest = &self.known().manifest;
@@ -230,7 +227,7 @@ impl Partition {
                 self.list_slots_from(from, 1, trace).await?.into_iter().find(|&next| next < last.start);
             // The manifest has all that the last fence says, so that one may be lost.
             let Some(next) = next else { return Ok(Some(last.follows)) };
-            let Some(read) = self.read_slot(next, trace).await? else { continue };
+            let Some(read) = self.find_slot(next, trace).await? else { continue };
             if !read.is_a_repairs_void() {
                 return Ok(read.slot.header.epoch.before(end).or(Some(read.slot.header.epoch.follows)));
             }
@@ -249,7 +246,7 @@ impl Partition {
         let earlier = self.slot_numbers(&listed).into_iter().rev().filter(|&number| number < end);
         let mut before = Epoch::default();
         for number in earlier {
-            if let Some(read) = self.read_slot(number, trace).await?.filter(|read| !read.is_a_repairs_void())
+            if let Some(read) = self.find_slot(number, trace).await?.filter(|read| !read.is_a_repairs_void())
             {
                 before = read.slot.header.epoch;
                 break;

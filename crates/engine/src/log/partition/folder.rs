@@ -5,7 +5,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
-use object_store::path::Path;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
@@ -15,8 +14,9 @@ use crate::base::fault::{Fault, Outcome};
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::epoch::Epoch;
 use crate::format::file::{Extent, Index, Prelude, SlotKind};
+use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileName};
-use crate::store::Fetched;
+use crate::store::{Fetched, denied};
 
 /// Enough for most slots' indexes.
 const PREFIX_BYTES: u32 = 16 << 10;
@@ -39,7 +39,17 @@ impl StoredSlot {
 }
 
 impl Partition {
-    /// Reads a slot's index.
+    /// As [`Self::read_slot`], but `None` is a confirmed absence.
+    #[boxed]
+    pub async fn find_slot(&self, number: u64, trace: &Trace) -> Outcome<Option<StoredSlot>> {
+        let (found, path) = (self.read_slot(number, trace).await?, self.key.slot(number).path());
+        if found.is_some() || !self.storage.store.lists(&path).await? {
+            return Ok(found);
+        }
+        Ok(Some(self.read_slot(number, trace).await?.ok_or_else(|| denied(&path))?))
+    }
+
+    /// Reads a slot's index. `None` is only the store's word.
     #[boxed]
     pub async fn read_slot(&self, number: u64, trace: &Trace) -> Outcome<Option<StoredSlot>> {
         let (path, mut bytes) = (self.key.slot(number).path(), PREFIX_BYTES);
@@ -96,12 +106,19 @@ impl Partition {
         (next, Ok(()))
     }
 
-    /// For an object that is about to be reported as lost.
+    /// For a loss at this slot that is about to be reported: whether the store has only denied it, or the manifest.
     #[boxed]
-    pub(super) async fn rule_out_a_denial(&self, path: &Path, trace: &Trace) -> Result<()> {
-        match self.storage.store.read(path, Extent::first(1), trace, |_| Some(())).await {
+    pub(super) async fn was_denied(self: &Arc<Self>, number: u64, trace: &Trace) -> Result<bool> {
+        let seen = self.known();
+        let manifest: Manifest = self.storage.store.load(&self.key.manifest(), trace).await?;
+        if seen.manifest.version == 0 && manifest.version > 0 {
+            self.adopt_manifest(manifest, &seen, trace).await?;
+            return Ok(true);
+        }
+        match self.find_slot(number, trace).await {
+            Ok(Some(StoredSlot { slot, start })) => Ok(self.take_slot(&slot, &start)),
             Err(Fault::Other(unknown)) => Err(unknown),
-            _ => Ok(()),
+            _ => Ok(false),
         }
     }
 

@@ -159,9 +159,10 @@ impl Partition {
                 // Only a reading and a manifest that come after the evidence can fail to explain it.
                 // This node stops if it has seen more.
                 Some(loss) if suspected == Some(stop) => {
-                    if matches!(reached.home, Home::Folder { .. }) {
-                        self.rule_out_a_denial(&self.key.manifest(), trace).await?;
-                        self.rule_out_a_denial(&self.key.slot(reached.end).path(), trace).await?;
+                    if matches!(reached.home, Home::Folder { .. })
+                        && self.was_denied(reached.end, trace).await?
+                    {
+                        continue;
                     }
                     self.tree_name.get().inspect(|name| self.storage.logs.note_loss(name));
                     return self.confirm_view(trace).await.and(Err(loss));
@@ -301,8 +302,18 @@ impl Partition {
                 reader.find_end_beside(trace, read_ahead).await.map(|end| (end.slot, Stop::LogEnds(end)))?
             }
         };
-        let (next, fault) = self.read_pieces(logged, until, trace).await;
-        Ok((next, fault.map_or(why, |(slot, fault)| Stop::Fault(Some(slot), fault))))
+        loop {
+            let (next, fault) = self.read_pieces(logged, until, trace).await;
+            if let Some((lost, Fault::Missing(_) | Fault::Damaged(_))) = fault {
+                let keys = &self.storage.logs.keys;
+                let possible = keys.next_possible_piece(logged.log.at(lost), logged.epoch.id, trace).await?;
+                if possible > lost {
+                    self.cursor(logged, |cursor| cursor.slot = cursor.slot.max(possible));
+                    continue;
+                }
+            }
+            return Ok((next, fault.map_or(why, |(slot, fault)| Stop::Fault(Some(slot), fault))));
+        }
     }
 
     /// Stops the epoch's writer. The pieces that count already are read meanwhile, to save the next reading its rounds.

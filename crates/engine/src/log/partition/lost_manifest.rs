@@ -21,6 +21,7 @@ use tokio::time::Instant;
 use super::{Partition, Storage, View};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
+use crate::format::descriptor::Descriptor;
 use crate::format::epoch::Epochs;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
@@ -162,7 +163,7 @@ impl Unwritten {
 
 async fn has_first_commit(partition: &Partition, trace: &Trace) -> Outcome<bool> {
     let mut number = 0;
-    while let Some(read) = partition.read_slot(number, trace).await? {
+    while let Some(read) = partition.find_slot(number, trace).await? {
         if read.slot.header.kind == SlotKind::Commit {
             return Ok(true);
         }
@@ -172,6 +173,18 @@ async fn has_first_commit(partition: &Partition, trace: &Trace) -> Outcome<bool>
 }
 
 impl Partition {
+    /// Whether the view has no manifest, although the descriptor says that the partition has been written.
+    #[boxed]
+    pub(super) async fn lacks_manifest(&self, view: &View, trace: &Trace) -> Result<bool> {
+        let Some(name) = self.tree_name.get().filter(|_| view.manifest.version == 0) else {
+            return Ok(false);
+        };
+        match self.storage.store.glance::<Descriptor>(&names::descriptor(name), trace).await {
+            Err(damage) if damage.code == Code::Corrupt => Ok(false),
+            descriptor => Ok(descriptor?.is_written(self.key)),
+        }
+    }
+
     /// Gives a partition an empty manifest if it has only data files, as when a merge's upload has landed in a copy of the
     /// store from before the first append. Says whether it has. A listing decides, since a store may list what it denies.
     #[boxed]

@@ -7,7 +7,7 @@
 //! - its writer's witness is there, with a lower count than it vouches for,
 //! - or its writer's own record stops short of the missing slot. Then none from there on was acknowledged.
 
-use futures::future::try_join;
+use futures::future::try_join3;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
@@ -28,8 +28,12 @@ impl Partition {
     pub(super) async fn loss_in_old_log(&self, view: &View, trace: &Trace) -> Result<Option<Error>> {
         let (path, [own, beside]) = (self.key.log_end(), [trace.fork(), trace.fork()]);
         let list = self.list_slots_from(view.end(), LISTED_SLOTS, &own);
-        let (mut listed, record): (_, LogEnd) =
-            try_join(list, self.storage.store.glance(&path, &beside)).await?;
+        let record = match view.end() {
+            0 => self.storage.store.glance(&path, &beside),
+            _ => self.storage.store.load(&path, &beside),
+        };
+        let (mut listed, record, lacks_manifest): (_, LogEnd, _) =
+            try_join3(list, record, self.lacks_manifest(view, &trace.fork())).await?;
         let lost = |number| Ok(Some(self.lost(Fault::Missing(self.key.slot(number).path().into()))));
         if listed.first() == Some(&view.end())
             && let Some(StoredSlot { slot, .. }) = self.read_slot(view.end(), trace).await?
@@ -55,23 +59,26 @@ impl Partition {
             |epoch| epoch == record.epoch && epoch != Epoch::default() && record.end <= view.end();
         loop {
             for &number in &listed {
-                let Some(StoredSlot { slot, .. }) = self.read_slot(number, trace).await? else {
-                    self.storage.store.confirm_absent(&self.key.slot(number).path()).await?;
+                let Some(StoredSlot { slot, .. }) = self.find_slot(number, trace).await? else {
                     return lost(number);
                 };
+                // The reading has missed it, and is made again.
                 let is_next = number == view.end() && slot.header.follows() == view.epoch().id;
                 if slot.header.kind == SlotKind::Receipt {
                     self.unwritten.note_receipt();
                     return Ok(Some(self.lacks_epoch(number)));
                 // guard strays-are-no-holes (formats): `&& !self.is_stray(view, &slot.header, trace).await?` -> ``
-                } else if !is_next
-                    && !is_unacknowledged(slot.header.epoch)
-                    && !self.is_stray(view, &slot.header, trace).await?
+                } else if is_next
+                    || !is_unacknowledged(slot.header.epoch)
+                        && !self.is_stray(view, &slot.header, trace).await?
                 {
                     return lost(view.end());
                 }
             }
-            let Some(last) = listed.get(LISTED_SLOTS - 1) else { return Ok(None) };
+            let Some(last) = listed.get(LISTED_SLOTS - 1) else {
+                let manifest = || self.lost(Fault::Missing(self.key.manifest().into()));
+                return Ok(lacks_manifest.then(manifest));
+            };
             listed = self.list_slots_from(last + 1, LISTED_SLOTS, trace).await?;
         }
     }

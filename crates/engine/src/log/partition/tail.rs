@@ -92,7 +92,7 @@ impl OwnEpoch {
         let piece = Slot::new(file.index, &file.bytes, name, extent).expect("it was just made");
         let stored_index = Some(Bytes::copy_from_slice(&file.bytes[..file.prelude.index_end as usize]));
         let whole = memory.map(|memory| (file.bytes.clone(), memory));
-        let piece = Arc::new(Slot { whole, stored_index, ..piece });
+        let piece = Arc::new(Slot { was_committed_here: true, whole, stored_index, ..piece });
         let kept = Arc::new(Kept::of(&piece, slot, &file.bytes, heads_end));
         if !partition.install_slot(&piece) {
             return false;

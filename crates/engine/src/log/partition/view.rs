@@ -31,6 +31,7 @@ pub struct Slot {
     /// Where it starts in its object.
     pub offset: u32,
     pub bytes: u64,
+    pub was_committed_here: bool,
     /// Its owner keeps it for its merge, if it has the memory.
     pub whole: Option<(Bytes, Reservation)>,
     /// An ingest node keeps this to pass it on, so that no other need read the log.
@@ -42,7 +43,17 @@ impl Slot {
     pub(super) fn new(mut index: Index, start: &[u8], file: FileName, extent: Extent) -> Option<Slot> {
         let (header, nonce) = (index.slot.take()?, Prelude::decode(start)?.nonce);
         let (index, offset, bytes) = (Arc::new(index.at(extent.start)), extent.start, extent.len.into());
-        Some(Slot { header, nonce, index, file, offset, bytes, whole: None, stored_index: None })
+        Some(Slot {
+            header,
+            nonce,
+            index,
+            file,
+            offset,
+            bytes,
+            was_committed_here: false,
+            whole: None,
+            stored_index: None,
+        })
     }
 
     /// The manifest says all that it does, so its receipt is not read.
@@ -56,8 +67,20 @@ impl Slot {
             file,
             offset: 0,
             bytes: 0,
+            was_committed_here: false,
             whole: None,
             stored_index: None,
+        }
+    }
+
+    /// The same piece, without its contents in memory.
+    pub fn unread(&self) -> Slot {
+        Slot {
+            header: self.header.clone(),
+            index: self.index.clone(),
+            whole: None,
+            stored_index: None,
+            ..*self
         }
     }
 

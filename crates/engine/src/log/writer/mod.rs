@@ -97,6 +97,8 @@ struct Sent {
     stage_began: Instant,
     /// From its cut until it was saved.
     took: Duration,
+    /// Once its record is written, if that is before its look has passed.
+    recorded: Option<Instant>,
     /// When it began to be gathered, if it is full.
     full_since: Option<Instant>,
     written: Option<oneshot::Sender<()>>,
@@ -280,8 +282,7 @@ impl Writer {
     pub fn review(&self) -> (BTreeMap<EpochKey, Written>, Option<u64>) {
         let mut state = self.state.lock();
         let is_unused = state.epochs.values().all(|written| !written.is_open);
-        if is_unused && state.sent.is_empty() && state.waiting.is_empty() && state.recorder.waiting.is_empty()
-        {
+        if is_unused && state.is_idle() {
             state.has_ended = true;
             self.woken.notify_one();
         }
@@ -380,19 +381,17 @@ impl Writer {
     ) -> Option<Instant> {
         while state.commits.next_acknowledgement().is_some() {
             let mut sent = state.sent.pop_front().expect("it was sent");
-            sent.took = sent.stage_began - sent.cut;
             self.end_stage(&mut sent, "look");
-            state.pace.note_acknowledgement();
             state.recorder.waiting.push_back((sent.directory.take().expect("it is saved"), sent));
         }
         while let Some((directory, mut sent)) = state.recorder.next_acknowledgement() {
-            self.keys.witness.vouch_for(directory.place);
-            let took = sent.took.max(sent.stage_began.elapsed());
+            self.keys.witness.note_use();
+            let took = sent.took.max(sent.recorded.unwrap_or_else(Instant::now) - sent.cut - sent.took);
             self.end_stage(&mut sent, "record");
             self.keys.store.note_commit(sent.cut.elapsed());
             let _or_nobody_waits = sent.acknowledged.send((directory.into(), took));
         }
-        let next_record = self.record_waiting(&mut state.recorder, &start);
+        let next_record = self.record_saved(&mut state.recorder, &start);
         let due = loop {
             let due = state.waiting.front().and_then(|group| state.pace.due(group.waiting.load));
             if due.is_none_or(|due| due > Instant::now()) {
@@ -422,6 +421,7 @@ impl Writer {
             cut: Instant::now(),
             stage_began: began,
             took: Duration::ZERO,
+            recorded: None,
             full_since,
             written: Some(written.0),
             acknowledged,
@@ -443,7 +443,13 @@ impl Writer {
         if is_prompt && u64::from(replica.key) == slot % 2 {
             state.commits.prefer_second_copy(slot);
         }
-        (saved..state.commits.saved()).for_each(|slot| self.end_stage(state.sent(slot), "order"));
+        for slot in saved..state.commits.saved() {
+            let sent = &mut state.sent[(slot - state.commits.acked()) as usize];
+            self.end_stage(sent, "order");
+            sent.took = sent.cut.elapsed();
+            state.recorder.note_saved(sent.directory.as_ref().expect("it is saved"), sent.took);
+            state.pace.note_acknowledgement();
+        }
     }
 
     fn end_stage(&self, sent: &mut Sent, stage: &'static str) {
@@ -454,6 +460,10 @@ impl Writer {
 }
 
 impl State {
+    fn is_idle(&self) -> bool {
+        self.sent.is_empty() && self.waiting.is_empty() && self.recorder.waiting.is_empty()
+    }
+
     fn sent(&mut self, slot: u64) -> &mut Sent {
         &mut self.sent[(slot - self.commits.acked()) as usize]
     }

@@ -1,4 +1,7 @@
 //! Records how far the log is saved, before any of those slots is acknowledged. All slots that wait share one write.
+//!
+//! Each key is created as a blank before it is needed. So a write that vouches for slots always replaces one, and fails in a copy
+//! of the store from before that.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,12 +13,11 @@ use rootline_protocol::{Error, Result};
 use tokio::time::Instant;
 
 use super::requests::SECOND_COPY_PATIENCE;
-use super::{Sent, Writer};
-use crate::format::acks::Acks;
+use super::{Sent, State, Writer};
+use crate::format::acks::{Acks, LastPieces, SECTION_SLOTS, section_of};
 use crate::format::slot::Directory;
 use crate::log::acks::{MOST_ACK_KEYS, USUAL_ACK_KEYS};
-use crate::log::keys::SLOW_KEY;
-use crate::store::Held;
+use crate::store::{Held, SLOW_KEY};
 
 pub(super) struct Recorder {
     /// Slots that are saved, and whose looks have passed.
@@ -26,13 +28,48 @@ pub(super) struct Recorder {
     requested_start: u64,
     /// The log rests, so no acknowledgement takes the start along.
     is_start_due: bool,
+    /// After the last saved slot that has a piece.
+    needed: u64,
+    /// A write that takes longer is repeated under the next key.
+    patience: Duration,
+    /// From that of the last recorded slot on.
+    sections: VecDeque<Section>,
+    /// Each section should have so many.
+    keys: u8,
+}
+
+struct Section {
+    first: u64,
+    last_pieces: LastPieces,
     recorded: u64,
     /// The end in the last write, and when that began.
     requested: (u64, Instant),
+    /// Since when a write has been due with no key free.
+    starved_since: Option<Instant>,
     /// With no write on its way, least lately written first.
     free: VecDeque<(u8, Held<Acks>)>,
-    /// So many keys do readers know of.
-    keys: u8,
+    /// So many keys have been sent a blank, and so many do readers know of.
+    begun_keys: u8,
+    known_keys: u8,
+}
+
+impl Section {
+    fn new(first: u64) -> Self {
+        Section {
+            first,
+            last_pieces: LastPieces::default(),
+            recorded: first,
+            requested: (first, Instant::now()),
+            starved_since: None,
+            free: VecDeque::new(),
+            begun_keys: 0,
+            known_keys: USUAL_ACK_KEYS,
+        }
+    }
+
+    fn end(&self) -> u64 {
+        self.first + SECTION_SLOTS
+    }
 }
 
 impl Recorder {
@@ -42,19 +79,51 @@ impl Recorder {
             start: 0,
             requested_start: 0,
             is_start_due: false,
-            recorded: 0,
-            requested: (0, Instant::now()),
-            free: (0..USUAL_ACK_KEYS).map(|key| (key, Held::absent())).collect(),
+            needed: 0,
+            patience: SECOND_COPY_PATIENCE,
+            sections: [Section::new(0)].into(),
             keys: USUAL_ACK_KEYS,
+        }
+    }
+
+    /// For each slot in turn, whose write `took` this long.
+    pub fn note_saved(&mut self, Directory { place, entries, .. }: &Directory, took: Duration) {
+        let soon = section_of(place.slot + SECTION_SLOTS / 2);
+        if self.section(soon).is_none() {
+            self.sections.push_back(Section::new(soon));
+        }
+        for entry in entries.iter().filter(|entry| entry.extent.len > 0) {
+            self.section(place.slot).expect("it is not full").last_pieces.note(entry.epoch.id, place.slot);
+            (self.needed, self.patience) = (place.slot + 1, (2 * took).max(SECOND_COPY_PATIENCE));
         }
     }
 
     /// An opening needs no record, since its manifest will vouch for it.
     pub fn next_acknowledgement(&mut self) -> Option<(Directory, Sent)> {
+        let recorded = self.sections[0].recorded;
         self.waiting.pop_front_if(|(Directory { place, entries, .. }, _)| {
-            // guard record-before-an-acknowledgement: `place.slot < self.recorded` -> `$ || true`
-            place.slot < self.recorded || entries.iter().all(|entry| entry.extent.len == 0)
+            // guard record-before-an-acknowledgement: `place.slot < recorded` -> `$ || true`
+            place.slot < recorded || entries.iter().all(|entry| entry.extent.len == 0)
         })
+    }
+
+    fn section(&mut self, slot: u64) -> Option<&mut Section> {
+        self.sections.iter_mut().find(|section| section.first == section_of(slot))
+    }
+
+    fn note_written(&mut self, first: u64, key: u8, held: Held<Acks>) {
+        let section = self.section(first).expect("it is in use");
+        section.recorded = section.recorded.max(held.record.end);
+        section.known_keys = section.known_keys.max(held.record.keys);
+        section.free.push_back((key, held));
+        section.free.make_contiguous().sort_by_key(|(_, held)| held.record.end);
+        let is_passed = |section: &Section, next: &Section| {
+            // guard sections-are-full-in-order: `section.recorded == section.end()` -> `($ || true)`
+            section.recorded == section.end() && next.recorded > next.first
+        };
+        while self.sections.get(1).is_some_and(|next| is_passed(&self.sections[0], next)) {
+            self.sections.pop_front();
+        }
     }
 }
 
@@ -62,59 +131,75 @@ impl Writer {
     /// At each pass of its collector. Another collector then knows that the earlier slots are collected, and not lost.
     pub fn note_needed_from(&self, slot: u64) {
         let recorder = &mut self.state.lock().recorder;
-        recorder.is_start_due = recorder.requested_start < recorder.start && recorder.recorded > 0;
+        recorder.is_start_due = recorder.requested_start < recorder.start;
         recorder.start = slot;
         self.woken.notify_one();
     }
 
-    /// Starts a write if one is due, and says when the next will be. A slow one is repeated under the next key.
-    pub(super) fn record_waiting(
+    /// Starts the writes that are due, and says when the next will be.
+    pub(super) fn record_saved(
         self: &Arc<Self>,
         recorder: &mut Recorder,
-        start: impl Fn(BoxFuture<'static, Result<()>>),
+        begin: impl Fn(BoxFuture<'static, Result<()>>),
     ) -> Option<Instant> {
-        let (end, patience) = match recorder.waiting.back() {
-            Some((last, sent)) => {
-                (last.place.slot + 1, (2 * (sent.stage_began - sent.cut)).max(SECOND_COPY_PATIENCE))
-            }
-            None if recorder.is_start_due => (recorder.recorded, SECOND_COPY_PATIENCE),
-            None => return None,
-        };
+        let Recorder { start, requested_start, is_start_due, needed, patience, sections, keys, .. } =
+            recorder;
         let interval = self.keys.store.rewrite_interval();
-        let unrequested = recorder.waiting.iter().find(|(slot, _)| slot.place.slot >= recorder.requested.0);
-        let keys = match unrequested {
-            _ if !interval.is_zero() => MOST_ACK_KEYS,
-            // It has waited long for a free key.
-            Some((_, sent)) if sent.stage_began.elapsed() > SLOW_KEY => MOST_ACK_KEYS.min(2 * recorder.keys),
-            _ => recorder.keys,
-        };
-        loop {
-            let (requested, at) = recorder.requested;
-            let due =
-                at + (interval / keys.into()).max(if requested < end { Duration::ZERO } else { patience });
-            if due > Instant::now() {
-                return Some(due);
-            }
-            let (key, held) = recorder.free.pop_front()?;
-            let acks = Acks { version: held.record.version + 1, start: recorder.start, end, keys };
-            recorder.requested = (end, Instant::now());
-            (recorder.requested_start, recorder.is_start_due) = (acks.start, false);
-            start(self.clone().record(key, held, acks).boxed());
+        if !interval.is_zero() {
+            *keys = MOST_ACK_KEYS;
         }
+        let write_section = |section: &mut Section| {
+            let (first, end) = (section.first, section.end().min(*needed));
+            for key in std::mem::replace(&mut section.begun_keys, section.known_keys)..section.known_keys {
+                let last_pieces = Some(LastPieces::default());
+                let blank = Acks { version: 1, start: 0, end: 0, keys: *keys, last_pieces };
+                begin(self.clone().record(first, key, Held::absent(), blank).boxed());
+            }
+            while section.recorded < end || *is_start_due && first < end && end == *needed {
+                let (requested, at) = section.requested;
+                let wait = if requested < end { Duration::ZERO } else { *patience };
+                let due = at + wait.max(interval / (*keys).into());
+                if due > Instant::now() {
+                    return Some(due);
+                }
+                // The key that was written last fails in the most copies.
+                // guard records-replace-the-last: `interval.is_zero()` -> `$ && false`
+                let free =
+                    if interval.is_zero() { section.free.pop_back() } else { section.free.pop_front() };
+                let Some((key, held)) = free else {
+                    section.starved_since = section.starved_since.or((requested < end).then(Instant::now));
+                    break;
+                };
+                if section.starved_since.take().is_some_and(|since| since.elapsed() > SLOW_KEY) {
+                    *keys = (2 * section.known_keys).clamp(*keys, MOST_ACK_KEYS);
+                }
+                let (version, last_pieces) = (held.record.version + 1, Some(section.last_pieces.clone()));
+                let acks = Acks { version, start: *start, end, keys: *keys, last_pieces };
+                (section.requested, *requested_start, *is_start_due) = ((end, Instant::now()), *start, false);
+                begin(self.clone().record(first, key, held, acks).boxed());
+            }
+            None
+        };
+        sections.iter_mut().filter_map(write_section).min()
     }
 
-    /// The write replaces this writer's last one, so it fails in a copy of the store from before that.
-    async fn record(self: Arc<Self>, key: u8, held: Held<Acks>, acks: Acks) -> Result<()> {
-        let (path, look) = (self.id.acks(key), || self.clone().look_before_repeat(acks.end - 1));
-        let Some(held) = self.persist(|| self.keys.store.rewrite(&path, &held, &acks, look)).await? else {
+    /// Writes a key of the section that begins with the slot `first`.
+    async fn record(self: Arc<Self>, first: u64, key: u8, held: Held<Acks>, acks: Acks) -> Result<()> {
+        let (path, look) = (self.id.at(first).acks(key), || self.clone().look_before_repeat(first));
+        let written = self.persist(|| self.keys.store.rewrite(&path, &held, &acks, look)).await;
+        // Other keys have completed the section, which may be collected by now.
+        if self.state.lock().recorder.section(first).is_none() {
+            return Ok(());
+        }
+        let Some(held) = written? else {
             look().await?;
             return Err(Error::unavailable(format!("{path} is not as it was written")));
         };
-        let recorder = &mut self.state.lock().recorder;
-        recorder.free.extend((recorder.keys..acks.keys).map(|key| (key, Held::absent())));
-        recorder.free.push_back((key, held));
-        recorder.free.make_contiguous().sort_by_key(|(_, held)| held.record.end);
-        (recorder.recorded, recorder.keys) = (recorder.recorded.max(acks.end), recorder.keys.max(acks.keys));
+        let State { recorder, sent, commits, .. } = &mut *self.state.lock();
+        recorder.note_written(first, key, held);
+        for (_, sent) in (commits.acked()..recorder.sections[0].recorded).zip(sent) {
+            sent.recorded.get_or_insert_with(Instant::now);
+        }
         Ok(())
     }
 }

@@ -1,4 +1,4 @@
-//! The requests of one slot: its two copies, and the reads beside them.
+//! The requests of one slot: its two copies, and the reads after them.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -15,10 +15,11 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::Writer;
 use crate::base::Trace;
+use crate::base::limits::COMMAND_DEADLINE;
 use crate::format::slot::{Body, Directory, Entry, Replica};
 use crate::log::KEYS;
 use crate::log::commits::Read;
-use crate::log::keys::SLOW_KEY;
+use crate::store::SLOW_KEY;
 
 /// After this long without a slot, the store may have lost much else and no slot, so the witness is read too.
 const SILENCE: Duration = Duration::from_millis(400);
@@ -57,7 +58,6 @@ impl Writer {
         let mut offers = FuturesUnordered::from_iter([offer(0), offer(1)]);
         let first = offers.select_next_some().await?;
         self.state.lock().commits.note_written(slot, first);
-        self.woken.notify_one();
         // A slot in the third key counts by itself, so that must not be its only copy.
         let (third, due) =
             (offer(KEYS as u8 - 1), Instant::now() + (2 * began.elapsed()).max(SECOND_COPY_PATIENCE));
@@ -110,28 +110,21 @@ impl Writer {
     }
 
     pub(super) async fn read(self: Arc<Self>, read: Read) -> Result<()> {
-        // guard slot-before-a-commit: `self.persist(|| self.find(read.slot, &read.replicas)).await?` -> `true`
-        let is_found = self.persist(|| self.find(read.slot, &read.replicas)).await?;
-        let commits = &mut self.state.lock().commits;
-        if is_found {
-            commits.note_found(read)
-        } else {
-            commits.note_missed(read)
-        }
+        // guard slot-before-a-commit: drop
+        self.persist(|| self.find(read.slot, &read.replicas)).await?;
+        self.state.lock().commits.note_found(read);
         Ok(())
     }
 
-    /// False if the store lacks a slot's only copy so far. If it has lost both, the node stops.
+    /// If the store has lost both copies, the node stops.
     #[boxed]
-    async fn find(&self, slot: u64, replicas: &[Replica]) -> Result<bool> {
+    async fn find(&self, slot: u64, replicas: &[Replica]) -> Result<()> {
         let (keys, place) = (&self.keys, self.id.at(slot));
         keys.store.runtime().unless_stopped()?;
         let is_found = keys.store.steadily(|| keys.has_any(place, replicas)).await?;
         // A look before a repeated request may come after that has ended, and this node's collector has moved on.
         if is_found || slot < self.mark().first {
-            return Ok(true);
-        } else if replicas.len() < 2 {
-            return Ok(false);
+            return Ok(());
         }
         let listed = keys.list(self.id, KEYS - 1, 0, usize::MAX, &Trace::default()).await?;
         Err(match listed.iter().any(|key| key.is_fence) || self.state.lock().has_ended {
@@ -140,16 +133,24 @@ impl Writer {
         })
     }
 
-    /// Repeats a request that has run out of time while others of this log succeeded. So only an outage ends the log.
+    /// Repeats a request that has run out of time, unless the log stands still. Even then it does while the store answers other
+    /// requests and callers still wait, since a new log would only add to the load of a slow link.
     pub(super) async fn persist<T, F: Future<Output = Result<T>>>(
         &self,
         mut request: impl FnMut() -> F,
     ) -> Result<T> {
+        let mut still_since = Instant::now();
         loop {
             let (began, successes) = (Instant::now(), self.successes.load(Relaxed));
             let outcome = request().await;
             let is_alone = self.successes.fetch_add(outcome.is_ok().into(), Relaxed) > successes;
-            if outcome.is_ok() || !is_alone || began.elapsed() < self.store_deadline {
+            let is_awaited = still_since.elapsed() + began.elapsed() < COMMAND_DEADLINE;
+            if outcome.is_ok() || began.elapsed() < self.store_deadline {
+                return outcome;
+            } else if is_alone || self.state.lock().is_idle() {
+                still_since = Instant::now();
+            // guard slow-links-keep-their-logs: `is_awaited` -> `$ && false`
+            } else if !(is_awaited && self.keys.store.has_answered_since(began + self.store_deadline / 2)) {
                 return outcome;
             }
         }
