@@ -5,7 +5,9 @@ use rootline_sim::workload::{
     FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_BAD_READS, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS,
     SEEDS_WITH_PRUNING,
 };
-use rootline_sim::workload::{FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, run_seed};
+use rootline_sim::workload::{
+    FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, retell_seed, run_seed,
+};
 use rootline_sim::world::Ending;
 
 #[global_allocator]
@@ -102,13 +104,26 @@ fn every_seed_that_ever_failed_passes() {
     assert!(total.saved_nodes > 0);
 }
 
-/// A known issue: their surge fills an owner's link of 20 kB/s for about as long as a client waits, so whether all are
-/// served in time is chance. Every other promise is checked.
+/// A surge or a short deadline on a link of 20 kB/s makes each outlast a client's 90 s in about half of its timings.
+const ON_VERY_SLOW_LINKS: [u64; 4] = [1000000811691, 1000000811520, 1000000810447, 1500400002318];
+
+const TIMINGS: u64 = 40;
+
+/// Any other broken promise is a panic.
+fn ends_in_time(seed: u64, added_ms: u64) -> bool {
+    let Err(failure) = retell_seed(seed, added_ms) else { return true };
+    let failure = format!("with {added_ms} ms more, {failure}");
+    println!("{failure}");
+    assert!(failure.contains(": service ") || failure.contains("never answers"), "{failure}");
+    false
+}
+
+/// `known_issues` holds them to their time. Here they get longer, so that their other promises are checked to the end.
 #[test]
-fn seeds_that_overload_a_very_slow_link_only_make_appends_wait() {
+fn seeds_that_overload_a_very_slow_link_only_make_calls_wait() {
     rootline_sim::RESUMES_WITHIN.set(2 * rootline_sim::RESUMES_WITHIN.get());
-    for seed in [1000000811691, 1000000811520] {
-        run_seed(seed).unwrap_or_else(|failure| panic!("{failure}"));
+    for seed in ON_VERY_SLOW_LINKS {
+        assert!((0..TIMINGS).any(|added_ms| ends_in_time(seed, added_ms)), "{seed} never ends");
     }
 }
 
@@ -120,12 +135,36 @@ fn a_seed_replays_exactly_on_any_thread() {
     assert!(hashes[..25].windows(2).all(|pair| pair[0] != pair[1]));
 }
 
-/// Any change to the engine may lead these seeds elsewhere, so one that passes proves no fix.
+/// Any change to the engine leads a seed elsewhere, so these try many timings, and end at the first that fails.
 mod known_issues {
+    use super::{ON_VERY_SLOW_LINKS, TIMINGS, ends_in_time};
+
+    fn run_every_timing(seed: u64) {
+        assert!((0..TIMINGS).all(|added_ms| ends_in_time(seed, added_ms)), "a call was late");
+    }
+
     #[test]
-    #[should_panic(expected = "service did not resume")]
+    #[should_panic(expected = "a call was late")]
+    fn a_small_node_on_a_very_slow_link_takes_each_batch_in_time() {
+        run_every_timing(ON_VERY_SLOW_LINKS[0]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a call was late")]
+    fn commits_that_fill_a_very_slow_link_end_in_time() {
+        run_every_timing(ON_VERY_SLOW_LINKS[1]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a call was late")]
     fn a_log_on_a_very_slow_link_is_not_given_up_again_and_again() {
-        super::run([1000000810447]);
+        run_every_timing(ON_VERY_SLOW_LINKS[2]);
+    }
+
+    #[test]
+    #[should_panic(expected = "a call was late")]
+    fn a_surge_amid_faults_on_a_very_slow_link_is_served_in_time() {
+        run_every_timing(ON_VERY_SLOW_LINKS[3]);
     }
 
     #[test]
@@ -133,19 +172,5 @@ mod known_issues {
     #[should_panic(expected = "does not end")]
     fn a_pruning_on_tiny_nodes_ends_in_time() {
         super::run([3750900052199]);
-    }
-
-    #[test]
-    #[ignore = "it shows its bug for certain only at 4b942d6d"]
-    #[should_panic(expected = "service resumed only after")]
-    fn many_tiny_files_on_a_slow_store_are_verified_in_time() {
-        super::run([3250400012244]);
-    }
-
-    #[test]
-    #[ignore = "it shows its bug for certain only at 4b942d6d"]
-    #[should_panic(expected = "service resumed only after")]
-    fn a_surge_on_a_very_slow_link_is_served_in_time() {
-        super::run([1500400002318]);
     }
 }

@@ -68,7 +68,12 @@ pub const SEEDS_WITH_PRUNING: u64 = 250_000_000_000;
 const SHIPPED_REPLICA_LAG: Duration = Duration::from_secs(900);
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
-    simulate(seed, |world| story(world, seed))
+    retell_seed(seed, 0)
+}
+
+/// With this much more delay in its network, a seed has the same plan and settings, but another history.
+pub fn retell_seed(seed: u64, added_ms: u64) -> Result<Ending<Tally>, Failure> {
+    simulate(seed, |world| story(world, seed, added_ms))
 }
 
 /// What the actors share.
@@ -119,7 +124,7 @@ impl Stage {
     }
 }
 
-async fn story(world: Arc<World>, seed: u64) -> Tally {
+async fn story(world: Arc<World>, seed: u64, added_ms: u64) -> Tally {
     let has_large_events = (FIRST_SEED_WITH_LARGE_EVENTS..FIRST_SEED_WITH_LOSSES).contains(&seed);
     let (has_losses, goes_back) = (
         (FIRST_SEED_WITH_LOSSES..FIRST_SEED_THAT_GOES_BACK).contains(&seed),
@@ -127,6 +132,7 @@ async fn story(world: Arc<World>, seed: u64) -> Tally {
     );
     *world.store.checks_deletes.lock() = !goes_back;
     let mut plan = Plan::draw(&world.dice, has_large_events);
+    plan.network.latency_ms += added_ms;
     if seed >= FIRST_SEED_WITH_STRANGERS {
         plan.incidents.push(Incident::Stranger);
     }
