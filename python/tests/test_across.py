@@ -37,7 +37,7 @@ class Grown:
 @pytest.fixture(scope="module")
 def grown(client: rootline.Client) -> Grown:
     """Node N has the key `nN`, the time N, and one event."""
-    grown, rng = Grown(client.create_tree("across"), {}, {}), random.Random(5)
+    grown, rng = Grown(client.create_tree("across", partitions=8), {}, {}), random.Random(5)
     with grown.tree.writer() as w:
         for number in range(600):
             parent = rng.choice(list(grown.parents)[-12:]) if number else None

@@ -35,7 +35,7 @@ def grow(tree: Tree, bugs: list[str]) -> dict[str, list[tuple[int, int]]]:
 
 
 def test_bugs_equal_an_independent_count(client: rootline.Client) -> None:
-    tree = client.create_tree("counted")
+    tree = client.create_tree("counted", partitions=8)
     crashes = grow(tree, ["lost write N on […]", "KeyError: N in raft.apply", "double free of N"])
     found = tree.bugs()
     assert (found.total, found.total_bugs, found.new_bugs) == (400, 3, 3)

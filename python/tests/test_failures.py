@@ -266,7 +266,9 @@ def test_tls_needs_a_trusted_certificate(cluster: Cluster, tmp_path: Path) -> No
 
 def test_writers_and_readers_carry_on_while_nodes_are_killed_and_frozen(tmp_path: Path) -> None:
     with cluster_up(tmp_path, "--ingest", "3") as cluster, ThreadPoolExecutor(6) as threads:
-        tree = Client(cluster.urls("query") + cluster.urls("ingest"), retry_for=60).create_tree("stormy")
+        tree = Client(cluster.urls("query") + cluster.urls("ingest"), retry_for=60).create_tree(
+            "stormy", partitions=8
+        )
         halfway = threading.Barrier(7)
 
         def search(_: int) -> list[int]:

@@ -5,6 +5,7 @@ import random
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import pytest
 from cluster import append_chain
@@ -54,6 +55,18 @@ def test_paths_share_the_read_only_memory_of_their_trunk(tree: Tree, trunk: list
     assert len({buffer and buffer.address for buffer in first_ids}) == 1
     chunks = [chunk for path in paths for column in path.columns for chunk in column.chunks]
     assert not any(buffer.is_mutable for chunk in chunks for buffer in chunk.buffers() if buffer)
+
+
+def test_no_write_into_an_answer_changes_a_later_one(tree: Tree, trunk: list[int]) -> None:
+    for _ in range(2):
+        path = tree.path(trunk[-1])
+        ids: Any = path["id"].chunk(0)
+        for view in np.frombuffer(ids.buffers()[1], np.uint8), ids.to_numpy():
+            with pytest.raises(ValueError, match="read-only"):
+                view[0] = 1
+        frame = path.to_pandas(split_blocks=True)
+        frame.loc[0, "id"] = 1
+        assert tree.path(trunk[-1])["id"].to_pylist() == trunk
 
 
 def test_nothing_is_offered_while_the_paths_are_unrelated(tree: Tree, proxy: Proxy) -> None:

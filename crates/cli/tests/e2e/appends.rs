@@ -145,7 +145,7 @@ async fn a_batch_may_wait_for_the_parent_that_another_writer_has_numbered() {
 async fn two_writers_pass_a_state_back_and_forth_without_waiting() {
     on_each_store(async |world| {
         let client = Client::new(world.cluster.url()).unwrap();
-        client.create_tree("t", None).await.unwrap();
+        client.create_tree("t", Some(8)).await.unwrap();
         let options = WriterOptions { wait_for_parents: true, ..WriterOptions::default() };
         let writer = || client.writer_with("t", options);
         let (writers, mut path) = ([writer().await.unwrap(), writer().await.unwrap()], Vec::new());

@@ -181,3 +181,23 @@ async fn another_reading_of_a_file_is_refused() {
     import(&world, &both, &["--quoting", "none"]).await;
     assert!(import(&world, &both, &["--quoting", "none"]).await.starts_with("Nothing to add"));
 }
+
+#[tokio::test]
+async fn imports_find_their_parents_and_their_saved_nodes_in_other_partitions() {
+    let world = World::start().await;
+    world.http().call("PUT", "t?partitions=8").await.assert_ok();
+    let mut whole = format!("{EDGES}k0,,log,boot\n");
+    import(&world, &whole, &[]).await;
+    for number in 1..12 {
+        let row = format!("k{number},k{},log,step\n", number - 1);
+        whole += &row;
+        let file = if number % 2 == 0 { whole.clone() } else { format!("{EDGES}{row}") };
+        assert!(import(&world, &file, &[]).await.starts_with("Imported 1 node "));
+    }
+    let status = world.http().get("t/status").await;
+    let used = status["partitions"].as_array().unwrap().iter().filter(|partition| partition["nodes"] != 0);
+    assert!(used.count() > 1, "{status}");
+    assert!(import(&world, &whole, &[]).await.starts_with("Nothing to add"));
+    assert_refused(&world, &format!("{EDGES}k5,k3,log,step\n"), &[], &["with another parent"]).await;
+    assert_eq!(keys_to(&world, "k11").await, Value::from_iter((0..12).map(|number| format!("k{number}"))));
+}

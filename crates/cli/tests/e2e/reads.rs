@@ -170,11 +170,28 @@ async fn a_cold_query_reports_no_more_than_the_store_served() {
     world.http().append("t", &chain(first..first + 5000, None)).await.assert_ok();
     // Until then the owner sends the events.
     eventually("the log is merged", async || world.http().get("t").await["merge_lag_s"] == 0.0).await;
+    assert_cold_cost(&mut world, first + 4999, 5000).await;
+}
+
+#[tokio::test]
+async fn a_cold_query_reports_no_more_than_the_store_served_before_a_merge() {
+    for is_owner_dead in [false, true] {
+        let mut world = World::with(|config| (config.ingest, config.compact) = (1, 0)).await;
+        let first = world.http().open("t").await;
+        world.http().append("t", &chain(first..first + 5000, None)).await.assert_ok();
+        if is_owner_dead {
+            world.cluster.kill(world.cluster.indexes(rootline_local::Role::Ingest)[0]).await.unwrap();
+        }
+        assert_cold_cost(&mut world, first + 4999, if is_owner_dead { 5000 } else { 0 }).await;
+    }
+}
+
+async fn assert_cold_cost(world: &mut World, leaf: u64, least_bytes: u64) {
     let cold = world.cluster.add(rootline_local::Role::Query).await.unwrap();
     let stats = async || world.store().send(world.store().request("GET", "/_stats")).await.ok();
     let before = stats().await;
     let cold = Http::new(&world.cluster.processes()[cold].url);
-    let reply = cold.path("t", first + 4999, "").await;
+    let reply = cold.path("t", leaf, "").await;
     let after = stats().await;
     // A slow read is raced against a copy, and the loser may not have reached the store yet.
     let metrics = cold.send(cold.request("GET", "/metrics")).await.text();
@@ -185,7 +202,7 @@ async fn a_cold_query_reports_no_more_than_the_store_served() {
         ["reads", "bytes", "rounds"].map(|cost| reply.number(&format!("rootline-store-{cost}")));
     assert!((1..=reads).contains(&rounds), "{rounds} rounds of {reads} reads");
     assert!(reads <= served("gets") + served("lists") + raced, "{reads} reads; {before} then {after}");
-    assert!((5000..=served("bytes_read")).contains(&bytes), "{bytes} bytes; {before} then {after}");
+    assert!((least_bytes..=served("bytes_read")).contains(&bytes), "{bytes} bytes; {before} then {after}");
 }
 
 #[tokio::test]
@@ -273,7 +290,7 @@ async fn a_client_fetches_only_the_rest_of_a_path_and_gives_the_same_rows() {
     let client = Client::new(world.cluster.url()).unwrap();
     let plain = client.clone().with_cache_bytes(0);
     for _ in 0..2 {
-        client.create_tree("t", None).await.unwrap();
+        client.create_tree("t", Some(8)).await.unwrap();
         let (writer, mut ids) = (client.writer("t").await.unwrap(), Vec::new());
         // A trunk, a short and a long branch, and a stranger.
         for (fork, nodes) in [(None, 3000), (Some(2900), 5), (Some(1000), 3000), (None, 3000)] {

@@ -240,13 +240,16 @@ mod tests {
                 of_step,
                 &[1, 10, 1, 1, b'a', 9, 11, 12, 13, 14, 15, 1, 1, 16],
             ];
-            let mut old = Descriptor::decode(&frame(parts.concat())).unwrap();
+            let mut upgraded = descriptor.clone();
             if descriptor.life.running().is_some() {
-                assert!(matches!(old.life.pruning, Some(Pruning { step: Step::Failed { .. }, .. })));
-                assert_eq!(old.retired.pop().map(|staged| staged.id), descriptor.life.staged());
-                old.life.pruning.clone_from(&descriptor.life.pruning);
+                let message = "an upgrade has interrupted the pruning; ask for it again".into();
+                let step = Step::Failed { is_damage: false, message };
+                upgraded.life.pruning = Some(Pruning { keep: keep.clone(), is_dry_run: false, step });
+                upgraded
+                    .retired
+                    .extend(descriptor.life.staged().map(|id| Incarnation { id, ..descriptor.current }));
             }
-            assert_eq!(old, descriptor);
+            assert_eq!(Descriptor::decode(&frame(parts.concat())), Some(upgraded));
 
             let life = &mut descriptor.life;
             life.policy =

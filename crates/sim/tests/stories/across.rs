@@ -180,32 +180,51 @@ fn an_excluded_text_and_further_conditions_hold_in_blocks_and_in_the_levels() {
     });
 }
 
+/// Two crashes overlap. Returns the pen of the one that began first and was committed last, and the other crash.
+async fn overlapping_crashes(world: &Arc<World>) -> (Arc<Tree>, Pen, NodeId) {
+    let (tree, [mut slow, mut quick]) = two_partitions(world, Settings::tiny()).await;
+    write(&tree, &mut slow, logs(1)).await;
+    // The first piece of an epoch is acknowledged only after its receipt.
+    tree.cluster.restart("ingest-0").await;
+    let late = hold(world, "ingest-0", |request| {
+        request.writes(Object::FolderSlot) && partition_at(request.key.as_ref()) == Some(0)
+    });
+    let overtake = async {
+        late.sprung().await;
+        wait(0.1).await;
+        let began_last = write(&tree, &mut quick, [("crash", "oom")]).await;
+        late.release();
+        began_last
+    };
+    let (_, began_last) = tokio::join!(biased; write(&tree, &mut slow, [("crash", "oom")]), overtake);
+    (tree, slow, began_last)
+}
+
+async fn newest_crash(tree: &Tree) -> NodeId {
+    tree.counts(&crashes(Selection::default())).await.unwrap().groups[0].newest
+}
+
 #[test]
 fn appends_that_overlap_have_one_order_and_a_later_one_is_newer() {
     story(|world| async move {
-        let (tree, [mut slow, mut quick]) = two_partitions(&world, Settings::tiny()).await;
-        let newest = async || tree.counts(&crashes(Selection::default())).await.unwrap().groups[0].newest;
-        write(&tree, &mut slow, logs(1)).await;
-        // The first piece of an epoch is acknowledged only after its receipt.
-        tree.cluster.restart("ingest-0").await;
-        let late = hold(&world, "ingest-0", |request| {
-            request.writes(Object::FolderSlot) && partition_at(request.key.as_ref()) == Some(0)
-        });
-        let overtake = async {
-            late.sprung().await;
-            wait(0.1).await;
-            let began_last = write(&tree, &mut quick, [("crash", "oom")]).await;
-            late.release();
-            began_last
-        };
-        let (_, began_last) = tokio::join!(biased; write(&tree, &mut slow, [("crash", "oom")]), overtake);
-        assert_eq!(newest().await, began_last);
+        let (tree, mut slow, began_last) = overlapping_crashes(&world).await;
+        assert_eq!(newest_crash(&tree).await, began_last);
         fall_silent(&tree.cluster).await;
         tree.cluster.restart_all().await;
-        assert_eq!(newest().await, began_last);
+        assert_eq!(newest_crash(&tree).await, began_last);
 
         let later = write(&tree, &mut slow, [("crash", "oom")]).await;
-        assert_eq!(newest().await, later);
+        assert_eq!(newest_crash(&tree).await, later);
+    });
+}
+
+/// A known issue: a slot is stamped before it is sent.
+#[test]
+#[should_panic(expected = "was committed last")]
+fn newest_is_the_commit_that_came_last() {
+    story(|world| async move {
+        let (tree, slow, _) = overlapping_crashes(&world).await;
+        assert_eq!(newest_crash(&tree).await, slow.leaf(), "the second was committed last");
     });
 }
 

@@ -116,15 +116,6 @@ async fn read_cold(tree: &Tree, pen: &Pen, query: &PathQuery) -> Reading {
     Reading { cost, of_spans, of_runs, ends_with_spans: last.is_some_and(|read| read.reads(Object::Spans)) }
 }
 
-/// Of a few cold paths. One may take a read more, if it finds a span after it has begun to open the others.
-async fn fewest_reads_of_spans(tree: &Tree, pen: &Pen, query: &PathQuery) -> usize {
-    let mut fewest = usize::MAX;
-    for _ in 0..4 {
-        fewest = fewest.min(read_cold(tree, pen, query).await.of_spans.len());
-    }
-    fewest
-}
-
 /// The mean of many cold paths. One may count a round more or less, by which of its reads meet another in flight.
 async fn usual_rounds(tree: &Tree, pen: &Pen, query: &PathQuery) -> f64 {
     const READINGS: u32 = 160;
@@ -172,12 +163,13 @@ fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
             assert!(!of_spans.concat().is_empty());
             assert!(of_spans.iter().all(|keys| keys.iter().all(is_fault) || is_short(keys)), "{of_spans:?}");
         }
+        for Reading { of_spans, .. } in [&all, &only_matches] {
+            assert!(of_spans.len() <= none.of_spans.len());
+        }
         ends_with_spans.fetch_or(none.ends_with_spans, Relaxed);
         let without_keys = usual_rounds(&tree, &pen, &faults(Keys::None)).await;
-        let reads = fewest_reads_of_spans(&tree, &pen, &faults(Keys::None)).await;
         for matching_only in [false, true] {
             let query = PathQuery { matching_only, ..faults(Keys::All) };
-            assert!(fewest_reads_of_spans(&tree, &pen, &query).await <= reads);
             let rounds = usual_rounds(&tree, &pen, &query).await;
             assert!(rounds < without_keys + 0.25, "{rounds} rounds with keys and {without_keys} without");
         }

@@ -107,6 +107,15 @@ fn a_write_that_its_copy_has_overtaken_is_collected_again() {
 
 #[test]
 fn a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected() {
+    land_after_the_last_listing(false);
+}
+
+#[test]
+fn a_late_write_is_collected_although_every_listing_was_held() {
+    land_after_the_last_listing(true);
+}
+
+fn land_after_the_last_listing(holds_every_listing: bool) {
     story(|world| async move {
         let (cluster, tree) = scene_with(&world, [1, 1, 1], patient()).await;
         // The first two runs are of one size, so they are merged.
@@ -120,7 +129,7 @@ fn a_write_that_lands_just_after_the_last_listing_for_orphans_is_collected() {
             world.store.trap_all(Mishap::SlowReply, move |request| {
                 request.verb == Verb::List
                     && request.key.filename() == Some("0")
-                    && !site.stored(Object::Watermark).is_empty()
+                    && (holds_every_listing || !site.stored(Object::Watermark).is_empty())
             })
         };
         let earlier = hold_listings();

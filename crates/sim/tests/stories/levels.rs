@@ -254,20 +254,33 @@ async fn copied_of_one_window(world: &Arc<World>, write: impl AsyncFn(&mut [Pen]
     builders.sort_by_key(|builder| keeper.as_ref().unwrap().is_from(builder));
     world.network.links.limit(&builders[0], Some(30_000));
     stuck.release();
-    let requests = world.store.requests_during(wait(30.0)).await;
+    // The file of a share that was done twice is soon deleted.
+    let mut contents = BTreeMap::new();
+    let watch = async {
+        for _ in 0..6000 {
+            wait(0.005).await;
+            for key in world.stored(Object::Spans) {
+                contents.entry(key).or_insert_with_key(|key| world.inspect(key));
+            }
+        }
+    };
+    let requests = world.store.requests_during(watch).await;
     world.network.links.limit(&builders[0], None);
     fall_silent(&cluster).await;
     assert_served_by_levels(&tree, pens[0].leaf()).await;
     assert_intact(&tree).await;
 
-    let files =
-        requests.iter().filter(|request| request.writes(Object::Spans) && exists(world, &request.key));
-    let files: BTreeMap<_, _> = files.map(|file| (file.key.to_string(), &*file.caller)).collect();
-    let copied_by = |builder: &String| {
-        let own = files.iter().filter(|(_, caller)| *caller == builder);
-        let lowest = own.map(|(key, _)| world.inspect(key)).filter(|file| file.contains("spans of level 2,"));
-        lowest.map(|file| file.lines().filter_map(copied_nodes).sum::<usize>()).sum()
+    contents.retain(|_, file| file.contains("spans of level 2,"));
+    let copied_in = |counts: &dyn Fn(&str) -> bool| -> usize {
+        let files = contents.iter().filter(|(key, _)| counts(key));
+        files.flat_map(|(_, file)| file.lines().filter_map(copied_nodes)).sum()
     };
+    let (all, kept) = (copied_in(&|_| true), copied_in(&|key| exists(world, key)));
+    assert!(all <= kept + kept / 4, "{all} nodes were copied, and {kept} copies are kept");
+    let uploads =
+        requests.iter().filter(|request| request.writes(Object::Spans) && request.uploaded_bytes > 0);
+    let writers: BTreeMap<&str, &str> = uploads.map(|file| (file.key.as_ref(), &*file.caller)).collect();
+    let copied_by = |builder: &String| copied_in(&|key| writers.get(key) == Some(&builder.as_str()));
     builders.iter().map(copied_by).collect()
 }
 

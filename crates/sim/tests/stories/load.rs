@@ -4,9 +4,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use rootline_engine::Settings;
+use rootline_engine::{Settings, TableSettings};
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
+use rootline_sim::workload::{assert_verified, fall_silent};
 use rootline_sim::world::{Request, SlowKeys};
 use rootline_sim::{Cluster, Tree};
 
@@ -101,5 +102,29 @@ fn nudges_about_many_trees_end_on_a_store_that_takes_seconds_for_each_request() 
         wait(400.0).await;
         let requests = world.store.requests_during(wait(30.0)).await;
         assert_eq!((reads_of(&requests, Object::Descriptor), world.uncollected_slots().len()), (0, 0));
+    });
+}
+
+/// A known issue: its 7,000 files take three minutes.
+#[test]
+#[should_panic(expected = "service resumed only after")]
+fn many_tiny_files_on_a_slow_store_are_verified_in_time() {
+    stories(0..1, |world| async move {
+        let tiny = Settings::tiny();
+        let settings = Settings {
+            block_nodes: 2,
+            file_bytes: 1024,
+            full_run_bytes: 500,
+            anchor_spacing: 1,
+            stored_levels: [0, 1, 2, 3],
+            table: TableSettings { file_rows: 2, ..tiny.table },
+            ..tiny
+        };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        world.store.faults.lock().latency_ms = 0;
+        Pen::start(&tree, 10).await.write_slowly(300).await;
+        fall_silent(&cluster).await;
+        world.store.faults.lock().latency_ms = 150;
+        assert_verified(&tree).await;
     });
 }

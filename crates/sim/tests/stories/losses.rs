@@ -385,6 +385,57 @@ fn an_idle_tree_gets_its_deleted_levels_back_once_it_has_reported_their_lag() {
     });
 }
 
+/// A known issue: nothing reads an idle tree's manifests.
+#[test]
+#[should_panic(expected = "main lags")]
+fn an_idle_tree_gets_its_deleted_levels_back_unasked() {
+    story(|world| async move {
+        let (tree, _) = built_trunk(&world, Settings::tiny()).await;
+        wait_until_slots_are_collected(&tree.cluster).await;
+        fall_silent(&tree.cluster).await;
+        Lost::first(&world, Object::LevelsManifest);
+        wait(90.0).await;
+        assert_no_garbage(&tree.cluster, &[&tree]).await;
+    });
+}
+
+/// Its node may have merged it from memory, and collected its log, before it is back.
+#[test]
+fn a_slot_that_is_put_back_late_leaves_no_garbage_after_a_sweep() {
+    stories(0..32, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        pen.write_slowly(world.dice.roll(0..4)).await;
+        pen.write(5).await;
+        let lost = Lost::at(&world, world.dice.pick(&world.stored(Object::Slot)));
+        pen.write_slowly(world.dice.roll(0..4)).await;
+        wait(world.dice.pick(&[1.0, 5.0, 15.0, 60.0, 300.0])).await;
+        lost.put_back(&world);
+        fall_silent(&cluster).await;
+        cluster.add(Role::Query).await;
+        fall_silent(&cluster).await;
+        assert_no_garbage(&cluster, &[&tree]).await;
+        assert_intact(&tree).await;
+    });
+}
+
+/// A known issue: nothing lists a collected log until a member comes or goes.
+#[test]
+#[should_panic(expected = "files are live")]
+fn a_slot_that_is_put_back_into_a_collected_log_goes_without_a_sweep() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        Pen::start(&tree, 5).await;
+        let lost = Lost::at(&world, world.commits().remove(0));
+        cluster.restart("ingest-0").await;
+        wait_until_slots_are_collected(&cluster).await;
+        wait(60.0).await;
+        lost.put_back(&world);
+        fall_silent(&cluster).await;
+        assert_no_garbage(&cluster, &[&tree]).await;
+    });
+}
+
 #[test]
 fn a_descriptor_that_is_lost_just_as_a_bank_is_added_is_no_unknown_tree() {
     story(|world| async move {

@@ -6,6 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::registry::Registry;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::Role;
 use rootline_sim::bill::{Bill, Load};
@@ -105,6 +107,45 @@ fn a_light_log_is_merged_once_a_minute_and_soon_after_its_writer_stops() {
         );
         wait(10.0).await;
         assert_eq!(merge_lag(&tree).await, 0.0);
+    });
+}
+
+/// Writes a node a second beside a running compact node. Returns the longest lag of the merges, and the longest that it showed.
+async fn true_and_shown_lag(world: &Arc<World>, seconds: u64) -> [f64; 2] {
+    let tree = Tree::create(&cluster_of(world, [1, 1, 1]).await, "light", 1).await;
+    let mut registry = Registry::default();
+    world.network.listener("compact-0").unwrap().1.register_metrics(&mut registry);
+    let mut pen = Pen::open(&tree, "query-0").await;
+    wait(5.0).await;
+    let mut lags = [0f64; 2];
+    for _ in 0..seconds {
+        tokio::join!(biased; wait(1.0), pen.write(1));
+        let mut text = String::new();
+        encode(&mut text, &registry).unwrap();
+        let shown =
+            text.lines().find_map(|line| line.split_once(r#"tree_merge_lag_milliseconds{tree="light"} "#));
+        let shown = shown.map_or(0.0, |(_, ms)| ms.parse::<f64>().unwrap() / 1000.0);
+        lags = [lags[0].max(merge_lag(&tree).await), lags[1].max(shown)];
+    }
+    lags
+}
+
+#[test]
+fn a_running_compact_node_shows_the_lag_of_a_stuck_merge() {
+    story(|world| async move {
+        let _stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Data));
+        let [lag, shown] = true_and_shown_lag(&world, 120).await;
+        assert!(lag > 110.0 && shown > lag - 5.0, "it shows a lag of {shown} s for one of {lag} s");
+    });
+}
+
+/// A known issue: it hears of a light log only when that is due.
+#[test]
+#[should_panic(expected = "it shows a lag of")]
+fn a_running_compact_node_shows_a_light_trees_lag() {
+    story(|world| async move {
+        let [lag, shown] = true_and_shown_lag(&world, 40).await;
+        assert!(shown > lag / 2.0, "it shows a lag of {shown} s for one of {lag} s");
     });
 }
 

@@ -266,6 +266,19 @@ fn the_levels_keep_up_although_each_job_outlasts_a_window() {
     });
 }
 
+/// A known issue: one builder takes every small window.
+#[test]
+#[should_panic(expected = "too few builders")]
+fn all_compact_nodes_build_the_levels_of_one_partition() {
+    stories(0..2, |world| async move {
+        let (_, tree, mut pen) = busy_scene(&world, [1, 1, 3]).await;
+        world.store.faults.lock().latency_ms = 150;
+        let write = async { _ = keep_writing(&tree, &mut pen, 60).await };
+        let requests = world.store.requests_during(write).await;
+        assert_eq!(writers_of(&requests, Object::Spans).len(), 3, "too few builders");
+    });
+}
+
 #[test]
 fn an_owner_stops_reminding_the_keeper_of_a_merge_that_has_ended() {
     story(|world| async move {

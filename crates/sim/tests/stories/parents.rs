@@ -142,12 +142,8 @@ fn one_round_trip_bound_of_many_owners() {
 }
 
 fn many_owners(most_ms: u64) {
-    let mean_calls = &parking_lot::Mutex::new(0.0);
     stories(0..4, |world| async move {
         let [calls, reads] = calls_and_reads_of_each(&world, 32, most_ms).await;
-        assert!(reads < 500.0, "{reads} reads");
-        *mean_calls.lock() += calls / 4.0;
+        assert!(calls < 700.0 && reads < 500.0, "{calls} calls, {reads} reads");
     });
-    let calls = *mean_calls.lock();
-    assert!(calls < 700.0, "{calls} calls");
 }

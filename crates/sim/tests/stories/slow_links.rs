@@ -1,6 +1,7 @@
 //! A link carries a few kB a second. What it carries should be of use.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,6 +9,7 @@ use rootline_engine::{Node, Settings};
 use rootline_protocol::{Event, EventFilter, NodeId, Payloads, SearchQuery};
 use rootline_sim::layout::is_copy_of_slot;
 use rootline_sim::workload::fall_silent;
+use rootline_sim::world::World;
 use rootline_sim::{Tree, persist};
 use tokio::time::sleep;
 
@@ -146,20 +148,60 @@ fn an_early_batch_is_refused_before_it_takes_a_link_that_is_known_to_be_slow() {
     });
 }
 
-/// They need the link for a minute. Each node sends only one, but none knows of the others'.
+/// Six nodes send one batch each, and none knows of the others'.
+async fn share_the_owners_link(world: &Arc<World>, bytes: usize, out_and_in: [u64; 2]) {
+    let (_, tree) = scene(world, [1, 6, 1]).await;
+    let mut batches = Vec::new();
+    for via in (0..6).map(|number| format!("query-{number}")) {
+        batches.push((large_root(&tree, &Pen::open(&tree, "query-0").await, bytes), via));
+    }
+    world.network.links.limit_out_and_in("ingest-0", out_and_in.map(Some));
+    let send = async |(ids, via): &(Range<NodeId>, String)| persist(|| tree.append(via, ids.clone())).await;
+    join_all(batches.iter().map(send)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
+}
+
+/// They need the link for a minute. Each batch that comes in goes out twice.
 #[test]
 fn batches_of_many_nodes_that_share_their_owners_slow_link_are_saved() {
     story(|world| async move {
-        let (_, tree) = scene(&world, [1, 6, 1]).await;
-        let mut batches = Vec::new();
-        for via in (0..6).map(|number| format!("query-{number}")) {
-            batches.push((large_root(&tree, &Pen::open(&tree, "query-0").await, 1_200_000), via));
-        }
-        // Each batch that comes in goes out twice.
-        world.network.links.limit_out_and_in("ingest-0", [Some(240_000), Some(120_000)]);
         *world.network.resets_abandoned_calls.lock() = true;
-        let send =
-            async |(ids, via): &(Range<NodeId>, String)| persist(|| tree.append(via, ids.clone())).await;
+        share_the_owners_link(&world, 1_200_000, [240_000, 120_000]).await;
+    });
+}
+
+/// A known issue: they take 150 to 340 s.
+#[test]
+#[should_panic(expected = ": service ")]
+fn batches_of_many_nodes_are_saved_although_their_abandoned_calls_go_on() {
+    story(|world| async move { share_the_owners_link(&world, 1_200_000, [240_000, 120_000]).await });
+}
+
+/// A known issue: their two copies need the link for two minutes, and they take seven.
+#[test]
+#[should_panic(expected = ": service ")]
+fn batches_of_many_nodes_that_reach_their_owner_in_a_minute_are_saved_in_time() {
+    story(|world| async move { share_the_owners_link(&world, 200_000, [20_000; 2]).await });
+}
+
+/// A known issue. Four writers each send four batches at once, whose copies need one link for 48 s.
+/// They take 120 to 350 s.
+#[test]
+#[should_panic(expected = ": service ")]
+fn a_surge_on_a_very_slow_link_is_served_in_time() {
+    stories(0..8, |world| async move {
+        let store_deadline = Duration::from_secs(1);
+        let settings = Settings { memory_bytes: 8 << 20, store_deadline, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [3, 1, 3], settings).await;
+        let mut batches = Vec::new();
+        for _ in 0..4 {
+            let pen = Pen::start(&tree, 1).await;
+            batches.extend([(); 4].map(|()| large_root(&tree, &pen, 30_000)));
+        }
+        world.store.faults.lock().latency_ms = 150;
+        cluster.named(|_| true).iter().for_each(|node| world.network.links.limit(node, Some(20_000)));
+        let send = async |ids: &Range<NodeId>| {
+            persist(|| async { tree.append(&cluster.any(), ids.clone()).await }).await
+        };
         join_all(batches.iter().map(send)).await.into_iter().for_each(|saved| drop(saved.unwrap()));
     });
 }

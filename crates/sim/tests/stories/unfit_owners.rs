@@ -125,18 +125,36 @@ fn an_owner_that_commits_promptly_keeps_its_partitions_while_other_requests_stal
 
 #[test]
 fn a_lone_peer_that_does_better_gets_others_suspended_only_if_that_lasts() {
-    story(|world| async move {
-        let (cluster, tree) = scene_with(&world, [9, 1, 1], Settings::for_memory(1 << 30)).await;
-        wait(6.0).await;
-        let _failing = fail_probes_of(&world, cluster.named(|role| role == Role::Ingest).split_off(1));
-        // An idle node writes nothing, and would never meet the fault.
-        tree.describe("ingest-8").await.unwrap();
-        let members = || world.network.listener("query-0").unwrap().1.cluster_status().members.len();
-        wait(18.0).await;
-        assert_eq!(members(), 11);
-        wait(30.0).await;
-        assert!(members() < 11);
+    story(|world| async move { assert!(members_beside_a_lone_peer(&world).await < 11) });
+}
+
+/// A known issue: some come back although their fault lasts.
+#[test]
+#[should_panic(expected = "some are back")]
+fn owners_stay_suspended_while_only_a_lone_peer_does_better() {
+    stories(0..12, |world| async move {
+        assert_eq!(members_beside_a_lone_peer(&world).await, 3, "some are back")
     });
+}
+
+/// Eight of nine ingest nodes fail, and all eight are suspended. Returns how many members there are after 48 s.
+async fn members_beside_a_lone_peer(world: &Arc<World>) -> usize {
+    let (cluster, tree) = scene_with(world, [9, 1, 1], Settings::for_memory(1 << 30)).await;
+    wait(6.0).await;
+    let failing = cluster.named(|role| role == Role::Ingest).split_off(1);
+    let _trap = fail_probes_of(world, failing.clone());
+    // An idle node writes nothing, and would never meet the fault.
+    futures::future::try_join_all(failing.iter().map(|node| tree.describe(node))).await.unwrap();
+    let members = || world.network.listener("query-0").unwrap().1.cluster_status().members.len();
+    wait(18.0).await;
+    assert_eq!(members(), 11);
+    let mut fewest = 11;
+    for _ in 0..30 {
+        wait(1.0).await;
+        fewest = fewest.min(members());
+    }
+    assert_eq!(fewest, 3);
+    members()
 }
 
 #[test]
