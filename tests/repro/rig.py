@@ -22,6 +22,8 @@ BIN = os.environ["ROOTLINE"]
 ARROW = "application/vnd.apache.arrow.stream"
 SMALL, INSTANT = ("--ingest", "1", "--query", "1", "--compact", "1"), ("--store-profile", "instant")
 KEYS = {"AWS_ACCESS_KEY_ID": "local", "AWS_SECRET_ACCESS_KEY": "local"}
+SHIPPED_LAG = bool(os.environ.get("SHIPPED_LAG"))
+LAG = {} if SHIPPED_LAG else {"ROOTLINE_REPLICA_LAG": "12"}  # as `rootline up` has it
 _local = threading.local()
 
 
@@ -105,6 +107,14 @@ class Cluster:
                 break
             time.sleep(0.1)
         self.read_processes()
+        if SHIPPED_LAG:
+            self.use_shipped_lag()
+
+    def use_shipped_lag(self):
+        for name in self.names("ingest") + self.names("compact"):
+            self.stop(name, signal.SIGTERM)
+            self.procs[name]["env"].pop("ROOTLINE_REPLICA_LAG", None)
+            self.start(name)
 
     def read_processes(self):
         for p in json.load(open(self.dir + "/cluster.json"))["processes"]:

@@ -47,7 +47,7 @@ class Site:
                 if url not in self.urls.values() and probe.connect_ex(("127.0.0.1", port)):
                     self.urls[name] = url
         log = open(f"{self.dir}/{name}.log", "a")
-        env = KEYS | TOKENS | {"ROOTLINE_REPLICA_LAG": "12", "TOKIO_WORKER_THREADS": "2"}
+        env = KEYS | TOKENS | LAG | {"TOKIO_WORKER_THREADS": "2"}
         words = [*words, "--listen", self.urls[name][7:]]
         self.processes[name] = subprocess.Popen(words, env=env, stdout=log, stderr=log)
 

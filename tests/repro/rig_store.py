@@ -69,7 +69,7 @@ class Node:
                 "--memory",
                 "512MiB",
             ],
-            env={"ROOTLINE_REPLICA_LAG": "12", **env},  # as `rootline up` has it
+            env={**LAG, **env},
             stdout=subprocess.PIPE,
             stderr=self.log,
             text=True,

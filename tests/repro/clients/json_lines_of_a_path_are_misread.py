@@ -1,10 +1,12 @@
-"""Only the last node of a long path has a time, and Polars reads the path's JSON Lines as docs/limits.md says.
+"""Only the last node of a long path has a time, and Polars reads the path's JSON Lines with its defaults.
 
 Promise I10: what the command line writes reads back as it is.
 Cause: readers guess the fields from the first lines. An export puts nodes with every field first, and a path's order is fixed.
 
-Expected: the time. --control gives every node one.
+Expected: the time, which the option in docs/limits.md must give. --control gives every node one.
 """
+
+# Open: Polars misses a field that comes late in the JSON Lines of a path
 
 import polars
 from rig import *
@@ -19,8 +21,10 @@ for timed in nodes if "--control" in sys.argv else nodes[-1:]:
 append(url, "t", nodes)
 status, said = run("path", "t", first + 999, "--format", "jsonl", "-o", file, "--url", url)
 assert status == 0, said
+advised = polars.read_ndjson(file, infer_schema_length=None).row(-1, named=True)
+assert advised["events"][0]["time"] == 7, advised
 try:
-    last = polars.read_ndjson(file, infer_schema_length=None).row(-1, named=True)
+    last = polars.read_ndjson(file).row(-1, named=True)
 except polars.exceptions.PolarsError as error:
     last = {"events": [{}], "error": str(error)}
 verdict(last["events"][0].get("time") != 7, f"the last node reads as {last}")
