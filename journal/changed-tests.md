@@ -472,7 +472,7 @@ An acknowledgement now takes [a second round trip](record-of-acknowledgements.md
 
 `nor_does_one_that_was_paused_or_cut_off_for_only_seconds` failed although its policy was held. An idle query node noticed the rollback at the story's last question, and rightly stopped, but nothing started it again by then. The story now does, with the same seeds, waits and demand.
 
-These changes were judged weaker, and are still so:
+These changes were judged weaker. [A later entry](restored-tests.md) has what became of the middle three:
 
 | test | what it should demand |
 |---|---|

@@ -17,4 +17,4 @@ so to refuse one is to refuse the other. The script `csv_cut_in_its_last_cell_is
 
 **On the way.** Refusing every short row would refuse files that leave out empty cells at the end, which 0.4.0 read right.
 
-**Since then.** That cut is [a limit](../refusing-the-doubt.md#what-has-no-fix), and its script is gone.
+**Since then.** That cut is [a limit](../refusing-the-doubt.md#what-has-no-fix). Its script was deleted, and is back as an expected failure.

@@ -23,4 +23,4 @@ Only `""` keeps the value. But then times compare as text, a line is no longer a
 
 **What is exact.** Parquet, and the readers' options in [limits.md](../../docs/limits.md#other-programs).
 
-**Test.** The script `json_lines_of_a_path_are_misread`, which reads with that option.
+**Test.** The script `json_lines_of_a_path_are_misread`, which must pass with that option, and is expected to fail without.

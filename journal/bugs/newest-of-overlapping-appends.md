@@ -24,3 +24,4 @@ acknowledgement comes later. `newest` is the last in that order. The fault check
 
 `queries/newest_is_not_the_commit_that_came_last` asked for the impossible order, and is gone. The story
 `appends_that_overlap_have_one_order_and_a_later_one_is_newer` stages the same race, and checks the promise.
+`newest_is_the_commit_that_came_last` keeps the old demand, and is expected to fail.
