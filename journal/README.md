@@ -90,6 +90,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Strays and holes](strays-and-holes.md)
 - [Accidents of the log, before and after its redesign](log-accidents.md)
 - [Making the shared log safe](log-recovery.md)
+- [A recovery keeps what survives](keeping-what-survives.md)
 - [Threats to each promise, and their tests](threats.md)
 - [Backups while appends go on](backups.md)
 - [One backup folder, several histories](backups-of-several-histories.md)

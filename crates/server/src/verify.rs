@@ -69,6 +69,7 @@ fn report(tree: &str, found: &Verification, levels_only: bool) -> String {
     report.extend(level_problems.iter().map(|problem| format!("damaged level: {problem}\n")));
     report.extend(problems.iter().map(|problem| format!("damaged: {problem}\n")));
     report.extend(found.recoveries.iter().map(|recovery| format!("note: {recovery}\n")));
+    report.extend(found.notes.iter().map(|note| format!("note: {note}\n")));
     if *waits_for_cluster {
         report += "note: no compact node could be told; they finish the repair in a few seconds, or when one starts\n";
     }

@@ -6,6 +6,7 @@ mod excerpts;
 pub mod fences;
 mod levels;
 mod links;
+mod logs;
 mod lost_runs;
 mod records;
 mod tables;
@@ -53,6 +54,8 @@ pub struct Verification {
     pub spans: u64,
     /// Damage to the levels that is still there. It costs queries time, and never an answer.
     pub level_problems: Vec<String>,
+    /// What may be a loss, but does no harm alone.
+    pub notes: Vec<String>,
     /// Damage that has been repaired.
     pub repairs: Vec<String>,
     /// Repairs have left work to the compact nodes, and those could not be told.
@@ -107,7 +110,8 @@ async fn verify_incarnation(
     if !options.levels_only {
         let mut repairs = Vec::new();
         if options.repair {
-            repairs = [records::repair(&tree).await?, repair_logs(&tree).await?].concat();
+            repairs = [records::repair(&tree).await?, repair_logs(&tree).await?, logs::repair(&tree).await?]
+                .concat();
         }
         found = verify_primary(&tree).await?;
         let remade =
@@ -194,7 +198,7 @@ async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()> {
         found.mendable.extend(flaw.is_mendable().then(|| flaw.problem.clone()));
         found.problems.push(flaw.problem);
     }
-    Ok(())
+    logs::check(tree, found).await
 }
 
 /// Damage is a finding. Any other error means that the check could not be made.

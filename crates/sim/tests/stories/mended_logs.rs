@@ -259,3 +259,28 @@ fn verify_names_a_file_with_bytes_after_its_last_frame() {
         });
     }
 }
+
+#[test]
+fn verify_covers_what_vouches_for_an_open_log_and_a_repair_puts_a_fence_in_its_place() {
+    for object in [Object::Acks, Object::Witness, Object::Birth] {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            Pen::start(&tree, 5).await;
+            cluster.kill_all();
+            wait(1.0).await;
+            let (slot, whole) = (slot_of(&world, 0), crate::restores::Backup::of(&tree));
+            let mut keys = world.stored(object);
+            keys.retain(|key| slot.contains(key.split('/').nth(1).unwrap()));
+            world.lose(&keys[0]);
+            assert!(cluster.verify("main").await.unwrap().notes.concat().contains(&keys[0]));
+
+            whole.restore(&tree);
+            keys.iter().for_each(|key| world.store.bucket.lock().damage(key, |bytes| bytes[7] ^= 1));
+            let found = cluster.verify("main").await.unwrap();
+            assert!(keys.iter().all(|key| found.mendable.concat().contains(key)), "{found:?}");
+            assert_eq!(cluster.repair("main").await.unwrap().problems, [""; 0]);
+            world.lose(&slot);
+            assert!(cluster.verify("main").await.unwrap().problems.concat().contains(&slot));
+        });
+    }
+}

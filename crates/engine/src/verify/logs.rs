@@ -1,0 +1,79 @@
+//! Checks what vouches for the end of each log in which the tree has an open epoch: its record of acknowledgements, and its
+//! writer's witnesses and their births. A fence takes the place of them all.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use object_store::path::Path;
+use rootline_macros::boxed;
+use rootline_protocol::Result;
+
+use super::{Verification, as_problem};
+use crate::base::Trace;
+use crate::base::fault::Fault;
+use crate::base::wire::unframe;
+use crate::catalog::Tree;
+use crate::format::epoch::LoggedEpoch;
+use crate::format::names;
+use crate::log::USUAL_ACK_KEYS;
+
+/// One that is absent may never have been written, by a node that was killed or of an earlier release. So that is only a note.
+pub async fn check(tree: &Tree, found: &mut Verification) -> Result<()> {
+    for (_, open) in open_logs(tree) {
+        for fault in faults(tree, open).await? {
+            if matches!(fault, Fault::Missing(_)) {
+                found.notes.push(format!("{fault}, or was never written; no answer depends on it alone"));
+            } else {
+                found.mendable.push(fault.to_string());
+                found.problems.push(fault.to_string());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns what it has done.
+pub async fn repair(tree: &Tree) -> Result<Vec<String>> {
+    let mut done = Vec::new();
+    for (number, open) in open_logs(tree) {
+        let mut damage = faults(tree, open).await?;
+        damage.retain(|fault| matches!(fault, Fault::Damaged(_)));
+        if !damage.is_empty() {
+            tree.partition(number).fence_open_log().await?;
+        }
+        done.extend(
+            damage.iter().map(|fault| format!("{fault}; its log has been ended, and no longer needs it")),
+        );
+    }
+    Ok(done)
+}
+
+/// For each log, one of its epochs after that one's partition.
+fn open_logs(tree: &Tree) -> Vec<(u16, LoggedEpoch)> {
+    let open = |number| Some((number, *tree.partition(number).known().manifest.log.open()?));
+    let by_log =
+        (0..tree.partition_count()).filter_map(open).map(|(number, open)| (open.log, (number, open)));
+    BTreeMap::from_iter(by_log).into_values().collect()
+}
+
+#[boxed]
+async fn faults(tree: &Tree, LoggedEpoch { log, anchor, .. }: LoggedEpoch) -> Result<Vec<Fault>> {
+    let (storage, reader, trace) = (&tree.storage, tree.storage.logs.reader(log), &Trace::default());
+    reader.note_counted(anchor + 1);
+    let end = match reader.find_end(trace).await {
+        Ok(end) if !end.is_fenced => end.slot,
+        // The check of the partition names a gap.
+        ended => return ended.err().map(as_problem).transpose().map(|_| Vec::new()),
+    };
+    let mut paths = BTreeSet::from_iter((0..USUAL_ACK_KEYS).map(|key| log.at(end - 1).acks(key)));
+    let listed = storage.store.list(&log.acks()).await?.into_iter().map(|object| object.location);
+    paths.extend(listed);
+    let stores = storage.witness.stores();
+    for witness in (0..stores).map(|stripe| names::witness_in(stripe, stores, log.writer)) {
+        paths.extend([names::birth_of(&witness, stores), witness]);
+    }
+    let examine = async |path: Path| storage.store.examine(&path, |bytes| unframe(&bytes).map(drop)).await;
+    let examined = try_join_all(paths.into_iter().map(examine).collect_vec()).await?;
+    Ok(examined.into_iter().filter_map(|found| found.content.err()).collect())
+}
