@@ -128,8 +128,8 @@ pub async fn newest_first(
         let unix_ms = match image::Image::load(&backup).await {
             // A project with no trees is saved with no snapshot, by each run.
             Ok((_, image)) => image.map_or(u64::MAX, |image| image.unix_ms),
-            Err(damage) if damage.code == Code::Corrupt => 0,
-            Err(unknown) => return Err(unknown),
+            // Its own restore reports that.
+            Err(_) => 0,
         };
         by_age.insert((Reverse(unix_ms), tree));
     }

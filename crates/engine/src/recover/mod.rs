@@ -16,11 +16,12 @@ mod survivors;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::plan::{Ending, plan, still_holds};
 use self::rewrite::{Rewriter, Sequel};
@@ -117,6 +118,8 @@ async fn run_rounds(
     done: &mut Recovered,
 ) -> Result<()> {
     let mut progress = Progress::default();
+    // One environment may serve several trees, whose recoveries must not share a log.
+    environment.seed = xxh3_64_with_seed(name.as_bytes(), environment.seed);
     for _ in 0..MOST_ROUNDS {
         // Afresh, since a node that remembers what it has given up takes that for a loss.
         let tree = open(&environment, name).await?;
@@ -210,10 +213,8 @@ async fn give_up(
         rewriter.sequels.iter().for_each(|sequel| done.note(sequel, "would be"));
         return Ok(());
     }
-    let mut epochs = Vec::new();
-    for sequel in &rewriter.sequels {
-        epochs.push(rewriter.write(sequel).await?);
-    }
+    let writes = rewriter.sequels.iter().map(|sequel| rewriter.write(sequel)).collect_vec();
+    let epochs: Vec<_> = stream::iter(writes).buffered(RECOVERIES_AT_ONCE).try_collect().await?;
     if !still_holds(tree, cuts).await? {
         return Ok(());
     }

@@ -15,7 +15,7 @@ use crate::format::epoch::{Epoch, LoggedEpoch};
 use crate::format::file::{File, FileWriter, Item, SlotHeader};
 use crate::format::rows::{Children, Term, cut_epoch, mark};
 use crate::format::ties::Tie;
-use crate::log::{Stranded, StrandedPiece};
+use crate::log::{PIECES_IN_FLIGHT, Stranded, StrandedPiece};
 use crate::retention::{Indexed, thin_unstamped};
 
 /// What follows one partition's cut.
@@ -86,7 +86,8 @@ impl<'a> Rewriter<'a> {
     pub async fn write(&self, sequel: &Sequel<'a>) -> Result<Option<LoggedEpoch>> {
         let Some(first) = sequel.pieces.first() else { return Ok(None) };
         let make = |(number, piece)| self.make(sequel, number, piece);
-        let pieces = stream::iter(sequel.numbered_pieces().into_iter().map(make).collect_vec()).buffered(1);
+        let pieces = stream::iter(sequel.numbered_pieces().into_iter().map(make).collect_vec())
+            .buffered(PIECES_IN_FLIGHT);
         let partition = self.tree.partition(sequel.ending.view.key.number);
         partition.write_epoch(sequel.epoch, first.header.written_ms, pieces.boxed()).await.map(Some)
     }

@@ -29,6 +29,8 @@ pub struct Survivors {
     streams: BTreeMap<NodeId, Range<NodeId>>,
     /// The stranded blocks, seals and openings that continue their streams, by their piece's number and their first id.
     in_turn: BTreeSet<(u64, NodeId)>,
+    /// The first stored ids of the streams whose openings are lost.
+    reopened: BTreeSet<NodeId>,
     /// The parents that stay where they are.
     kept: BTreeMap<NodeId, Tie>,
 }
@@ -84,7 +86,8 @@ impl Survivors {
         streams.retain(|&stream| tree.known_partition_of(stream) == Some(number));
         let next_id = async |stream| {
             let next_id = match kept_entry_up_to(tree, ending, id::stream_end(stream)).await? {
-                Some(last) => (!last.is_seal()).then(|| last.ids().end),
+                // Nothing continues a sealed one.
+                Some(last) => Some(if last.is_seal() { NodeId::MAX } else { last.ids().end }),
                 None if opened.contains_key(&stream) => Some(opened[&stream]),
                 None => {
                     let rows = Term::STREAM.row(stream)..=Term::STREAM.row(id::stream_end(stream));
@@ -92,11 +95,23 @@ impl Survivors {
                     kept.rows(&rows, 1, trace).await?.first().map(|&[_, _, first_id]| first_id)
                 }
             };
-            Result::<_>::Ok(next_id.map(|next_id| (stream, next_id..next_id)))
+            Result::<_>::Ok((stream, next_id))
         };
         let open: Vec<_> =
             stream::iter(streams).map(next_id).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
-        self.streams.extend(open.into_iter().flatten());
+        let acknowledged = committed(stranded)
+            .filter(|piece| stranded.lacks_acknowledged && piece.standing == Standing::Acknowledged);
+        let blocks = acknowledged.flat_map(|piece| &piece.heads).map(|head| head.ids().start);
+        let first_stored = BTreeSet::from_iter(blocks);
+        for (stream, next_id) in open {
+            let reopened = first_stored
+                .range(stream..=id::stream_end(stream))
+                .next()
+                .copied()
+                .filter(|_| next_id.is_none());
+            self.reopened.extend(reopened);
+            self.streams.extend(next_id.or(reopened).map(|next_id| (stream, next_id..next_id)));
+        }
         for piece in committed(stranded) {
             for ids in
                 piece.openings.iter().map(|&id| id..id).chain(piece.index.blocks.iter().map(BlockEntry::ids))
@@ -151,6 +166,8 @@ impl Survivors {
     }
 
     pub fn openings_of<'a>(&'a self, piece: &'a StrandedPiece) -> impl Iterator<Item = NodeId> {
-        piece.openings.iter().copied().filter(|&first_id| self.is_in_turn(piece, first_id))
+        let reopened =
+            piece.heads.iter().map(|head| head.ids().start).filter(|id| self.reopened.contains(id));
+        piece.openings.iter().copied().chain(reopened).filter(|&first_id| self.is_in_turn(piece, first_id))
     }
 }

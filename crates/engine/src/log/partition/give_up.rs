@@ -135,6 +135,10 @@ impl Partition {
         let slots = stream::iter([Ok(None)]).chain(pieces.map_ok(Some)).enumerate();
         let written: Vec<()> = slots.map(write).buffered(PIECES_IN_FLIGHT).boxed().try_collect().await?;
         let (slot, reader) = (written.len() as u64, self.storage.logs.reader(log));
+        let own = EpochKey { partition: self.key, id: epoch.id };
+        if reader.directory(0, &Trace::default()).await?.entries.iter().any(|entry| entry.epoch != own) {
+            return Err(Error::unavailable(format!("another writer has the log {log}")));
+        }
         reader.note_counted(slot);
         reader.fence().await?;
         Ok(LoggedEpoch {

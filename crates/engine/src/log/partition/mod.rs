@@ -35,7 +35,7 @@ use self::follower::Follower;
 pub(super) use self::follower::Owners;
 use self::lost_manifest::Unwritten;
 pub(super) use self::passes::Passes;
-pub use self::stranded::{Standing, Stranded, StrandedPiece};
+pub use self::stranded::{PIECES_IN_FLIGHT, Standing, Stranded, StrandedPiece};
 pub use self::tail::OwnEpoch;
 pub use self::view::{Slot, View, last_entry_up_to};
 use super::Storage;
@@ -168,6 +168,11 @@ impl Partition {
                 self.storage.metrics.tree_recovered_timestamp_seconds.get_or_create(&tree_label(name));
             gauge.set(gauge.get().max(recovery.unix_ms as i64 / 1000));
         }
+        // A node that recovers the tree stops for its own cut, and another has to finish.
+        self.tree_name
+            .get()
+            .filter(|_| manifest.is_frozen())
+            .inspect(|name| self.storage.logs.note_loss(name));
         let mut state = self.state.lock();
         // guard race-in-renewal: `state.manifest_read = Some(Instant::now())`
         //   -> `(state.manifest_read, state.renewing) = (Some(Instant::now()), false)`

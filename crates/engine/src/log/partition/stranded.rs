@@ -106,13 +106,17 @@ impl Partition {
         // Any other was never committed, or has been given up before.
         let counts = |entry: &Entry| match epochs.find(entry.epoch.id) {
             Some(logged) => logged.end.is_none_or(|end| entry.number < end.piece),
-            None => receipts.contains(&entry.epoch.id) || is_lost && entry.epoch.partition == self.key,
+            None if receipts.contains(&entry.epoch.id) => true,
+            // A recovery writes its pieces before it decides.
+            None => is_lost && entry.epoch.partition == self.key && !is_of_a_recovery(entry.epoch.id),
         };
         let is_wanted = |entry: &Entry| entry.number >= end && entry.extent.len > 0 && counts(entry);
         for log in logs {
             self.add_stranded_in(log, (view, end), &is_wanted, sets_aside, &mut found).await?;
         }
         found.pieces.sort_by_key(|piece| (piece.header.number, piece.header.written_ms));
+        // Recoveries that overlap write the same epoch to two logs.
+        found.pieces.dedup_by_key(|piece| (piece.header.number, piece.header.epoch));
         let in_folder = found.pieces.iter().rfind(|piece| piece.is_in_folder());
         let last = epochs.unmerged.last().map(|logged| logged.epoch);
         let last = last.or(in_folder.map(|piece| piece.header.epoch)).unwrap_or(view.epoch());
