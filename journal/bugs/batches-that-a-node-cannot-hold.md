@@ -2,14 +2,21 @@
 
 **Found by:** testers of the HTTP API and of queries, models.
 
-**How it showed.** A batch with 5.5M kinds took an ingest node of 256 MiB to 453 (`batch_of_many_kinds_passes_the_memory`). One of 60 MiB overran a node of 64 (`full_batch_passes_a_small_memory`).
+**How it showed.** A batch with 5.5M kinds took an ingest node of 256 MiB to 453 (`batch_of_many_kinds_passes_the_memory`). Watching for longer showed a compact node at 535 too.
+A batch of 60 MiB overran a node of 64 (`full_batch_passes_a_small_memory`).
 
-**Cause.** A request that is larger than its pool was let in alone, whatever it needed. A kind takes about 64 bytes in a commit, where its event took 6.
+**Cause.** Each kind had an index row of 24 bytes, which the commit copied. Then the slot existed twice while it was put together, and the store's client copied it for each of its two uploads. The merge counted all kinds in one map.
 
-**Fix.** Both get `too_large`, with the cure. The size is checked as announced, as declared and as decoded. The owner counts kinds as blocks will, and only if the batch has enough events for that to matter. Both clients' writers cut a refused batch.
+**Fix.** The rows of kinds are made from the blocks' heads as the slot is put together, half a million at a time by ranges of their hashes. The pages of such a slot go straight into its final buffer, and an upload copies nothing.
+A merge counts as many kinds as fit, writes them, and reads the heads again for the next ones.
+The peaks are now 219 MiB on the ingest node and 300 on the compact node, which is within the quarter that a hard limit adds.
 
-**Cost.** Small nodes refuse batches that they used to save. Both scripts demanded a 200, and now accept this refusal if a smaller batch is then saved. A larger node that forwards to a smaller one is not held to the smaller one's size.
+**Cost.** Such a batch's kinds are hashed once for each range. Other commits have one range, and write the same bytes as before.
 
-**Tests.** The two scripts.
+**Tests.** The first script, which now also verifies the tree.
 
-**On the way.** I first meant to save the batch, by sparing one copy of its index rows. By my estimate that left over 300 MiB, and about 275 even if the index were written straight into its file. Watching for 40 s more then showed a compact node at 535 MiB while it merged the same batch, which the script never sees. Sent as eleven batches, the same nodes take the ingest node to 65 MiB and the compact node to 303, which is within the quarter that a hard limit must add.
+**What failed.** The first fix refused both batches with `too_large`. It kept the memory, and was undone: 0.8.0 saves them, the limits promise that, and `import` did not cut a refused batch.
+With the rows and the slot mended, the peak was still 428 MiB. Only a trace of the memory over time showed the uploads' copies, which I had not guessed.
+
+**Still open:** the second script. Its 60 MiB are random, and a slot is one conditional write, so a node without a disk must hold them all. That leaves 20 MiB for the node and for every step between the socket and the slot.
+It now takes 131 MiB, since each step holds its input and its output. A fix needs a decoder that streams into the slot, or batches that span slots.

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Tests.** `test_an_exit_hook_that_first_imports_the_client_saves`.
+
+**A wrong turn.** If `threading` was imported earlier, the import raised inside pandas, and I changed my test to avoid that. The tester showed that it too ends with status 0 (`import_in_an_exit_hook_fails_after_logging`).
+Now the client lets that one module load, and the test is as it was.

@@ -13,3 +13,11 @@
 **Tests.** `later_exports_hang_from_the_recorded_parents_among_twins`.
 
 **On the way.** Giving the nodes saved parents, as an edge list has, looked shorter. But the pairing by ids and the scan both assume that an export begins at its roots.
+
+**Holes in that fix.** The same tester saw 26 of 60 random chains of four nights fail.
+
+| script | cause | fix |
+|---|---|---|
+| `later_export_merges_a_new_root` | A file of new roots shares no id with the records, so they went by their look | Roots with different drawn ids are different, unless both sides have a key with one history. So the keyless export of a copy is now added beside its original's |
+| `later_export_is_refused_after_a_new_root` | Such a file is recorded as another source | The parents may come from several |
+| `later_export_is_refused_for_a_shared_key` | The saved node with that key was taken for a changed one | Not if it is recorded under an id that the file lacks |

@@ -66,8 +66,7 @@ def test_an_exit_that_was_looked_up_before_the_import_saves(tree: Tree, proxy: P
 def test_an_exit_hook_that_first_imports_the_client_saves(tree: Tree, proxy: Proxy) -> None:
     if sys.version_info[:2] == (3, 12):
         pytest.skip("it starts no thread in an exit hook")
-    # pandas needs that module, whose import raises in an exit hook.
-    text = "import atexit, concurrent.futures.thread; atexit.register(work)"
+    text = "import atexit; atexit.register(work)"
     assert (has_failed(text, proxy.url, tree), tree.describe().nodes) == (False, 1)
     refuse_appends(proxy, 409, "conflict")
     assert has_failed(text, proxy.url, tree)

@@ -25,9 +25,12 @@ def test_both_find_every_kind_of_crash_among_very_many(
 ) -> None:
     events = [("crash", "two leaders"), ("panic", "overflow"), ("tsan", "race"), ("failover", "")]
     append(tree, *events, *[(f"{prefix}{n}", "") for n in range(kinds)])
-    bugs = ask(cluster, "bugs", tree.name)
-    assert bugs["total"] == total
+    bugs = ask(cluster, "bugs", tree.name, "--kinds", "@crash")
+    assert (ask(cluster, "bugs", tree.name)["total"], bugs["total"]) == (1, total)
     page = visit(f"{tree.name}/bugs")
+    expect(page.locator(".results h2")).to_have_text("1 crash, 1 bug")
+    page.get_by_role("link", name="Count them too").click()
+    expect(page.locator(".kinds-shown code")).to_have_text(f"rootline bugs {tree.name} --kinds @crash")
     expect(page.locator(".results h2")).to_contain_text(f"{total:,} crashes")
     expect(page.locator(".bug-text").first).to_have_text(bugs["bugs"][0]["text"])
     page.locator("#tab-groups").click()
@@ -49,8 +52,9 @@ def test_both_name_a_cause_of_another_kind_and_each_link_to_its_path_marks_it(
         for run in range(1000):
             node = w.append(w.append(None), [("nemesis", "delay" if run % 8 else "partition")])
             w.append(w.append(node), [("pass", "") if run % 16 else ("panic", "two leaders")])
-    signature = ask(cluster, "bugs", tree.name)["bugs"][0]["signature"]
-    (cause,) = ask(cluster, "causes", tree.name, signature)["causes"]
+    signature = ask(cluster, "bugs", tree.name, "--kinds", "@crash")["bugs"][0]["signature"]
+    command = visit(f"{tree.name}/bugs/{signature}").locator(".kinds-shown code").inner_text()
+    (cause,) = ask(cluster, *command.split()[1:])["causes"]
     assert "partition" in cause["events"][0]
     for link in ("Shortest path", "the shortest has"):
         page = visit(f"{tree.name}/bugs/{signature}")
@@ -77,10 +81,10 @@ def test_a_pruned_tree_says_which_figures_and_lists_are_short(
             w.append(w.append(None, [("log", "")]), [(kind, "oops")], key=kind)
     client.close_tree(tree.name)
     client.prune_tree(tree.name, keep="panic")
-    bugs = ask(cluster, "bugs", tree.name)
+    bugs = ask(cluster, "bugs", tree.name, "--kinds", "@crash")
     assert (bugs["total"], bugs["removed_kinds"]) == (3, ["asan"])
 
-    page = visit(f"{tree.name}/bugs")
+    page = visit(f"{tree.name}/bugs?kinds=@crash")
     expect(page.locator(".results h2")).to_have_text("3 crashes, 2 bugs")
     expect(page.locator(".view .notice")).to_contain_text("left out: asan.")
     expect(page.locator("#chip-panic small")).to_have_text("1")

@@ -156,7 +156,7 @@ def test_a_node_with_many_children_lists_them_all(visit: Visit, tree: rootline.T
     expect(page.locator(".branches .id")).to_have_text([str(child) for child in children])
 
 
-def test_a_tree_opens_on_all_its_kinds_of_crash(visit: Visit, tree: rootline.Tree) -> None:
+def test_a_tree_opens_on_its_crashes_and_offers_all_their_kinds(visit: Visit, tree: rootline.Tree) -> None:
     rare = ["panic", "AssertionError", "check_failed", "fatal", "invariant.violation", "io-error"]
     rare += ["SIGSEGV", "abort", "exception", "oom", "OOMKilled", "IOError"]
     with tree.writer() as w:
@@ -166,6 +166,8 @@ def test_a_tree_opens_on_all_its_kinds_of_crash(visit: Visit, tree: rootline.Tre
     page.get_by_label("Filter by name").fill(tree.name)
     expect(page.locator(".tree-card .chip").first).to_have_text("crash20")
     page.get_by_role("link", name=tree.name).click()
+    expect(page.locator(".results h2")).to_have_text("20 crashes, 1 bug")
+    page.get_by_role("link", name="Count them too").click()
     expect(page.locator(".results h2")).to_have_text("32 crashes, 13 bugs")
     page.get_by_role("link", name="By message").click()
     expect(page.locator(".results h2")).to_have_text("32 crashes, 13 messages")

@@ -35,7 +35,7 @@ pub enum Meaning {
 
 impl Meaning {
     /// Whole words count, so `failover` is no crash. One may be written as two, as in `ASan` and `core_dump`.
-    /// Of two endings the later counts, as in `opt_pass_crash` and `crash_test_ok`.
+    /// Of two endings the later counts, as in `opt_pass_crash` and `crash_test_ok`. What is injected is a fault.
     pub fn of(kind: &str) -> Option<Meaning> {
         static ANYWHERE: LazyLock<RegexSet> = LazyLock::new(|| RegexSet::new(PATTERNS).expect("valid"));
         static WHOLE: LazyLock<[Regex; 5]> =
@@ -55,6 +55,10 @@ impl Meaning {
         };
         if last(pass) > last(crash) {
             Some(Meaning::Pass)
+        } else if words.first().is_some_and(|first| fault.is_match(first))
+            || words.contains(&"injected".into())
+        {
+            Some(Meaning::Fault)
         } else if last(crash).or(last(assertion)).is_some() || crash_name.is_match(&letters) {
             Some(Meaning::Crash)
         } else {
@@ -115,7 +119,10 @@ fn whole_words_count_and_the_later_ending_unless_it_is_denied() {
     for (kinds, meaning) in [
         (crashes, Some(Meaning::Crash)),
         ("pass assert_ok crash_test_ok passed_assertion passed_without_errors", Some(Meaning::Pass)),
-        ("fault fault_sigkill diskFault injected nemesis @fault", Some(Meaning::Fault)),
+        (
+            "fault fault_sigkill diskFault injected nemesis @fault inject_disk_error fault_crash crash_injected",
+            Some(Meaning::Fault),
+        ),
         (others, None),
     ] {
         kinds.split_whitespace().for_each(|kind| assert_eq!(Meaning::of(kind), meaning, "{kind}"));

@@ -132,7 +132,7 @@ impl Server {
         let pools = PoolMetrics::new(&mut registry);
         let peers = HttpPeers::with_files(&tls, &tokens, limits.calls, &pools)?;
         let requests = Pool::new("requests", limits.requests(), &pools);
-        let bodies = Bodies::new(Pool::new("appends", limits.body_bytes, &pools), &limits);
+        let bodies = Bodies::new(Pool::new("appends", limits.body_bytes, &pools), limits.cpu_wait);
         let queries = Pool::new("queries", limits.queries, &pools);
         let telemetry = Requests::new(&mut registry);
         let connections = Connections::new(acceptor.clone(), limits, &mut registry);

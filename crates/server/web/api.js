@@ -118,15 +118,15 @@ export async function countEvents(tree, filter, grouping, signal) {
   };
 }
 
-/** With no kinds the server chooses them, as it does for the command line. */
-const orAll = (kinds, all) => (kinds.length > 0 ? kinds : all);
+/** The server's default is the command line's. */
+const orDefault = (kinds) => (kinds.length > 0 ? kinds : null);
 
 export function listBugs(tree, { kinds, against, hide }, signal) {
-  return get(`/${tree}/bugs`, { kinds: orAll(kinds, "@crash"), against, hide }, signal);
+  return get(`/${tree}/bugs`, { kinds: orDefault(kinds), against, hide }, signal);
 }
 
 export function readCauses(tree, signature, { kinds, of, against }, signal) {
-  const query = { kinds: orAll(kinds, "@crash"), of: orAll(of, "@fault"), against };
+  const query = { kinds: orDefault(kinds), of: orDefault(of), against };
   return get(`/${tree}/bugs/${signature}/causes`, query, signal);
 }
 

@@ -6,7 +6,9 @@ the client is not imported, pandas's own nullable ones serve for `parent` and a 
 """
 
 import json
+import threading
 from contextlib import suppress
+from importlib import import_module
 from typing import Any
 
 import pyarrow as pa
@@ -32,6 +34,13 @@ def for_pandas(*names: str) -> dict[bytes, bytes]:
     ]
     return {b"pandas": json.dumps({"index_columns": [], "columns": columns}).encode()}
 
+
+if vars(threading).get("_SHUTTING_DOWN"):  # pandas needs this module, whose import raises in an exit hook.
+    vars(threading)["_SHUTTING_DOWN"] = False
+    try:
+        import_module("concurrent.futures.thread")
+    finally:
+        vars(threading)["_SHUTTING_DOWN"] = True
 
 with suppress(ImportError):
     import pandas

@@ -5,6 +5,7 @@ cannot run in a signal handler, in C's `exit` or while Python shuts down. Only t
 thread's hub: a caller's waits, and the callbacks, which may use the program's queues.
 """
 
+import functools
 import sys
 from collections import deque
 from collections.abc import Callable
@@ -17,8 +18,6 @@ TURN_S = 0.002
 _is_given_up = False
 #: The waits of the main thread during which its hub stands still.
 _stalls: set[object] = set()
-#: The greenlets in which callbacks are under way.
-_spawned: set[Any] = set()
 
 
 def is_patched() -> bool:
@@ -56,14 +55,61 @@ def pass_to_main(interrupt: BaseException) -> None:
         sys.modules["gevent"].get_hub().handle_system_error(type(interrupt), interrupt)
 
 
-def turn_hub() -> None:
-    """Lets the other greenlets go on for a moment, even from inside the hub."""
-    gevent = sys.modules["gevent"]
-    if gevent.getcurrent() is gevent.get_hub():
-        gevent.get_hub().loop.run(nowait=True)
-        time.sleep(TURN_S)
-    else:
-        gevent.sleep(TURN_S)
+def turn_hub(is_needed: Callable[[], bool]) -> None:
+    """Lets the other greenlets go on. A handler in the hub stands for the main one, which so must not."""
+    gevent, greenlet = sys.modules["gevent"], sys.modules["greenlet"]
+    hub, is_main_held, is_over = gevent.get_hub(), False, False
+    if gevent.getcurrent() is not hub:
+        while is_needed():
+            gevent.sleep(TURN_S)
+        return
+
+    def hold_main(_event: str, switch: tuple[object, object]) -> None:
+        nonlocal is_main_held
+        if switch[1] is hub.parent and not is_main_held:
+            is_main_held = True
+            while not is_over:
+                hub.switch()
+
+    tracer = greenlet.settrace(hold_main)
+    try:
+        while is_needed():
+            hub.loop.run(nowait=True)
+            time.sleep(TURN_S)
+    finally:
+        is_over = True
+        greenlet.settrace(tracer)
+        if is_main_held:  # An `exec` that fails comes back.
+            hub.loop.run_callback(hub.parent.switch)
+
+
+@functools.cache
+def _parents_greenlet() -> Any:
+    base = sys.modules["greenlet"].greenlet
+
+    class ParentsGreenlet(base):  # type: ignore[misc, valid-type]
+        """A forked child never resumes it. To end it there would run the callback's `finally` blocks."""
+
+        def __init__(self, call: Callable[[], object]) -> None:
+            super().__init__(parent=sys.modules["gevent"].get_hub())
+            self._call, self._pid = call, os.getpid()
+
+        def run(self) -> None:
+            self._call()
+
+        def switch(self, *arguments: object) -> object:
+            return super().switch(*arguments) if os.getpid() == self._pid else None
+
+        def throw(self, *arguments: object) -> object:
+            return super().throw(*arguments) if os.getpid() == self._pid else None
+
+    def go_on_if_it_forked() -> None:
+        if isinstance(this := sys.modules["greenlet"].getcurrent(), ParentsGreenlet):
+            this._pid = os.getpid()
+
+    if hasattr(os, "register_at_fork"):
+        os.register_at_fork(after_in_child=go_on_if_it_forked)
+    return ParentsGreenlet
 
 
 class Doorway:
@@ -90,14 +136,7 @@ class Doorway:
         self._watcher.send()
 
     def spawn(self, run: Callable[[], object]) -> None:
-        def run_noted() -> None:
-            _spawned.add(this := sys.modules["gevent"].getcurrent())
-            try:
-                run()
-            finally:
-                _spawned.discard(this)
-
-        self.post(lambda: sys.modules["gevent"].spawn_raw(run_noted))
+        self.post(lambda: self.loop.run_callback(_parents_greenlet()(run).switch))
 
     def close(self) -> None:
         self._calls.clear()
@@ -167,10 +206,6 @@ def _forget_parent() -> None:
         _doorway.close()
     _doorway, _is_given_up = None, False
     _stalls.clear()
-    while _spawned:
-        if (inherited := _spawned.pop()) is not (this := sys.modules["gevent"].getcurrent()):
-            inherited.parent = this
-            inherited.throw()
 
 
 if hasattr(os, "register_at_fork"):

@@ -273,8 +273,8 @@ class Outbox:
 
     def _wait_for_callbacks_at_exit(self) -> bool:
         deadline = time.monotonic() + self._callback_wait_s
-        while self.callbacks.is_suspended() and time.monotonic() < deadline:
-            greenlets.turn_hub()
+        if self.callbacks.is_suspended():
+            greenlets.turn_hub(lambda: self.callbacks.is_suspended() and time.monotonic() < deadline)
         return self.wait_for(self.callbacks.is_idle, deadline - time.monotonic())
 
     def _save_late(self, node: int) -> None:

@@ -7,8 +7,6 @@ Cause: crates/engine/src/ingest/many_kinds.rs refuses a batch of the import's us
 Right: all nodes are imported. The control has 100 kinds in all.
 """
 
-# Open: `import` fails where a small node asks for smaller batches
-
 import itertools
 import string
 

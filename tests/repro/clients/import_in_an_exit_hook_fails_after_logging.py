@@ -7,8 +7,6 @@ Cause: the client's import also imports pandas, which needs `concurrent.futures.
 Right: the node is saved, or the status is not 0. The control imports that module at its start.
 """
 
-# Open: the client cannot be imported in an exit hook of a program that has imported `threading`
-
 from rig_clients import *
 
 PROGRAM = """

@@ -7,8 +7,6 @@ crates/cli/src/import/target/ancestors.rs needs all the parents in the records o
 Right: the copy gets the source's shape. The control imports whole exports.
 """
 
-# Open: a later export is refused once an earlier one had only new roots
-
 from rig_exports import *
 
 mirror, codes, roots = Mirror(), [], []

@@ -8,8 +8,6 @@ saved one has another id in the same source.
 Right: the copy gets the source's shape. The control imports whole exports.
 """
 
-# Open: a later export is refused if a new node shares its key with an old one
-
 from rig_exports import *
 
 mirror, codes = Mirror(), []

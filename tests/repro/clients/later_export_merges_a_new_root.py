@@ -8,8 +8,6 @@ export shares none with the records unless it names an old parent, so its root i
 Right: the copy gets the source's shape. The control imports whole exports.
 """
 
-# Open: a later export's new root is merged with an old one that looks the same
-
 from rig_exports import *
 
 mirror, codes = Mirror(), []

@@ -6,8 +6,6 @@ Cause: `greenlets.turn_hub` in python/src/rootline/greenlets.py runs every green
 Right: the status is 3, and no `pass` is saved. The control is not patched.
 """
 
-# Open: under gevent, a program goes on after `os._exit`, and its later nodes are saved
-
 from rig_clients import *
 
 PROGRAM = """

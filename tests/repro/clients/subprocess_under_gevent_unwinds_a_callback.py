@@ -8,8 +8,6 @@ Cause: `_forget_parent` in python/src/rootline/greenlets.py throws `GreenletExit
 Right: a child runs none of its parent's callback: one hand-over, two nodes and the status 0. The control is not patched.
 """
 
-# Open: under gevent, a subprocess runs a waiting callback's clean-up
-
 from rig_clients import *
 
 PROGRAM = """

@@ -4,8 +4,7 @@
 Promise: M1 (a node keeps to --memory, and a quarter more is enough for a hard limit).
 Cause: crates/engine/src/ingest/build.rs, `memory_bytes`, counts payloads and nodes. `Draft::encode` then makes an entry of the block's
 contents and an index row of 24 bytes for each kind of each block, where the event itself took 6, and the commit copies those rows.
-Expected: the node stays under 320 MiB. It saves the batch, or refuses it whole and names a size that it saves.
---control has 100 kinds of the same length.
+Expected: the batch is saved by a node that stays under 320 MiB. --control has 100 kinds of the same length.
 """
 
 from rig_door import *
@@ -14,14 +13,10 @@ NODES, MEMORY = 55_000, 256
 c = Cluster(*SMALL, *INSTANT, "--memory", f"{MEMORY}MiB")
 url = c.url("ingest0")
 must(url, "PUT", "/v1/trees/t?partitions=1")
-first, kinds = stream(url, "t"), 100 if CONTROL else 100 * NODES
-body = coverage_batch(first, None, NODES, kinds)
-status, reply = call(url, "POST", "/v1/trees/t/nodes", body, {"Content-Type": ARROW}, timeout=600)[:2]
-if status != 200:
-    assert status == 413 and not CONTROL and must(url, "GET", "/v1/trees/t")["nodes"] == 0, reply
-    fewer = coverage_batch(first, None, int(re.search(r"at most (\d+) such", str(reply))[1]), kinds)
-    must(url, "POST", "/v1/trees/t/nodes", fewer, {"Content-Type": ARROW})
+body = coverage_batch(stream(url, "t"), None, NODES, 100 if CONTROL else 100 * NODES)
+must(url, "POST", "/v1/trees/t/nodes", body, {"Content-Type": ARROW})
 peak = anonymous_peak(c, "ingest0")
 said = f"a batch of {len(body) // 10**6} MB took the ingest node to {peak} MiB of --memory {MEMORY}MiB"
 print(said)
+assert (checked := c.verify("t"))[0] == 0, checked
 verdict(peak > 1.25 * MEMORY, said)

@@ -7,8 +7,6 @@ word for a crash wins over a word for a fault. So `@fault` leaves these kinds ou
 Right: the gate passes. The control gives `--kinds crash`.
 """
 
-# Open: the gate takes injected faults for new bugs
-
 from rig_triage import *
 
 site = Site()

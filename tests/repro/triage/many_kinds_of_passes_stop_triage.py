@@ -7,8 +7,6 @@ these commands use no passes.
 Right: all three succeed. The control has 1,000 such kinds.
 """
 
-# Open: many kinds of passes make `bugs`, `mark` and `causes` fail
-
 from rig_triage import *
 
 site = Site()

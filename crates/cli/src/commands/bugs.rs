@@ -34,7 +34,7 @@ pub struct Args {
 #[derive(clap::Args)]
 pub struct CrashKinds {
     /// The kinds of the events that are crashes. @crash is all that are named so, such as crash and panic
-    #[arg(short, long, value_name = "A,B", value_delimiter = ',', default_value = ALL_CRASHES)]
+    #[arg(short, long, value_name = "A,B", value_delimiter = ',', default_value = "crash")]
     kinds: Vec<String>,
 }
 
@@ -55,7 +55,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let bugs = client.bugs(&args.tree, &query).await?;
     ensure!(
         !bugs.unknown_kinds.contains_key(ALL_CRASHES),
-        "the node is too old to choose the kinds; add --kinds crash"
+        "the node is too old to choose the kinds; name them"
     );
     warn_of_named_kinds(&args.tree, &bugs.unknown_kinds, |kind| {
         bugs.total == 0 || query.kinds.contains(kind)

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use rootline_client::Client;
-use rootline_protocol::{ALL_FAULTS, Cause, Causes, CausesQuery, Signature};
+use rootline_protocol::{Cause, Causes, CausesQuery, Signature};
 
 use super::bugs::{CrashKinds, warn_of_named_kinds};
 use crate::output::{Escaped, ReportFormat, count, print, print_json};
@@ -15,7 +15,7 @@ pub struct Args {
     #[command(flatten)]
     crashes: CrashKinds,
     /// The kinds of the events that may cause them. @fault is all that are named so, such as fault and nemesis
-    #[arg(long, value_name = "A,B", value_delimiter = ',', default_value = ALL_FAULTS)]
+    #[arg(long, value_name = "A,B", value_delimiter = ',', default_value = "fault")]
     of: Vec<String>,
     /// An earlier tree, against which each cause is new or ongoing
     #[arg(long, value_name = "TREE")]

@@ -73,29 +73,45 @@ async fn every_kind_that_is_named_like_a_crash_counts_until_a_pruning_removes_it
     for tree in ["raft-1", "raft-2"] {
         program.ok(&["import", tree, "t.csv"]).await;
     }
-    let bugs = program.json(&["bugs", "raft-1"]).await;
+    let bugs = program.json(&["bugs", "raft-1", "-k@crash"]).await;
     assert_eq!((&bugs["total"], &bugs["kinds"]), (&json!(3), &json!(["crash", "panic"])));
-    assert_eq!(program.json(&["bugs", "raft-1", "--kinds", "crash"]).await["total"], 2);
+    assert_eq!(program.json(&["bugs", "raft-1"]).await["total"], 2);
     assert_eq!(program.json(&["bugs", "raft-1", "--kinds", "@crash,failover"]).await["total"], 4);
     assert_eq!(world.http().get("raft-1/bugs").await["total"], 2);
 
     program
-        .ok(&["mark", "raft-1", bugs["bugs"][1]["signature"].as_str().unwrap(), "--status", "fixed"])
+        .ok(&[
+            "mark",
+            "raft-1",
+            bugs["bugs"][1]["signature"].as_str().unwrap(),
+            "-k@crash",
+            "--status",
+            "fixed",
+        ])
         .await;
     for (tree, returned) in [("raft-1", false), ("raft-2", true)] {
-        assert_eq!(program.json(&["bugs", tree]).await["bugs"][1]["returned"], returned);
+        assert_eq!(program.json(&["bugs", tree, "-k@crash"]).await["bugs"][1]["returned"], returned);
     }
 
     program.ok(&["close", "raft-1"]).await;
     program.ok(&["prune", "raft-1", "--keep", "crash", "--yes"]).await;
-    for command in [&["bugs", "raft-1"][..], &["bugs", "raft-2", "--against", "raft-1"]] {
+    for command in
+        [&["bugs", "raft-1", "-k@crash"][..], &["bugs", "raft-2", "-k@crash", "--against", "raft-1"]]
+    {
         let ended = program.run(command).await;
         assert!(ended.stdout.contains("disk full") && ended.stderr.contains("panic"), "{}", ended.stderr);
     }
-    let gate = ["bugs", "raft-2", "--against", "raft-1", "--fail-on", "new"];
+    let gate = ["bugs", "raft-2", "-k@crash", "--against", "raft-1", "--fail-on", "new"];
     assert_eq!(program.run(&gate).await.code, Some(1));
     program
-        .ok(&["mark", "raft-2", bugs["bugs"][1]["signature"].as_str().unwrap(), "--status", "known"])
+        .ok(&[
+            "mark",
+            "raft-2",
+            bugs["bugs"][1]["signature"].as_str().unwrap(),
+            "-k@crash",
+            "--status",
+            "known",
+        ])
         .await;
     program.ok(&gate).await;
 }

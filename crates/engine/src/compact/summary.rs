@@ -41,6 +41,9 @@ pub struct LogSummary {
     anchors: BTreeMap<u64, Place>,
 }
 
+/// One kind is counted at a time for each of these bytes of the budget. It takes about a fifth of them.
+const MEMORY_PER_KIND: u64 = 512;
+
 impl LogSummary {
     /// About what the counts take, if no two blocks share a kind.
     pub fn memory_bytes(slots: &[Arc<Slot>]) -> u64 {
@@ -49,7 +52,7 @@ impl LogSummary {
     }
 
     pub async fn of(tree: &Tree, view: &View, slots: &[Arc<Slot>], writer: &Writer) -> Result<Self> {
-        let (mut summary, mut counts) = (LogSummary::default(), KindCounts::first(usize::MAX));
+        let (mut summary, storage) = (LogSummary::default(), &writer.files.storage);
         for Slot { header, index, file, .. } in slots.iter().map(Arc::as_ref) {
             summary.nodes.add_nodes(&header.tally);
             summary.streams = summary.streams.max(header.streams);
@@ -66,14 +69,21 @@ impl LogSummary {
         let ties = of_slots.chain(view.manifest.ties.iter()).collect();
         summary.ties = timeout(TIES_PATIENCE, tree.fewer_ties(&ties)).await.unwrap_or(ties);
         summary.earlier_ties.clone_from(&view.manifest.ties);
-        counts.add_all(&view.manifest.tally.kinds);
-        let kinds = count_in_slots(&writer.files.storage, view, slots, counts).await?.events;
-        if are_few(&kinds) {
-            summary.few_kinds = kinds;
-        } else {
-            let rows = kinds.into_iter().map(|(kind, events)| KindCount { kind: kind.into(), events });
-            summary.many_kinds = writer.run(rows.collect()).await?;
+        let at_once = ((storage.settings.memory_bytes / MEMORY_PER_KIND) as usize)
+            .max(rootline_protocol::limits::LISTED_KINDS);
+        let (mut next, mut files) = (Some(KindCounts::first(at_once)), Vec::new());
+        while let Some(mut counts) = next {
+            counts.add_all(&view.manifest.tally.kinds);
+            let counts = count_in_slots(storage, view, slots, counts).await?;
+            if files.is_empty() && are_few(&counts.events) {
+                return Ok(LogSummary { few_kinds: counts.events, ..summary });
+            }
+            next = counts.rest();
+            let rows =
+                counts.events.into_iter().map(|(kind, events)| KindCount { kind: kind.into(), events });
+            files.extend(writer.files_of(rows.collect(), true).await?);
         }
+        summary.many_kinds = writer.long_run::<KindCount>(files).await?;
         Ok(summary)
     }
 

@@ -289,6 +289,8 @@ pub struct FileWriter {
     heads: Section,
     bodies: Section,
     pages: Section,
+    /// The first pages, if [`Self::reserve`] has made room for them. The file is then put together in this buffer.
+    buffer: Vec<u8>,
 }
 
 #[derive(Default)]
@@ -324,6 +326,11 @@ impl File {
 }
 
 impl FileWriter {
+    /// Before the first page, for a file that is too large to exist twice.
+    pub fn reserve(&mut self, file_bytes: usize) {
+        self.buffer.reserve_exact(file_bytes);
+    }
+
     pub fn byte_len(&self) -> usize {
         (self.heads.len + self.bodies.len + self.pages.len) as usize
     }
@@ -347,6 +354,9 @@ impl FileWriter {
         let (Some(&first), Some(&last)) = (rows.first(), rows.last()) else { return };
         self.index.sum += rows.iter().map(sum_row).sum();
         let extent = self.pages.push(encode_page(rows).into());
+        if self.buffer.capacity() > 0 {
+            self.pages.parts.drain(..).for_each(|page| self.buffer.extend_from_slice(&page));
+        }
         self.index.pages.push(PageEntry { first, last, extent });
     }
 
@@ -359,7 +369,7 @@ impl FileWriter {
 
     pub fn finish(self, slot: Option<SlotHeader>, nonce: u64) -> File {
         let data_bytes = self.byte_len();
-        let FileWriter { mut index, heads, bodies, pages } = self;
+        let FileWriter { mut index, heads, bodies, pages, buffer: mut bytes } = self;
         index.slot = slot;
         index.shift(0, heads.len, heads.len + bodies.len);
         let has_keys = index.blocks.iter().any(|block| block.keys_len > 0);
@@ -381,13 +391,13 @@ impl FileWriter {
         let prelude = Prelude { nonce, index_end: PRELUDE_BYTES + encoded.len() as u32 };
         index.shift(prelude.index_end, prelude.index_end, prelude.index_end);
 
-        let mut bytes = Vec::with_capacity(prelude.index_end as usize + data_bytes);
+        let first_pages = bytes.len();
+        bytes.reserve_exact(prelude.index_end as usize + data_bytes - first_pages);
         bytes.extend_from_slice(&prelude.encode());
         bytes.extend_from_slice(&encoded);
-        [heads, bodies, pages]
-            .iter()
-            .flat_map(|section| &section.parts)
-            .for_each(|part| bytes.extend_from_slice(part));
+        heads.parts.into_iter().chain(bodies.parts).for_each(|part| bytes.extend_from_slice(&part));
+        bytes.rotate_left(first_pages);
+        pages.parts.iter().for_each(|part| bytes.extend_from_slice(part));
         File { bytes: bytes.into(), prelude, index }
     }
 }

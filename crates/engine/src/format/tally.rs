@@ -76,11 +76,12 @@ pub struct KindCounts {
     pub has_more: bool,
     most: usize,
     only: Option<fn(&str) -> bool>,
+    after: String,
 }
 
 impl KindCounts {
     pub fn first(most: usize) -> Self {
-        KindCounts { events: BTreeMap::new(), has_more: false, most, only: None }
+        KindCounts { events: BTreeMap::new(), has_more: false, most, only: None, after: String::new() }
     }
 
     /// Passes over all other kinds.
@@ -88,17 +89,25 @@ impl KindCounts {
         KindCounts { only, ..self }
     }
 
+    /// For the kinds that these had no room for.
+    pub fn rest(&self) -> Option<Self> {
+        let (last, _) = self.events.last_key_value().filter(|_| self.has_more)?;
+        Some(KindCounts { after: last.clone(), ..KindCounts::first(self.most).of(self.only) })
+    }
+
     pub fn is_full(&self) -> bool {
         self.has_more && self.events.len() == self.most
     }
 
-    /// Whether no kind that sorts after this one can change anything.
-    pub fn ends_by(&self, kind: &str) -> bool {
-        self.is_full() && self.events.last_key_value().is_none_or(|(last, _)| last.as_str() <= kind)
+    /// Whether there is no room for this kind, or for any that sorts later.
+    pub fn is_past(&self, kind: &str) -> bool {
+        self.is_full() && self.events.last_key_value().is_none_or(|(last, _)| last.as_str() < kind)
     }
 
     pub fn add(&mut self, kind: &str, events: u64) {
-        if let Some(count) = self.events.get_mut(kind) {
+        if kind <= self.after.as_str() || self.is_past(kind) {
+            return;
+        } else if let Some(count) = self.events.get_mut(kind) {
             *count += events;
             return;
         } else if self.only.is_some_and(|is_wanted| !is_wanted(kind)) {

@@ -142,7 +142,6 @@ impl Draft {
             let block = Block::encode_with(packed, topology, parents, &batch.payloads, nodes);
             for kind in block.head.contents.kinds() {
                 entry.tally.count_events(kind.name, kind.events);
-                entry.rows.push(Term::kind(salt, kind.name).row(ids.end - 1));
             }
             entry.rows.extend(block.head.contents.kinds().next().map(|_| Term::ANY_EVENT.row(ids.end - 1)));
             entry.items.push(Item::Block(block));

@@ -9,7 +9,7 @@ mod bundles;
 mod closed;
 mod growth;
 mod hand_over;
-mod many_kinds;
+mod index_rows;
 mod named;
 mod numbering;
 mod owner;

@@ -274,7 +274,6 @@ impl Owner {
         // guard backpressure: drop
         self.check_backlog(room)?;
         let memory = room.reserve(batch, asking).await?;
-        super::many_kinds::check(batch, &self.tree.storage.settings)?;
 
         // Committed parents are looked up before the turn, so a stream's batches do that in parallel.
         let (mut own, mut committed) = outside_parents(batch, stream.committed());

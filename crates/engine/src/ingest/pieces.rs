@@ -284,12 +284,12 @@ impl Pieces {
         let (epoch, kind, ties) = (self.epoch.tenure.logged.epoch, SlotKind::Commit, Ties::from_iter(ties));
         let header = SlotHeader { number, kind, streams: 0, written_ms, tally, epoch, voucher: None, ties };
         let (nonce, page_rows) = (storage.runtime.random(), storage.settings.page_rows);
+        let salt = self.nudger.tree.salt;
         let assemble = move || {
             let mut writer = FileWriter::default();
             items.sort_unstable_by_key(Item::first_id);
+            super::index_rows::write(&mut writer, &items, rows, salt, page_rows);
             items.into_iter().for_each(|item| writer.push_item(item));
-            rows.sort_unstable();
-            rows.chunks(page_rows).for_each(|page| writer.push_page(page));
             writer.finish(Some(header), nonce)
         };
         // Mostly copying, which is far cheaper by the byte than the work that `compute` expects.

@@ -35,7 +35,7 @@ impl Partition {
             let rows =
                 manifest.kinds.first(&self.files(), from..=end.clone(), None, ROWS_AT_ONCE, trace).await?;
             rows.iter().for_each(|row| counts.add(&row.kind, row.events));
-            let Some(last) = rows.get(ROWS_AT_ONCE - 1).filter(|last| !counts.ends_by(&last.kind)) else {
+            let Some(last) = rows.get(ROWS_AT_ONCE - 1).filter(|last| !counts.is_past(&last.kind)) else {
                 break;
             };
             from = format!("{}\0", last.kind).into();

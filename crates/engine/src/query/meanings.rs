@@ -14,9 +14,30 @@ use crate::catalog::Tree;
 /// Of all the kinds that the tree has, or had before a pruning.
 #[boxed]
 pub async fn of_tree(queries: &Queries, tree: Arc<Tree>) -> Result<Meanings> {
+    let all = some_of(queries, &tree, |kind| Meaning::of(kind).is_some()).await?;
+    if !all.truncated {
+        return Ok(all);
+    }
+    let (crash, fault) =
+        (some_of(queries, &tree, is_crash).await?.crash, some_of(queries, &tree, is_fault).await?.fault);
+    Ok(Meanings { crash, fault, ..all })
+}
+
+type Choice = fn(&str) -> bool;
+
+fn is_crash(kind: &str) -> bool {
+    Meaning::of(kind) == Some(Meaning::Crash)
+}
+
+fn is_fault(kind: &str) -> bool {
+    Meaning::of(kind) == Some(Meaning::Fault)
+}
+
+#[boxed]
+async fn some_of(queries: &Queries, tree: &Tree, only: Choice) -> Result<Meanings> {
     let (admission, trace) = (queries.limits.admission(Class::Scan), &Trace::default());
-    let (views, has_meaning) = (tree.prove_all(trace).await?, |kind: &str| Meaning::of(kind).is_some());
-    let (_, counts) = kinds::count_some(&admission, &tree, &views, Some(has_meaning), trace).await?;
+    let views = tree.prove_all(trace).await?;
+    let (_, counts) = kinds::count_some(&admission, tree, &views, Some(only), trace).await?;
     let mut meanings = Meanings { truncated: counts.is_full(), ..Meanings::default() };
     meanings.extend(counts.events.into_keys());
     if !tree.life().pruned.is_empty() {
@@ -47,7 +68,7 @@ pub async fn spell_out_crashes(
     }
     let trees = Vec::from_iter(against.into_iter().chain([tree]));
     for &tree in &trees {
-        crashes.extend(whole(of_tree(queries, tree.clone()).await?)?.crash);
+        crashes.extend(whole(some_of(queries, tree, is_crash).await?)?.crash);
     }
     for tree in trees {
         if tree.is_thinned(Some(&crashes)).await? {
@@ -70,21 +91,15 @@ pub async fn spell_out_faults(queries: &Queries, tree: &Arc<Tree>, query: &mut C
     // A fault may be named like a crash, as `node_crash` is.
     query.kinds.retain(|kind| !query.of.contains(kind));
     if query.of.remove(ALL_FAULTS) {
-        let faults = &whole(of_tree(queries, tree.clone()).await?)?.fault - &query.kinds;
-        // A pruning stores only the causes among these.
-        let usual = CausesQuery::default().of;
-        let are_stored = !tree.life().pruned.is_empty() && faults.is_superset(&usual);
-        query.of.extend(if are_stored || faults.is_empty() { &usual - &query.kinds } else { faults });
+        let faults = &whole(some_of(queries, tree, is_fault).await?)?.fault - &query.kinds;
+        query.of.extend(if faults.is_empty() { &CausesQuery::default().of - &query.kinds } else { faults });
     }
     Ok(())
 }
 
 fn whole(meanings: Meanings) -> Result<Meanings> {
     match meanings.truncated {
-        true => {
-            Err(Code::TooLarge
-                .error("too many kinds are named like crashes, passes or faults; name the kinds"))
-        }
+        true => Err(Code::TooLarge.error("too many kinds are named like crashes or faults; name the kinds")),
         false => Ok(meanings),
     }
 }

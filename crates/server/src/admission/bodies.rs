@@ -7,15 +7,14 @@ use std::time::Duration;
 use axum::body::Body;
 use bytes::Bytes;
 use rootline_protocol::{
-    Code, Error, Format, Received, Result, declared_size, decode_arriving_json, decoded_size, limits,
-    receive_batch,
+    Error, Format, Received, Result, declared_size, decode_arriving_json, decoded_size, limits, receive_batch,
 };
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 
 use super::arrival::Arrival;
 use super::door::Door;
-use super::{Caller, Limits, PEERS, Permit, Pool, query_places};
+use super::{Caller, PEERS, Permit, Pool, query_places};
 
 /// A full batch with its parents and the engine's framing.
 const PEER_CALL_BYTES: usize = limits::BATCH_BYTES + (16 << 20);
@@ -30,7 +29,6 @@ const BYTES_PER_NODE: usize = 20;
 const PARSED_GROWTH: usize = 16;
 /// A body that takes longer to arrive does not keep the next append waiting.
 const PROMPT_BODY: Duration = Duration::from_millis(20);
-const SMALL_NODE: &str = "send smaller batches, or give this node more --memory";
 
 pub struct Bodies {
     pool: Arc<Pool>,
@@ -38,20 +36,13 @@ pub struct Bodies {
     /// The least that a job takes of `decoding`, so that there are no more jobs than cores.
     least_turn: usize,
     door: Arc<Door>,
-    batch_bytes: usize,
 }
 
 impl Bodies {
-    pub fn new(pool: Arc<Pool>, &Limits { cpu_wait, batch_bytes, .. }: &Limits) -> Self {
+    pub fn new(pool: Arc<Pool>, cpu_wait: Duration) -> Self {
         let decoding = Arc::new(Semaphore::new(DECODING_BYTES));
         let cores = crate::host::cores();
-        Bodies {
-            pool,
-            decoding,
-            least_turn: DECODING_BYTES / cores,
-            door: Door::new(cores, cpu_wait),
-            batch_bytes,
-        }
+        Bodies { pool, decoding, least_turn: DECODING_BYTES / cores, door: Door::new(cores, cpu_wait) }
     }
 
     /// The permit covers the batch until the caller drops it.
@@ -61,16 +52,8 @@ impl Bodies {
         format: Format,
         body: Body,
     ) -> Result<(Received, Permit)> {
-        // Large JSON is never held whole.
-        let most = self.batch_bytes.saturating_mul(2);
-        let body = if most >= limits::REQUEST_BYTES
-            || (format == Format::Json && self.batch_bytes >= limits::BATCH_BYTES)
-        {
-            let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
-            Arrival::new(body, limits::REQUEST_BYTES, cure)
-        } else {
-            Arrival::new(body, most, SMALL_NODE)
-        };
+        let cure = "a batch also has a limit of 64 MiB once decoded, so send smaller batches";
+        let body = Arrival::new(body, limits::REQUEST_BYTES, cure);
         let declared = body.size;
         let permit = self.pool.admit(caller, with_overhead(0) as u64);
         let permit = permit.map_err(|refusal| self.door.defer(refusal, declared))?;
@@ -93,14 +76,7 @@ impl Bodies {
         mut permit: Permit,
     ) -> Result<(Received, Permit)> {
         let charge = |permit: &mut Permit, size| permit.resize(with_overhead(size) as u64);
-        let most = self.batch_bytes;
-        // What is past the contract's limit gets that limit's message.
-        let check = move |size| match size > most && most < limits::BATCH_BYTES {
-            true => Err(Code::TooLarge.error(format!("a batch may have at most {most} bytes; {SMALL_NODE}"))),
-            false => Ok(()),
-        };
         let settle = move |batch: Received, mut permit| {
-            check(batch.payloads.byte_len())?;
             charge(&mut permit, batch.payloads.byte_len() + batch.len() * BYTES_PER_NODE)?;
             Ok((batch, permit))
         };
@@ -114,17 +90,11 @@ impl Bodies {
             .await;
         }
         let declared = declared_size(format, &bytes)?;
-        if format != Format::Json {
-            check(declared.bytes)?;
-        }
         let mut size = declared.bytes.max(bytes.len());
         if declared.may_repeat {
             charge(&mut permit, size)?;
             let body = bytes.clone();
-            let measure = move || {
-                let decoded = decoded_size(format, &body)?;
-                check(decoded).map(|()| (decoded.max(size), permit))
-            };
+            let measure = move || Ok((decoded_size(format, &body)?.max(size), permit));
             (size, permit) = self.in_turn(size, measure).await?;
         }
         charge(&mut permit, size)?;

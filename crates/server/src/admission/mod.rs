@@ -24,8 +24,6 @@ const MIN_CONNECTIONS: u64 = 10_000;
 /// the chunks on their way to its client.
 const MEMORY_PER_QUERY: u64 = 2 << 20;
 const MOST_QUERIES: u64 = 1024;
-/// Any node takes the largest event.
-const LEAST_BATCH_BYTES: usize = 2 * rootline_protocol::limits::BODY_BYTES;
 
 /// The places among the queries that one takes whose body or rendered reply holds this much.
 pub fn query_places(bytes: usize) -> u64 {
@@ -45,8 +43,6 @@ pub fn caller(origin: impl Hash, name: impl Hash) -> Caller {
 pub struct Limits {
     /// The bytes of appends that one caller may have in flight.
     pub body_bytes: u64,
-    /// The largest batch that the node has room for. One takes up to three times its size.
-    pub batch_bytes: usize,
     /// The queries that one caller may have in flight.
     pub queries: u64,
     /// How long an append waits for the CPU before it is refused.
@@ -74,7 +70,6 @@ impl Limits {
     pub fn for_memory(bytes: u64) -> Self {
         Limits {
             body_bytes: bytes / 4,
-            batch_bytes: ((bytes / 4) as usize).max(LEAST_BATCH_BYTES),
             queries: (bytes / MEMORY_PER_QUERY).clamp(1, MOST_QUERIES),
             cpu_wait: Duration::from_millis(Self::DEFAULT_CPU_WAIT_MS),
             connections: (bytes / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS) as usize,

@@ -148,9 +148,12 @@ async fn in_pieces(request: HttpRequest) -> Result<HttpRequest, HttpError> {
     if request.body().content_length() <= PIECE_BYTES {
         return Ok(request);
     }
-    let (head, body) = request.into_parts();
-    let body = body.collect().await?.to_bytes();
-    let pieces = body.chunks(PIECE_BYTES).map(|piece| body.slice_ref(piece));
+    let ((head, mut body), mut pieces) = (request.into_parts(), Vec::new());
+    // Joining its parts would copy a slot for each of its keys.
+    while let Some(frame) = body.frame().await {
+        let part = frame?.into_data().unwrap_or_default();
+        pieces.extend(part.chunks(PIECE_BYTES).map(|piece| part.slice_ref(piece)));
+    }
     Ok(HttpRequest::from_parts(head, PutPayload::from_iter(pieces).into()))
 }
 

@@ -10,6 +10,16 @@ export const soundsLikePass = (kind) => meaningOf(kind) === "pass";
 
 export const soundsLikeCrash = (kind) => meaningOf(kind) === "crash";
 
+export const ALL_CRASHES = "@crash";
+
+/** What a question about bugs names: the `chosen` kinds, none if the default `crash` will do, or else all crashes. */
+export const bugKinds = ({ meanings }, chosen) =>
+  chosen.length > 0 || meanings.crash.includes("crash") ? chosen : [ALL_CRASHES];
+
+/** The kinds that such a question is about. */
+export const spelledOut = ({ meanings }, kinds) =>
+  kinds.length > 0 ? kinds.flatMap((kind) => (kind === ALL_CRASHES ? meanings.crash : kind)) : ["crash"];
+
 /** Whether a pruning may have removed events of this kind. */
 export const isThinned = ({ pruned }, kind) => Boolean(pruned) && !pruned.keep.kinds.includes(kind);
 
@@ -23,7 +33,7 @@ export function outcomeKinds(description, params = new URLSearchParams()) {
   const isWhole = (kind) => !isThinned(description, kind);
   const crashes = meanings.crash.some(isWhole) ? meanings.crash.filter(isWhole) : meanings.crash;
   const chosen = (name, kinds) => (params.has(name) ? splitKinds(params.get(name)) : ranked(kinds));
-  const crash = chosen("crash", crashes);
+  const crash = chosen("crash", crashes).flatMap((kind) => (kind === ALL_CRASHES ? crashes : kind));
   const pass = chosen("pass", meanings.pass.filter(isWhole)).filter((kind) => !crash.includes(kind));
   return { crash, pass };
 }

@@ -81,6 +81,15 @@ export function waiting(text) {
   return h("div", { class: "waiting", role: "status" }, text);
 }
 
+const KINDS_NAMED = 8;
+
+export const someKinds = (kinds) =>
+  kinds.slice(0, KINDS_NAMED).map(visible).join(", ") + (kinds.length > KINDS_NAMED ? ", …" : "");
+
+/** For kinds that the server has chosen. */
+export const sameCommand = (kinds, command) =>
+  h("p", { class: "muted kinds-shown" }, `This counts the kinds ${someKinds(kinds)}, as `, h("code", {}, command), " does.");
+
 export const removedKindsNotice = (kinds) =>
   kinds.length > 0 &&
   h(

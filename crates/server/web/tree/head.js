@@ -5,7 +5,7 @@ import { form, h, put, shortId } from "../dom.js";
 import { filterValues, hasSelection, SELECTION, typedKinds } from "../filter.js";
 import { bugsLink, causesLink, changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
 import { filterBar } from "../parts/filter-bar.js";
-import { outcomeKinds } from "../parts/kinds.js";
+import { ALL_CRASHES, bugKinds, outcomeKinds, spelledOut } from "../parts/kinds.js";
 import { afterClick } from "../parts/pointer.js";
 import { keepPolling } from "../parts/polling.js";
 import { field, popoverButton } from "../parts/popover.js";
@@ -98,8 +98,10 @@ export class TreeHead {
   async describe() {
     const description = await describeTree(this.#route.tree, this.#signal);
     await afterClick(this.#signal);
-    const crashKinds = this.#route.view === "groups" ? outcomeKinds(description).crash : description.meanings.crash;
-    const kinds = this.isOfAllCrashes ? [...new Set([...this.#kinds, ...crashKinds])] : this.#kinds;
+    const { view, filter } = this.#route;
+    const crashKinds = view === "groups" ? outcomeKinds(description).crash : description.meanings.crash;
+    let kinds = this.isOfAllCrashes ? [...new Set([...this.#kinds, ...crashKinds])] : this.#kinds;
+    if (view === "bugs") kinds = spelledOut(description, bugKinds(description, filter.kinds));
     put(this.#facts, treeFacts(description));
     this.#saysNoNodes = description.nodes === 0;
     this.#bar.showKinds(description, kinds);
@@ -113,7 +115,7 @@ export class TreeHead {
     const lasting = { against: params.get("against"), hide: params.get("hide"), follow: this.#isFollowing ? 1 : null };
     const values = { ...filterValues(filter), ...lasting };
     // Nodes must name the kinds that By message chose by itself. `implied` has the way back leave them open again.
-    const isImplied = filter.kinds.length === 0 || this.isOfAllCrashes;
+    const isImplied = ["", ALL_CRASHES].includes(String(filter.kinds)) || this.isOfAllCrashes;
     const tabs = [
       ["bugs", "Bugs", bugsLink(tree, { kinds: isImplied ? null : filter.kinds, ...lasting })],
       ["groups", "By message", groupsLink(tree, { ...values, kinds: isImplied ? null : filter.kinds })],

@@ -4,7 +4,8 @@ import { listBugs, listTrees } from "../api.js";
 import { BugRow } from "../bugs/bug-row.js";
 import { count, crashes, h, number, put } from "../dom.js";
 import { changedLink, go } from "../links.js";
-import { emptyState, loadInto, removedKindsNotice, unknownKindNotices } from "../parts/notices.js";
+import { ALL_CRASHES, bugKinds } from "../parts/kinds.js";
+import { emptyState, loadInto, removedKindsNotice, sameCommand, someKinds, unknownKindNotices } from "../parts/notices.js";
 import { afterClick } from "../parts/pointer.js";
 import { TreeHead } from "../tree/head.js";
 import { ListPlace, PAGE_ROWS } from "../tree/place.js";
@@ -39,7 +40,7 @@ class Bugs {
   constructor(results, head, route, signal) {
     const { tree, filter, params } = route;
     const query = { kinds: filter.kinds, against: params.get("against"), hide: params.get("hide") };
-    Object.assign(this, { tree, query, head, signal, place: new ListPlace(results, this.#list, route, signal) });
+    Object.assign(this, { tree, filter, query, head, signal, place: new ListPlace(results, this.#list, route, signal) });
     this.#wanted = this.place.rows;
     results.append(this.#top, this.#list, this.#footer);
     head.notices.append(this.#warnings);
@@ -48,6 +49,7 @@ class Bugs {
 
   async describe() {
     ({ description: this.#description, kinds: this.#kinds } = await this.head.describe());
+    this.query.kinds = bugKinds(this.#description, this.filter.kinds);
   }
 
   start() {
@@ -74,9 +76,19 @@ class Bugs {
     const found = await listBugs(tree, query, signal);
     await afterClick(signal);
     [this.#found, this.#counted, this.#loadedAt] = [found, counted, performance.now()];
-    const unknown = query.kinds.length > 0 && unknownKindNotices(found.unknown_kinds, query);
-    put(this.#warnings, unknown, removedKindsNotice(found.removed_kinds));
+    const unknown = !query.kinds.includes(ALL_CRASHES) && unknownKindNotices(found.unknown_kinds, query);
+    put(this.#warnings, unknown, removedKindsNotice(found.removed_kinds), this.#whichKinds());
     this.#show();
+  }
+
+  #whichKinds() {
+    const { tree, filter, query } = this;
+    if (String(query.kinds) === ALL_CRASHES)
+      return this.#found.kinds.length > 1 && sameCommand(this.#found.kinds, `rootline bugs ${tree} --kinds ${ALL_CRASHES}`);
+    const others = this.#description.meanings.crash.filter((kind) => kind !== "crash");
+    if (filter.kinds.length > 0 || others.length === 0) return null;
+    const all = h("a", { href: changedLink({ kinds: ALL_CRASHES }) }, "Count them too");
+    return h("p", { class: "muted kinds-shown" }, `Other kinds are named like crashes: ${someKinds(others)}. `, all);
   }
 
   #show() {

@@ -6,21 +6,23 @@ import { causeCard, causeClass } from "../bugs/cause-card.js";
 import { count, crashes, h, number, put, visible } from "../dom.js";
 import { splitKinds } from "../filter.js";
 import { bugsLink, changedLink, go, pathLink, treeLink } from "../links.js";
-import { byInterest, kindClass, soundsLikePass } from "../parts/kinds.js";
-import { emptyState, loadInto, unknownKindNotices, waiting } from "../parts/notices.js";
+import { ALL_CRASHES, bugKinds, byInterest, kindClass, soundsLikePass, spelledOut } from "../parts/kinds.js";
+import { emptyState, loadInto, sameCommand, unknownKindNotices, waiting } from "../parts/notices.js";
 
 const CHIPS = 12;
 
 export async function causesView(root, { tree, signature, filter, params }, signal) {
   root.append(waiting("Opening the bug…"));
   const description = await describeTree(tree, signal);
-  const kinds = filter.kinds.length > 0 ? filter.kinds : description.meanings.crash;
+  const named = bugKinds(description, filter.kinds);
+  const kinds = spelledOut(description, named);
   const { pruned, meanings } = description;
+  const faults = meanings.fault.includes("fault") ? ["fault"] : meanings.fault;
   // A pruned tree has stored the causes only among `fault`, and against no other tree.
-  const faults = pruned && meanings.fault.includes("fault") ? ["fault"] : meanings.fault;
   const isChosen = params.has("of") && !pruned;
   const of = (isChosen ? splitKinds(params.get("of")) : faults).filter((kind) => !filter.kinds.includes(kind));
-  const query = { kinds: filter.kinds, of: isChosen ? of : [], against: params.get("against") };
+  const isGuessed = !isChosen && !of.includes("fault");
+  const query = { kinds: named, of: isGuessed ? ["@fault"] : of, against: params.get("against") };
   const { bugs } = await listBugs(tree, query, signal);
   const bug = bugs.find((bug) => bug.signature === signature && bug.count > 0);
   if (!bug) return put(root, emptyState("No such bug", h("a", { href: bugsLink(tree) }, "See this tree's bugs")));
@@ -30,6 +32,10 @@ export async function causesView(root, { tree, signature, filter, params }, sign
   put(root, head(tree, bug, kinds, shortest), pruned ? storedNotice(of) : kindChoice(description, { kinds, of }), results);
   if (of.length === 0)
     return put(results, emptyState("No kind of event is named like a fault", "Choose the kinds that may cause it."));
+  if (isGuessed || String(named) === ALL_CRASHES) {
+    const options = `--kinds ${String(named) || "crash"} --of ${query.of}`;
+    results.before(sameCommand([...kinds, ...of], `rootline causes ${tree} ${signature} ${visible(options)}`));
+  }
   loadInto(results, "Comparing its crashes with the other runs…", async () => {
     const found = await readCauses(tree, signature, pruned ? { ...query, against: null } : query, signal);
     const pathTo = ({ example, example_events }) => {

@@ -4,7 +4,7 @@ use anyhow::Result;
 use rootline_protocol::NodeId;
 
 use super::origins::Origins;
-use super::records::{Records, Run};
+use super::records::Records;
 use super::{DRAWN_IDS, Lookup};
 use crate::import::{Paths, Progress};
 
@@ -16,26 +16,14 @@ pub async fn recorded_paths(tree: &Lookup, leaves: &[NodeId], progress: &Progres
     let records = Records::open(&tree.client, &tree.tree).await?;
     let records = records.read(0..records.count().await?).await?;
     let origins = Origins::read(&tree.client, &tree.tree, records, None).await?;
-    let mut found = origins
-        .runs_by_source()
-        .filter_map(|runs| Some((runs, translate(leaves, runs, |run| (run.source, run.target))?)));
-    let Some((runs, saved)) = found.next().filter(|(_, saved)| found.all(|(_, other)| other == *saved))
-    else {
+    // A file that has only new roots is recorded as another source.
+    let ids = origins.shared_with(leaves);
+    let saved = |&leaf| ids.in_target(leaf).next().filter(|&id| ids.in_target(leaf).all(|other| other == id));
+    let Some(saved) = Option::<Vec<_>>::from_iter(leaves.iter().map(saved)) else { return Ok(None) };
+    let mut paths = Paths::read(&tree.client, &tree.tree, &saved, progress).await?;
+    let Some(ids) = paths.plan.ids.iter().map(|&id| ids.in_source(id).next()).collect() else {
         return Ok(None);
     };
-    let mut paths = Paths::read(&tree.client, &tree.tree, &saved, progress).await?;
-    let Some(ids) = translate(&paths.plan.ids, runs, |run| (run.target, run.source)) else { return Ok(None) };
     paths.plan.ids = ids;
     Ok(Some(paths))
-}
-
-/// `starts` gives a run's first id on the side of the `ids`, and on the other.
-fn translate(ids: &[NodeId], runs: &[Run], starts: fn(&Run) -> (NodeId, NodeId)) -> Option<Vec<NodeId>> {
-    let mut runs = Vec::from_iter(runs.iter().map(|run| (starts(run), run.nodes)));
-    runs.sort_unstable();
-    let other = |&id: &NodeId| {
-        let &((from, to), nodes) = runs[..runs.partition_point(|&((from, _), _)| from <= id)].last()?;
-        (id - from < nodes).then(|| to + (id - from))
-    };
-    ids.iter().map(other).collect()
 }

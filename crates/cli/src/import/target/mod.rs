@@ -18,6 +18,7 @@ mod overlap;
 mod pairing;
 mod records;
 mod side;
+mod translation;
 mod unseen;
 mod upload;
 

@@ -17,6 +17,7 @@ use super::candidates::content_hash;
 use super::pairing::{Origin, Pairs};
 use super::records::{READS_IN_FLIGHT, Record, Run, is_file};
 use super::side::Side;
+use super::translation::Translation;
 use crate::import::Paths;
 
 /// Nearly all ids that a tree gives. Counters lie below, and the hashes of other names above.
@@ -87,8 +88,15 @@ impl Origins {
         Ok(Origins(all))
     }
 
-    pub fn runs_by_source(&self) -> impl Iterator<Item = &[Run]> {
-        self.0.iter().map(|recorded| &recorded.runs[..])
+    /// The records of the sources that have one of these ids, if a tree has drawn it.
+    pub fn shared_with(&self, ids: &[NodeId]) -> Translation<'_> {
+        let mut all = self.translation();
+        all.keep_sources_of(ids.iter().copied().filter(|id| DRAWN_IDS.contains(id)));
+        all
+    }
+
+    pub fn translation(&self) -> Translation<'_> {
+        Translation::new(self.0.iter().map(|recorded| &recorded.runs[..]))
     }
 
     /// Returns the name under which this turn's ids are recorded: the `copied` tree, or else the source that is found.

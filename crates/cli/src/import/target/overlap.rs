@@ -3,6 +3,8 @@
 //! Two nodes can be the same only if they have the same **history**: the same key and events, below a parent with the
 //! same history. Those are paired by their [recorded ids](super::origins), and the rest [by their look](super::pairing).
 
+use std::cell::LazyCell;
+
 use anyhow::{Context, Result};
 use rootline_protocol::NodeId;
 use rootline_protocol::identity::Incarnation;
@@ -10,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::candidates::{Candidate, Candidates, content_hash, key_hash};
-use super::origins::{Named, Origins};
+use super::origins::{DRAWN_IDS, Named, Origins};
 use super::pairing::{Origin, Pairs, pair};
 use super::side::{STRANGE, Side};
 use crate::import::order::NONE;
@@ -87,6 +89,12 @@ pub fn find(
     let (mut candidates, mut theirs, mut ids) = (nodes.read()?, Side::default(), Vec::new());
     let (mut numbers, mut strangers) = (FxHashMap::default(), FxHashMap::default());
     let mut with_strange_child = FxHashSet::default();
+    let of_same_tree = LazyCell::new(|| (origins.shared_with(&plan.ids), FxHashSet::from_iter(&plan.ids)));
+    // A tree's nodes may share a key, and a file may hold only some of them.
+    let is_left_out = |id| {
+        let (ids, in_plan) = &*of_same_tree;
+        ids.in_source(id).next().is_some() && !ids.in_source(id).any(|id| in_plan.contains(&id))
+    };
     while let Some((_, node)) = candidates.take()? {
         let node: Candidate = postcard::from_bytes(node).context(DAMAGED)?;
         let parent = node.parent.and_then(|parent| numbers.get(&parent).copied());
@@ -95,7 +103,7 @@ pub fn find(
         if let Some(&history) = histories.get(&name) {
             numbers.insert(node.id, theirs.push(parent, history));
         } else {
-            if let Some(key) = node.key {
+            if let Some(key) = node.key.filter(|_| copied.is_some() || !is_left_out(node.id)) {
                 strangers.entry(key).or_insert((node.id, node.content));
             }
             if !with_strange_child.insert(parent) {
@@ -119,6 +127,23 @@ pub fn find(
         copied,
         &mut pairs,
     );
+    // Roots that a tree has given different ids are different, unless a key that both sides have says otherwise.
+    let share_a_key =
+        || (0..theirs.count()).any(|other| has_key.get(theirs.history(other) as usize) == Some(&true));
+    if copied.is_none()
+        && !plan.ids.is_empty()
+        && plan.ids.iter().all(|id| DRAWN_IDS.contains(id))
+        && !share_a_key()
+    {
+        let recorded = origins.translation();
+        for root in (0..theirs.count()).filter(|&other| theirs.parent(other).is_none()) {
+            let id = ids[root as usize];
+            let is_other = |other| DRAWN_IDS.contains(&other) && !of_same_tree.1.contains(&other);
+            if recorded.in_source(id).next().is_some() && recorded.in_source(id).chain([id]).all(is_other) {
+                pairs.origins[root as usize] = Origin::Taken;
+            }
+        }
+    }
     let recorded = pairs.origins.clone();
     if let Err(doubt) = pair(&ours, &theirs, is_whole, &has_key, &mut pairs) {
         let twins = Twins {

@@ -103,7 +103,7 @@ impl Writer {
     }
 
     #[boxed]
-    pub(super) async fn files_of<R: Row>(&self, rows: Vec<R>, has_filters: bool) -> Result<Run<R::Key>> {
+    pub async fn files_of<R: Row>(&self, rows: Vec<R>, has_filters: bool) -> Result<Run<R::Key>> {
         debug_assert!(rows.is_sorted_by(|a, b| a.key() < b.key()));
         let TableSettings { page_rows, file_rows, .. } = self.settings::<R>();
         let (count, rows) = (rows.len(), Arc::new(rows));

@@ -1,0 +1,43 @@
+//! Leads from a source's ids to the target's and back, by the records.
+
+use rootline_protocol::NodeId;
+
+use super::records::Run;
+
+/// Each source's runs, in the order of its own ids and in that of the target's.
+pub struct Translation<'a>(Vec<[Vec<&'a Run>; 2]>);
+
+/// A run's first id on the side that is given, and on the other.
+type Starts = fn(&Run) -> (NodeId, NodeId);
+const TO_TARGET: Starts = |run| (run.source, run.target);
+const TO_SOURCE: Starts = |run| (run.target, run.source);
+
+impl<'a> Translation<'a> {
+    pub fn new(sources: impl Iterator<Item = &'a [Run]>) -> Self {
+        let sorted = |runs: &'a [Run], starts: Starts| {
+            let mut runs = Vec::from_iter(runs);
+            runs.sort_unstable_by_key(|run| starts(run));
+            runs
+        };
+        Translation(sources.map(|runs| [sorted(runs, TO_TARGET), sorted(runs, TO_SOURCE)]).collect())
+    }
+
+    pub fn keep_sources_of(&mut self, ids: impl Iterator<Item = NodeId> + Clone) {
+        self.0.retain(|[runs, _]| ids.clone().any(|id| translate(runs, TO_TARGET, id).is_some()));
+    }
+
+    /// One id for each source that has this one.
+    pub fn in_target(&self, id: NodeId) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter_map(move |[runs, _]| translate(runs, TO_TARGET, id))
+    }
+
+    pub fn in_source(&self, id: NodeId) -> impl Iterator<Item = NodeId> {
+        self.0.iter().filter_map(move |[_, runs]| translate(runs, TO_SOURCE, id))
+    }
+}
+
+fn translate(runs: &[&Run], starts: Starts, id: NodeId) -> Option<NodeId> {
+    let run = runs[..runs.partition_point(|run| starts(run).0 <= id)].last()?;
+    let (from, to) = starts(run);
+    (id - from < run.nodes).then(|| to + (id - from))
+}
