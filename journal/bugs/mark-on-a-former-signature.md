@@ -10,3 +10,6 @@ If none fits, as on a quiet night, a `fixed` gets all of them. Refusing it would
 **Cost.** Such a mark scans the tree once more. One that fits nothing has each later crash matched against all those lists; a crash is masked only once for lists that do the same to it.
 
 **Tests.** The script, `marks::a_first_mark_may_name_a_signature_of_any_earlier_rules` and `or_one_of_an_earlier_release`.
+
+**The fix caused a bug,** which a tester, a model, found within minutes: `triage/mark_on_a_gone_bug_goes_to_a_new_one`. Under `--keep 'HTTP 5\d\d'`, the signature of a 404 that is gone is also the former one of a new 500, which got its mark. I had seen the ambiguity, and wrongly trusted the named tree.
+Now rules from which the bug may have been split give no status. Through them a `fixed` only shows returns, some of which are false alarms. Test: `marks::a_mark_on_a_part_that_is_gone_excuses_no_other_part`.

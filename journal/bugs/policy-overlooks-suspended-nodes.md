@@ -18,3 +18,6 @@ A silent member loses its seat after a minute, but the last of a role never does
 **Not curable.** A node that no other has reached for a minute cannot be told from a dead one, and a node that restarts forgets.
 
 **Tests.** The scripts, and three stories at the end of `policies`. The two hours have no test, since a story may last only one.
+
+**A hole in the fix.** The same tester restarted such a node while the policy waited for it, and the tree went at once (`retention/policy_forgets_the_batches_of_a_restarted_node`).
+Suspended members are now asked after every wait, and tell of their batches without the store. Asking all members each time would cost each a read of the descriptor, so a serving node that is no owner still forgets its refusals if it restarts.

@@ -8,7 +8,7 @@ The leader was finding the causes of 32 bugs, one after another, at 5 to 80 s ea
 **Fix.** After the first bug, which finds the controls, eight are asked side by side. One that fails in company is tried again alone, so a small node fails no pruning that it used to finish.
 In the story, the findings took 58.7 s one by one, and take 17.6 s.
 
-**Still open.** The third seed still runs out of patience. Its nodes have 1 MiB, where admission probably lets one search run at a time. I had wrongly put it among the seeds that must pass, before running it.
-That guess is unproved: the story still passes with 1 MiB. So the seed itself is the test, `a_pruning_on_tiny_nodes_ends_in_time`. Sharing the bugs among all compact nodes is the next thing to try.
+**The third seed** still ran out of patience. The guess was admission on its nodes of 1 MiB, and that stayed unproved.
+Each bug's question also counted the tree's bugs again, and read histories that the controls already had. With those shared the seed passes, and it is in `failed-seeds.txt`. It failed on the build just before. The two savings were not measured apart.
 
 **Test.** `pruned_answers::a_pruning_without_a_cache_on_a_slow_store_finds_the_causes_of_many_bugs_side_by_side`.

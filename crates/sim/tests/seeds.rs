@@ -166,11 +166,4 @@ mod known_issues {
     fn a_surge_amid_faults_on_a_very_slow_link_is_served_in_time() {
         run_every_timing(ON_VERY_SLOW_LINKS[3]);
     }
-
-    #[test]
-    #[ignore = "it shows its bug for certain only at 4b942d6d and dad7cf21"]
-    #[should_panic(expected = "does not end")]
-    fn a_pruning_on_tiny_nodes_ends_in_time() {
-        super::run([3750900052199]);
-    }
 }

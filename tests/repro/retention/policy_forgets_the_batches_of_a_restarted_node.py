@@ -12,8 +12,6 @@ Right result: the tree stays for the policy's time after the last refused batch.
 the store back instead.
 """
 
-# Open: a policy forgets the batches that a node has refused once that node stops
-
 from rig_log import reroute, restart
 from rig_retention import *
 

@@ -9,7 +9,6 @@ Right: the gate fails. In the control the rule is added after the upgrade.
 """
 
 # Needs: RELEASE_0_8_0
-# Open: a mark of 0.8.0 does not follow a bug that a rule had renamed before the upgrade
 
 import os
 

@@ -9,8 +9,6 @@ have that signature.
 Right: the new bug has no status, and the gate fails. The control marks the old bug as known through the baseline.
 """
 
-# Open: a mark on a bug that the named tree lacks goes to a new bug that a `keep` rule tells from it
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

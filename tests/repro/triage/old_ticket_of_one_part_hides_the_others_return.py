@@ -9,8 +9,6 @@ content with any naming that the present rules cannot have joined, so a mark on 
 Right: the gate fails. In the control the link is added before the rule is removed.
 """
 
-# Open: a mark on the former signature of one part of a bug hides the return of another part
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -7,8 +7,6 @@ tree's marks.
 Right: the gate fails. The control's pruning keeps the panic too.
 """
 
-# Open: for a kind that the baseline's pruning has removed, the gate ignores the marks of the baseline's project
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -8,8 +8,6 @@ pruning removed gives `removed`, which is taken for a tree that is gone. So the 
 Right: the gate fails, as it does with `--kinds crash`. The control's pruning keeps the panic too.
 """
 
-# Open: `known` goes to all parts of a bug if the marked tree's pruning has removed another kind of crash
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

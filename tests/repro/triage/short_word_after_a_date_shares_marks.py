@@ -8,8 +8,6 @@ more of the date, as it does `s3`, `h2`, `z3` and `pm`. Both trees are then of t
 Right: the gate fails. In the control the date comes last.
 """
 
-# Open: after a date, words such as `s3` and `h2` are taken for a part of it, so their projects share marks
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -7,8 +7,6 @@ signature replaces none on the present one, even if it is on the whole bug.
 Right: the bug has no status, and the gate fails. The control withdraws the mark by the present signature.
 """
 
-# Open: the status `none` on a former signature leaves a mark on the present one in force
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

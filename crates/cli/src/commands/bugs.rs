@@ -70,7 +70,19 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         ensure!(bugs.new_bugs == 0, "{} has {}", args.tree, count(bugs.new_bugs, "new bug"));
         if !bugs.removed_kinds.is_empty() {
             let alone = BugsQuery { kinds: bugs.removed_kinds.clone(), ..BugsQuery::default() };
-            let unmarked = client.bugs(&args.tree, &alone).await?.new_bugs;
+            let mut fixed_elsewhere = BTreeSet::new();
+            if let Some(against) = &query.against
+                && let other = client.project(against).await?
+                && other.name != client.project(&args.tree).await?.name
+            {
+                fixed_elsewhere.extend(
+                    other.marks.iter().filter(|mark| mark.status == Status::Fixed).map(|mark| mark.signature),
+                );
+            }
+            let found = client.bugs(&args.tree, &alone).await?.bugs;
+            let unmarked =
+                found.iter().filter(|bug| bug.is_new() || fixed_elsewhere.contains(&bug.signature)).count()
+                    as u64;
             ensure!(
                 unmarked == 0,
                 "{} of those kinds may be new; mark them, or name other --kinds",

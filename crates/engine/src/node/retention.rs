@@ -156,6 +156,10 @@ impl Node {
         };
         let change = |tree: Arc<Tree>| async move {
             tree.change(set).await?;
+            if policy.is_none() {
+                self.0.outbox.nudge(&tree, None);
+                self.0.membership.until_roster_is_renewed().await;
+            }
             // guard policies-are-read-back: drop
             self.0.storage.runtime.spawn(read_back_later(tree.clone()));
             let of_policies = |earlier: &&Subject| matches!(earlier, Subject::Policy | Subject::Expiry);

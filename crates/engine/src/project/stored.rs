@@ -11,20 +11,25 @@ use crate::store::Store;
 /// A number of so many digits is a date or a count, and no part of a word such as `2pc`.
 const DIGITS_OF_A_YEAR: usize = 4;
 
-const WORDS_OF_DATES: &str = "t z w q h m s am pm utc gmt jan feb mar apr may jun jul aug sep oct nov dec";
+const WORDS_OF_DATES: &str = "utc gmt jan feb mar apr may jun jul aug sep oct nov dec";
+/// These may also be names, as in `s3`.
+const UNITS_OF_DATES: &str = "t z w q h m s am pm";
 
 /// The first word after any date: `raft` for `raft-monday`, `raft17` and `20270108t0200-raft`, and `2pc` for `2pc-monday`.
 pub fn name_of(tree: &str) -> &str {
     let is_of_a_date = |part: &&str| {
         let mut words = part.split(|letter: char| !letter.is_alphabetic()).filter(|word| !word.is_empty());
-        words.all(|word| WORDS_OF_DATES.split(' ').any(|known| known == word))
+        let has_a_time = part.starts_with(char::is_numeric)
+            || part.starts_with(['t', 'w']) && part.matches(char::is_numeric).count() > 1;
+        let known = WORDS_OF_DATES.split(' ').chain(UNITS_OF_DATES.split(' ').filter(|_| has_a_time));
+        words.all(|word| known.clone().any(|known| known == word))
     };
     let date = &tree[..tree.split_inclusive(['-', '_']).take_while(is_of_a_date).map(str::len).sum()];
     let has_a_year =
         date.split(|letter: char| !letter.is_numeric()).any(|number| number.len() >= DIGITS_OF_A_YEAR);
     match date.rfind(char::is_alphabetic).filter(|_| has_a_year && date.starts_with(char::is_numeric)) {
-        Some(last) => first_word(&tree[last + 1..]),
-        None => first_word(tree),
+        Some(last) if date != tree => first_word(&tree[last + 1..]),
+        _ => first_word(tree),
     }
 }
 
@@ -82,6 +87,9 @@ fn a_project_is_a_names_first_word() {
     assert_eq!(names.map(name_of), ["raft"; 6]);
     let dated = ["20270108t0200-raft", "2027-01-08t02-00-00z_raft", "2027w02-raft", "08jan2027-raft"];
     assert_eq!(dated.map(name_of), ["raft"; 4]);
-    assert_eq!(["5s-raft", "may-2027", "20270108t0200z"].map(name_of), ["5s", "may", "0-9"]);
+    assert_eq!(
+        ["5s-raft", "may-2027", "2027-01-08-s3-full", "20270108t0200-h2"].map(name_of),
+        ["5s", "may", "s", "h"]
+    );
     assert_eq!(["rafts", "2pc-monday", "9p7", "2027-01-08"].map(name_of), ["rafts", "2pc", "9p", "0-9"]);
 }

@@ -7,11 +7,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result, Role};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::Retention;
 use super::policy::WAIT;
@@ -57,6 +57,10 @@ impl Retention {
     pub async fn attendance(&self, tree: &str, within: Duration) -> Result<Attendance> {
         self.note_duty();
         let on_duty = self.shifts.lock().time_within(within);
+        // That needs no store, which a node that refuses batches may lack.
+        if let Some(since) = self.batches.since_last(tree).filter(|&since| since < within) {
+            return Ok(Attendance { on_duty: Duration::ZERO, since_last_batch: Some(since) });
+        }
         let tree = self.catalog.reopen(tree, &Trace::default()).await?;
         // An idle owner would not notice that it cannot commit.
         if self.membership.me.role == Role::Ingest
@@ -87,6 +91,19 @@ impl Retention {
             on_duty: all.iter().map(|each| each.on_duty).min().unwrap_or_default(),
             since_last_batch: all.iter().filter_map(|each| each.since_last_batch).min(),
         })
+    }
+
+    /// Of those that answer. They may be restarted before the policy is due, and would forget their batches.
+    pub(super) async fn time_since_a_suspended_batch(
+        &self,
+        tree: &Tree,
+        within: Duration,
+    ) -> Option<Duration> {
+        let (roster, mut members) = (self.membership.roster(), self.membership.seated_others());
+        members.retain(|member| !tree.is_closed() && !roster.serving().contains(member));
+        let ask = |member| timeout(WAIT.start / 2, self.ask_for_attendance(vec![member], &tree.name, within));
+        let all = join_all(members.iter().map(ask).collect_vec()).await;
+        all.into_iter().flatten().flatten().flatten().filter_map(|each| each.since_last_batch).min()
     }
 
     /// Any member may be refusing batches, or holding them, so that no owner sees them. Each also looks at the descriptor.

@@ -53,6 +53,8 @@ impl Retention {
         }
         let Attendance { on_duty, since_last_batch } =
             self.attendance_of_owners(tree, began.elapsed().min(wait)).await?;
+        let since_last_batch =
+            since_last_batch.into_iter().chain(self.time_since_a_suspended_batch(tree, after).await).min();
         if count_nodes(tree).await? != nodes {
             return Ok(());
         }

@@ -58,6 +58,13 @@ impl Triage {
             replaces,
             order: earlier.last().map_or(0, |last| last.order + 1).max(runtime.unix_ms()),
         };
+        if query.status == Status::None {
+            let own = heirs_in(&summary, &mark);
+            let known = project.marks_for(readable).filter(|other| other.status == Status::Known);
+            mark.replaces.extend(
+                known.map(|other| other.signature).filter(|other| *other != signature && own.contains(other)),
+            );
+        }
         // The next campaign may have run already, so the time of the mark would miss its crashes.
         mark.fixed_after_ms =
             match heirs_in(&summary, &mark).iter().map(|heir| summary.groups[heir].newest.ms).max() {
@@ -109,6 +116,7 @@ impl Triage {
             };
             query.status == Status::None && project.marks.iter().any(is_under_it)
         };
+        former.retain(|then| query.status != Status::Known || !may_be_split_by(then, &project.naming()));
         if former.iter().any(fits) {
             former.retain(fits);
         } else if !is_fixed {
@@ -154,12 +162,24 @@ impl Triage {
             }
             let namings =
                 mark.namings.iter().filter_map(|naming| project.namings.get(naming)).cloned().collect_vec();
+            // Under finer rules its signature may have been a present one, and meant only one part.
+            let is_sure = |then: &&Naming| !namings.iter().any(|other| may_be_split_by(then, other));
+            let sure = StoredMark {
+                namings: namings.iter().filter(is_sure).map(Naming::fingerprint).collect(),
+                ..mark.clone()
+            };
+            let in_doubt = BTreeSet::from_iter(
+                compared
+                    .both()
+                    .flat_map(|found| &heirs_in(&found.summary, mark) - &heirs_in(&found.summary, &sure)),
+            );
             for heir in heirs {
                 let is_on_the_whole = is_on_the_whole(mark.signature, &namings, heir, compared);
                 by_bug.entry(heir).or_default().push(Inherited {
                     mark: mark.clone(),
                     namings: namings.clone(),
                     is_on_the_whole,
+                    is_in_doubt: mark.status == Status::Fixed && in_doubt.contains(&heir),
                 });
             }
         }
@@ -173,7 +193,15 @@ impl Triage {
         tree: &str,
         grouping: &Grouping,
     ) -> Result<Summary> {
-        let find = |tree| async move { self.findings(&tree, grouping).await };
+        let find = |tree: Arc<Tree>| async move {
+            let mut left = grouping.clone();
+            for kind in &grouping.kinds {
+                if tree.has_thinned(kind).await? && !tree.stored_findings().await?.bugs.contains_key(kind) {
+                    left.kinds.remove(kind);
+                }
+            }
+            self.findings(&tree, &left).await
+        };
         match catalog.with_tree(tree, Freshness::All, &Trace::default(), find).await {
             Err(error) if matches!(error.code, Code::UnknownTree | Code::Removed) => Ok(Summary::default()),
             found => found.map(|found| found.remaining.unwrap_or(found.summary)),
@@ -184,6 +212,10 @@ impl Triage {
 fn heirs_in(summary: &Summary, mark: &StoredMark) -> BTreeSet<Signature> {
     let renamed = mark.namings.iter().flat_map(|&naming| summary.heirs(under(naming, mark.signature)));
     renamed.chain(summary.groups.contains_key(&mark.signature).then_some(mark.signature)).collect()
+}
+
+fn may_be_split_by(then: &Naming, later: &Naming) -> bool {
+    then.steps < later.steps || then.steps == later.steps && later.may_be_joined_by(then)
 }
 
 /// The tree may have grown since, or be another of the same name.
@@ -199,7 +231,7 @@ fn is_on_the_whole(marked: Signature, namings: &[Naming], bug: Signature, compar
         true => namings
             .iter()
             .any(|then| !found.summary.renamings.contains(&(under(then.fingerprint(), ANOTHER), bug))),
-        false => namings.iter().any(|then| !then.may_be_joined_by(grouping.rules.naming())),
+        false => namings.iter().all(|then| !then.may_be_joined_by(grouping.rules.naming())),
     }
 }
 

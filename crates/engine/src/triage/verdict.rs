@@ -15,6 +15,8 @@ pub struct Inherited {
     pub namings: Vec<Naming>,
     /// Otherwise rules may have joined the marked crashes with others.
     pub is_on_the_whole: bool,
+    /// It may mean another bug, so it can show a return but gives no status.
+    pub is_in_doubt: bool,
 }
 
 impl Inherited {
@@ -23,7 +25,7 @@ impl Inherited {
         let (own, other) = (&self.mark, earlier.mark.signature);
         let names_it = own.signature == other || own.replaces.contains(&other);
         let is_covered = |then: &Naming| {
-            self.namings.iter().any(|later| later.steps == then.steps && !later.may_be_joined_by(then))
+            self.namings.iter().all(|later| later.steps == then.steps && !later.may_be_joined_by(then))
         };
         match self.is_on_the_whole {
             true => names_it || own.signature == bug,
@@ -37,11 +39,12 @@ pub fn verdict(bug: Signature, crashes: Option<&Group>, all: &[Inherited]) -> Op
     let marks = all.iter().map(|inherited| &inherited.mark).collect_vec();
     let is_broken = |&at: &usize| {
         crashes.is_some_and(|crashes| has_returned(crashes, marks[at]))
-            && !all[at + 1..].iter().any(|later| later.overrules(&all[at], bug))
+            && !all[at + 1..].iter().any(|later| !later.is_in_doubt && later.overrules(&all[at], bug))
     };
     if let Some(broken) = (0..all.len()).rfind(is_broken) {
         return Some((project::shown(&marks[..=broken])?, true));
     }
+    let marks = all.iter().filter(|each| !each.is_in_doubt).map(|each| &each.mark).collect_vec();
     // Where rules have joined several bugs, only a mark on the whole replaces those on the others.
     let on_the_whole = marks.iter().rposition(|mark| mark.signature == bug).unwrap_or(0);
     let mut replaced = BTreeSet::new();

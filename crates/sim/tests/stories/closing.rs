@@ -159,3 +159,21 @@ fn a_late_close_leaves_the_names_next_tree_alone_and_a_restored_tree_stays_close
         tree.path("query-0", pen.leaf()).await.unwrap();
     });
 }
+
+#[test]
+fn a_close_waits_for_a_hanging_upload_only_until_its_owner_gives_that_up() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        let _hangs = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        tree.model.lock().close_requested = true;
+        let _append = pen.attempt("query-0", 1);
+        wait(0.5).await;
+        let began = world.now();
+        persist(|| cluster.call("query-0", |node| async move { node.close_tree("main", None).await }))
+            .await
+            .unwrap();
+        let took = world.now() - began;
+        assert!(took.as_secs() < cluster.settings.lock().store_deadline.as_secs() + 3, "{took:?}");
+    });
+}

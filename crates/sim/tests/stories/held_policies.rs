@@ -133,6 +133,24 @@ fn lose_only_the_withdrawal(without_keeper_s: f64) {
     });
 }
 
+/// No node is ever paused or alone, so none is in doubt.
+#[test]
+fn nor_does_a_short_one_that_kills_all_who_have_seen_the_withdrawal() {
+    stories(0..12, |world| async move {
+        let (cluster, _) = scene_with_policy(&world, 60).await;
+        let via = cluster.add(rootline_protocol::Role::Query).await;
+        wait(10.0 + world.dice.delay(1500).as_secs_f64()).await;
+        cluster.kill("compact-0");
+        let copy = world.store.bucket.lock().clone();
+        cluster.call(&via, |node| async move { node.set_policy("main", None, None).await }).await.unwrap();
+        cluster.kill(&via);
+        *world.store.bucket.lock() = copy;
+        cluster.restart("compact-0").await;
+        restart_each_that_stops(&cluster).await;
+        assert_held(&cluster, TreeState::Open).await;
+    });
+}
+
 /// The roster's store stays, and an idle node notices nothing.
 #[test]
 fn nor_does_one_of_several_stores_that_goes_back() {

@@ -174,9 +174,22 @@ fn or_one_of_an_earlier_release() {
     stories(0..1, |world| async move {
         let cluster = &with_tables(&world, 1).await.0.cluster;
         let monday = night(cluster, "web-1", &["exited with code 134"]).await;
-        mark(&monday, "exited with code N at N", Status::Known, None).await.unwrap();
-        let tuesday = night(cluster, "web-2", &["exited with code 134", "exited with code 139"]).await;
-        assert_eq!(statuses(&tuesday, None).await, ["known", "none"]);
+        mark(&monday, "exited with code N at N", Status::Fixed, None).await.unwrap();
+        let tuesday = night(cluster, "web-2", &["exited with code 134"]).await;
+        assert_eq!(statuses(&tuesday, None).await, ["returned"]);
+    });
+}
+
+#[test]
+fn a_mark_on_a_part_that_is_gone_excuses_no_other_part() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let tuesday = night(cluster, "web-2", &["HTTP 500"]).await;
+        set_rules(&tuesday, &[Rule::Keep(r"HTTP 5\d\d".into())], None).await.unwrap();
+        for status in [Status::Known, Status::Fixed] {
+            mark(&tuesday, "HTTP N at N", status, None).await.unwrap();
+            assert_eq!(statuses(&tuesday, None).await, ["none"]);
+        }
     });
 }
 

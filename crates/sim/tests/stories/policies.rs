@@ -1,11 +1,12 @@
 //! A policy counts only the time since it was set in which the tree could have been appended to, and gives way to the last.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rootline_protocol::{Code, Policy, Role, TreeState};
 use rootline_sim::Cluster;
 use rootline_sim::layout::Object;
-use rootline_sim::world::{Mishap, World};
+use rootline_sim::world::{Mishap, World, simulate_for};
 
 use crate::held_policies::{NODES, assert_dropped_within, describe, drop_after, scene_with_policy};
 use crate::kit::*;
@@ -211,4 +212,15 @@ fn a_tree_is_not_idle_while_its_writer_can_open_no_stream() {
         outage.release();
         assert_open_for(&cluster, 6.0).await;
     });
+}
+
+#[test]
+fn a_refused_batch_is_remembered_for_longer_than_two_hours() {
+    let told = simulate_for(Duration::from_hours(3), 0, |world| async move {
+        let (cluster, _) = scene_with_policy(&world, 8000).await;
+        wait(500.0).await;
+        drop(cluster.call("query-0", |node| async move { Ok(node.note_batch("main")) }).await);
+        assert_open_for(&cluster, 7900.0).await;
+    });
+    told.unwrap_or_else(|failure| panic!("{failure}"));
 }

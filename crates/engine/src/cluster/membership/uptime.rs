@@ -98,6 +98,22 @@ impl Membership {
         Ok(state.stored.up_since_ms)
     }
 
+    /// Waits until the members have heard of a roster that is younger than this call. A store that goes back to before the
+    /// call then shows that to each of them. It gives up after some seconds, as during an election.
+    pub async fn until_roster_is_renewed(&self) {
+        let renewed = async {
+            while self.read_roster().await.is_err() {
+                sleep(HEARTBEAT).await;
+            }
+            let known = self.state.lock().stored.version;
+            while self.state.lock().stored.version == known {
+                sleep(HEARTBEAT / 4).await;
+            }
+            sleep(PROMPT).await;
+        };
+        let _none_may_come = timeout(SLOW_WINDOW, renewed).await;
+    }
+
     /// Whether this node has run without a pause since then, serves, and gets on with the roster and the store.
     /// An owner fails some time before that is known, so the time after it makes up for that.
     pub fn is_on_duty_since(&self, since: Instant) -> bool {
@@ -196,7 +212,7 @@ impl Membership {
         }
     }
 
-    fn seated_others(&self) -> Vec<Member> {
+    pub fn seated_others(&self) -> Vec<Member> {
         let state = self.state.lock();
         state
             .stored

@@ -50,7 +50,14 @@ impl From<OldProject> for ProjectRecord {
         for OldMark { signature, status, link, tree, scope, marked_ms, fixed_after_ms } in old.marks {
             let rules =
                 old.rules.iter().rfind(|(scope, _)| scope.includes(&tree)).map(|(_, rules)| rules.clone());
-            let naming = Naming { steps: Steps::Format8, rules: rules.unwrap_or_default() };
+            // A rule may have renamed a fixed bug since its mark. Before a `keep` rule, the signature would mean other parts too.
+            let rules = rules.unwrap_or_default();
+            let later = rules
+                .iter()
+                .rev()
+                .take_while(|rule| status == Status::Fixed && !matches!(rule, Rule::Keep(_)));
+            let lists = (rules.len() - later.count()..=rules.len()).map(|length| rules[..length].to_vec());
+            let own = lists.map(|rules| Naming { steps: Steps::Format8, rules }).collect_vec();
             record.marks.push(StoredMark {
                 signature,
                 status,
@@ -59,12 +66,12 @@ impl From<OldProject> for ProjectRecord {
                 scope,
                 marked_ms,
                 fixed_after_ms,
-                namings: [naming.fingerprint()].into(),
+                namings: own.iter().map(Naming::fingerprint).collect(),
                 text: None,
                 replaces: [].into(),
                 order: marked_ms,
             });
-            namings.insert(naming.fingerprint(), naming);
+            namings.extend(own.into_iter().map(|naming| (naming.fingerprint(), naming)));
         }
         ProjectRecord { namings, ..record }
     }
@@ -81,7 +88,7 @@ fn a_project_of_format_8_stays_readable() {
     let rules = vec![Rule::Mask("m".into()), Rule::Keep("k".into()), Rule::Only("o".into())];
     assert_eq!([rules_of("raft-1"), rules_of("raft")], [rules.clone(), vec![Rule::Mask("x".into())]]);
 
-    let naming = Naming { steps: Steps::Format8, rules };
+    let [earlier, naming] = [rules[..2].to_vec(), rules].map(|rules| Naming { steps: Steps::Format8, rules });
     let fixed = StoredMark {
         signature: Signature(0xab),
         status: Status::Fixed,
@@ -90,13 +97,18 @@ fn a_project_of_format_8_stays_readable() {
         scope: Trees::All,
         marked_ms: 9,
         fixed_after_ms: 8,
-        namings: [naming.fingerprint()].into(),
+        namings: [earlier.fingerprint(), naming.fingerprint()].into(),
         text: None,
         replaces: [].into(),
         order: 9,
     };
-    let known = StoredMark { status: Status::Known, link: Some(String::new()), ..fixed.clone() };
+    let known = StoredMark {
+        status: Status::Known,
+        link: Some(String::new()),
+        namings: [naming.fingerprint()].into(),
+        ..fixed.clone()
+    };
     assert_eq!((record.version, &record.marks), (3, &vec![fixed, known]));
-    assert_eq!(record.namings, [(naming.fingerprint(), naming)].into());
+    assert_eq!(record.namings, [earlier, naming].map(|naming| (naming.fingerprint(), naming)).into());
     assert_eq!(ProjectRecord::decode(&record.encode()), Some(record));
 }

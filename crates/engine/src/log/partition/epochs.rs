@@ -81,9 +81,18 @@ fn has_moved_on() -> Error {
 impl Storage {
     /// A writer whose commits fail is not just slow, so it lets itself be fenced.
     pub async fn answer_release(&self, partition: PartitionKey, epoch: Option<(LogId, u64)>) -> Option<u64> {
-        let is_failing = self.store.last_failed_commit().is_some_and(|at| at.elapsed() < COMMAND_DEADLINE);
-        let patience = if is_failing { RELEASE_PATIENCE } else { COMMAND_DEADLINE };
-        timeout(patience, self.logs.release(partition, epoch)).await.ok()?
+        let is_failing = || self.store.last_failed_commit().is_some_and(|at| at.elapsed() < COMMAND_DEADLINE);
+        let fails = async {
+            sleep(RELEASE_PATIENCE).await;
+            while !is_failing() {
+                sleep(PROMPT).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            end = timeout(COMMAND_DEADLINE, self.logs.release(partition, epoch)) => end.ok()?,
+            () = fails => None,
+        }
     }
 }
 
