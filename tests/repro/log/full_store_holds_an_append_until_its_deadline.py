@@ -9,8 +9,6 @@ store does, so it passes for a slow link. The log's end then drops the cause.
 Expected: an error says that the store is full within 30 s.
 --control fills the store before the node has a log."""
 
-# Open: a full store holds an append until its deadline
-
 from rig_log import Chain
 from rig_owners import *
 

@@ -9,8 +9,6 @@ have ended. Nobody can write another.
 Expected: the error says that the store is full.
 --control restarts no node."""
 
-# Open: a node that has started on a full store does not say so
-
 from rig_log import *
 
 FULL = s3_error(507, "XMinioStorageFull", "no room")

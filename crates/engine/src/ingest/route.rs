@@ -12,6 +12,7 @@ use crate::catalog::Tree;
 use crate::cluster::{Command, LARGE_FORWARD_BYTES, Outcome, Reply, Request, Roster};
 use crate::format::names::PartitionKey;
 use crate::format::roster::Member;
+use crate::store::FULL;
 
 /// A new roster ends a pause, and makes the next ones short again: the new owner may hear of it a moment later.
 const RETRIES: Backoff = Backoff::new(Duration::from_millis(40), Duration::from_millis(400));
@@ -36,6 +37,10 @@ impl Ingest {
     }
 
     async fn follow_owner(self: &Arc<Self>, tree: &Arc<Tree>, command: &Command) -> Result<Routed<NodeId>> {
+        // It has started on a full store, so the members of its roster may all have ended.
+        if !self.storage.witness.is_of_a_node() {
+            return Err(Error::unavailable(FULL));
+        }
         let (partition, began, mut retries) = (partition_of(tree, command)?, Instant::now(), RETRIES);
         loop {
             self.membership.note_client();

@@ -4,7 +4,7 @@ use std::error::Error;
 
 use object_store::{Error as StoreError, RetryError};
 
-const FULL: &str =
+pub const FULL: &str =
     "the object store is full, and takes no write until a tree is dropped or it is given more room";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

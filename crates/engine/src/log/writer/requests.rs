@@ -19,7 +19,7 @@ use crate::base::limits::COMMAND_DEADLINE;
 use crate::format::slot::{Body, Directory, Entry, Replica};
 use crate::log::KEYS;
 use crate::log::commits::Read;
-use crate::store::SLOW_KEY;
+use crate::store::{SLOW_KEY, is_full};
 
 /// After this long without a slot, the store may have lost much else and no slot, so the witness is read too.
 const SILENCE: Duration = Duration::from_millis(400);
@@ -145,7 +145,7 @@ impl Writer {
             let outcome = request().await;
             let is_alone = self.successes.fetch_add(outcome.is_ok().into(), Relaxed) > successes;
             let is_awaited = still_since.elapsed() + began.elapsed() < COMMAND_DEADLINE;
-            if outcome.is_ok() || began.elapsed() < self.store_deadline {
+            if outcome.as_ref().err().is_none_or(is_full) || began.elapsed() < self.store_deadline {
                 return outcome;
             } else if is_alone || self.state.lock().is_idle() {
                 still_since = Instant::now();
