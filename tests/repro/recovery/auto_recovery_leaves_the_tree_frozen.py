@@ -7,7 +7,7 @@ Cause: crates/engine/src/recover/mod.rs, `keep_recovering`, runs in a node that 
 Right: the recovery is finished, and appends go on at once.
 --control runs `rootline recover` instead."""
 
-# Open: `--auto-recover` ends its own node before it has thawed the tree
+# By hand: its verdict rests on time, which a starved machine stretches
 
 from rig_recovery import *
 

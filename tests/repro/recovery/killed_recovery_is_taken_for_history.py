@@ -8,8 +8,6 @@ receipt ever named it. `keep_one_history` then prefers it to the real log, whose
 Right: all nodes stay.
 --control runs no recovery before the slot is put back."""
 
-# Open: after the loss of a manifest, the log of a killed recovery replaces the real one
-
 from rig_recovery import *
 
 c = small_cluster()

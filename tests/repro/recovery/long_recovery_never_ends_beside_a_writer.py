@@ -7,7 +7,6 @@ recovery's seal, so crates/engine/src/log/partition/freeze.rs, `refuse_if_frozen
 Right: the recovery ends, as it did when it kept nothing.
 --control has no worker."""
 
-# Open: a recovery that takes over 30 s never ends beside a writer
 # By hand: it takes four minutes
 
 from rig_recovery import *

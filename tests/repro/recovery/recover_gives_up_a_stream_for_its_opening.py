@@ -5,8 +5,6 @@ Cause: crates/engine/src/recover/survivors.rs, `follow_streams`, follows no stre
 Right: the nodes stay, since none is lost. Or else the manual and the known issues name this loss.
 --control loses the opening of a stream that was never used."""
 
-# Open: `recover` gives up all nodes of a stream whose opening is lost
-
 from rig_recovery import *
 
 c = small_cluster()

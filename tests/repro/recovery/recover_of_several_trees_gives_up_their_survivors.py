@@ -10,8 +10,6 @@ since it checks only that the key holds no fence.
 Expected: each tree keeps its later nodes.
 --control runs the command once for each tree."""
 
-# Open: one recovery of several trees keeps the later appends of only one
-
 from rig_log import *
 
 TREES = ("red", "green", "blue")

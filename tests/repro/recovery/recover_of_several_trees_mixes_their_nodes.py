@@ -10,8 +10,6 @@ since it checks only that the key holds no fence.
 Expected: each tree has its own nodes, and no other tree's.
 --control runs the command once for each tree."""
 
-# Open: one recovery of several trees gives them all the nodes of one
-
 from rig_log import *
 
 TREES = ("red", "green", "blue")

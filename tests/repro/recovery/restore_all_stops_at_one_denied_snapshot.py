@@ -5,8 +5,6 @@ Cause: crates/engine/src/backup/mod.rs, `newest_first`, reads every snapshot fir
 Right: the other trees are restored, and the command names the one that is not.
 --control denies nothing."""
 
-# Open: one snapshot that cannot be read keeps `restore --all` from restoring any tree
-
 from rig_recovery import *
 
 c = small_cluster()

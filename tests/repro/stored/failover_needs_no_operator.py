@@ -13,6 +13,8 @@ must(ingest, "PUT", "/v1/trees/t?partitions=1")
 a = stream(ingest, "t")
 append(ingest, "t", [node(a, None, ("log", "root"))])
 gateway.replicate()
+# A whole record would show that the next commit is late, and the copy would need no recovery.
+call(gateway.replica, "DELETE", "/rootline/" + min(objects(gateway.replica, "acks/")))
 append(ingest, "t", [node(a + 1, a, ("log", "lost"))])
 gateway.holds = is_slot_write
 late = {"nodes": [node(a + 2, a + 1, ("log", "late"))]}
