@@ -16,7 +16,7 @@
 
 **Cost.** Two writes of the descriptor for each new partition, which a node's partitions share, and a read of it to prove one empty. No append waits for them, since 512 owners could contend for a key that takes one write a second. So an owner that is killed at once leaves the note to the next.
 
-**What failed.** With one write, the note landed in an older copy and made it `corrupt`. It now replaces only a version that is younger than the commit. A mere rewrite of the descriptor would pass the script, but any later one would undo it.
+**What failed.** With one write, the note landed in an older copy and made it `corrupt`. It now replaces only a version that is younger than the commit. The note also made sweeps hurry to every new tree as if it had been closed, so `used-names/` is renewed after it. A mere rewrite of the descriptor would pass the script, but any later one would undo it.
 
 **What no fix can do.** With versioning, MinIO then serves exactly the store of an earlier moment. So it does for a tree that was created in the period. A node that starts on that has nothing to tell it from a store in which the appends never happened.
 

@@ -15,6 +15,9 @@ use rootline_protocol::Result;
 use super::Tree;
 use crate::base::Trace;
 use crate::format::descriptor::Descriptor;
+use crate::format::life::Appends;
+use crate::format::names;
+use crate::format::record::{Count, Versioned};
 use crate::log::Partition;
 
 #[derive(Default)]
@@ -66,6 +69,22 @@ impl Tree {
                 |partition: Arc<Partition>| async move { partition.reload_manifest(&Trace::default()).await };
             try_join_all(new.lock().iter().cloned().map(reload)).map_ok(drop)
         };
-        self.change_if(note, have_manifests).await
+        self.change_if(note, have_manifests).await?;
+        let (life, was_due) = (self.life(), !new.lock().is_empty());
+        if was_due && life.appends == Appends::Open && life.policy.is_none() {
+            self.renew_used_name().await?;
+        }
+        Ok(())
+    }
+
+    /// A sweep hurries to a tree whose descriptor is younger than that record, which the note is no reason for.
+    async fn renew_used_name(&self) -> Result<()> {
+        let older = OnceLock::new();
+        let renew = |used: &mut Count| {
+            let (version, is_own) = (*used.version(), used.count == self.id);
+            *used.version() += u64::from(is_own && *older.get_or_init(|| version) == version);
+            Ok(())
+        };
+        self.storage.store.swap(&names::used_name(&self.name), renew).await.map(drop)
     }
 }

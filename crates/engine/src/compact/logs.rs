@@ -300,7 +300,7 @@ impl Collector<'_> {
         let ripe = versions.values().filter(|(_, seen)| seen.elapsed() >= self.grace());
         let version =
             ripe.chain(needed).map(|&(version, _)| version.min(manifest.version)).max().unwrap_or(0);
-        let is_due = version > watermark.load(Relaxed) && !manifest.closed;
+        let is_due = slots.0 < due && version > watermark.load(Relaxed) && !manifest.closed;
         if is_due {
             note_manifest(self.storage, partition.key, version).await?;
             watermark.store(version, Relaxed);
