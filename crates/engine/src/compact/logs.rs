@@ -201,15 +201,16 @@ impl Collector<'_> {
             }
             listed.iter_mut().for_each(|slots| slots.retain(|slot| survey.read.contains(slot)));
         }
-        // With no compact node, only a log that grows is merged.
+        // In a log that rests, only the epochs that hold its collection up are looked at, and only if a compact node may merge them.
         let rests = needed_by_looks.is_some()
-            && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written
-            && self.compactor.membership.roster().count(Role::Compact) == 0;
+            && std::mem::replace(&mut self.written, writer.map(Writer::saved)) == self.written;
+        let has_keepers = self.compactor.membership.roster().count(Role::Compact) > 0;
+        let held_at = self.epochs.values().map(|tracked| tracked.needs).min().filter(|_| has_keepers);
         // The last compact node goes on merging while it is suspended.
         let has_mergers = self.compactor.membership.roster().member_for(Role::Compact, 0, 0, 1).is_some();
         let may_have_changed = |(key, tracked): (&EpochKey, &Tracked)| match tracked.needs {
             ALL => false,
-            needs if tracked.is_open => !rests && needs < tracked.slots.1,
+            needs if tracked.is_open => (!rests || Some(needs) == held_at) && needs < tracked.slots.1,
             _ => {
                 has_mergers
                     || tracked
@@ -246,6 +247,8 @@ impl Collector<'_> {
         }
         let unneeded =
             self.epochs.values().map(|tracked| tracked.needs).chain(needed_by_looks).min().unwrap_or(ALL);
+        // The other epochs may have been merged too.
+        self.written.take_if(|_| held_at.is_some_and(|held_at| held_at < unneeded));
         if self.unneeded.back().is_none_or(|&(_, end)| end < unneeded) {
             self.unneeded.push_back((Instant::now(), unneeded));
         }
