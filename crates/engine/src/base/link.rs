@@ -128,6 +128,10 @@ impl Link {
         Duration::from_secs_f64((bytes + self.0.waiting_bytes()) as f64 / rate)
     }
 
+    pub fn bytes_in(&self, time: Duration) -> u64 {
+        (self.0.read(Capacity::rate) * time.as_secs_f64()) as u64
+    }
+
     /// How many large transfers share it.
     pub fn transfers(&self) -> usize {
         self.0.read(|link| link.transfers)

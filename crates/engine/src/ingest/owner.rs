@@ -342,7 +342,7 @@ impl Owner {
         let encode = move || Entry { memory: Some(memory), ties, ..draft.encode(salt, short_key_rows, &new) };
         let commit = self.pieces.push_unmade(bytes, size, sources, encode);
         self.growth.count(batch);
-        stream.finish(turn, commit, blocks).await.map(|_| place.note_saved())
+        stream.finish(turn, commit, blocks).await.map(|_| place.note_saved(storage))
     }
 
     /// The uncommitted blocks of this partition's other streams that may hold these `parents`, in order. The batch's own commit

@@ -1,10 +1,9 @@
 //! Keeps heavy appends from making the log's line long, since a light one is acknowledged only after all that is before it.
 //!
-//! A batch is **light** if its tree or its caller has little in the line. The heavy ones there may hold only what the log has
-//! saved in the last period, which is shorter while others send light batches. So that **window** grows while commits are
-//! quick, and shrinks once they queue, with no need to know the link's rate.
+//! A batch is **light** if its tree or its caller has little in the line. The heavy ones there must fit in a **window**, which
+//! is what the link carries in a target time. That is shorter while others send light batches. The link's rate is known
+//! only once uploads have been slow, so the window starts small and doubles with each round of commits.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,10 +17,9 @@ use crate::base::{Caller, Holdings};
 use crate::lsm::Storage;
 
 const LIGHT_BYTES: u64 = 256 << 10;
-/// Keeps heavy appends going where commits are slow for another reason.
 const LEAST_WINDOW: u64 = 4 << 20;
-/// A commit that waits for no other takes half as long as so many slow reads.
-const READS_IN_A_PERIOD: u32 = 8;
+/// A batch is written twice, and may not compress to the half that it counts for.
+const UPLOADED_PER_BYTE: u64 = 4;
 
 #[derive(Clone, Copy, PartialEq)]
 pub struct Sender {
@@ -40,8 +38,7 @@ struct State {
     /// Trees stand in the place of origins.
     in_line: Holdings,
     heavy_bytes: u64,
-    /// Of heavy batches, oldest first, and their sum.
-    saved: (VecDeque<(Instant, u64)>, u64),
+    window: u64,
     /// The last two senders of light batches.
     light: [Option<(Sender, Instant)>; 2],
     /// When the last heavy batch entered, and how long it had waited.
@@ -53,7 +50,8 @@ pub struct Place<'a> {
     window: &'a Window,
     sender: Sender,
     bytes: u64,
-    is_heavy: bool,
+    /// Of a heavy one.
+    target: Option<Duration>,
 }
 
 impl Sender {
@@ -67,7 +65,7 @@ impl Window {
         let state = State {
             in_line: Holdings::new(0),
             heavy_bytes: 0,
-            saved: Default::default(),
+            window: LEAST_WINDOW,
             light: [None; 2],
             last_wait: (Instant::now(), Duration::ZERO),
         };
@@ -88,18 +86,17 @@ impl Window {
     }
 
     pub async fn enter(&self, sender: Sender, bytes: u64, storage: &Storage) -> Place<'_> {
-        let period = self.state.lock().period(sender, bytes, storage.settings.idle_after);
-        // guard window-of-heavy-appends: `= period` -> `$.filter(|_| false)`
-        let Some(period) = period else { return self.place(sender, bytes, false) };
-        let period = period.max(READS_IN_A_PERIOD * storage.store.slow_look());
-        let fits = || self.state.lock().fits(bytes, period);
+        let target = self.state.lock().target(sender, bytes, storage.settings.idle_after);
+        // guard window-of-heavy-appends: `= target` -> `$.filter(|_| false)`
+        let Some(target) = target else { return self.place(sender, bytes, None) };
+        let fits = || self.state.lock().fits(bytes);
         let since = Instant::now();
         let _next = match self.next.free_bytes() > 0 && fits() {
             true => None,
             false => Some(Box::pin(self.wait(sender.caller, &fits)).await),
         };
         self.state.lock().last_wait = (Instant::now(), since.elapsed());
-        self.place(sender, bytes, true)
+        self.place(sender, bytes, Some(target))
     }
 
     async fn wait(&self, caller: Caller, fits: impl Fn() -> bool) -> Permit {
@@ -113,11 +110,11 @@ impl Window {
         }
     }
 
-    fn place(&self, sender: Sender, bytes: u64, is_heavy: bool) -> Place<'_> {
+    fn place(&self, sender: Sender, bytes: u64, target: Option<Duration>) -> Place<'_> {
         let mut state = self.state.lock();
         state.in_line.change(sender.holder(), 0, bytes);
-        state.heavy_bytes += bytes * u64::from(is_heavy);
-        Place { window: self, sender, bytes, is_heavy }
+        state.heavy_bytes += bytes * u64::from(target.is_some());
+        Place { window: self, sender, bytes, target }
     }
 }
 
@@ -128,7 +125,7 @@ impl State {
     }
 
     /// `None` for a light batch, whose sender is `remembered` for so long.
-    fn period(&mut self, sender: Sender, bytes: u64, remembered: Duration) -> Option<Duration> {
+    fn target(&mut self, sender: Sender, bytes: u64, remembered: Duration) -> Option<Duration> {
         let other = self.light.into_iter().flatten().find(|(light, _)| *light != sender);
         if self.is_light(sender, bytes) {
             self.light = [Some((sender, Instant::now())), other];
@@ -141,22 +138,18 @@ impl State {
         })
     }
 
-    fn fits(&mut self, bytes: u64, period: Duration) -> bool {
-        let (batches, saved) = &mut self.saved;
-        while let Some((_, old)) = batches.pop_front_if(|(at, _)| at.elapsed() > period) {
-            *saved -= old;
-        }
-        self.heavy_bytes == 0 || self.heavy_bytes + bytes <= LEAST_WINDOW.max(*saved)
+    fn fits(&self, bytes: u64) -> bool {
+        self.heavy_bytes == 0 || self.heavy_bytes + bytes <= self.window
     }
 }
 
 impl Place<'_> {
-    pub fn note_saved(self) {
-        if self.is_heavy {
-            let (batches, saved) = &mut self.window.state.lock().saved;
-            batches.push_back((Instant::now(), self.bytes));
-            *saved += self.bytes;
-        }
+    pub fn note_saved(self, storage: &Storage) {
+        let Some(target) = self.target else { return };
+        let most = storage.store.uploadable_in(target) / UPLOADED_PER_BYTE;
+        let mut state = self.window.state.lock();
+        let earned = if 2 * state.heavy_bytes >= state.window { self.bytes } else { 0 };
+        state.window = (state.window + earned).min(most).max(LEAST_WINDOW);
     }
 }
 
@@ -164,7 +157,7 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut state = self.window.state.lock();
         state.in_line.change(self.sender.holder(), self.bytes, 0);
-        if self.is_heavy {
+        if self.target.is_some() {
             state.heavy_bytes -= self.bytes;
             self.window.has_room.notify_waiters();
         }

@@ -138,9 +138,14 @@ impl Store {
         self.0.traffic.slow_read(Class::Lookup)
     }
 
-    /// The same for reads of records and of slots' starts.
-    pub fn slow_look(&self) -> Duration {
-        self.0.traffic.slow_read(Class::Record)
+    /// What the node's link carries in this time, as far as is known.
+    pub fn uploadable_in(&self, time: Duration) -> u64 {
+        self.0.traffic.links[1].bytes_in(time)
+    }
+
+    /// Whether a write may have been refused because its name has just had one.
+    fn is_names_limit(&self, refusal: &(dyn std::error::Error + 'static)) -> bool {
+        Throttling::of(refusal) == Some(Throttling::TooManyRequests) && self.0.traffic.pacer.may_be_limited()
     }
 
     pub fn limits_writes(&self) -> bool {
@@ -532,10 +537,7 @@ impl Store {
         self.metrics().count_written_bytes(bytes.len());
         let written = match written(self.0.objects.put_opts(&path, bytes.into(), mode.into()).await) {
             // Whoever has had the name's turn may have changed it, and a write whose condition fails would waste the next.
-            Err(refusal)
-                if Throttling::of(&refusal) == Some(Throttling::TooManyRequests)
-                    && self.0.traffic.pacer.is_hurried(&path) =>
-            {
+            Err(refusal) if self.is_names_limit(&refusal) && self.0.traffic.pacer.is_hurried(&path) => {
                 tokio::time::sleep(3 * REWRITE_INTERVAL / 2 / SWAP_ATTEMPTS as u32).await;
                 None
             }

@@ -36,14 +36,16 @@ impl Store {
             let payload = [offered.encode()].into_iter().chain(parts).collect();
             let (store, path) = (self.clone(), path.clone());
             async move {
-                if store.clone().try_create(path.clone(), payload).await? {
-                    return Ok(offered);
-                }
+                let if_empty = match store.clone().try_create(path.clone(), payload).await {
+                    Ok(true) => return Ok(offered),
+                    Ok(false) => "a clash left no readable slot".into(),
+                    // Successors fence a log together, and the first takes the key's turn.
+                    Err(refusal) if offered == Prelude::Fence && store.is_names_limit(&*refusal) => refusal,
+                    Err(failure) => return Err(failure),
+                };
                 // Something is there: perhaps our own earlier attempt. Or, after a 409, nothing is.
                 let found = store.get(path, Some(Extent::first(PRELUDE_BYTES)), Trace::default()).await?;
-                found
-                    .and_then(|found| Prelude::decode(&found.bytes))
-                    .ok_or_else(|| "a clash left no readable slot".into())
+                found.and_then(|found| Prelude::decode(&found.bytes)).ok_or(if_empty)
             }
         };
         let bytes = body.map_or(0, Body::byte_len);

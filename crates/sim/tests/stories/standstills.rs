@@ -225,7 +225,6 @@ fn an_owner_of_too_many_small_pieces_has_them_merged_and_meanwhile_refuses_more(
 }
 
 #[test]
-#[ignore = "a known issue"]
 fn a_tree_that_fills_its_owners_link_keeps_no_light_tree_waiting_for_long() {
     for (comes_late, longest) in [(false, 1.5), (true, 3.0)] {
         stories(0..2, |world| async move {

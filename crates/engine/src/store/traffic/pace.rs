@@ -85,8 +85,12 @@ impl Pacer {
     }
 
     pub fn is_hurried(&self, path: &Path) -> bool {
-        // guard takeovers-write-first (units): `recent.hurried.contains(path)` -> `$ && false`
-        self.while_pacing().is_some_and(|recent| recent.hurried.contains(path))
+        // guard takeovers-write-first: `self.may_be_limited()` -> `$ && false`
+        self.may_be_limited() && self.recent.lock().hurried.contains(path)
+    }
+
+    pub fn may_be_limited(&self) -> bool {
+        self.is_limited || !self.recent.lock().is_ruled_out
     }
 
     pub fn note_write(&self, path: &Path) {
