@@ -26,6 +26,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The commit protocol](commit-protocol.md)
 - [Ids](ids.md)
 - [Finding parents](finding-parents.md)
+- [One pass over a log for all its partitions](passes-over-a-log.md)
 - [Acknowledgements beside queries](acknowledgements.md)
 - [The CPU that every batch pays](ingest-cpu.md)
 - [An ingest node in 256 MiB](ingest-memory.md)

@@ -20,7 +20,7 @@
 
 **Tests.** In `standstills`: `an_owner_that_is_late_to_release_some_partitions_keeps_its_log`, `a_takeover_ends_once_the_partition_has_moved_on` and `many_takeovers_on_a_slow_store_take_turns_and_none_runs_out_of_time`.
 
-## Both scripts still fail
+## Both scripts still failed
 
 Each ran once after all of that, in a release build, on a machine with a load of 70 to 120.
 
@@ -32,3 +32,37 @@ So the guess that fences were the main loop was wrong. Throughout, the ingest no
 ## A lead on very slow links
 
 In seed 1000000810447, a log on a link of 20 kB/s was given up six times in 90 s for "no reply", and each time its uploads began again. `Writer::persist` could repeat a request while other uploads are in flight. That was written but never built or run.
+
+## The reads, traced
+
+The developer of owners, a model, ran the pause at half its load with `--log info,rootline_engine::store=trace`, which names each read. That was a test build on eight shared cores, of which it got five or six. The calm load needs five. In the 73 s after the pause:
+
+| reads by ingest nodes, thousands | before | 1 to 3 below | 1 to 6 |
+|---|---|---|---|
+| pieces | 267 | 57 | 77 |
+| slots' directories | 94 | 76 | 55 |
+| looks at a slot's start | 117 | 105 | 199 |
+| the rate at the end | 5% | 10% | 48% |
+
+Each is one run, and the machine's load differed. **The cache was a wrong guess:** nine directories in ten were read only once by each node. But every node read *every* log, also the live ones.
+
+| cause | fix |
+|---|---|
+| 1. A merge of pieces with foreign parents needs the tails of all the tree's partitions. An owner that was 80 ms late was shunned, and its whole log read, which made all nodes later | Ingest and compact nodes wait for an owner that serves. So does a query node, for 28 s after a late answer |
+| 2. An owner dropped its pieces' indexes after 120 s, just when light logs fall due. So a late merge sent all readers to the store | It gives every unmerged piece from its view, and so does its successor |
+| 3. Each partition walked the slots alone, with a read for each piece | [Shared passes](../passes-over-a-log.md) |
+| 4. An owner forgot an idle epoch before the manifest had ended it. Each reader then sought its end in 1,200 directories | It answers for as long as its log holds the epoch |
+| 5. Successors read parents for the others only where over six owners *serve*, and nine less three is six. The others also gave up on them after 7 s | Seats count, and they wait 21 s |
+| 6. All logs that began together were merged at once | Eight at a time, unless they are large |
+| 7. Hundreds of partitions each looked at the same few slots, and at more of them the slower a log was. Those reads waited over 7 s, which failed commits and made more takeovers | Looks at one slot are shared |
+| 8. Owners that had just returned failed their probes behind their own takeovers, and were suspended and fenced again | A node with 500 answers a second from the store counts as getting on |
+
+**The restart is fixed.** `load/restart_with_many_trees_stops_appends` had all trees back within 10 s and made 49,000 reads, in a test build at a load of 80.
+
+**The pause is not shown to be.** With 1 to 6, in a release build, the unchanged script ran at 13% for all 180 s, and at 38% in the last 15. It made 1,408 takeovers where there had been 3,708. But it had about 6.5 cores and not its twelve, and the calm load needs 5.5 of those. That run showed 7 and 8. It also showed a mistake of mine: 156 partitions were moved because their appends had not ended. Those now count only at an owner that carries out no others.
+
+**What is left.** Each successor still reads every directory of a failed log, and then most slots again. A merge reads each inherited piece by itself. Writers that wait look silent, so compact nodes merge their logs from the store. Nothing puts all that behind the commits on the I/O threads.
+
+**Cost.** A merge, or a query at an owner that was lately slow, waits for a frozen owner until it is suspended, or for 7 s at most. An owner holds each unmerged piece's index twice. An owner of over 1,900 light logs merges them less often than every two minutes.
+
+**Tests.** The stories in `takeovers`, and `unfit_owners::an_owner_whose_real_requests_succeed_…`. Those for 1 to 3 were seen to fail before the fix. Those for 4 and 6 to 8 were written with it, and have guard marks. 5 has no test of its own.

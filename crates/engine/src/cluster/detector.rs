@@ -248,8 +248,8 @@ impl Watch {
             (peers.iter().filter(|peer| does_better(peer)).count(), own.wait > STEADY_AFTER);
         // guard lucky-peers: `peers.len() / 3` -> `0`
         let least_better = if is_lasting { 1 } else { (peers.len() / 3).max(1) };
-        // guard committing-owners-stay: `own.commits` -> `false`
-        if own.commits && !is_lasting {
+        // guard committing-owners-stay: `own.gets_on` -> `false`
+        if own.gets_on && !is_lasting {
             Health::Doubtful
         } else if own.wait > 2 * STUCK_AFTER && better >= least_better {
             Health::WithoutStore

@@ -41,7 +41,11 @@ pub enum Outcome {
 
 /// Of the commands that one node has taken to their owners.
 #[derive(Default)]
-pub struct Failures(BTreeMap<Placed, Failing>);
+pub struct Failures {
+    failing: BTreeMap<Placed, Failing>,
+    /// When each owner last carried one out.
+    answered: BTreeMap<MemberId, Instant>,
+}
 
 struct Failing {
     since: Instant,
@@ -66,21 +70,32 @@ impl Failures {
         let has_succeeded = matches!(outcome, Outcome::Succeeded);
         let is_over =
             |at: &Placed, failing: &mut Failing| *at != placed || has_succeeded && work >= failing.work;
-        self.0.extract_if((partition, 0)..=(partition, MemberId::MAX), is_over).for_each(drop);
+        self.failing.extract_if((partition, 0)..=(partition, MemberId::MAX), is_over).for_each(drop);
+        self.answered.extend(has_succeeded.then(|| (placed.1, Instant::now())));
         let (began, patience) = match outcome {
+            // A commit that hangs stops the whole log, so this owner is only busy, and a move would make it busier.
+            Outcome::Unanswered { began } if self.answered.get(&placed.1) > Some(&(began + FAILING_FOR)) => {
+                return self
+                    .failing
+                    .extract_if(placed..=placed, |_, it| it.patience == UNANSWERED_FOR)
+                    .for_each(drop);
+            }
             Outcome::Failed { began } => (began, FAILING_FOR),
             // guard unanswered-commands: `began.elapsed() > FAILING_FOR` -> `$ && false`
             Outcome::Unanswered { began } if began.elapsed() > FAILING_FOR => (began, UNANSWERED_FOR),
-            _ => return self.0.get_mut(&placed).filter(|_| !has_succeeded).map_or((), Failing::go_on),
+            _ => return self.failing.get_mut(&placed).filter(|_| !has_succeeded).map_or((), Failing::go_on),
         };
-        let failing = self.0.entry(placed).or_insert(Failing { since: began, last: began, work, patience });
+        let failing =
+            self.failing.entry(placed).or_insert(Failing { since: began, last: began, work, patience });
         (failing.work, failing.patience) = (work.min(failing.work), patience.min(failing.patience));
         failing.last = Instant::now();
     }
 
     pub fn stuck(&mut self) -> Vec<Placed> {
-        self.0.retain(|_, failing| failing.last.elapsed() < FAILING_FOR);
-        let stuck = self.0.iter().filter(|(_, failing)| failing.last - failing.since > failing.patience);
+        self.answered.retain(|_, at| at.elapsed() < COMMAND_DEADLINE);
+        self.failing.retain(|_, failing| failing.last.elapsed() < FAILING_FOR);
+        let stuck =
+            self.failing.iter().filter(|(_, failing)| failing.last - failing.since > failing.patience);
         stuck.map(|(&placed, _)| placed).take(MOST_REPORTED).collect()
     }
 }
@@ -121,5 +136,21 @@ impl Rescues {
                 self.0.insert((partition, owner), Instant::now());
             }
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_command_that_never_ends_counts_only_if_its_owner_carries_out_no_others() {
+    for is_busy in [false, true] {
+        let [slow, other] = [0, 1].map(|number| (PartitionKey { tree: 1, number }, 7));
+        let (mut failures, began) = (Failures::default(), Instant::now());
+        while began.elapsed() < COMMAND_DEADLINE {
+            tokio::time::sleep(Duration::from_millis(400)).await;
+            if is_busy {
+                failures.note(other, 1, Outcome::Succeeded);
+            }
+            failures.note(slow, 1, Outcome::Unanswered { began });
+        }
+        assert_eq!(failures.stuck().is_empty(), is_busy);
     }
 }

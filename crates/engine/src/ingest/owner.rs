@@ -334,7 +334,7 @@ impl Owner {
         let size = work_bytes(batch);
         let draft = storage.runtime.compute(size, work).await?;
         let (blocks, bytes) = (draft.entry.blocks.clone(), draft.stored_bytes(batch));
-        let place = room.window.enter(sender, bytes as u64, storage).await;
+        let place = room.window.enter(sender, bytes as u64).await;
 
         // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.
         let (salt, new) = (self.tree.salt, batch.clone());

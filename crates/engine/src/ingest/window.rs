@@ -50,8 +50,7 @@ pub struct Place<'a> {
     window: &'a Window,
     sender: Sender,
     bytes: u64,
-    /// Of a heavy one.
-    target: Option<Duration>,
+    is_heavy: bool,
 }
 
 impl Sender {
@@ -85,10 +84,11 @@ impl Window {
         Ok(())
     }
 
-    pub async fn enter(&self, sender: Sender, bytes: u64, storage: &Storage) -> Place<'_> {
-        let target = self.state.lock().target(sender, bytes, storage.settings.idle_after);
-        // guard window-of-heavy-appends: `= target` -> `$.filter(|_| false)`
-        let Some(target) = target else { return self.place(sender, bytes, None) };
+    pub async fn enter(&self, sender: Sender, bytes: u64) -> Place<'_> {
+        // guard window-of-heavy-appends: if $ || true
+        if self.state.lock().note_if_light(sender, bytes) {
+            return self.place(sender, bytes, false);
+        }
         let fits = || self.state.lock().fits(bytes);
         let since = Instant::now();
         let _next = match self.next.free_bytes() > 0 && fits() {
@@ -96,7 +96,7 @@ impl Window {
             false => Some(Box::pin(self.wait(sender.caller, &fits)).await),
         };
         self.state.lock().last_wait = (Instant::now(), since.elapsed());
-        self.place(sender, bytes, Some(target))
+        self.place(sender, bytes, true)
     }
 
     async fn wait(&self, caller: Caller, fits: impl Fn() -> bool) -> Permit {
@@ -110,11 +110,11 @@ impl Window {
         }
     }
 
-    fn place(&self, sender: Sender, bytes: u64, target: Option<Duration>) -> Place<'_> {
+    fn place(&self, sender: Sender, bytes: u64, is_heavy: bool) -> Place<'_> {
         let mut state = self.state.lock();
         state.in_line.change(sender.holder(), 0, bytes);
-        state.heavy_bytes += bytes * u64::from(target.is_some());
-        Place { window: self, sender, bytes, target }
+        state.heavy_bytes += bytes * u64::from(is_heavy);
+        Place { window: self, sender, bytes, is_heavy }
     }
 }
 
@@ -124,18 +124,16 @@ impl State {
         of_tree.min(of_caller) + bytes <= LIGHT_BYTES
     }
 
-    /// `None` for a light batch, whose sender is `remembered` for so long.
-    fn target(&mut self, sender: Sender, bytes: u64, remembered: Duration) -> Option<Duration> {
-        let other = self.light.into_iter().flatten().find(|(light, _)| *light != sender);
-        if self.is_light(sender, bytes) {
-            self.light = [Some((sender, Instant::now())), other];
-            return None;
+    fn note_if_light(&mut self, sender: Sender, bytes: u64) -> bool {
+        let is_light = self.is_light(sender, bytes);
+        if is_light {
+            self.light = [Some((sender, Instant::now())), self.light_besides(sender)];
         }
-        Some(if other.is_some_and(|(_, seen)| seen.elapsed() < remembered) {
-            PROMPT
-        } else {
-            REFUSAL_DEADLINE
-        })
+        is_light
+    }
+
+    fn light_besides(&self, sender: Sender) -> Option<(Sender, Instant)> {
+        self.light.into_iter().flatten().find(|(light, _)| *light != sender)
     }
 
     fn fits(&self, bytes: u64) -> bool {
@@ -145,9 +143,14 @@ impl State {
 
 impl Place<'_> {
     pub fn note_saved(self, storage: &Storage) {
-        let Some(target) = self.target else { return };
-        let most = storage.store.uploadable_in(target) / UPLOADED_PER_BYTE;
+        if !self.is_heavy {
+            return;
+        }
         let mut state = self.window.state.lock();
+        let other =
+            state.light_besides(self.sender).filter(|(_, seen)| seen.elapsed() < storage.settings.idle_after);
+        let target = if other.is_some() { PROMPT } else { REFUSAL_DEADLINE };
+        let most = storage.store.uploadable_in(target) / UPLOADED_PER_BYTE;
         let earned = if 2 * state.heavy_bytes >= state.window { self.bytes } else { 0 };
         state.window = (state.window + earned).min(most).max(LEAST_WINDOW);
     }
@@ -157,7 +160,7 @@ impl Drop for Place<'_> {
     fn drop(&mut self) {
         let mut state = self.window.state.lock();
         state.in_line.change(self.sender.holder(), self.bytes, 0);
-        if self.target.is_some() {
+        if self.is_heavy {
             state.heavy_bytes -= self.bytes;
             self.window.has_room.notify_waiters();
         }

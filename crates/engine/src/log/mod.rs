@@ -42,10 +42,10 @@ use steady::Steadiness;
 pub use storage::Storage;
 pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
 
-use crate::base::{Budget, Settings};
+use crate::base::{Budget, Refreshers, Settings};
 use crate::format::names::{LogId, PartitionKey, Place};
 use crate::format::slot::EpochKey;
-use crate::store::{Cache, Witness};
+use crate::store::{Cache, SHARED_READ_PATIENCE, Witness};
 
 /// Directories get one part in this many of the memory, and gaps twice as much.
 const DIRECTORIES_SHARE: u64 = 200;
@@ -60,6 +60,7 @@ pub struct Logs {
     /// For what is read between the pieces that are wanted.
     gaps: Budget,
     passes: partition::Passes,
+    looks: Refreshers<Place, bool>,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
     steadiness: Steadiness,
     /// The trees in which this node has found appends to be lost.
@@ -80,6 +81,7 @@ impl Logs {
             directories: Arc::new(Cache::new(bytes, witness.store.runtime().clone())),
             gaps: Budget::new(2 * settings.memory_bytes / DIRECTORIES_SHARE),
             passes: partition::Passes::new(settings),
+            looks: Refreshers::with_patience(SHARED_READ_PATIENCE),
             keys: Keys {
                 store: witness.store.clone(),
                 witness,

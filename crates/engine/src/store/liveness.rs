@@ -1,5 +1,6 @@
 //! The requests that decide who is alive. They have a class of their own, so that no backlog delays them.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -145,6 +146,11 @@ impl Store {
     /// When a write that a commit waited for was last given up, or had taken most of an append's time.
     pub fn last_failed_commit(&self) -> Option<Instant> {
         *self.0.traffic.failed_commit.lock()
+    }
+
+    /// How many requests have succeeded.
+    pub fn answers(&self) -> usize {
+        self.0.traffic.answers.load(Relaxed)
     }
 
     pub fn uploads_in_flight(&self) -> usize {

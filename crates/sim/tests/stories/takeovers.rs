@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rootline_engine::Settings;
 use rootline_sim::layout::Object;
-use rootline_sim::world::{Mishap, Request, World};
+use rootline_sim::world::{Mishap, Request, SlowKeys, World};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
@@ -205,5 +205,26 @@ fn appends_resume_within_3_s_of_a_kill_where_a_name_takes_one_write_a_second() {
         let began = world.now();
         pen.write(1).await;
         assert!(world.now() - began < Duration::from_secs(3), "{:?}", world.now() - began);
+    });
+}
+
+#[test]
+fn the_takeovers_of_many_trees_share_their_looks_at_the_last_slots_of_a_slow_store() {
+    stories(0..1, |world| async move {
+        let (cluster, _) = scene_with(&world, [1, 1, 0], Settings::for_memory(4 << 30)).await;
+        let start = async |number| {
+            Pen::start(&Tree::create(&cluster, format!("light-{number}").leak(), 1).await, 1).await
+        };
+        let mut pens = join_all((0..100).map(start)).await;
+        join_all(pens.iter_mut().map(|pen| pen.write(1))).await;
+        let slot = world.commits().remove(0);
+        cluster.restart("ingest-0").await;
+        world.store.faults.lock().slow_keys =
+            Some(SlowKeys { one_in: 1, salt: 0, delay: Duration::from_millis(300) });
+
+        let resume = async { drop(join_all(pens.iter_mut().map(|pen| pen.write(1))).await) };
+        let mut looks = world.store.requests_during(resume).await;
+        looks.retain(|it| it.concerns_log_of(&slot) && it.range.as_ref().is_some_and(|range| range.end < 64));
+        assert!(looks.len() < 150, "{} looks, where each tree needs two or more", looks.len());
     });
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use rootline_engine::{Settings, stripe_of};
 use rootline_protocol::Role;
+use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::world::{Mishap, Request, Trap, Verb, World};
 use tokio::time::Instant;
@@ -359,5 +360,26 @@ fn a_partition_that_has_returned_to_its_broken_owner_leaves_it_again() {
         pen.tree.cluster.drain(&pen.owner).await;
         let took = write_noise(&mut pen, 2 * VERY_LARGE).await;
         assert!(took < 20.0, "{took}");
+    });
+}
+
+#[test]
+fn an_owner_whose_real_requests_succeed_in_great_numbers_is_not_suspended_for_its_probes() {
+    stories(0..2, |world| async move {
+        let mut pen = pen_at(&world, "ingest-1").await;
+        let create = |number| Tree::create(&pen.tree.cluster, format!("read-{number}").leak(), 1);
+        let trees = futures::future::join_all((0..8).map(create)).await;
+        let _failing = world.store.trap_all(Mishap::Error, |request| {
+            request.is_from("ingest-1") && (request.writes(Object::Probe) || request.writes(Object::Slot))
+        });
+        let _stalled = pen.attempt("ingest-1", 1);
+        let began = Instant::now();
+        let read = async |tree: &Arc<Tree>| {
+            while began.elapsed().as_secs() < 6 {
+                tree.describe("ingest-1").await.unwrap();
+            }
+        };
+        futures::future::join_all(trees.iter().map(read)).await;
+        assert_eq!(world.network.listener("query-0").unwrap().1.cluster_status().members.len(), 5);
     });
 }

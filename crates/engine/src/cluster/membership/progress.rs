@@ -13,11 +13,16 @@ use crate::cluster::messages::Progress;
 use crate::cluster::timing::{HEARTBEAT, SLOW_WINDOW};
 use crate::store::{Exchange, PROBE_TIME, Stall, Store};
 
+/// A node that gets so many answers a second is only busy. Its probes are late for its own queues.
+const BUSY_ANSWERS: f64 = 500.0;
+
 #[derive(Clone, Copy, Default)]
 pub struct Probing {
     /// What it repeats, and whether for its own sake.
     task: Option<(Stall, bool)>,
     waiting_since: Option<Instant>,
+    /// The store's count at that time.
+    answers_before: usize,
     /// When the last one that passed began, and what its upload took.
     passed: Option<(Instant, Duration)>,
     failed: Option<Instant>,
@@ -30,13 +35,16 @@ impl Probing {
         let is_steady = self.failed.is_none_or(|failed| failed.elapsed() > 2 * SLOW_WINDOW);
         let passed = self.passed.filter(|_| is_steady).map(|(began, took)| (began.elapsed(), took));
         let commits = store.last_prompt_commit().is_some_and(|at| at.elapsed() < STUCK_AFTER);
+        let answers = store.answers() - self.answers_before;
+        // guard busy-owners-stay: `BUSY_ANSWERS` -> `1e9 * $`
+        let is_busy = answers as f64 > BUSY_ANSWERS * self.wait().as_secs_f64();
         Some(Progress {
             stall,
             is_own,
             wait: self.wait(),
             passed,
             uploads: store.uploads_in_flight(),
-            commits,
+            gets_on: commits || is_busy,
         })
     }
 
@@ -82,6 +90,9 @@ impl Membership {
                     self.me.role == Role::Ingest && peers(&state.stored, &self.me).next().is_some();
                 let least = |stall| Stall { exchange: Exchange::default(), ..stall };
                 let stall = self.store.take_stall().map(|stall| if can_move { stall } else { least(stall) });
+                if state.probing.waiting_since.is_none() {
+                    state.probing.answers_before = self.store.answers();
+                }
                 state.probing.begin(stall, state.wanted_probe.take(), is_serving)
             };
             let Some(stall) = next else {

@@ -24,6 +24,7 @@ use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::names::Place;
+use crate::log::Logs;
 use crate::store::WITNESSED_AFTER;
 
 /// How long a node that reads the log trusts the last slot that it saw to be there still.
@@ -47,6 +48,16 @@ impl Default for Continuity {
     }
 }
 
+impl Logs {
+    /// Whether the store has the slot, as of the call or later. Hundreds of partitions end in the same few slots.
+    async fn has_slot(&self, place: Place, trace: &Trace) -> Result<bool> {
+        // guard shared-looks: add `if place.slot < u64::MAX { return self.keys.has(place, trace).await; }`
+        let keys = self.keys.clone();
+        let look = |trace| async move { Ok(keys.has(place, &trace).await?) };
+        Box::pin(self.looks.fresh(self.keys.store.runtime(), place, trace, look)).await
+    }
+}
+
 impl Partition {
     /// Whether the store still has the piece, if need be `with_earlier` slots of its log, or has merged or dropped them.
     #[boxed]
@@ -56,10 +67,10 @@ impl Partition {
         with_earlier: bool,
         trace: &Trace,
     ) -> Result<bool> {
-        let (view, keys, mut lacking) = (self.known(), &self.storage.logs.keys, piece.header.number);
+        let (view, logs, mut lacking) = (self.known(), &self.storage.logs, piece.header.number);
         if let Some(last) = piece.file.place() {
             let earlier = OptionFuture::from(with_earlier.then(|| self.has_slots_before(last, trace.fork())));
-            match try_join(keys.has(last, &trace.fork()), earlier.map(Option::transpose)).await? {
+            match try_join(logs.has_slot(last, &trace.fork()), earlier.map(Option::transpose)).await? {
                 (false, _) => {}
                 (true, None | Some(true)) => return Ok(true),
                 // That may have held only other partitions' pieces.
@@ -85,7 +96,7 @@ impl Partition {
             Err(Fault::Missing(_)) => return Ok(false),
             directory => directory?,
         };
-        let has = async |slot| logs.keys.has(log.at(slot), &trace.fork()).await;
+        let has = async |slot| logs.has_slot(log.at(slot), &trace.fork()).await;
         Ok(!try_join_all((directory.reach..slot).map(has).collect_vec()).await?.contains(&false))
     }
 

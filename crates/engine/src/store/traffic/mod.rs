@@ -152,6 +152,7 @@ pub struct Traffic {
     next_hedge_on_a_full_link: Mutex<Instant>,
     /// When a request last succeeded.
     pub answered: Mutex<Instant>,
+    pub answers: AtomicUsize,
     pub prompt_commit: Mutex<Option<Instant>>,
     pub failed_commit: Mutex<Option<Instant>>,
     share_of_a_slow_store: AtomicUsize,
@@ -188,6 +189,7 @@ impl Traffic {
             links: [(); 2].map(|()| Link::new(&HORIZONS, usize::MAX)),
             next_hedge_on_a_full_link: Instant::now().into(),
             answered: Instant::now().into(),
+            answers: 0.into(),
             prompt_commit: Mutex::default(),
             failed_commit: Mutex::default(),
             share_of_a_slow_store: MOST_AT_A_SLOW_STORE.into(),
@@ -248,6 +250,7 @@ impl Traffic {
                 match race.run(transfer, &mut deadline).await {
                     End::Answered(answer) => {
                         *self.answered.lock() = Instant::now();
+                        self.answers.fetch_add(1, Relaxed);
                         quotas.note_success(path, sent.elapsed().min(DELAYS.end));
                         if is_write {
                             self.pacer.note_answer(path);

@@ -1,0 +1,22 @@
+# A takeover loses its turns at the manifest
+
+**Found by** a tester of owners, a model: `owners/takeover_is_late_with_one_write_a_second`. Appends waited up to 8 s after a kill.
+
+**Cause.** The finder blamed the 1.1 s between the seal and the swap, but those alone give 2.2 s. A proxy's record of the writes showed the rest.
+
+1. A merge writes the manifest three times. The takeover waited 1.1 s after each refusal, and the compact node took the next turn too.
+2. A refused write was repeated with its old condition. Once the store took it, that failed and wasted the turn.
+3. Probably, successors that fence a log together refuse one another at the fence's keys. That is inferred from seals that came a second late.
+
+**Fix.** A takeover takes a refusal for a lost race, reads again and retries within 50 ms. On such a store, jobs write no manifest for 4 s after an owner has failed. A fence that is refused reads its key.
+
+| longest waits after three kills, s | |
+|---|---|
+| before | 8.1, 3.4, 2.2 |
+| only quicker retries of the same write, which was my wrong guess | 6.5, 3.9, 2.3 |
+| with 1 and 2 fixed | 3.4, 2.4, 5.5 and 2.5, 3.6, 2.8 |
+| with all three | 2.1, 2.3, 2.5 and 2.3, 2.4, 2.3 |
+
+**Cost.** On such a store, about ten refused writes and as many reads for each takeover.
+
+**Test.** `takeovers::appends_resume_within_3_s_of_a_kill_where_a_name_takes_one_write_a_second`. Only the script was seen to fail first, and only it covers 3.
