@@ -44,7 +44,7 @@ The developer of owners, a model, ran the pause at half its load with `--log inf
 | looks at a slot's start | 117 | 105 | 199 |
 | the rate at the end | 5% | 10% | 48% |
 
-Each is one run, and the machine's load differed. **The cache was a wrong guess:** nine directories in ten were read only once by each node. But every node read *every* log, also the live ones.
+Each is one run, the machine's load differed, and the log drops some lines. **The cache was a wrong guess:** nine directories in ten were read only once by each node. But every node read *every* log, also the live ones.
 
 | cause | fix |
 |---|---|

@@ -17,3 +17,5 @@
 **Still open.** Where only uploads of over 256 KiB hang, appends wait 30 s: `appends_resume_within_5_s_if_only_very_large_uploads_hang`. A successor that commits promptly for other partitions gives those that it cannot take over up after 9 s, as before.
 
 **Tests**, in `unfit_owners`, each seen to fail first: the two `appends_resume_within_5_s_if_a…`, `a_partition_leaves_an_owner_at_which_its_appends_never_end` and `a_partition_that_has_returned_to_its_broken_owner_leaves_it_again`.
+
+That last story then caught a regression. A log on a slow link had learned to repeat a request for 28 s while the store answered others, and did so for uploads that *failed* too. The partition left after 26 s. Only a request that got no reply is now awaited so.

@@ -12,9 +12,9 @@
 | the same, always | 18 | 4.0 | Slots share the link and end together, so it never shrank |
 | by the commits' time against a target | 24, 21 | 3.0 | It would also throttle a store that is only slow |
 | by the link's rate | 20 | 3.6 | |
-| **the same, with the target chosen when a batch is saved** | RESULT | | |
+| **the same, with the target chosen when a batch is saved** | 49 | 1.0 | |
 
-The last three designs but one failed for the same reason, which I twice blamed on the design. A batch chose its target when it arrived, and the forty that came before the first light batch kept the long one for most of the run.
+The second to fourth also shared a mistake, for which I twice blamed the design. A batch chose its target when it arrived, and the forty that came before the first light batch kept the long one for most of the run.
 
 **Cost.** Beside light batches, heavy ones that compress well may use only half of a narrow link. A node's first heavy batches enter one after another. The main job was not timed with the window.
 

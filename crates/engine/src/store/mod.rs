@@ -33,7 +33,7 @@ use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, Object
 use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
 pub use replace::{Examined, Held};
-pub use replies::{FULL, Throttling, is_full};
+pub use replies::{FULL, Throttling, had_no_reply, is_full};
 use replies::{found, written};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};

@@ -54,6 +54,13 @@ pub fn is_full(error: &rootline_protocol::Error) -> bool {
     error.message.contains(FULL)
 }
 
+pub(super) const NO_REPLY: &str = "no reply";
+
+/// Whether a request was [given up](given_up) although no attempt had failed.
+pub fn had_no_reply(error: &rootline_protocol::Error) -> bool {
+    error.message.ends_with(NO_REPLY)
+}
+
 /// `None` if the store says that the object is absent.
 pub fn found<T>(result: object_store::Result<T>) -> object_store::Result<Option<T>> {
     match &result {

@@ -150,7 +150,10 @@ impl Writer {
             } else if is_alone || self.state.lock().is_idle() {
                 still_since = Instant::now();
             // guard slow-links-keep-their-logs: `is_awaited` -> `$ && false`
-            } else if !(is_awaited && self.keys.store.has_answered_since(began + self.store_deadline / 2)) {
+            } else if !(is_awaited
+                && outcome.as_ref().is_err_and(crate::store::had_no_reply)
+                && self.keys.store.has_answered_since(began + self.store_deadline / 2))
+            {
                 return outcome;
             }
         }

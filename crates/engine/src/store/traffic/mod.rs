@@ -34,7 +34,7 @@ use rootline_protocol::{Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::liveness::Exchange;
-use super::replies::{Throttling, given_up};
+use super::replies::{NO_REPLY, Throttling, given_up};
 use crate::base::limits::{COMMAND_DEADLINE, LARGE_BYTES, PROMPT, REFUSAL_DEADLINE, STORE_DEADLINE, percent};
 use crate::base::{Backoff, Link, Load, QUEUED, Rank, Runtime, Settings, Stage, Transfer, transfer_time};
 use crate::format::names::PROBES;
@@ -240,7 +240,7 @@ impl Traffic {
         let (Request { class, path, bytes, is_write, .. }, quotas) = (request, &self.lane(request).quotas);
         let (since, patience) =
             (Instant::now(), class.deadlines() * self.deadline + 4 * transfer_time(bytes));
-        let (mut retries, mut cause) = (RETRIES, Failure::from("no reply"));
+        let (mut retries, mut cause) = (RETRIES, Failure::from(NO_REPLY));
         'queue: loop {
             let (mut permits, mut transfer) = self.enter(request, since).await?;
             let mut deadline = Deadline::new(patience, bytes * usize::from(is_write));
