@@ -17,6 +17,8 @@
 | with 1 and 2 fixed | 3.4, 2.4, 5.5 and 2.5, 3.6, 2.8 |
 | with all three | 2.1, 2.3, 2.5 and 2.3, 2.4, 2.3 |
 
-**Cost.** On such a store, about ten refused writes and as many reads for each takeover.
+At first a takeover did not even keep its own two writes apart, which the test of Google's store caught. It now hurries only after a refusal. The table is from before that, which adds about 0.1 s.
+
+**Cost.** On such a store, up to twenty refused writes and as many reads if another node has just written the manifest.
 
 **Test.** `takeovers::appends_resume_within_3_s_of_a_kill_where_a_name_takes_one_write_a_second`. Only the script was seen to fail first, and only it covers 3.

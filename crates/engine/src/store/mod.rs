@@ -537,7 +537,7 @@ impl Store {
         self.metrics().count_written_bytes(bytes.len());
         let written = match written(self.0.objects.put_opts(&path, bytes.into(), mode.into()).await) {
             // Whoever has had the name's turn may have changed it, and a write whose condition fails would waste the next.
-            Err(refusal) if self.is_names_limit(&refusal) && self.0.traffic.pacer.is_hurried(&path) => {
+            Err(refusal) if self.is_names_limit(&refusal) && self.0.traffic.pacer.retry_at_once(&path) => {
                 tokio::time::sleep(3 * REWRITE_INTERVAL / 2 / SWAP_ATTEMPTS as u32).await;
                 None
             }

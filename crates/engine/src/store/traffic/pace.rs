@@ -1,6 +1,6 @@
 //! Keeps writes to one name apart, on a store that takes only one a second, as Google's and R2 do.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use object_store::path::Path;
@@ -26,7 +26,8 @@ struct Recent {
     is_ruled_out: bool,
     refused: Option<Instant>,
     next_turns: BTreeMap<Path, Instant>,
-    hurried: BTreeSet<Path>,
+    /// Each with whether its last write was refused.
+    hurried: BTreeMap<Path, bool>,
     pruned: Instant,
 }
 
@@ -48,7 +49,7 @@ impl Pacer {
                 is_ruled_out: false,
                 refused: None,
                 next_turns: BTreeMap::new(),
-                hurried: BTreeSet::new(),
+                hurried: BTreeMap::new(),
                 pruned: Instant::now(),
             }
             .into(),
@@ -80,13 +81,15 @@ impl Pacer {
     }
 
     pub fn hurry(&self, path: Path) -> Hurry<'_> {
-        self.recent.lock().hurried.insert(path.clone());
+        self.recent.lock().hurried.insert(path.clone(), false);
         Hurry(self, path)
     }
 
-    pub fn is_hurried(&self, path: &Path) -> bool {
+    /// For a write that the store has refused. True if the next need not wait for its turn.
+    pub fn retry_at_once(&self, path: &Path) -> bool {
         // guard takeovers-write-first: `self.may_be_limited()` -> `$ && false`
-        self.may_be_limited() && self.recent.lock().hurried.contains(path)
+        self.may_be_limited()
+            && self.recent.lock().hurried.get_mut(path).map(|was_refused| *was_refused = true).is_some()
     }
 
     pub fn may_be_limited(&self) -> bool {
@@ -109,7 +112,7 @@ impl Pacer {
     /// True at once if the caller may write now. Otherwise waits until it is worth asking again.
     #[boxed]
     pub async fn take_turn(&self, path: &Path) -> bool {
-        if self.is_hurried(path) {
+        if self.recent.lock().hurried.get_mut(path).is_some_and(std::mem::take) {
             return true;
         }
         let next_turn = {
