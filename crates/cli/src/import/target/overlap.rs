@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::candidates::{Candidate, Candidates, content_hash, key_hash};
-use super::origins::{DRAWN_IDS, Named, Origins};
+use super::origins::{Named, Origins};
 use super::pairing::{Origin, Pairs, pair};
 use super::side::{STRANGE, Side};
 use crate::import::order::NONE;
@@ -127,23 +127,6 @@ pub fn find(
         copied,
         &mut pairs,
     );
-    // Roots that a tree has given different ids are different, unless a key that both sides have says otherwise.
-    let share_a_key =
-        || (0..theirs.count()).any(|other| has_key.get(theirs.history(other) as usize) == Some(&true));
-    if copied.is_none()
-        && !plan.ids.is_empty()
-        && plan.ids.iter().all(|id| DRAWN_IDS.contains(id))
-        && !share_a_key()
-    {
-        let recorded = origins.translation();
-        for root in (0..theirs.count()).filter(|&other| theirs.parent(other).is_none()) {
-            let id = ids[root as usize];
-            let is_other = |other| DRAWN_IDS.contains(&other) && !of_same_tree.1.contains(&other);
-            if recorded.in_source(id).next().is_some() && recorded.in_source(id).chain([id]).all(is_other) {
-                pairs.origins[root as usize] = Origin::Taken;
-            }
-        }
-    }
     let recorded = pairs.origins.clone();
     if let Err(doubt) = pair(&ours, &theirs, is_whole, &has_key, &mut pairs) {
         let twins = Twins {
