@@ -8,8 +8,6 @@ source's id nor its own. A copy gives all its nodes new ids.
 Right: the archive gets the copy's shape, or the file is refused. In the control the root has a key.
 """
 
-# Open: importing the export of a copy doubles a tree that has no keys
-
 from rig_clients import *
 
 c, url = small_cluster()
