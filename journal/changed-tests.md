@@ -481,3 +481,34 @@ These changes were judged weaker. [A later entry](restored-tests.md) has what be
 | The trap in `late_writes` | A variant that holds every listing |
 | The bytes of a descriptor of format 8 | The whole of a pruning that was given up |
 | The simulation's check of a pruned tree's bugs | A `first` and a `newest` wherever those nodes remain |
+
+## The seeds lose their excuses
+
+| excuse | now | what that showed |
+|---|---|---|
+| An append that was acknowledged after a rollback could be given up behind an orphan | It must last | Nothing, in about 400 such seeds |
+| Where objects are lost, any node could stop | It must name a lost manifest, a log that has lost every copy of a slot, or a witness or roster after both were lost | [A manifest that came back stopped a node](bugs/manifest-put-back-stops-a-node.md). The manifests' excuse is a known issue |
+| Every retried upload counted as a late write | Only one that another create of its key has overtaken | Nothing |
+| A slot with one unreadable copy was no garbage | All copies must be unreadable | Nothing |
+| A pruned tree's bug could lack any `first` or `newest` | The same crashes keep both, until that node is removed | Nothing |
+
+A tester, a model, read these as stricter, but for two things: a ground to stop never expires, and another node's create counts as a twin.
+
+Seeds 4751100012159 and 2001100020126 had a compact node still reading a descriptor after 90 s. Both had drawn a `manifest_refresh` of 60 s, which is the likely cause; they were not traced further.
+
+## What testers judged weaker in the second fixes
+
+Each verdict is by a model that wrote none of the change. Those that were undone are left out.
+
+| test | verdict |
+|---|---|
+| Three stories in `overtaken` and `restores`, and three scripts in `stored/` | They now demand that a sound copy is served, and that `recover` gives nothing up. So `recover` no longer reports the appends that a short rollback took; only the nodes' exits do |
+| `a_few_slow_keys_hold_few_appends_up` | Weaker: it loses its bound on the median, and the other rises from 300 to 350 ms. It is still expected to fail |
+| `failing_takeover_moves_on_late` | It runs only by hand |
+| `chaos` | It excuses an exit for a lost slot, and `conflict` for a withdrawal. Otherwise it is stricter |
+| `receipt_that_lands_after_a_recovery` | Its control accepts 412 |
+| `paused_old_node_outlives_the_upgrade` | The node is used first. The old case is a script that is expected to fail |
+| Python's test of the hashes of `os._exit` | It demands only that sets and dicts still find it |
+
+`many_small_trees_wait_…` allows 12 and 82 requests a tree, for 8 and 77, since a watermark now rises before slots go. The old bounds are an expected failure. Nobody else has judged that,
+nor that `failover_needs_no_operator` deletes a key of `acks/` to still need a recovery.
