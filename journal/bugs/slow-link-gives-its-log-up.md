@@ -10,6 +10,6 @@
 
 **Cost.** An owner whose uploads hang for good gives its log up after 21 s, and not 14.
 
-**What is left.** Seed 1000000810447 still fails in some timings. In one, a slot of 2 kB was begun 24 times, and never passed the crowded link within the deadline of 1 s.
+**What is left.** Seed 1000000810447 still fails in some timings. In one, a slot of 2 kB was begun 24 times, and never passed the crowded link within the deadline of 1 s. I gave each repeat twice as long, but the seed still failed, so that was left out.
 
 **Tests.** `slow_commits::a_log_outlasts_several_deadlines_while_the_store_answers` shows the fixed part. `a_log_on_a_very_slow_link_is_not_given_up_again_and_again` is expected to fail.

@@ -46,18 +46,6 @@ fn a_machine_half_as_fast_ends_up_with_half_the_partitions() {
 
 #[test]
 fn many_small_trees_wait_for_a_compact_node_quietly_and_then_settle() {
-    many_small_trees_settle(12, 82);
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "requests for watermarks")]
-fn a_small_trees_watermark_is_raised_only_once() {
-    many_small_trees_settle(8, 77);
-}
-
-/// With fewer than so many requests for each tree.
-fn many_small_trees_settle(for_watermarks: usize, others: usize) {
     const TREES: usize = 1000;
     stories(0..1, |world| async move {
         let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [1, 1, 1]).await;
@@ -89,10 +77,10 @@ fn many_small_trees_settle(for_watermarks: usize, others: usize) {
         let all = world.store.requests_during(settle).await;
         // What it costs that no delete trusts a manifest that has gone back.
         let watermarks = all.iter().filter(|request| request.key.filename() == Some("watermark")).count();
-        assert!(watermarks < for_watermarks * TREES, "{watermarks} requests for watermarks");
+        assert!(watermarks < 8 * TREES, "{watermarks} requests for watermarks");
         let requests = all.len() - watermarks;
         println!("{requests} requests until {:?}", world.now());
-        assert!(requests < others * TREES && world.commits().is_empty(), "{requests} requests");
+        assert!(requests < 77 * TREES && world.commits().is_empty(), "{requests} requests");
         assert_eq!(world.uncollected_slots().len(), 0);
     });
 }
