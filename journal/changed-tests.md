@@ -510,5 +510,4 @@ Each verdict is by a model that wrote none of the change. Those that were undone
 | `paused_old_node_outlives_the_upgrade` | The node is used first. The old case is a script that is expected to fail |
 | Python's test of the hashes of `os._exit` | It demands only that sets and dicts still find it |
 
-`many_small_trees_wait_…` allows 12 and 82 requests a tree, for 8 and 77, since a watermark now rises before slots go. The old bounds are an expected failure. Nobody else has judged that,
-nor that `failover_needs_no_operator` deletes a key of `acks/` to still need a recovery.
+Nobody else has judged that `failover_needs_no_operator` deletes a key of `acks/` to still need a recovery.
