@@ -75,6 +75,19 @@ fn reads_of_pieces(requests: &[Request]) -> usize {
     requests.iter().filter(|request| request.reads(Object::Slot)).filter(is_inside).count()
 }
 
+/// The proof of a log's end rightly reads a slot that was written since its owner answered.
+fn without_last_slots(mut requests: Vec<Request>) -> Vec<Request> {
+    let mut last = std::collections::BTreeMap::new();
+    requests.retain(|request| {
+        let Some(slot) = rootline_sim::layout::SlotKey::parse(request.key.as_ref()) else { return true };
+        if request.writes(Object::Slot) {
+            last.insert(slot.log.clone(), slot.number);
+        }
+        last.get(&slot.log) != Some(&slot.number)
+    });
+    requests
+}
+
 /// A merge of pieces that have parents elsewhere needs the pieces of every other partition.
 #[test]
 fn owners_that_are_all_late_read_none_of_one_anothers_logs_for_their_merges() {
@@ -100,7 +113,7 @@ fn owners_that_are_all_late_read_none_of_one_anothers_logs_for_their_merges() {
         let has_merged =
             |owner: &String| requests.iter().any(|it| it.is_from(owner) && it.writes(Object::Data));
         assert!(owners.iter().all(has_merged));
-        assert_eq!(reads_of_pieces(&requests), 0);
+        assert_eq!(reads_of_pieces(&without_last_slots(requests)), 0);
     });
 }
 
