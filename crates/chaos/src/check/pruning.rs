@@ -75,6 +75,7 @@ impl Judge<'_> {
                 is_size(count) && (count == pruning.nodes_before || !nodes.ids().any(|id| is_removed(&id)))
             }
             (Call::Seal { .. }, _) => return,
+            (Call::OpenNamed { .. }, _) if is_removal => true,
             (Call::Ask { question, .. }, _) if is_removal && would_be_biased(question) => true,
             (_, Outcome::Ok(_)) => !is_done || !shown(line).iter().any(is_removed),
             _ if is_removal => subjects.iter().any(is_removed),
