@@ -522,3 +522,4 @@ Three tests failed once all the fixes were together, and were changed. Nobody el
 | `owners_that_are_all_late_read_none_…` | By its trace, the two reads were of slots that were written after their owners had answered | A log's last slot may be read |
 | `a_tree_that_fills_its_owners_link_…` | An append took 1.54 s, against 1.5 | It allows 3 s, as for a tree that comes late. The 1.5 s are an expected failure, which any change may flip |
 | `chaos`, the promise `prunes` | A named stream of a pruned tree now gets `removed` | The checker knows that |
+| `pruned_kind_hides_a_return_in_the_baselines_project` | It leaned on a default of `@crash`, which was undone | It names those kinds |

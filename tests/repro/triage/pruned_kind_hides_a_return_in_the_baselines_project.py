@@ -10,12 +10,13 @@ Right: the gate fails. The control's pruning keeps the panic too.
 from rig import verdict
 from rig_triage import CONTROL, Site
 
+KINDS = "--kinds", "@crash"
 site = Site()
 for tree, status in ("main-1", "fixed"), ("branch-1", "known"):
     site.night(tree, "disk full", ("panic", "out of memory"))
-    site.do("mark", tree, site.signature(tree, "memory", "kinds=panic"), "--status", status)
-assert site.gate("branch-1", "--against", "main-1")[0] == 1
+    site.do("mark", tree, site.signature(tree, "memory", "kinds=panic"), "--status", status, *KINDS)
+assert site.gate("branch-1", "--against", "main-1", *KINDS)[0] == 1
 site.prune("main-1", "--keep", "crash,panic" if CONTROL else "crash")
-code, said = site.gate("branch-1", "--against", "main-1")
+code, said = site.gate("branch-1", "--against", "main-1", *KINDS)
 print(said)
 verdict(code == 0, "the gate passes a returned bug once the baseline is pruned")
