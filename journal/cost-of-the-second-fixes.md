@@ -1,0 +1,20 @@
+# What the fixes since 0.8.0 cost the main job
+
+`journal/compare-reads target/release/rootline 8467 search`, on 32 otherwise idle cores, in turn with 0.8.0. Times are in ms, in the order of the runs. No run had an error or a retry.
+Between the two sets, the window of heavy appends was rewritten.
+
+| | 0.8.0 | 934c7b3d | 0.8.0 | fc143aea |
+|---|---|---|---|---|
+| warm p99 | 482, 405, 418 | 351, 433, 440 | 364, 416, 407 | 440, 431, 349 |
+| cold p99 | 581, 559, 697 | 532, 640, 490 | 454, 525, 566 | 556, 531, 513 |
+| acknowledgements' median | 160, 156, 206 | 245, 241, 230 | 161, 151, 155 | 230, 223, 224 |
+| their p99 | 339, 270, **1,666** | **1,274**, **814**, 374 | 299, 290, 293 | **1,285**, 365, 374 |
+| their p99 in the cold burst | 322, 221, **1,145** | 644, 363, 382 | 335, 234, 718 | 310, 365, 315 |
+| million nodes/s | 1.5, 1.5, 1.4 | 1.4, 1.5, 1.5 | 1.5, 1.5, 1.5 | 1.5, 1.5, 1.5 |
+| the same in the cold burst | 1.5, 1.5, 0.25 | 2.3, 1.5, 1.4 | 1.6, 1.5, 0.32 | 1.3, 1.2, 1.5 |
+| warm median | 237, 230, 206 | 217, 248, 226 | | |
+| queries a second | 789, 832, 892 | 891, 769, 838 | | |
+| CPU for a query | 10, 10, 9.8 | 9.8, 10, 9.7 | | |
+
+The second round trip adds about 70 ms to an acknowledgement. The slower cold burst of [the first fixes](record-of-acknowledgements.md) did not show again.
+Three of six runs had a p99 of acknowledgements over 0.8 s, against one of six on 0.8.0. That is untraced.
