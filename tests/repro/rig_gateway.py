@@ -1,43 +1,21 @@
 """A gateway before the store that can hold requests on their way, and fail over to a replica that lags. No request fails meanwhile."""
 
-import http.server
-
 from rig_store import *
 
 
-class Gateway:
+class Gateway(Proxy):
     """Requests for which `holds(method, path)` is true wait until `release()`, and then go to whichever store is the current one."""
 
     def __init__(self, c):
-        self.c, self.store, self.holds, gateway = c, c.url("store0"), lambda *_: False, self
+        self.c, self.holds = c, lambda *_: False
         self.has_held, self.released = threading.Event(), threading.Event()
 
-        class Handler(http.server.BaseHTTPRequestHandler):
-            protocol_version, wbufsize = "HTTP/1.1", -1
+        def hold(method, path, _):
+            if self.holds(method, path):
+                self.has_held.set()
+                self.released.wait()
 
-            def serve(self):
-                body = self.rfile.read(int(self.headers.get("content-length", 0)))
-                if gateway.holds(self.command, self.path):
-                    gateway.has_held.set()
-                    gateway.released.wait()
-                status, data, headers = call(gateway.store, self.command, self.path, body, dict(self.headers))
-                self.send_response_only(status or 503)
-                for name, value in (headers or {"Content-Length": len(data)}).items():
-                    self.send_header(name, value)
-                self.end_headers()
-                self.wfile.write(b"" if self.command == "HEAD" else data)
-
-            do_GET = do_PUT = do_HEAD = do_DELETE = do_POST = serve
-
-        class Server(http.server.ThreadingHTTPServer):
-            request_queue_size = 512
-
-            def handle_error(self, *_):
-                pass
-
-        server = Server(("127.0.0.1", 0), Handler)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.url = f"http://127.0.0.1:{server.server_port}"
+        super().__init__(c.url("store0"), hold)
         self.nodes = [name for name in c.procs if name != "store0"]
         for name in self.nodes:
             c.stop(name, signal.SIGTERM)

@@ -14,12 +14,26 @@ def s3_error(status, code, message):
     )
 
 
+def serve_on_loopback(handler):
+    """Starts an HTTP server that takes bursts of connections, and returns its URL."""
+
+    class Server(http.server.ThreadingHTTPServer):
+        request_queue_size = 512
+
+        def handle_error(self, *_):
+            pass
+
+    server = Server(("127.0.0.1", 0), handler)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    return f"http://127.0.0.1:{server.server_port}"
+
+
 class Proxy:
     """`answer(method, path, headers)` gives (status, body) and perhaps headers to reply by itself, or None to pass it on.
     The request's body is `headers.body`."""
 
     def __init__(self, store, answer=lambda *_: None):
-        self.answer, proxy = answer, self
+        self.store, self.answer, proxy = store, answer, self
 
         class Handler(http.server.BaseHTTPRequestHandler):
             protocol_version, wbufsize = "HTTP/1.1", -1
@@ -28,7 +42,9 @@ class Proxy:
                 body = self.headers.body = self.rfile.read(int(self.headers.get("content-length", 0)))
                 own = proxy.answer(self.command, self.path, self.headers)
                 status, data, headers = (
-                    (*own, {})[:3] if own else call(store, self.command, self.path, body, dict(self.headers))
+                    (*own, {})[:3]
+                    if own
+                    else call(proxy.store, self.command, self.path, body, dict(self.headers))
                 )
                 self.send_response_only(status or 503)
                 for name, value in headers.items():
@@ -40,15 +56,7 @@ class Proxy:
 
             do_GET = do_PUT = do_HEAD = do_DELETE = do_POST = serve
 
-        class Server(http.server.ThreadingHTTPServer):
-            request_queue_size = 512
-
-            def handle_error(self, *_):
-                pass
-
-        server = Server(("127.0.0.1", 0), Handler)
-        threading.Thread(target=server.serve_forever, daemon=True).start()
-        self.url = f"http://127.0.0.1:{server.server_port}"
+        self.url = serve_on_loopback(Handler)
 
 
 class Node:

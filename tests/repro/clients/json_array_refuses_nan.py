@@ -5,23 +5,7 @@ Cause: `read_items` in import/source/json.rs parses each item strictly, before `
 Expected: the same two nodes from both.
 """
 
-from rig import *
-
-c = Cluster(*SMALL, *INSTANT)
-
-
-def imported(tree, data, *options):
-    """The saved nodes by key, or None if the file is refused."""
-    with open(f"{c.dir}/{tree}", "wb") as file:
-        file.write(data)
-    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
-    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
-    return (
-        None
-        if code
-        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
-    )
-
+from rig_import import *
 
 rows = [
     {"key": "a", "parent_key": float("nan"), "kind": "log", "time": 1},

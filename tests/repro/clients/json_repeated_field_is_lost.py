@@ -5,23 +5,7 @@ Cause: `Fields` in import/source/json.rs is a map, so the check for "two columns
 Expected: a refusal that names the line and the field, if the two values differ.
 """
 
-from rig import *
-
-c = Cluster(*SMALL, *INSTANT)
-
-
-def imported(tree, data, *options):
-    """The saved nodes by key, or None if the file is refused."""
-    with open(f"{c.dir}/{tree}", "wb") as file:
-        file.write(data)
-    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
-    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
-    return (
-        None
-        if code
-        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
-    )
-
+from rig_import import *
 
 root = b'{"key":"run-1","kind":"log","body":"boot"}\n'
 assert "run-2" in imported("once", root + b'{"key":"run-2","parent_key":"run-1","kind":"put","body":"ok"}\n')

@@ -6,33 +6,11 @@ In JSON Lines, `json::cell` empties a bare `NaN` before it asks whether the colu
 Expected: they stay distinct from null, as they do inside an object in JSON Lines, or the file is refused.
 """
 
-import duckdb
-from rig import *
-
-c = Cluster(*SMALL, *INSTANT)
-
-
-def imported(tree, data, *options):
-    """The saved nodes by key, or None if the file is refused."""
-    with open(f"{c.dir}/{tree}", "wb") as file:
-        file.write(data)
-    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
-    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
-    return (
-        None
-        if code
-        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
-    )
-
-
-def parquet(query):
-    duckdb.sql(f"copy ({query}) to '{c.dir}/made.parquet'")
-    return open(f"{c.dir}/made.parquet", "rb").read()
-
+from rig_import import *
 
 body = lambda saved: saved and saved["a"]["events"][0]["body"]
 line = lambda value: json.dumps({"key": "a", "kind": "state", "body": value}).encode()
-struct = lambda value: parquet(
+struct = lambda value: duckdb_parquet(
     f"select 'a' as key, null::text as parent_key, 'state' as kind, {{'energy': '{value}'::double}} as body"
 )
 assert body(imported("object", line({"energy": float("nan")}))) == '{"energy": NaN}'

@@ -5,33 +5,7 @@ Cause: crates/cli/Cargo.toml builds the `parquet` crate without its `crc` featur
 Expected: "it is damaged or cut short", as for a gzip file with a wrong checksum.
 """
 
-import io
-
-import pyarrow as pa
-import pyarrow.parquet as pq
-from rig import *
-
-c = Cluster(*SMALL, *INSTANT)
-
-
-def imported(tree, data, *options):
-    """The saved nodes by key, or None if the file is refused."""
-    with open(f"{c.dir}/{tree}", "wb") as file:
-        file.write(data)
-    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
-    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
-    return (
-        None
-        if code
-        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
-    )
-
-
-def parquet(columns, **options):
-    out = io.BytesIO()
-    pq.write_table(pa.table(columns), out, **options)
-    return out.getvalue()
-
+from rig_import import *
 
 sound = parquet(
     {

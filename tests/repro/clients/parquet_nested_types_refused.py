@@ -6,35 +6,13 @@ column gets hyphens. The refusal advises `--roots unlisted`, which then hangs th
 Expected: the body `{"1":"leader"}`, and the child under its parent.
 """
 
-import duckdb
-from rig import *
-
-c = Cluster(*SMALL, *INSTANT)
-
-
-def imported(tree, data, *options):
-    """The saved nodes by key, or None if the file is refused."""
-    with open(f"{c.dir}/{tree}", "wb") as file:
-        file.write(data)
-    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
-    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
-    return (
-        None
-        if code
-        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
-    )
-
-
-def parquet(query):
-    duckdb.sql(f"copy ({query}) to '{c.dir}/made.parquet'")
-    return open(f"{c.dir}/made.parquet", "rb").read()
-
+from rig_import import *
 
 A, B = "11111111-2222-4333-8444-555555555555", "21111111-2222-4333-8444-555555555555"
-roles = lambda type: parquet(
+roles = lambda type: duckdb_parquet(
     f"select 'a' as key, null::text as parent_key, 'state' as kind, map {{1::{type}: 'leader'}} as body"
 )
-merge = lambda type: parquet(
+merge = lambda type: duckdb_parquet(
     f"select key::{type} as key, parents::{type}[] as parent_key from (values ('{A}', []), ('{B}', ['{A}'])) t(key, parents)"
 )
 has_map = lambda saved: saved and json.loads(saved["a"]["events"][0]["body"]) == {"1": "leader"}

@@ -5,34 +5,13 @@ Cause: import/source/parquet/text.rs takes the group for an ordinary struct of `
 Expected: the bodies `disk full` and `{"term":3}`, as with the type JSON, or a refusal that advises a cast to JSON.
 """
 
-import duckdb
-from rig import *
-
-c = Cluster(*SMALL, *INSTANT)
-
-
-def imported(tree, data, *options):
-    """The saved nodes by key, or None if the file is refused."""
-    with open(f"{c.dir}/{tree}", "wb") as file:
-        file.write(data)
-    code, said = run("import", tree, file.name, "--url", c.url("query0"), *options)
-    print(f"{tree}: exit {code}: {said.replace(c.dir, '')[-200:]}")
-    return (
-        None
-        if code
-        else {n["key"]: n for n in must(c.url("query0"), "GET", f"/v1/trees/{tree}/export")["nodes"]}
-    )
-
-
-def parquet(query):
-    duckdb.sql(f"copy ({query}) to '{c.dir}/made.parquet'")
-    return open(f"{c.dir}/made.parquet", "rb").read()
+from rig_import import *
 
 
 def bodies(type):
     query = f"""select key, parent_key, kind, body::json::{type} as body
                 from (values ('a', null, 'crash', '"disk full"'), ('b', 'a', 'state', '{{"term":3}}'), ('c', 'a', 'count', '5')) t(key, parent_key, kind, body)"""
-    saved = imported(type, parquet(query))
+    saved = imported(type, duckdb_parquet(query))
     print(saved := saved and [saved[key]["events"][0]["body"] for key in "ab"])
     return saved
 

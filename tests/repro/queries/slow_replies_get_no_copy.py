@@ -11,7 +11,7 @@ import http.server
 import random
 
 from rig_arrow import *
-from rig_store import Node
+from rig_store import Node, serve_on_loopback
 
 SHARE = 0 if "--control" in sys.argv else 0.2
 LIMIT = 15
@@ -45,16 +45,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
     do_GET = do_PUT = do_HEAD = do_DELETE = do_POST = serve
 
 
-class Server(http.server.ThreadingHTTPServer):
-    request_queue_size = 512
-
-    def handle_error(self, *_):
-        pass
-
-
-server = Server(("127.0.0.1", 0), Handler)
-threading.Thread(target=server.serve_forever, daemon=True).start()
-query, replies = Node("query", "s3://rootline", f"http://127.0.0.1:{server.server_port}"), []
+query, replies = Node("query", "s3://rootline", serve_on_loopback(Handler)), []
 
 
 def ask(leaf):

@@ -7,7 +7,7 @@ Expected: the committed backup is restored.
 --control garbles nothing.
 """
 
-from rig_store import *
+from rig_backup import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 url, store = c.url("query0"), c.url("store0")
@@ -17,12 +17,6 @@ TREE, COPY, LAST = "s3://rootline", "s3://rootline/copy", "s3://rootline/last"
 
 def words(verb, prefix, endpoint=store):
     return [verb, "t", "--store", prefix, "--endpoint", endpoint, "--backups", "s3://backups"]
-
-
-def do(*command):
-    code, said = run(*command)
-    print(said)
-    assert code == 0
 
 
 def grow(url, body):

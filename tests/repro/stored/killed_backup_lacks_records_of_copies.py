@@ -10,7 +10,7 @@ Expected: whichever snapshot is restored, the third run adds its two nodes, and 
 tree that has none. --control lets the backup end.
 """
 
-from rig_store import *
+from rig_backup import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 url, store = c.url("query0"), c.url("store0")
@@ -18,12 +18,6 @@ url, store = c.url("query0"), c.url("store0")
 
 def words(verb, endpoint=store):
     return [verb, "to", "--store", "s3://rootline", "--endpoint", endpoint, "--backups", "s3://backups"]
-
-
-def do(*command):
-    code, said = run(*command)
-    print(said)
-    assert code == 0
 
 
 must(url, "PUT", "/v1/trees/from")

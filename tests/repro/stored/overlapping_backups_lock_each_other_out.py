@@ -8,20 +8,14 @@ Expected: the winner's next backup exits with 0.
 --control gives the restored copy a plain append in place of a copy.
 """
 
-from rig_store import *
+from rig_backup import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 url, store = c.url("query0"), c.url("store0")
-OLD, NEW = "s3://rootline", "s3://rootline/new"
 
 
 def words(verb, tree, prefix, endpoint=store):
     return [verb, tree, "--store", prefix, "--endpoint", endpoint, "--backups", "s3://backups"]
-
-
-def do(*command):
-    code, said = run(*command)
-    assert code == 0, said
 
 
 def held_before_the_trees_commit(prefix):

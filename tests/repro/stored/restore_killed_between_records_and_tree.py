@@ -6,21 +6,14 @@ Expected: both look-alike runs are in the restored tree, and its backup exits wi
 --same runs no backup between the two, so the records are kept. --control leaves out the killed restore.
 """
 
-from rig_store import *
+from rig_backup import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 url, store = c.url("query0"), c.url("store0")
-OLD, NEW = "s3://rootline", "s3://rootline/new"
 
 
 def words(verb, tree, prefix, endpoint=store):
     return [verb, tree, "--store", prefix, "--endpoint", endpoint, "--backups", "s3://backups"]
-
-
-def do(*command):
-    code, said = run(*command)
-    print(said)
-    assert code == 0
 
 
 def copy_and_back_up(leaf):

@@ -11,21 +11,14 @@ Expected: both look-alike runs are in the restored tree, and its backup exits wi
 --control leaves out the killed restore.
 """
 
-from rig_store import *
+from rig_backup import *
 
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 url, store = c.url("query0"), c.url("store0")
-OLD, NEW = "s3://rootline", "s3://rootline/new"
 
 
 def words(verb, tree, prefix, endpoint=store):
     return [verb, tree, "--store", prefix, "--endpoint", endpoint, "--backups", "s3://backups"]
-
-
-def do(*command):
-    code, said = run(*command)
-    print(said)
-    assert code == 0
 
 
 must(url, "PUT", "/v1/trees/from")
