@@ -47,4 +47,4 @@ I nearly missed that the comparison saw only target nodes that are like one of o
 
 ## What is left
 
-Two roots that look alike and come in files with no node in common are taken for one. Nothing in the files tells that from the same nodes under other ids.
+Roots that look alike and come in files with no node in common [need more than the files](bugs/new-root-is-merged.md).

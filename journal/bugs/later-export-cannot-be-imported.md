@@ -18,6 +18,6 @@
 
 | script | cause | fix |
 |---|---|---|
-| `later_export_merges_a_new_root` | A file of new roots shares no id with the records, so they went by their look | Still open. Taking roots with different drawn ids for different ones doubled the keyless export of a copy (`export_of_a_copy_doubles_the_tree`), which 0.8.0 imports rightly, so that was undone. A file would have to name its tree |
+| `later_export_merges_a_new_root` | A file of new roots shares no id with the records, so they went by their look | [Fixed later](new-root-is-merged.md). Taking roots with different drawn ids for different ones doubled the keyless export of a copy (`export_of_a_copy_doubles_the_tree`), which 0.8.0 imports rightly, so that was undone. A file would have to name its tree |
 | `later_export_is_refused_after_a_new_root` | Such a file is recorded as another source | The parents may come from several |
 | `later_export_is_refused_for_a_shared_key` | The saved node with that key was taken for a changed one | Not if it is recorded under an id that the file lacks |

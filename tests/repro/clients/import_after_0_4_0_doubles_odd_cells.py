@@ -6,7 +6,6 @@ Expected: nothing is added, and a new tree takes the file.
 --control: the first import is by this release too.
 """
 
-# Open: a node whose key 0.4.0 misread is added again
 # Needs: PREVIOUS_ROOTLINE
 
 import uuid

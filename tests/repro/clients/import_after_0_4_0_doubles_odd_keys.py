@@ -5,7 +5,6 @@ Cause: `import` finds a saved node by its key, and 0.4.0 saved another key.
 Expected: two nodes, or a refusal. --control has a plain key.
 """
 
-# Open: a node whose key 0.4.0 misread is added again
 # Needs: PREVIOUS_ROOTLINE
 
 from rig import *

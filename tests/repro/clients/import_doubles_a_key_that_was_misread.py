@@ -5,8 +5,6 @@ Cause: `import` finds a saved node by its key, and 0.4.0 saved another key.
 Expected: nothing is added. --control saves each key as it is read now.
 """
 
-# Open: a node whose key 0.4.0 misread is added again
-
 from rig import *
 
 # The file, its options, and its last key as 0.4.0 read it and as it is.

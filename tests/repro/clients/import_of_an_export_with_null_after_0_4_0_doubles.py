@@ -6,7 +6,6 @@ Expected: nothing is added.
 --control: the cell is NB.
 """
 
-# Open: a node whose key 0.4.0 misread is added again
 # Needs: PREVIOUS_ROOTLINE
 
 from rig import *

@@ -7,8 +7,6 @@ Cause: `share_a_key` in crates/cli/src/import/target/overlap.rs looks at the who
 Right: the copy gets the source's shape. The control imports whole exports.
 """
 
-# Open: a key below another root makes a later export merge its new root with an old one
-
 from rig_exports import *
 
 mirror = Mirror()

@@ -8,8 +8,6 @@ file. A file that has only new roots shares none, and is then recorded as anothe
 Right: the copy gets the source's shape, or the manual names this limit. The control imports whole exports.
 """
 
-# Open: a later export is refused if a node below a new root shares its key with an old one
-
 from rig_exports import *
 
 mirror, codes = Mirror(), []

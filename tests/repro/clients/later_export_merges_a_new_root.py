@@ -8,8 +8,6 @@ export shares none with the records unless it names an old parent, so its root i
 Right: the copy gets the source's shape. The control imports whole exports.
 """
 
-# Open: the new root of a later export is merged with an old one that looks alike
-
 from rig_exports import *
 
 mirror, codes = Mirror(), []

@@ -37,7 +37,7 @@ pub async fn run(client: Client, Args { tree, file, options }: Args) -> Result<(
     };
     let plan = prepare.await.with_context(|| format!("nothing was imported from {name}"))?;
     let target = Target { client: &client, tree: &tree, progress: &progress };
-    let added = target.add(Source::File(&plan)).await.map_err(|error| {
+    let added = target.add(Source::File(&plan, &options)).await.map_err(|error| {
         let stopped = "the import stopped; the same command continues it";
         let outcome = if is_retryable(&error) { stopped } else { "the import failed" };
         error.context(outcome)

@@ -32,6 +32,17 @@ pub struct Options {
     /// The word for an empty cell in a text table, or '' if there is none
     #[arg(long, value_name = "WORD")]
     pub null: Option<String>,
+    /// Whether an export is of the tree that the saved nodes came from
+    #[arg(long, value_name = "WHICH")]
+    pub source: Option<SourceTree>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+pub enum SourceTree {
+    /// A node with another id is another node, however it looks
+    Same,
+    /// A copy or another tree, whose roots are taken for the saved ones that look like them
+    Other,
 }
 
 #[derive(Clone, PartialEq, Eq)]

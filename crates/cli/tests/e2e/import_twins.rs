@@ -36,6 +36,17 @@ impl<'a> Source<'a> {
         self.add(Vec::from_iter((self.nodes.len()..).take(60).map(pick))).await;
     }
 
+    /// A few nodes, of which the first is a root. Often none has an older parent.
+    async fn grow_roots(&mut self, random: &mut StdRng) {
+        let (first, nodes) = (self.nodes.len(), random.random_range(1..8));
+        let oldest_parent = if random.random() { first } else { 0 };
+        let pick = |node| {
+            let is_child = node > first && random.random_bool(0.8);
+            (is_child.then(|| random.random_range(oldest_parent..node)), random.random_bool(0.8))
+        };
+        self.add(Vec::from_iter((first..).take(nodes).map(pick))).await;
+    }
+
     fn ids(&self, nodes: &[usize]) -> Vec<String> {
         nodes.iter().map(|&node| self.nodes[node].0.to_string()).collect()
     }
@@ -111,6 +122,94 @@ async fn after_any_imports_and_copies_of_a_growing_tree_the_target_is_what_they_
         }
     };
     join_all((0..9).map(run)).await;
+}
+
+/// A nightly job that brings a copy up to date.
+struct Mirror<'a> {
+    from: (&'a World, String),
+    to: (&'a World, String),
+    since: Option<String>,
+}
+
+impl Mirror<'_> {
+    /// Returns the file's path.
+    async fn export(&mut self, format: &str) -> String {
+        let (world, tree) = &self.from;
+        let file = world.dir.path().join(format!("{tree}.{format}")).display().to_string();
+        let since = self.since.iter().flat_map(|since| ["--since", since]);
+        world.program().ok(&Vec::from_iter(["export", tree, "-o", &file].into_iter().chain(since))).await;
+        let client = rootline_client::Client::new(&world.http().url).unwrap();
+        self.since = Some(client.export(tree).await.unwrap().plan.since);
+        file
+    }
+
+    async fn carry_over(&mut self, format: &str, options: &[&str]) {
+        let (file, (world, tree)) = (self.export(format).await, &self.to);
+        for _ in 0..2 {
+            world.program().ok(&[&["import", tree, &file], options].concat()).await;
+            assert_eq!(shape(world, tree).await, shape(self.from.0, &self.from.1).await, "{tree}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn copies_of_copies_keep_the_shape_of_a_tree_that_gains_roots() {
+    let (here, there) = &tokio::join!(World::start(), World::start());
+    let run = async |seed: u64| {
+        let trees = [(here, "a"), (here, "b"), (there, "c"), (there, "d")];
+        let trees = trees.map(|(world, name)| (world, format!("{name}{seed}")));
+        let mut mirrors =
+            [0, 1, 2].map(|at| Mirror { from: trees[at].clone(), to: trees[at + 1].clone(), since: None });
+        let (mut source, random) = (Source::new(here, &trees[0].1), &mut StdRng::seed_from_u64(seed));
+        for format in ["parquet", "csv", "jsonl", "json", "parquet"] {
+            source.grow_roots(random).await;
+            for (mirror, options) in mirrors.iter_mut().zip([&[][..], &["--source", "same"], &[]]) {
+                mirror.since.take_if(|_| random.random_bool(0.2));
+                mirror.carry_over(format, options).await;
+            }
+        }
+        for (mirror, options) in mirrors.into_iter().zip([&[][..], &["--source", "other"], &[]]) {
+            Mirror { from: mirror.to, to: mirror.from, since: None }.carry_over("csv", options).await;
+        }
+    };
+    join_all((0..6).map(run)).await;
+}
+
+#[tokio::test]
+async fn a_root_that_may_be_new_or_a_copys_is_refused_and_named() {
+    let world = &World::start().await;
+    let [mut source, mut sibling, mut unrecorded] =
+        ["s", "sibling", "u"].map(|tree| Source::new(world, tree));
+    for tree in [&mut source, &mut sibling, &mut unrecorded] {
+        tree.add([(None, true), (Some(0), true)]).await;
+    }
+    sibling.import("of-sibling", &[]).await;
+    let mut mirror = Mirror { from: (world, "s".into()), to: (world, "t".into()), since: None };
+    mirror.carry_over("csv", &[]).await;
+    source.add([(None, true), (Some(2), false)]).await;
+    let (file, root) = (&mirror.export("csv").await, &source.ids(&[2])[0]);
+    let assert_refused = async |target| {
+        world.program().fails(&["import", target, file], 1, &[root, "--source same"]).await;
+        assert_eq!(shape(world, target).await, source.shape(&[1]));
+    };
+    assert_refused("of-sibling").await;
+    assert_refused("u").await;
+    world.program().ok(&["drop", "s"]).await;
+    assert_refused("t").await;
+    world.program().ok(&["import", "t", file, "--source", "same"]).await;
+    assert_eq!(shape(world, "t").await, source.shape(&[1, 3]));
+}
+
+#[tokio::test]
+async fn subtrees_without_their_events_are_known_by_their_ids() {
+    let world = &World::start().await;
+    let (mut source, program) = (Source::new(world, "s"), world.program());
+    source.add(TWINS).await;
+    for top in source.ids(&[1, 2, 1]) {
+        program.ok(&["export", "s", "--under", &top, "--kinds", "", "-o", "file"]).await;
+        program.ok(&["import", "t", "file"]).await;
+    }
+    assert_eq!(world.http().get("t").await["nodes"], 4);
 }
 
 /// As after an import by 0.8.0, which recorded no ids.

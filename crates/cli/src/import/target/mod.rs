@@ -17,7 +17,11 @@ mod origins;
 mod overlap;
 mod pairing;
 mod records;
+mod refusals;
+mod respelled;
+mod roots;
 mod side;
+mod sources;
 mod translation;
 mod unseen;
 mod upload;
@@ -26,6 +30,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rootline_client::Client;
+use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Code, NodeId};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
@@ -34,16 +39,17 @@ pub(super) use self::ancestors::recorded_paths;
 pub use self::lookup::Lookup;
 pub(super) use self::origins::DRAWN_IDS;
 use self::origins::Origins;
-use self::overlap::{Clash, Overlap, Twins};
+use self::overlap::Overlap;
 use self::records::{Record, Records, file_source, saved_nodes};
-use super::{Paths, Plan, Progress};
+use self::roots::Likeness;
+use super::options::SourceTree;
+use super::{Options, Paths, Plan, Progress};
 use crate::exit::has_code;
 
 /// How long another turn may save nothing before it is taken for stopped. It doubles with each turn that is lost, so
 /// that slow processes do not stop one another for ever.
 const FIRST_PATIENCE: Duration = Duration::from_secs(4);
 const LONGEST_PATIENCE: Duration = Duration::from_secs(128);
-const TWINS_NAMED: usize = 5;
 const POLL: Duration = Duration::from_millis(200);
 
 pub struct Target<'a> {
@@ -55,7 +61,7 @@ pub struct Target<'a> {
 #[derive(Clone, Copy)]
 pub enum Source<'a> {
     /// Its keys name its nodes, so one that the tree has with other content is refused.
-    File(&'a Plan),
+    File(&'a Plan, &'a Options),
     /// Its ids name its nodes.
     Tree(&'a Paths),
 }
@@ -63,7 +69,7 @@ pub enum Source<'a> {
 impl<'a> Source<'a> {
     fn plan(self) -> &'a Plan {
         match self {
-            Source::File(plan) => plan,
+            Source::File(plan, _) => plan,
             Source::Tree(paths) => &paths.plan,
         }
     }
@@ -150,12 +156,7 @@ impl Target<'_> {
             ensure!(records.count().await? == turn.number, taken);
             Ok(())
         };
-        let refusal = match (&overlap.twins, &overlap.clash, source) {
-            (_, Some(clash), Source::File(_)) => Some(self.refusal(clash)),
-            (Some(twins), ..) => Some(self.doubt(plan, twins)),
-            _ => None,
-        };
-        if let Some(refusal) = refusal {
+        if let Some(refusal) = self.refusal(source, &turn, &overlap).await? {
             check_turn().await?;
             bail!(refusal);
         }
@@ -187,49 +188,77 @@ impl Target<'_> {
             origins =
                 Origins::read(self.client, self.tree, records.read(0..turn.number).await?, paths).await?;
         }
-        let find = |candidates| block_in_place(|| overlap::find(plan, candidates, &origins, copied));
-        let candidates = candidates::find(tree, plan, self.progress).await?;
-        let mut overlap = match (candidates.is_whole, find(candidates)?) {
-            (false, Overlap { twins: Some(_), .. }) => {
-                find(candidates::scan(tree, plan, true, self.progress).await?)?
+        let options = match source {
+            Source::File(_, options) => options,
+            Source::Tree(paths) => {
+                let mut overlap = self.overlap(tree, plan, &origins, copied).await?;
+                if overlap.twins.is_none() {
+                    overlap.twins = unseen::find(self.client, paths, &overlap.by_look, self.progress).await?;
+                }
+                return Ok(overlap);
             }
-            (_, overlap) => overlap,
         };
-        if let (Some(paths), None) = (paths, &overlap.twins) {
-            overlap.twins = unseen::find(self.client, paths, &overlap.by_look, self.progress).await?;
+        self.compare_file(tree, plan, origins, options.source).await
+    }
+
+    /// Where the file alone leaves a doubt, its source is asked.
+    async fn compare_file(
+        &self,
+        tree: &Lookup,
+        plan: &Plan,
+        mut origins: Origins,
+        stated: Option<SourceTree>,
+    ) -> Result<Overlap> {
+        if stated == Some(SourceTree::Same) {
+            origins.take_all_for_ours();
         }
+        let mut overlap = self.overlap(tree, plan, &origins, None).await?;
+        let mut roots_go_by_look = stated == Some(SourceTree::Other);
+        if stated.is_none() && (overlap.roots.is_some() || overlap.twins.is_some() || overlap.clash.is_some())
+        {
+            let sources = sources::find(self.client, plan).await?;
+            if !sources.is_empty() && origins.identify(self.client, self.tree, &sources).await? {
+                drop(overlap);
+                overlap = self.overlap(tree, plan, &origins, None).await?;
+            }
+            roots_go_by_look = sources::are_whole_in(self.client, &sources, plan).await?;
+        }
+        overlap.roots.take_if(|(likeness, _)| roots_go_by_look || *likeness == Likeness::SameKey);
         Ok(overlap)
     }
 
-    fn doubt(&self, plan: &Plan, Twins { positions, ids }: &Twins) -> String {
-        let list = |ids: &[NodeId]| {
-            let named = Vec::from_iter(ids.iter().take(TWINS_NAMED).map(NodeId::to_string)).join(", ");
-            if ids.len() > TWINS_NAMED {
-                format!("{named} and {} more", ids.len() - TWINS_NAMED)
-            } else {
-                named
-            }
-        };
-        let ours =
-            Vec::from_iter(positions.iter().filter_map(|&position| plan.ids.get(position as usize).copied()));
-        format!(
-            "siblings that look alike cannot be told apart: {} in {}, and {} in the source. No record says which is which, \
-             and what lies below them does not settle it, or takes too long to compare. Use another target, or if only \
-             some paths were given, first import a whole export of their tree",
-            list(ids),
-            self.tree,
-            if ours.is_empty() { "the node with their key".into() } else { list(&ours) },
-        )
+    async fn overlap(
+        &self,
+        tree: &Lookup,
+        plan: &Plan,
+        origins: &Origins,
+        copied: Option<Incarnation>,
+    ) -> Result<Overlap> {
+        let find = |candidates| block_in_place(|| overlap::find(plan, candidates, origins, copied));
+        let candidates = candidates::find(tree, plan, self.progress).await?;
+        match (candidates.is_whole, find(candidates)?) {
+            (
+                false,
+                Overlap { twins: Some(_), .. } | Overlap { roots: Some((Likeness::Unrecorded, _)), .. },
+            ) => find(candidates::scan(tree, plan, true, self.progress).await?),
+            (_, overlap) => Ok(overlap),
+        }
     }
 
-    fn refusal(&self, Clash { key, id, has_same_events }: &Clash) -> String {
-        let (tree, difference) =
-            (self.tree, if *has_same_events { "another parent" } else { "other events" });
-        format!(
-            "{tree} already has the key {key:?} with {difference}, as `rootline path {tree} --id {id} --last 2 --nodes all` \
-             shows. Saved nodes never change: read the file with the options that it was imported with, give a changed \
-             node a new key, or import into another tree"
-        )
+    async fn refusal(&self, source: Source<'_>, turn: &Turn, overlap: &Overlap) -> Result<Option<String>> {
+        let (tree, plan) = (self.tree, source.plan());
+        Ok(match (overlap, source, &turn.saved) {
+            (Overlap { clash: Some(clash), .. }, Source::File(..), _) => {
+                Some(refusals::clash(tree, plan, clash))
+            }
+            (Overlap { twins: Some(twins), .. }, ..) => Some(refusals::twins(tree, plan, twins)),
+            (Overlap { roots: Some((_, roots)), .. }, ..) => Some(refusals::roots(tree, plan, roots)),
+            (_, Source::File(_, options), Some(saved)) => {
+                let found = respelled::find(saved, plan, &overlap.saved, options, self.progress).await?;
+                found.map(|respelled| refusals::respelled(tree, &respelled))
+            }
+            _ => None,
+        })
     }
 }
 

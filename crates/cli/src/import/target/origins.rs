@@ -9,14 +9,14 @@ use std::ops::Range;
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_client::Client;
+use rootline_protocol::NodeId;
 use rootline_protocol::identity::Incarnation;
-use rootline_protocol::{Code, NodeId, PathQuery};
 use rustc_hash::FxHashSet;
 
-use super::candidates::content_hash;
 use super::pairing::{Origin, Pairs};
 use super::records::{READS_IN_FLIGHT, Record, Run, is_file};
 use super::side::Side;
+use super::sources::have_given;
 use super::translation::Translation;
 use crate::import::Paths;
 
@@ -69,29 +69,39 @@ impl Origins {
                 None => all.push(Recorded { source, runs, is_ours: None }),
             }
         }
+        let mut origins = Origins(all);
         if let Some(paths) = copied {
-            let identify = async |recorded: &mut Recorded| {
-                if is_file(recorded.source) {
-                    // The paths may all lie below other roots than the file had.
-                    let Run { source, target, .. } = recorded.runs[0];
-                    let roots =
-                        tokio::try_join!(root(client, &paths.tree, source), root(client, tree, target))?;
-                    recorded.is_ours = (roots.0.is_some() && roots.0 == roots.1).then_some(true);
-                } else {
-                    recorded.is_ours = Some(recorded.source == paths.source);
-                }
-                anyhow::Ok(())
-            };
-            stream::iter(&mut all).map(Ok).try_for_each_concurrent(READS_IN_FLIGHT, identify).await?;
-            all.sort_by_key(|recorded| recorded.source != paths.source);
+            for recorded in origins.0.iter_mut().filter(|recorded| !is_file(recorded.source)) {
+                recorded.is_ours = Some(recorded.source == paths.source);
+            }
+            origins.0.sort_by_key(|recorded| recorded.source != paths.source);
+            origins.identify(client, tree, std::slice::from_ref(&paths.tree)).await?;
         }
-        Ok(Origins(all))
+        Ok(origins)
     }
 
-    /// The records of the sources that have one of these ids, if a tree has drawn it.
+    /// Asks the plan's `sources` which records are theirs, since it may share no root with them. Says whether any is.
+    pub async fn identify(&mut self, client: &Client, tree: &str, sources: &[String]) -> Result<bool> {
+        let identify = async |recorded: &mut Recorded| {
+            recorded.is_ours = have_given(client, sources, tree, &recorded.runs[0]).await?.then_some(true);
+            anyhow::Ok(())
+        };
+        let unknown = self.0.iter_mut().filter(|recorded| recorded.is_ours.is_none());
+        stream::iter(unknown).map(Ok).try_for_each_concurrent(READS_IN_FLIGHT, identify).await?;
+        Ok(self.0.iter().any(|recorded| recorded.is_ours == Some(true)))
+    }
+
+    pub fn take_all_for_ours(&mut self) {
+        self.0.iter_mut().for_each(|recorded| recorded.is_ours = Some(true));
+    }
+
+    /// The records of the sources that are known to be ours, or have one of these ids, if a tree has drawn it.
     pub fn shared_with(&self, ids: &[NodeId]) -> Translation<'_> {
         let mut all = self.translation();
-        all.keep_sources_of(ids.iter().copied().filter(|id| DRAWN_IDS.contains(id)));
+        all.keep_sources_of(
+            ids.iter().copied().filter(|id| DRAWN_IDS.contains(id)),
+            self.0.iter().map(|recorded| recorded.is_ours == Some(true)),
+        );
         all
     }
 
@@ -173,15 +183,5 @@ impl Recorded {
         }
         links.sort_unstable();
         links
-    }
-}
-
-/// The content of the root with this id, if there is one.
-async fn root(client: &Client, tree: &str, id: NodeId) -> Result<Option<u64>> {
-    match client.path(tree, id, &PathQuery { last: Some(1), ..PathQuery::default() }).await {
-        Err(error) if matches!(error.code, Code::UnknownNode | Code::Removed) => Ok(None),
-        path => Ok(Some(path?.rows)
-            .filter(|rows| rows.depths[..] == [0])
-            .map(|rows| content_hash(rows.payloads.get(0)))),
     }
 }

@@ -13,7 +13,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::candidates::{Candidate, Candidates, content_hash, key_hash};
 use super::origins::{Named, Origins};
-use super::pairing::{Origin, Pairs, pair};
+use super::pairing::{Doubt, Origin, Pairs, pair};
+use super::roots::{Likeness, Roots};
 use super::side::{STRANGE, Side};
 use crate::import::order::NONE;
 use crate::import::plan::Parent;
@@ -35,6 +36,8 @@ pub struct Overlap {
     pub by_look: Vec<ByLook>,
     /// If so, the pairs are not to be used.
     pub twins: Option<Twins>,
+    /// For a file: roots that are paired rightly only if its source has no others like them.
+    pub roots: Option<(Likeness, Twins)>,
     /// The first node that the tree lacks, although it has a node with that key which the plan does not have.
     pub clash: Option<Clash>,
 }
@@ -128,16 +131,21 @@ pub fn find(
         &mut pairs,
     );
     let recorded = pairs.origins.clone();
+    let name = |doubt: Doubt| Twins {
+        positions: doubt.ours.iter().map(|&node| positions[node as usize]).collect(),
+        ids: doubt.theirs.iter().map(|&other| ids[other as usize]).collect(),
+    };
     if let Err(doubt) = pair(&ours, &theirs, is_whole, &has_key, &mut pairs) {
-        let twins = Twins {
-            positions: doubt.ours.iter().map(|&node| positions[node as usize]).collect(),
-            ids: doubt.theirs.iter().map(|&other| ids[other as usize]).collect(),
-        };
         let their_histories = FxHashSet::from_iter((0..theirs.count()).map(|other| theirs.history(other)));
         let alike = (0..).zip(&positions).filter(|&(node, _)| their_histories.contains(&ours.history(node)));
         let clash = first_clash(plan, alike.map(|(_, &position)| position), &strangers, None)?;
-        return Ok(Overlap { twins: Some(twins), clash, ..Overlap::default() });
+        return Ok(Overlap { twins: Some(name(doubt)), clash, ..Overlap::default() });
     }
+    let roots = (copied.is_none() && !plan.ids.is_empty()).then(|| {
+        let our_id = &|node: u32| plan.ids[positions[node as usize] as usize];
+        let (ours, theirs, recorded, has_key) = (&ours, &theirs, &recorded, &has_key);
+        Roots { ours, theirs, our_id, their_ids: &ids, recorded, has_key, is_whole }.in_doubt(&pairs, origins)
+    });
 
     let paired = positions.iter().zip(&pairs.partners);
     let saved =
@@ -163,6 +171,7 @@ pub fn find(
         skip_record: skipped.map(|(&position, _)| position).collect(),
         source,
         twins: None,
+        roots: roots.flatten().map(|(likeness, doubt)| (likeness, name(doubt))),
     })
 }
 

@@ -49,7 +49,7 @@ impl Pairs {
 }
 
 /// Twins that cannot be told apart.
-#[derive(Debug, PartialEq)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Doubt {
     pub ours: Vec<u32>,
     pub theirs: Vec<u32>,

@@ -29,6 +29,21 @@ impl Side {
     pub fn history(&self, node: u32) -> u32 {
         self.histories[node as usize]
     }
+
+    pub fn roots(&self) -> impl Iterator<Item = u32> {
+        (0..self.count()).filter(|&node| self.parent(node).is_none())
+    }
+
+    /// For each node, whether it or a node below it `is_sought`.
+    pub fn leading_to(&self, is_sought: impl Fn(u32) -> bool) -> Vec<bool> {
+        let mut leads = Vec::from_iter((0..self.count()).map(is_sought));
+        for node in (0..self.count()).rev() {
+            if let Some(parent) = self.parent(node) {
+                leads[parent as usize] |= leads[node as usize];
+            }
+        }
+        leads
+    }
 }
 
 /// Leads from each node of a side to its children.

@@ -22,8 +22,15 @@ impl<'a> Translation<'a> {
         Translation(sources.map(|runs| [sorted(runs, TO_TARGET), sorted(runs, TO_SOURCE)]).collect())
     }
 
-    pub fn keep_sources_of(&mut self, ids: impl Iterator<Item = NodeId> + Clone) {
-        self.0.retain(|[runs, _]| ids.clone().any(|id| translate(runs, TO_TARGET, id).is_some()));
+    /// Keeps the sources that have one of these ids, and those for which `are_known` says so.
+    pub fn keep_sources_of(
+        &mut self,
+        ids: impl Iterator<Item = NodeId> + Clone,
+        mut are_known: impl Iterator<Item = bool>,
+    ) {
+        self.0.retain(|[runs, _]| {
+            are_known.next() == Some(true) || ids.clone().any(|id| translate(runs, TO_TARGET, id).is_some())
+        });
     }
 
     /// One id for each source that has this one.
