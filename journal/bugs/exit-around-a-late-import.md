@@ -15,5 +15,5 @@
 **Later: also without `ctypes`.** The import looks in its callers' bytecode for such a function that is loaded and not yet called. Only then it sets a profile function, which saves before the call.
 That program runs more slowly, and one that has a profiler already is not helped. The tests are `test_an_exit_around_the_import_saves_in_a_python_without_ctypes` and `test_no_other_program_is_profiled_in_a_python_without_ctypes`.
 
-**The hashes cannot stay.** CPython hashes a built-in function by its code and its `self`, and its specialised calls go straight to those two. Changing only `vectorcall` would need a callback of `ctypes`, which cannot raise `execv`'s errors.
+**The hashes cannot stay,** I thought, [wrongly](import-changes-hashes.md). CPython hashes a built-in function by its code and its `self`, and its specialised calls go straight to those two. Changing only `vectorcall` would need a callback of `ctypes`, which cannot raise `execv`'s errors.
 So the import now rebuilds the sets and dicts that hold these functions, in place of `os.supports_fd` alone. That takes one scan of the heap. The test is `test_sets_and_dicts_still_find_the_functions_that_end_a_process`.

@@ -106,6 +106,45 @@ def test_a_callback_that_waits_at_an_ending_or_a_fork_ends_once(
     assert tree.describe().nodes == 6
 
 
+@pytest.mark.parametrize("end", ["os._exit", "ctypes.PyDLL(None).exit"])
+@pytest.mark.parametrize(
+    "watchdog",
+    [
+        "signal.signal(signal.SIGALRM, lambda *_: end(3)), signal.setitimer(signal.ITIMER_REAL, 0.3)",
+        "gevent.signal_handler(signal.SIGALRM, end, 3), signal.setitimer(signal.ITIMER_REAL, 0.3)",
+        "gevent.spawn(end, 3)",
+    ],
+)
+def test_the_program_stands_still_once_a_watchdog_ends_it(
+    tree: Tree, proxy: Proxy, watchdog: str, end: str
+) -> None:
+    text = f"""
+    is_ending, main = gevent.event.Event(), gevent.getcurrent()
+    def end(status):
+        is_ending.set(), gevent.get_hub().loop.timer(0.2).start(main.throw, gevent.Timeout())
+        {end}(status)
+    {watchdog}
+    try:
+        is_ending.wait()
+    finally:
+        w.append(None, [("pass", "")])
+    """
+    program = START + "gevent.spawn(time.sleep, 50)" + WAITING_CALLBACKS + dedent(text)
+    assert (run(program, proxy.url, tree.name), tree.describe().nodes) == ((3, "..."), 6)
+
+
+def test_the_program_goes_on_after_an_exec_that_fails_in_a_greenlet(tree: Tree, proxy: Proxy) -> None:
+    text = """
+    def replace():
+        try:
+            os.execv("/absent", ["absent"])
+        except FileNotFoundError:
+            os.write(2, b"failed")
+    gevent.spawn(replace), time.sleep(0.1), os.write(2, b", went on")
+    """
+    assert run(START + WAITING_CALLBACKS + dedent(text), proxy.url, tree.name) == (0, "...failed, went on")
+
+
 @pytest.mark.parametrize("handler", ["signal.default_int_handler", "lambda *_: sys.exit(0)"])
 def test_an_interrupt_in_a_callback_reaches_the_program(tree: Tree, proxy: Proxy, handler: str) -> None:
     text = f"""

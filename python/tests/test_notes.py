@@ -126,7 +126,10 @@ def test_sets_and_dicts_still_find_the_functions_that_end_a_process(tree: Tree, 
     text = """
     ends = [os._exit, print, os.execv, os.execve]
     in_set, in_dict = set(ends), {end: at for at, end in enumerate(ends)}
-    import rootline
+    hashes, frozen = list(map(hash, ends)), frozenset(ends)
+    import posix, rootline
+    assert list(map(hash, [os._exit, print, os.execv, os.execve])) == hashes
+    assert all(end in frozen for end in ends) and os._exit.__self__ is posix
     assert all(end in in_set for end in ends) and list(in_dict) == ends
     assert [in_dict[end] for end in ends] == [0, 1, 2, 3]
     """

@@ -229,7 +229,7 @@ def _at_sigterm() -> None:
 def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(end)
     def wrapper(*arguments: Any, **named: Any) -> Any:
-        with _ending():  # An `exec` that fails comes back.
+        with _ending(), greenlets.main_held():  # An `exec` that fails comes back.
             if _save() and not workers.flush_queues() and notes.is_worker():
                 report_loss("what the last callbacks put into a queue may be lost, since nobody reads it")
             _fail_if_lost()
@@ -242,10 +242,9 @@ def _save_before(*names: str) -> None:
     # Another library may have wrapped those of `os` around them.
     built_ins, left = {name: getattr(sys.modules[os.name], name) for name in names}, list(names)
     with suppress(ImportError):  # A Python may be built without `ctypes`.
-        from rootline.redirect import redirect, rehashing
+        from rootline.redirect import redirect
 
-        with rehashing(list(built_ins.values())):
-            left = [name for name in names if not redirect(built_ins[name], _saving_first)]
+        left = [name for name in names if not redirect(built_ins[name], _saving_first)]
     if left:
         precede_pending_call([built_ins[name] for name in left], _saving_first(lambda: None))
     for name in left:

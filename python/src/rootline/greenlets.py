@@ -8,14 +8,15 @@ thread's hub: a caller's waits, and the callbacks, which may use the program's q
 import functools
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from rootline.host import os, queue, thread, time
 
 TURN_S = 0.002
 
-_is_given_up = False
+_is_given_up = _holds_main = False
 #: The waits of the main thread during which its hub stands still.
 _stalls: set[object] = set()
 
@@ -55,32 +56,51 @@ def pass_to_main(interrupt: BaseException) -> None:
         sys.modules["gevent"].get_hub().handle_system_error(type(interrupt), interrupt)
 
 
-def turn_hub(is_needed: Callable[[], bool]) -> None:
-    """Lets the other greenlets go on. A handler in the hub stands for the main one, which so must not."""
-    gevent, greenlet = sys.modules["gevent"], sys.modules["greenlet"]
-    hub, is_main_held, is_over = gevent.get_hub(), False, False
-    if gevent.getcurrent() is not hub:
-        while is_needed():
-            gevent.sleep(TURN_S)
+@contextmanager
+def main_held() -> Iterator[None]:
+    """A handler or a watchdog ends the process from another greenlet, and the program must not go on."""
+    global _holds_main
+    if _holds_main or sys.is_finalizing() or not (is_hubs_thread() and is_patched()):
+        yield
         return
+    greenlet, hub = sys.modules["greenlet"], sys.modules["gevent"].get_hub()
+    if greenlet.getcurrent() is hub.parent:
+        yield
+        return
+    is_waiting = False
 
-    def hold_main(_event: str, switch: tuple[object, object]) -> None:
-        nonlocal is_main_held
-        if switch[1] is hub.parent and not is_main_held:
-            is_main_held = True
-            while not is_over:
-                hub.switch()
+    def hold(_event: str, switch: tuple[object, object]) -> None:
+        nonlocal is_waiting
+        if switch[1] is hub.parent and not is_waiting:
+            is_waiting, thrown = True, None
+            while _holds_main:
+                try:
+                    hub.switch()
+                except BaseException as error:  # Such as its `gevent.Timeout`.
+                    thrown = error
+            if thrown is not None:
+                raise thrown
 
-    tracer = greenlet.settrace(hold_main)
+    _holds_main, tracer = True, greenlet.settrace(hold)
     try:
-        while is_needed():
-            hub.loop.run(nowait=True)
-            time.sleep(TURN_S)
+        yield
     finally:
-        is_over = True
+        _holds_main = False
         greenlet.settrace(tracer)
-        if is_main_held:  # An `exec` that fails comes back.
+        if is_waiting:  # An `exec` that fails comes back.
             hub.loop.run_callback(hub.parent.switch)
+
+
+def turn_hub(is_needed: Callable[[], bool]) -> None:
+    """Lets the other greenlets go on while the process ends."""
+    gevent = sys.modules["gevent"]
+    with main_held():
+        while is_needed():
+            if gevent.getcurrent() is gevent.get_hub():
+                gevent.get_hub().loop.run(nowait=True)
+                time.sleep(TURN_S)
+            else:
+                gevent.sleep(TURN_S)
 
 
 @functools.cache
@@ -201,10 +221,10 @@ def waiter() -> Waiter:
 
 
 def _forget_parent() -> None:
-    global _doorway, _is_given_up
+    global _doorway, _is_given_up, _holds_main
     if _doorway:
         _doorway.close()
-    _doorway, _is_given_up = None, False
+    _doorway, _is_given_up, _holds_main = None, False, False
     _stalls.clear()
 
 

@@ -7,8 +7,6 @@ has a greenlet of its own.
 Right: the status is 3, and no `pass` is saved. The control uses `signal.signal`.
 """
 
-# Open: a program goes on after `os._exit` in a `gevent.signal_handler`
-
 from rig_clients import *
 
 PROGRAM = """
