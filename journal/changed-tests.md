@@ -508,11 +508,10 @@ Each verdict is by a model that wrote none of the change. Those that were undone
 | `chaos` | It excuses an exit for a lost slot, and `conflict` for a withdrawal. Otherwise it is stricter |
 | `receipt_that_lands_after_a_recovery` | Its control accepts 412 |
 | `paused_old_node_outlives_the_upgrade` | The node is used first. The old case is a script that is expected to fail |
-| Python's test of the hashes of `os._exit` | It demands only that sets and dicts still find it |
 
 Nobody else has judged that `failover_needs_no_operator` deletes a key of `acks/` to still need a recovery.
 
-A last tester, a model, found these weaker too. The slow links' seeds need only one of 40 timings to end. `page_leaves_out_bugs_that_are_gone` no longer checks the default view.
+A last tester, a model, found these weaker too. The slow links' seeds need only one of 40 timings to end.
 `injected_fault_fails_the_gate`, `many_kinds_of_passes_stop_triage` and `import_does_not_cut_a_refused_batch` pass because the changes that they showed were undone. `routine_line_splits_a_bug` [lost a row](bugs/signatures-that-kept-one-report.md).
 
 Three tests failed once all the fixes were together, and were changed. Nobody else has judged these.

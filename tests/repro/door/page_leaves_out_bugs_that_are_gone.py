@@ -17,10 +17,8 @@ tree_of(url, "raft-tuesday", ("crash", "two leaders"))
 tree_of(url, "raft-wednesday")
 with browser_page() as page:
     for tree in ("raft-tuesday", "raft-wednesday"):
-        # Where a tree has `crash`, the default is that kind alone, as on the command line.
-        kinds = "crash,panic" if CONTROL else "@crash" * (tree == "raft-tuesday")
         page.goto("about:blank")
-        page.goto(f"{url}/#/{tree}/bugs?against=raft-monday&kinds={kinds}")
+        page.goto(f"{url}/#/{tree}/bugs?against=raft-monday{'&kinds=crash,panic' * CONTROL}")
         page.locator(".bug").or_(page.get_by_text("No kind of event")).first.wait_for()
         gone.append(page.locator(".bug.absent").count())
 verdict(gone != [1, 2], f"the page lists {gone[0]} of 1 and {gone[1]} of 2 bugs that only Monday has")

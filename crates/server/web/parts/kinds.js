@@ -12,6 +12,8 @@ export const soundsLikeCrash = (kind) => meaningOf(kind) === "crash";
 
 export const ALL_CRASHES = "@crash";
 
+export const otherCrashes = ({ meanings }) => meanings.crash.filter((kind) => kind !== "crash");
+
 /** What a question about bugs names: the `chosen` kinds, none if the default `crash` will do, or else all crashes. */
 export const bugKinds = ({ meanings }, chosen) =>
   chosen.length > 0 || meanings.crash.includes("crash") ? chosen : [ALL_CRASHES];

@@ -1,10 +1,10 @@
 // A tree's crashes, grouped into bugs by their signatures.
 
-import { listBugs, listTrees } from "../api.js";
+import { describeTree, listBugs, listTrees } from "../api.js";
 import { BugRow } from "../bugs/bug-row.js";
 import { count, crashes, h, number, put } from "../dom.js";
 import { changedLink, go } from "../links.js";
-import { ALL_CRASHES, bugKinds } from "../parts/kinds.js";
+import { ALL_CRASHES, bugKinds, otherCrashes } from "../parts/kinds.js";
 import { emptyState, loadInto, removedKindsNotice, sameCommand, someKinds, unknownKindNotices } from "../parts/notices.js";
 import { afterClick } from "../parts/pointer.js";
 import { TreeHead } from "../tree/head.js";
@@ -49,7 +49,17 @@ class Bugs {
 
   async describe() {
     ({ description: this.#description, kinds: this.#kinds } = await this.head.describe());
-    this.query.kinds = bugKinds(this.#description, this.filter.kinds);
+    const chosen = (await this.#onlyEarlierTreeHasOtherCrashes()) ? [ALL_CRASHES] : this.filter.kinds;
+    this.query.kinds = bugKinds(this.#description, chosen);
+  }
+
+  /** The bugs of such kinds are gone. Asking for them counts no further crash of this tree. */
+  async #onlyEarlierTreeHasOtherCrashes() {
+    const { filter, query, signal } = this;
+    if (!query.against || filter.kinds.length > 0 || otherCrashes(this.#description).length > 0) return false;
+    // The question about bugs says what is wrong with that tree.
+    const earlier = await describeTree(encodeURIComponent(query.against), signal).catch(() => null);
+    return earlier !== null && !earlier.meanings.truncated && otherCrashes(earlier).length > 0;
   }
 
   start() {
@@ -85,7 +95,7 @@ class Bugs {
     const { tree, filter, query } = this;
     if (String(query.kinds) === ALL_CRASHES)
       return this.#found.kinds.length > 1 && sameCommand(this.#found.kinds, `rootline bugs ${tree} --kinds ${ALL_CRASHES}`);
-    const others = this.#description.meanings.crash.filter((kind) => kind !== "crash");
+    const others = otherCrashes(this.#description);
     if (filter.kinds.length > 0 || others.length === 0) return null;
     const all = h("a", { href: changedLink({ kinds: ALL_CRASHES }) }, "Count them too");
     return h("p", { class: "muted kinds-shown" }, `Other kinds are named like crashes: ${someKinds(others)}. `, all);
