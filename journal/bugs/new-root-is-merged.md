@@ -25,3 +25,7 @@ A saved root without a record is refused only if each side has nodes below it th
 
 **Tests.** The three scripts, and `copies_of_copies_keep_the_shape_of_a_tree_that_gains_roots`, which runs random nights through three copies in two clusters and back. Also `a_root_that_may_be_new_or_a_copys_is_refused_and_named`.
 The same mistake merged two exports with `--under` whose tops look alike (`subtrees_without_their_events_are_known_by_their_ids`).
+
+**The same mistake in `copy-paths`.** A copy gained a root that looked like its old one, and that was copied back, or into another copy. It was merged too, since only the target's records were read.
+Now the source's records also pair its nodes with the target's, directly or through the ids that both have from a third tree. That costs one lookup, and the read of those records. Trees that are related only through further copies still go by looks, as unrelated ones do.
+The test is `a_copys_new_root_is_new_to_its_source_and_to_other_copies`.

@@ -274,6 +274,27 @@ async fn a_copy_knows_a_new_root_from_an_imported_one() {
 }
 
 #[tokio::test]
+async fn a_copys_new_root_is_new_to_its_source_and_to_other_copies() {
+    let world = &World::start().await;
+    let [mut source, mut work] = ["s", "work"].map(|tree| Source::new(world, tree));
+    source.add(TWINS).await;
+    source.import("work", &[]).await;
+    for leaf in [4, 3] {
+        source.copy("sibling", &[leaf]).await;
+    }
+    work.add([(None, true), (Some(0), false)]).await;
+    let all = world.http().get("work/export").await["nodes"].take();
+    for target in ["s", "sibling"] {
+        work.copy(target, &[1]).await;
+        assert_eq!(shape(world, target).await, shape(world, "work").await, "{target}");
+        for node in all.as_array().unwrap() {
+            world.program().ok(&["copy-paths", "work", target, "--ids", node["id"].as_str().unwrap()]).await;
+        }
+        assert_eq!(shape(world, target).await, shape(world, "work").await, "{target}");
+    }
+}
+
+#[tokio::test]
 async fn a_copy_does_not_take_a_lone_saved_node_for_its_twin() {
     let world = &World::start().await;
     let [mut source, mut target] = ["s", "t"].map(|tree| Source::new(world, tree));

@@ -15,7 +15,7 @@ pub async fn recorded_paths(tree: &Lookup, leaves: &[NodeId], progress: &Progres
     }
     let records = Records::open(&tree.client, &tree.tree).await?;
     let records = records.read(0..records.count().await?).await?;
-    let origins = Origins::read(&tree.client, &tree.tree, records, None).await?;
+    let origins = Origins::read(&tree.client, &tree.tree, records).await?;
     // A file that has only new roots is recorded as another source.
     let ids = origins.shared_with(leaves);
     let saved = |&leaf| ids.in_target(leaf).next().filter(|&id| ids.in_target(leaf).all(|other| other == id));

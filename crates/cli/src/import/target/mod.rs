@@ -185,20 +185,19 @@ impl Target<'_> {
         let Some(tree) = &turn.saved else { return Ok(Overlap { source: copied, ..Overlap::default() }) };
         let mut origins = Origins::default();
         if !plan.ids.is_empty() {
-            origins =
-                Origins::read(self.client, self.tree, records.read(0..turn.number).await?, paths).await?;
+            origins = Origins::read(self.client, self.tree, records.read(0..turn.number).await?).await?;
         }
-        let options = match source {
-            Source::File(_, options) => options,
+        match source {
+            Source::File(_, options) => self.compare_file(tree, plan, origins, options.source).await,
             Source::Tree(paths) => {
+                origins.relate_to(self.client, self.tree, paths).await?;
                 let mut overlap = self.overlap(tree, plan, &origins, copied).await?;
                 if overlap.twins.is_none() {
                     overlap.twins = unseen::find(self.client, paths, &overlap.by_look, self.progress).await?;
                 }
-                return Ok(overlap);
+                Ok(overlap)
             }
-        };
-        self.compare_file(tree, plan, origins, options.source).await
+        }
     }
 
     /// Where the file alone leaves a doubt, its source is asked.

@@ -14,7 +14,7 @@ use rootline_protocol::identity::Incarnation;
 use rustc_hash::FxHashSet;
 
 use super::pairing::{Origin, Pairs};
-use super::records::{READS_IN_FLIGHT, Record, Run, is_file};
+use super::records::{READS_IN_FLIGHT, Record, Records, Run, file_source, is_file};
 use super::side::Side;
 use super::sources::have_given;
 use super::translation::Translation;
@@ -53,13 +53,8 @@ impl<'a> Named<'a> {
 }
 
 impl Origins {
-    /// From the records of turns that have ended. `copied` is absent for a file.
-    pub async fn read(
-        client: &Client,
-        tree: &str,
-        records: Vec<Record>,
-        copied: Option<&Paths>,
-    ) -> Result<Origins> {
+    /// From the records of turns that have ended.
+    pub async fn read(client: &Client, tree: &str, records: Vec<Record>) -> Result<Origins> {
         let saved = stream::iter(records).map(|record| record.into_saved_runs(client, tree));
         let (mut saved, mut all) = (saved.buffered(READS_IN_FLIGHT), Vec::<Recorded>::new());
         while let Some((source, runs)) = saved.try_next().await? {
@@ -69,15 +64,32 @@ impl Origins {
                 None => all.push(Recorded { source, runs, is_ours: None }),
             }
         }
-        let mut origins = Origins(all);
-        if let Some(paths) = copied {
-            for recorded in origins.0.iter_mut().filter(|recorded| !is_file(recorded.source)) {
-                recorded.is_ours = Some(recorded.source == paths.source);
-            }
-            origins.0.sort_by_key(|recorded| recorded.source != paths.source);
-            origins.identify(client, tree, std::slice::from_ref(&paths.tree)).await?;
+        Ok(Origins(all))
+    }
+
+    /// Finds out what the records of both trees say of the nodes that are copied.
+    pub async fn relate_to(&mut self, client: &Client, tree: &str, paths: &Paths) -> Result<()> {
+        for recorded in self.0.iter_mut().filter(|recorded| !is_file(recorded.source)) {
+            recorded.is_ours = Some(recorded.source == paths.source);
         }
-        Ok(origins)
+        self.0.sort_by_key(|recorded| recorded.source != paths.source);
+        self.identify(client, tree, std::slice::from_ref(&paths.tree)).await?;
+
+        // The source may itself have nodes from the target, or from a tree that the target has them from.
+        let records = Records::read_all(client, &paths.tree, paths.source).await?;
+        let of_source = Origins::read(client, &paths.tree, records).await?;
+        let (ids, mut runs) = (self.translation(), Vec::new());
+        let received = of_source.0.iter().flat_map(|recorded| &recorded.runs);
+        for &Run { target: own, source: first, nodes } in
+            received.filter(|run| DRAWN_IDS.contains(&run.source))
+        {
+            let in_target =
+                ids.runs_of(first..first + nodes).chain([Run { target: first, source: first, nodes }]);
+            runs.extend(in_target.map(|run| Run { source: own + (run.source - first), ..run }));
+        }
+        // Not under the source's name, since the target has no record of these pairs yet.
+        self.0.push(Recorded { source: file_source(u32::MAX), runs, is_ours: Some(true) });
+        Ok(())
     }
 
     /// Asks the plan's `sources` which records are theirs, since it may share no root with them. Says whether any is.

@@ -107,6 +107,17 @@ impl<'a> Records<'a> {
         Ok(Records { client, first_id: client.open_named_stream(&tree, &name).await?, tree, name })
     }
 
+    /// All that a tree has. This changes nothing, and so needs only the right to read.
+    pub async fn read_all(client: &Client, target: &str, origin: Incarnation) -> Result<Vec<Record>> {
+        let (Some(tree), name) = (copies_tree(target), origin.to_string()) else { return Ok(Vec::new()) };
+        let ids = match client.find_key(&tree, &name).await {
+            Err(error) if error.code == Code::UnknownTree => Vec::new(),
+            ids => ids?,
+        };
+        let Some(&first_id) = ids.iter().min() else { return Ok(Vec::new()) };
+        Records { client, tree, name, first_id }.read(0..ids.len() as u32).await
+    }
+
     pub fn tree_of(target: &str) -> Result<String> {
         copies_tree(target).with_context(|| format!("{target} is kept for the records of copies"))
     }

@@ -1,5 +1,7 @@
 //! Leads from a source's ids to the target's and back, by the records.
 
+use std::ops::Range;
+
 use rootline_protocol::NodeId;
 
 use super::records::Run;
@@ -31,6 +33,19 @@ impl<'a> Translation<'a> {
         self.0.retain(|[runs, _]| {
             are_known.next() == Some(true) || ids.clone().any(|id| translate(runs, TO_TARGET, id).is_some())
         });
+    }
+
+    /// The parts of runs that translate some of these ids of a source.
+    pub fn runs_of(&self, ids: Range<NodeId>) -> impl Iterator<Item = Run> {
+        let Range { start, end } = ids;
+        self.0.iter().flat_map(move |[runs, _]| {
+            let first = runs.partition_point(|run| run.source <= start).saturating_sub(1);
+            runs[first..].iter().take_while(move |run| run.source < end).filter_map(move |run| {
+                let source = start.max(run.source);
+                let nodes = run.nodes.saturating_sub(source - run.source).min(end - source);
+                (nodes > 0).then(|| Run { target: run.target + (source - run.source), source, nodes })
+            })
+        })
     }
 
     /// One id for each source that has this one.
