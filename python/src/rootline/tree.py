@@ -284,6 +284,9 @@ class Tree:
             **of_filter(kinds, {}),
         )
         self._warn(reply["unknown_kinds"])
+        if removed := reply.get("removed_kinds"):
+            message = f"the kinds {removed} are left out, since a pruning has not kept their bugs"
+            warnings.warn(message, ThinnedWarning, stacklevel=2)
         return triage.read_bugs(reply)
 
     def causes(

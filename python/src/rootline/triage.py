@@ -2,7 +2,7 @@
 
 import json
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, Literal
 
 from rootline.reports import from_json
@@ -46,6 +46,8 @@ class Bugs:
     new_bugs: int
     #: Largest first.
     bugs: list[Bug]
+    #: Those that `@crash` leaves out because of a pruning of either tree. They may have new bugs too.
+    removed_kinds: list[str] = field(default_factory=list)
 
 
 @dataclass(frozen=True)
