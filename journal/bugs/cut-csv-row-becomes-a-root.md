@@ -18,3 +18,6 @@ so to refuse one is to refuse the other. The script `csv_cut_in_its_last_cell_is
 **On the way.** Refusing every short row would refuse files that leave out empty cells at the end, which 0.4.0 read right.
 
 **Since then.** That cut is [a limit](../refusing-the-doubt.md#what-has-no-fix). Its script was deleted, and is back as an expected failure.
+
+**A last look.** The script's file ends in `a,,log,disk is fu`. The whole file of a node with that body, as an editor saves it, is the same bytes, and the tree is empty in both cases. So any rule gives both one answer.
+Other signs are outside the bytes, and prove nothing: a file's age, or a writer that still has it open, says nothing of one that a full disk has cut.

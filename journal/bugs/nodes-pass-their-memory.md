@@ -13,3 +13,17 @@
 **Tests.** `an_owner_of_too_many_small_pieces_has_them_merged_and_meanwhile_refuses_more`, and the three scripts.
 
 **Still open.** `door/batch_of_many_kinds_passes_the_memory`, which was not tried. To count the rows would not help, since one batch is let in whatever its size. Its 5.5 million rows alone take 132 MB.
+
+## Under `chaos --overload`
+
+Query nodes were seen at 305 MiB. That figure is the resident peak, of which 56 MiB are pages of the program's file. All nodes of a machine share those, and the kernel can drop them.
+These are single runs of a release build on a busy machine.
+
+| run | query nodes, resident | without the file | 429s |
+|---|---|---|---|
+| as shipped | 295, 284 | 238, 228 | 10,624 |
+| again | 312, 295 | 254, 239 | 7,606 |
+| `--max-queries 32` in place of 128 | 273, 268 | 217, 213 | 32,259 |
+
+So what a node allocates stayed within its budget, once by only 2 MiB, and the whole within the quarter that the manual adds. Admitting a quarter as many queries still does not bring the whole below 256, so the limit is unchanged.
+The script `overload_passes_the_memory` repeats the measurement.
