@@ -6,8 +6,6 @@ Cause: `Tree.bugs` and `triage.Bugs` in python/src/rootline drop the reply's `re
 Right: a warning at least, as for other short lists. In the control the pruning also keeps `panic`.
 """
 
-# Open: Python's `bugs` does not say which kinds a pruning makes it leave out
-
 import warnings
 
 import rootline
