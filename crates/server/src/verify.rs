@@ -32,7 +32,8 @@ pub async fn run_verify(VerifyArgs { tree, repair, levels_only, store }: VerifyA
     let of_tree = verify(environment.clone(), tree.clone(), repair, levels_only).await;
     let of_records = async {
         let Some(records) = records_of(&environment, &tree).await? else { return Ok(()) };
-        verify(environment.clone(), records, repair, levels_only).await
+        verify(Environment { seed: rand::random(), ..environment.clone() }, records, repair, levels_only)
+            .await
     };
     of_tree.and(of_records.await)
 }

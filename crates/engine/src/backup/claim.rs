@@ -5,9 +5,11 @@
 //! snapshot by then. That takes the claim over, and the earlier one can no longer publish. The claim ends when the
 //! name's second record gets the incarnation, which is before any append.
 
+use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Code, Error, Result};
 
-use super::image::Image;
+use super::files::PARTITIONS_IN_FLIGHT;
+use super::image::{Image, PartitionImage};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::mix;
@@ -115,7 +117,7 @@ pub async fn confirm_claim(target: &Storage, stored: &Descriptor, image: &Image,
 
 /// Whether the incarnation has been a tree that has changed since `image`, or was dropped.
 async fn was_used(target: &Storage, stored: &Descriptor, image: &Image, id: u64) -> Result<bool> {
-    for part in image.partitions.iter().map(|part| part.under(id)) {
+    let was_used = async |part: PartitionImage| {
         let found = target.store.examine(&part.key.manifest(), |bytes| Manifest::decode(&bytes)).await?;
         let restored = Manifest { version: part.manifest.version + 1, ..Manifest::clone(&part.manifest) };
         let has_changed = match found.content {
@@ -123,11 +125,11 @@ async fn was_used(target: &Storage, stored: &Descriptor, image: &Image, id: u64)
             Err(fault) => !matches!(fault, Fault::Missing(_)),
         };
         let last = part.end().checked_sub(1).map_or(part.key.log(), |last| part.key.slot(last).path());
-        if has_changed || !target.store.list_page(&part.key.log(), &last, 1).await?.is_empty() {
-            return Ok(true);
-        }
-    }
-    Ok(stored.retired.iter().any(|old| old.id == id))
+        Result::<_>::Ok(has_changed || !target.store.list_page(&part.key.log(), &last, 1).await?.is_empty())
+    };
+    let looks = Vec::from_iter(image.partitions.iter().map(|part| was_used(part.under(id))));
+    let used: Vec<_> = stream::iter(looks).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
+    Ok(used.contains(&true) || stored.retired.iter().any(|old| old.id == id))
 }
 
 /// The descriptor, unless it has a tree.

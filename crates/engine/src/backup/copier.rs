@@ -38,7 +38,7 @@ pub struct Origin {
 }
 
 impl Origin {
-    fn locate(&self, path: Path) -> Path {
+    pub fn locate(&self, path: Path) -> Path {
         self.displaced.get(path.as_ref()).map_or(path, |aside| aside.as_str().into())
     }
 }

@@ -24,6 +24,7 @@ use crate::lsm::{Partition, Storage, View};
 
 /// Each holds a file in memory, of about 16 MiB.
 pub const COPIES_IN_FLIGHT: usize = 32;
+pub const PARTITIONS_IN_FLIGHT: usize = 32;
 pub const RUNS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Copy, PartialEq)]

@@ -204,7 +204,7 @@ impl Image {
         earlier.into_iter().chain([self]).rfind(|image| image.prunings() < number)
     }
 
-    fn prunings(&self) -> usize {
+    pub fn prunings(&self) -> usize {
         self.descriptor.life.pruned.len()
     }
 

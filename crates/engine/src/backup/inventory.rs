@@ -3,9 +3,8 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::Result;
 use rustc_hash::FxHashSet;
-use tokio::sync::Semaphore;
 
-use super::files::{self, COPIES_IN_FLIGHT};
+use super::files;
 use super::image::PartitionImage;
 use super::shelf::Shelf;
 use crate::base::fault::Outcome;
@@ -39,7 +38,6 @@ async fn compare(shelf: &Shelf, image: &PartitionImage) -> Outcome<Option<Vec<Fi
     let recent = files::recent(backup, std::slice::from_ref(image)).await?;
     let recent: FxHashSet<_> = recent.into_iter().map(|listed| listed.file).collect();
     let (manifest, files) = (&*image.manifest, Partition::new(backup.clone(), image.key).files());
-    let reads = Semaphore::new(COPIES_IN_FLIGHT);
     // The verdict does not rest on a data file's bytes, since one that is not needed may be damaged.
     let judge = async |(file, bytes): (FileKey, u64)| {
         let verdict = match file.name {
@@ -53,7 +51,7 @@ async fn compare(shelf: &Shelf, image: &PartitionImage) -> Outcome<Option<Vec<Fi
             _ => Verdict::Replaced,
         };
         if matches!(verdict, Verdict::Needed) {
-            let _place = reads.acquire().await;
+            let _place = shelf.reads.acquire().await;
             backup.store.examine(&shelf.locate(file.path()), if_sound).await?.content?;
         }
         Outcome::Ok((file, bytes, verdict))

@@ -27,6 +27,7 @@ mod restore;
 mod save;
 mod shelf;
 mod unfinished;
+mod unpruned;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;

@@ -5,6 +5,7 @@ use std::future::ready;
 use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::ObjectStore;
 use rootline_macros::boxed;
@@ -15,6 +16,7 @@ use super::claim::{
     claim_an_incarnation, confirm_claim, free_name, least_version, name_is_taken, unfinished,
 };
 use super::copier::{Copier, Destination, Origin};
+use super::files::PARTITIONS_IN_FLIGHT;
 use super::image::{Image, PartitionImage};
 use super::unfinished::load_unless_lost;
 use super::{Copied, MOST_SNAPSHOTS, files, no_backup, outrun, storages};
@@ -160,6 +162,8 @@ impl Restore {
             descriptor.life.appends = Appends::Open;
         }
         descriptor.restore_as(claim_an_incarnation(&self.target, name, &image).await?);
+        let written = image.partitions.iter().filter(|part| part.end() > 0 && part.manifest.version > 0);
+        descriptor.note_written(&written.map(|part| part.key.number).collect());
         descriptor.restores.push(image.partitions.iter().map(PartitionImage::end).collect());
         let tree = Tree::new(self.target.clone(), name, &descriptor);
 
@@ -184,10 +188,11 @@ impl Restore {
         for part in &image.partitions {
             let slot = self.archived_to.entry(tree.key(part.key.number)).or_default();
             copier.copy_archive((part.key, &part.manifest), slot).await?;
-            copier.copy_fences(part.key, &part.merged_fences()).await?;
         }
         copier.copy(files::recent(&self.backup, &image.partitions).await?).await?;
-        for part in &image.partitions {
+        let target = &self.target;
+        let write_manifest = async |part: &PartitionImage| {
+            copier.copy_fences(part.key, &part.merged_fences()).await?;
             // An older one is of the snapshot that had the claim before.
             let create = |manifest: &mut Manifest| {
                 if manifest.version <= part.manifest.version && !manifest.closed {
@@ -195,17 +200,19 @@ impl Restore {
                 }
                 Ok(())
             };
-            self.target.store.swap(&tree.key(part.key.number).manifest(), create).await?;
-        }
+            target.store.swap(&tree.key(part.key.number).manifest(), create).await.map(drop)
+        };
+        let writes = image.partitions.iter().map(write_manifest).collect_vec();
+        stream::iter(writes).buffered(PARTITIONS_IN_FLIGHT).try_collect::<()>().await?;
         // A log may end in the closing fence of a drop that was lost, which only the descriptor will show.
         let prove = async |number| tree.partition(number).prove_even_if_closed(&Trace::default()).await;
         let views = try_join_all((0..tree.partition_count()).map(prove).collect_vec()).await?;
         if views.iter().any(|view| view.manifest.closed) {
             return Err(unknown_tree(&tree.name));
         }
-        for (part, view) in image.partitions.iter().zip(views) {
-            write_second_records(&self.target, part, &view).await?;
-        }
+        let parts = image.partitions.iter().zip(&views);
+        let writes = parts.map(|(part, view)| write_second_records(target, part, view)).collect_vec();
+        stream::iter(writes).buffered(PARTITIONS_IN_FLIGHT).try_collect::<()>().await?;
         copier.copy_findings(tree, super::generations::folder(tree.salt, image.generation)).await?;
         copier.copy_names((tree.salt, tree.id)).await
     }

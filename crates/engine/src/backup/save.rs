@@ -10,12 +10,12 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
 use super::copier::{Copier, Destination, Origin};
-use super::files::{self, COPIES_IN_FLIGHT, Listed};
+use super::files::{self, COPIES_IN_FLIGHT, Listed, PARTITIONS_IN_FLIGHT};
 use super::generations::{can_share_folder, delete_left_folders, folder};
 use super::image::{Image, PartitionImage};
 use super::inventory::replaced_files;
 use super::shelf::Shelf;
-use super::{Copied, MOST_SNAPSHOTS, another_history, outrun, storages, unfinished};
+use super::{Copied, MOST_SNAPSHOTS, another_history, outrun, storages, unfinished, unpruned};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Environment, Trace};
 use crate::catalog::{Catalog, Tree, unknown_tree};
@@ -167,7 +167,7 @@ impl Staged {
     }
 
     pub async fn commit(self) -> Result<Copied> {
-        let Staged { shelf, version, image, replaced, copied, .. } = self;
+        let Staged { tree, shelf, version, image, replaced, copied } = self;
         let record_of = |version| BackupRecord {
             before_prunings: image.before_prunings.clone(),
             ..image.record(version)
@@ -187,6 +187,8 @@ impl Staged {
         shelf.settle(version + 1, &image.before_prunings).await?;
         backup.store.delete(&replaced.into_iter().map(FileKey::path).collect_vec()).await?;
         delete_left_folders(backup, &image, version + 1).await?;
+        // guard unpruned-snapshots-are-read: drop
+        unpruned::check(backup, &tree.name, &image.before_prunings).await?;
         Ok(Copied { nodes: image.nodes, unix_ms: image.unix_ms, ..copied })
     }
 }
@@ -231,8 +233,10 @@ async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> 
     // The same slots may have been merged in another way, into other files of the same names.
     for part in previous.partitions.iter().filter(|part| part.manifest.archive.end > 0) {
         let partition = tree.partition(part.key.number);
-        if partition.known().manifest.archive.end < part.manifest.archive.end {
-            return Err(another_history());
+        let manifest = partition.known().manifest.clone();
+        if manifest.archive.end < part.manifest.archive.end {
+            // A recovery may have emptied the archive.
+            return manifest.log.last_recovery.map(|_| false).ok_or_else(another_history);
         }
         let last_run = async |storage: &Arc<Storage>, key, manifest: Arc<Manifest>| {
             let (files, _) =
@@ -267,26 +271,34 @@ async fn copy_all(
     previous: Option<&Image>,
     archived_to: Vec<u64>,
 ) -> Result<Option<(Image, Vec<FileKey>)>> {
-    let (mut image, mut replaced) = (copy_a_snapshot(tree, copier, archived_to).await?, Vec::new());
-    for part in &mut image.partitions {
-        // guard backups-keep-fences: drop
-        part.fences = files::fences(&tree.storage, part).await?;
-        copier.copy_fences(part.key, &part.merged_fences()).await?;
-        if let Some(earlier) =
-            previous.and_then(|previous| previous.partitions.get(usize::from(part.key.number)))
-        {
-            keep_lost_fences(shelf, earlier, part, copier.to_tree).await?;
-        }
-        // guard backups-need-every-fence: if false
-        if !has_every_fence(shelf, part, copier.to_tree).await? {
-            return Ok(None);
-        }
-        let Some(files) = replaced_files(shelf, &part.under(copier.to_tree)).await? else {
-            return Ok(None);
-        };
-        replaced.extend(files);
+    let mut image = copy_a_snapshot(tree, copier, archived_to).await?;
+    let parts = image.partitions.iter_mut().map(|part| complete(tree, shelf, copier, previous, part));
+    let replaced: Vec<_> =
+        stream::iter(parts.collect_vec()).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
+    Ok(Option::<Vec<_>>::from_iter(replaced).map(|replaced| (image, replaced.concat())))
+}
+
+/// Adds a partition's fences, and reads it back.
+#[boxed]
+async fn complete(
+    tree: &Tree,
+    shelf: &Shelf,
+    copier: &Arc<Copier>,
+    previous: Option<&Image>,
+    part: &mut PartitionImage,
+) -> Result<Option<Vec<FileKey>>> {
+    // guard backups-keep-fences: drop
+    part.fences = files::fences(&tree.storage, part).await?;
+    copier.copy_fences(part.key, &part.merged_fences()).await?;
+    if let Some(earlier) = previous.and_then(|previous| previous.partitions.get(usize::from(part.key.number)))
+    {
+        keep_lost_fences(shelf, earlier, part, copier.to_tree).await?;
     }
-    Ok(Some((image, replaced)))
+    // guard backups-need-every-fence: if false
+    if !has_every_fence(shelf, part, copier.to_tree).await? {
+        return Ok(None);
+    }
+    replaced_files(shelf, &part.under(copier.to_tree)).await
 }
 
 /// False if the backup has lost one that was copied. If the tree has, that is an error: a copy would be damaged too.
@@ -349,7 +361,8 @@ async fn try_a_snapshot(
     archived_to: &mut Vec<u64>,
 ) -> Outcome<Option<Image>> {
     // The archive may take hours and its runs stay, so it goes before the snapshot is taken.
-    for number in 0..tree.partition_count() {
+    let with_archive = tree.manifests().await?.into_iter().filter(|view| view.manifest.archive.end > 0);
+    for number in with_archive.map(|view| view.key.number).collect_vec() {
         archived_to.resize(archived_to.len().max(usize::from(number) + 1), 0);
         let (partition, slot) = (tree.partition(number), &mut archived_to[usize::from(number)]);
         loop {

@@ -19,6 +19,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
+use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::files::COPIES_IN_FLIGHT;
@@ -40,6 +41,8 @@ pub struct Shelf {
     /// Those of the last snapshot, if it has this folder. The tree has been compared with them.
     manifests: Vec<Arc<Manifest>>,
     has_clash: AtomicBool,
+    /// For files that are read back, each of which is held in memory.
+    pub reads: Semaphore,
 }
 
 #[derive(PartialEq)]
@@ -58,7 +61,15 @@ enum Damage {
 
 impl Shelf {
     pub fn new(storage: Arc<Storage>, version: u64, manifests: Vec<Arc<Manifest>>) -> Arc<Self> {
-        Arc::new(Shelf { storage, version, displaced: Mutex::default(), manifests, has_clash: false.into() })
+        let reads = Semaphore::new(COPIES_IN_FLIGHT);
+        Arc::new(Shelf {
+            storage,
+            version,
+            displaced: Mutex::default(),
+            manifests,
+            has_clash: false.into(),
+            reads,
+        })
     }
 
     pub fn has_clash(&self) -> bool {

@@ -49,6 +49,46 @@ fn the_backups_of_a_pruned_tree_keep_the_last_full_copy() {
 }
 
 #[test]
+fn a_backup_names_each_damaged_object_of_the_snapshot_from_before_a_pruning() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        with_dead_ends(&tree).await;
+        let first = async { cluster.back_up("backup", "main").await.map(drop).unwrap() };
+        let mut uploads = world.store.requests_during(first).await;
+        uploads
+            .retain(|request| request.is_write() && request.key.as_ref().starts_with("backups/main/trees/"));
+        assert!(uploads.len() > 3);
+        tree.prune("fault").await;
+        for key in uploads.iter().map(|upload| upload.key.as_ref()) {
+            let flip = || world.store.bucket.lock().damage(key, |bytes| *bytes.last_mut().unwrap() ^= 1);
+            flip();
+            let error = cluster.back_up("backup", "main").await.expect_err(key);
+            assert_eq!(error.code, Code::Corrupt);
+            assert!(error.message.contains(&key["backups/main/".len()..]), "{error}");
+            flip();
+        }
+        cluster.back_up("backup", "main").await.unwrap();
+    });
+}
+
+#[test]
+fn a_backup_and_a_restore_do_not_wait_for_each_partition_in_turn() {
+    stories(0..1, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 5).await;
+        tree.grow_to(512).await;
+        let began = world.now();
+        cluster.back_up("backup", "main").await.unwrap();
+        let backup = world.now() - began;
+        lose_the_store(&tree).await;
+        let began = world.now();
+        assert_eq!(cluster.restore("main").await.unwrap().nodes, 5);
+        let seconds = [backup, world.now() - began].map(|took| took.as_secs_f64());
+        assert!(seconds.iter().all(|&took| took < 5.0), "{seconds:?}");
+    });
+}
+
+#[test]
 fn a_pruning_that_ends_just_before_a_backups_commit_is_no_drop() {
     stories(0..2, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
