@@ -92,6 +92,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Accidents of the log, before and after its redesign](log-accidents.md)
 - [Making the shared log safe](log-recovery.md)
 - [A recovery keeps what survives](keeping-what-survives.md)
+- [Giving up merged nodes](giving-up-merged-nodes.md)
 - [Threats to each promise, and their tests](threats.md)
 - [Backups while appends go on](backups.md)
 - [One backup folder, several histories](backups-of-several-histories.md)

@@ -7,7 +7,7 @@
 | option | verdict |
 |---|---|
 | An empty piece in the place of the lost one | It cannot take the lost nodes' descendants out of the later pieces. And a slot is shared with other trees, which may get it back |
-| A run, as a merge would write it | Merged nodes cannot be given up, and a recovery that is killed between two partitions may have to |
+| A run, as a merge would write it | Merged nodes could not be [given up](giving-up-merged-nodes.md) then, and a recovery that is killed between two partitions may have to |
 | Slots in the partition's folder | They can only come before its first logged epoch, and their keys can be met by late writes |
 | A new epoch in a log of the recovery's own | Chosen. Readers, merges, backups and the collector need no change, and one swap of the manifest decides |
 
@@ -31,7 +31,7 @@ A field in the manifest would have saved the look-up of the row, but needed a ne
 
 A rewrite takes longer than a takeover. The old code already lost that race: a tester, a model, saw it fence and start again for seven minutes beside one retrying writer.
 Now the recovery gives every manifest a seal that takeovers respect, and fences the open logs, before it plans for good. That also ends the acknowledgements of a lost node's children after the cut.
-A node breaks such a seal after 28 s, since the command may have been killed and the slot put back. So a rewrite that takes longer needs the ingest and compact nodes stopped, and the error says so.
+A node breaks such a seal after 28 s, since the command may have been killed and the slot put back. So a rewrite that took longer needed the nodes stopped, until it got [a pulse](bugs/long-recovery-never-ends.md).
 
 ## Wrong guesses
 

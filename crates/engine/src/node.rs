@@ -63,6 +63,8 @@ struct Parts {
     queries: Arc<Queries>,
     triage: Arc<Triage>,
     retention: Arc<Retention>,
+    /// Held during automatic recoveries.
+    recovering: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Node {
@@ -78,8 +80,13 @@ impl Node {
         let storage = Storage::new(&environment, settings, role);
         let membership = entry::enter(&storage, &environment, role, url).await?;
         storage.membership.get_or_init(|| Arc::downgrade(&membership));
+        let recovering = Arc::default();
         if storage.settings.auto_recover {
-            storage.runtime.spawn(crate::recover::keep_recovering(storage.clone(), environment));
+            storage.runtime.spawn(crate::recover::keep_recovering(
+                storage.clone(),
+                environment,
+                Arc::clone(&recovering),
+            ));
         }
         let (catalog, outbox) =
             (Catalog::new(storage.clone()), Outbox::new(storage.runtime.clone(), membership.clone()));
@@ -115,6 +122,7 @@ impl Node {
             catalog,
             membership,
             outbox,
+            recovering,
         }));
         node.0.storage.runtime.spawn(node.clone().keep_house());
         Ok(node)
@@ -132,14 +140,15 @@ impl Node {
     }
 
     /// Ends when the node has found that it must not go on, and gives the cause. It first puts back
-    /// what its last requests have taken from a restored store.
+    /// what its last requests have taken from a restored store, and gives its recoveries a moment to finish their cuts.
     #[boxed]
     pub async fn stopped(&self) -> Error {
         let Storage { runtime, settings, spares, .. } = &*self.0.storage;
         let cause = runtime.stopped().await;
         // guard stops-end-the-uptime: drop
         self.0.membership.end_uptime().await;
-        let _all_are_settled = tokio::time::timeout(settings.store_deadline, spares.reserve(u64::MAX)).await;
+        let settled = futures::future::join(spares.reserve(u64::MAX), self.0.recovering.lock());
+        let _or_not_in_time = tokio::time::timeout(settings.store_deadline, settled).await;
         cause
     }
 

@@ -7,7 +7,6 @@ a cut. That ends the recoveries of all its trees, and the next start begins them
 Right: the trees serve before a node has exited three times.
 --control runs `rootline recover` instead."""
 
-# Open: `--auto-recover` of several trees ends its nodes again and again
 # By hand: it takes minutes, and depends on the load
 
 import random

@@ -8,8 +8,6 @@ the store. A pruning writes no `ends/P` for its incarnation.
 Right: `recover` exits with 1 and changes nothing, as for a tree that was only closed.
 --control only closes the tree, and lets its log be collected."""
 
-# Open: `recover` gives up all the merged nodes of a pruned partition that has lost its manifest and its watermark
-
 from rig_recovery import *
 
 c = small_cluster()

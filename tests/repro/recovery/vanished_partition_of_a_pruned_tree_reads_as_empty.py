@@ -7,8 +7,6 @@ Cause: `Descriptor::written` holds for one incarnation, and only a commit adds t
 Right: the tree is `corrupt`, as one is that was only closed.
 --control only closes the tree."""
 
-# Open: a partition of a pruned or restored tree whose objects have all vanished reads as empty
-
 from rig_recovery import *
 
 c = small_cluster()

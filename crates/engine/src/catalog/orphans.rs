@@ -1,4 +1,4 @@
-//! Keeps the descendants of a lost node out of runs, since `rootline recover` can give up only unmerged pieces.
+//! Keeps the descendants of a lost node out of runs, which `rootline recover` would have to write again.
 //!
 //! A child whose write was on its way may outlive its parent when the store goes back. That **orphan** can get descendants
 //! in any partition, whose own ties hold. So while any partition has an unmerged orphan, no piece with ties is merged.

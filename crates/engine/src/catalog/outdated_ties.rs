@@ -8,7 +8,7 @@ use rootline_protocol::Result;
 
 use super::Tree;
 use crate::base::Trace;
-use crate::format::manifest::Manifest;
+use crate::format::manifest::{Manifest, Work};
 use crate::format::rows::cut_epoch;
 use crate::format::ties::Tie;
 use crate::lsm::Partition;
@@ -22,15 +22,14 @@ pub async fn is_outdated(partition: &Arc<Partition>, tie: Tie, trace: &Trace) ->
 }
 
 impl Tree {
-    /// Replaces those of a partition's merged nodes, for which it reads all their heads. A lost parent gets a broken tie.
+    /// Replaces the outdated and broken ones of a partition's merged nodes, for which it reads all their heads. A parent that
+    /// is lost, and still has a child, gets a broken tie again.
     #[boxed]
-    pub async fn renew_outdated_ties(&self, number: u16) -> Result<()> {
+    pub async fn renew_ties(&self, number: u16) -> Result<()> {
         let (partition, trace, mut outdated) = (self.partition(number), &Trace::default(), Vec::new());
         let manifest = partition.known().manifest.clone();
         for &tie in manifest.ties.as_slice() {
-            if let Some(parents) = self.find_partition(tie.parent, trace).await?
-                && is_outdated(&parents, tie, trace).await?
-            {
+            if !self.has_parent(tie, trace).await? {
                 outdated.push(tie);
             }
         }
@@ -43,6 +42,10 @@ impl Tree {
             if stored.floor == manifest.floor && !stored.closed {
                 stored.ties =
                     stored.ties.iter().filter(|tie| !outdated.contains(tie)).chain(renewed.iter()).collect();
+                // It would bring the old ones back.
+                stored
+                    .jobs
+                    .revoke(|claim| matches!(&claim.work, Work::Merge(slots) if slots.end > manifest.floor));
             }
             Ok(())
         };

@@ -76,6 +76,12 @@ impl Planner<Manifest> for Visit<'_> {
     async fn take_turn(&mut self, driver: &mut Driver<Manifest>) -> Result<Option<Pause>> {
         let (compactor, tree, partition) = (self.compactor, self.tree, self.partition.clone());
         let (storage, number, trace) = (&tree.storage, partition.key.number, &Trace::default());
+        // A job would make the recovery start again, or revoke its claims.
+        if partition.known().manifest.is_frozen() {
+            partition.reload_manifest(trace).await?;
+            partition.thaw_if_abandoned(&partition.known()).await?;
+            return Ok(Some(Pause::of(storage.settings.merge_interval)));
+        }
         let (settings, known) = (&storage.settings, partition.known());
         let duty = match compactor.membership.me.role {
             Role::Compact if compactor.keeps(tree, number).await? => Duty::Keeper,
@@ -340,7 +346,7 @@ impl<'a> Visit<'a> {
             let does_upkeep =
                 duty != Duty::Owner || compact_nodes == 0 || policy::is_behind(manifest, settings);
             let upkeep = || policy::upkeep(manifest, held_from, settings).filter(|_| does_upkeep);
-            let work = log_merge(manifest).or_else(upkeep)?;
+            let work = log_merge(manifest).or_else(upkeep).filter(|_| !manifest.is_frozen())?;
             let is_new = |claim: &&Claim<Work>| claim.holder == me && claim.job >= view.manifest.jobs.next;
             let has_taken =
                 manifest.jobs.claims.iter().filter(is_new).any(|claim| is_large(manifest, &claim.work));

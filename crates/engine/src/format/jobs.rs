@@ -123,6 +123,17 @@ impl<W> Jobs<W> {
         spans(numbers).for_each(|(first, count)| self.discard(Garbage::Slots { first, count }));
     }
 
+    /// Takes a slot out of the garbage. Those that follow it in its entry are left to the search for orphans.
+    pub fn spare_slot(&mut self, number: u64) {
+        for garbage in &mut self.garbage {
+            if let Garbage::Slots { first, count } = garbage
+                && (*first..*first + u64::from(*count)).contains(&number)
+            {
+                *count = (number - *first) as u32;
+            }
+        }
+    }
+
     pub fn discard(&mut self, garbage: Garbage) {
         if let Garbage::Job(job) | Garbage::Attempt(job) = garbage
             && !self.unpublished.contains(&job)

@@ -179,8 +179,17 @@ pub fn project_copy(name: &str) -> Path {
 }
 
 /// By the hash of the kinds and the rules that it counts by. A dropped tree's are collected with its levels.
+/// A scratch object that a long recovery of the tree keeps changing.
+pub fn pulse_of_recovery(tree: u64) -> Path {
+    format!("{PROBES}/{tree:016x}").into()
+}
+
+pub fn bug_tables(tree: u64) -> Path {
+    tree_folder(tree).join("bugs")
+}
+
 pub fn bug_table(tree: u64, grouping: u64) -> Path {
-    tree_folder(tree).join("bugs").join(format!("{grouping:016x}"))
+    bug_tables(tree).join(format!("{grouping:016x}"))
 }
 
 pub fn findings(tree: u64) -> Path {

@@ -112,6 +112,10 @@ pub fn cut_epoch(id: u64, first_piece: u64) -> Row {
     [CUT_EPOCH, id, first_piece]
 }
 
+pub fn is_cut_epoch(row: &Row) -> bool {
+    row[0] == CUT_EPOCH
+}
+
 /// Says that a block has children of some of 64 consecutive ids. Lineages that move on together so share a row.
 ///
 /// A merge of the log makes these, for the nodes whose parent is neither in their block nor the id before theirs.
@@ -159,6 +163,12 @@ impl Children {
     pub fn parents(&self) -> impl Iterator<Item = NodeId> {
         (0..64).filter(|bit| self.parents >> bit & 1 == 1).map(|bit| self.first_parent + bit)
     }
+}
+
+/// The node of a key's row, or the one that stands for a block in a row of its kinds or its children.
+pub fn indexed_node(row: &Row) -> Option<NodeId> {
+    let is_of_contents = Term::of(row) == Term::ANY_EVENT || matches!(row[0] >> 62, 1 | 2);
+    Children::of(row).map(|children| children.block).or(is_of_contents.then_some(row[2]))
 }
 
 pub fn sum_row(row: &Row) -> Sum {

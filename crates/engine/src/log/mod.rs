@@ -34,7 +34,7 @@ use futures::lock::OwnedMutexLockFuture;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use partition::{
-    OwnEpoch, PIECES_IN_FLIGHT, Partition, Slot, Standing, Stranded, StrandedPiece, Tenure, View,
+    OwnEpoch, PIECES_IN_FLIGHT, Partition, Pulse, Slot, Standing, Stranded, StrandedPiece, Tenure, View,
     last_entry_up_to,
 };
 pub use reader::{End, Reader};

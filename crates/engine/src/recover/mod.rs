@@ -2,20 +2,24 @@
 //!
 //! 1. The `plan` cuts each partition before its first piece that is lost, or has a parent behind a cut.
 //! 2. The tree is frozen, so that it gains no more children of those nodes, and the plan is made again.
-//! 3. The `survivors` among the nodes behind the cuts get a `rewrite`, and each manifest takes that in the place of the old pieces.
-//! 4. The tree thaws once every node has had to notice. One that has seen the old pieces stops.
+//! 3. The `survivors` among the nodes behind the cuts get a `rewrite`, and runs with `merged_orphans` a `thinning`.
+//! 4. Each manifest takes those in the place of its old pieces and runs, by one swap.
+//! 5. The tree thaws once every node has had to notice. One that has seen the old pieces stops.
 //!
-//! It may run beside a live cluster. Merged nodes are never given up.
+//! It may run beside a live cluster.
 
+mod derived;
 mod later_runs;
+mod merged_orphans;
 mod plan;
 mod remains;
 mod rewrite;
 mod survivors;
+mod thinning;
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
@@ -23,16 +27,20 @@ use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use self::plan::{Ending, plan, still_holds};
+use self::plan::{Ending, plan, still_holds, stranded_behind};
 use self::rewrite::{Rewriter, Sequel};
 use self::survivors::Survivors;
+use self::thinning::Thinned;
 use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::format::descriptor::Descriptor;
+use crate::format::epoch::LoggedEpoch;
+use crate::format::manifest::Manifest;
 use crate::format::names;
-use crate::jobs::nudge_from_outside;
+use crate::jobs::{note_manifest, nudge_from_outside};
+use crate::log::Pulse;
 use crate::lsm::Storage;
-use crate::verify::fences;
+use crate::verify::{as_problem, fences};
 
 const MEMORY_BYTES: u64 = 1 << 30;
 /// Writers may add children of what was given up, until their nodes notice.
@@ -70,6 +78,7 @@ struct Progress {
     seals: Vec<u64>,
     /// `None` until a round has settled it.
     has_cut: Option<bool>,
+    has_thinned: bool,
 }
 
 /// [`recover_logs`], and then [`check_files`].
@@ -117,14 +126,24 @@ async fn run_rounds(
     dry_run: bool,
     done: &mut Recovered,
 ) -> Result<()> {
-    let mut progress = Progress::default();
+    let (mut progress, mut pulse) = (Progress::default(), Pulse::default());
     // One environment may serve several trees, whose recoveries must not share a log.
     environment.seed = xxh3_64_with_seed(name.as_bytes(), environment.seed);
     for _ in 0..MOST_ROUNDS {
         // Afresh, since a node that remembers what it has given up takes that for a loss.
         let tree = open(&environment, name).await?;
         environment.seed = tree.storage.runtime.random();
-        match run_round(&tree, &environment, dry_run, &mut progress, done).await {
+        let may_be_frozen = !progress.seals.is_empty() || progress.has_cut.is_some();
+        let outcome = tokio::select! {
+            biased;
+            outcome = run_round(&tree, &environment, dry_run, &mut progress, done) => outcome,
+            never = pulse.keep_beating(&tree.storage, tree.id), if may_be_frozen => match never {},
+        };
+        match outcome {
+            Ok(true) if may_be_frozen => {
+                let _only_scratch = tree.storage.store.delete(&[names::pulse_of_recovery(tree.id)]).await;
+                return Ok(());
+            }
             Ok(true) => return Ok(()),
             Ok(false) => {}
             // It has been pruned or dropped, or another recovery has given up what this one has read.
@@ -150,27 +169,44 @@ async fn run_round(
         progress.has_cut = Some(false);
     }
     mend(tree, dry_run, done).await?;
-    let endings = plan(tree).await?;
-    let cuts = endings.iter().filter(|ending| ending.cause.is_some()).collect_vec();
-    if cuts.is_empty() && !dry_run {
+    let mut endings = plan(tree).await?;
+    let has_whole_logs = endings.iter().all(|ending| ending.cause.is_none());
+    let is_frozen = endings.iter().map(|ending| &ending.view.manifest.log.seal).eq(&progress.seals);
+    if has_whole_logs && !dry_run {
         // An earlier recovery may have been killed just after its cut.
         let was_cut = |Ending { view, .. }: &Ending| view.manifest.log.last_recovery.is_some();
         if progress.has_cut.is_none() && endings.iter().any(was_cut) && tree.partition_count() > 1 {
             progress.has_cut = Some(true);
             return Ok(false);
         }
+        renew_ties(tree).await?;
+    }
+    // Otherwise it is about to freeze the tree, and to plan again.
+    if has_whole_logs || is_frozen || dry_run {
+        merged_orphans::add_to(tree, &mut endings).await?;
+    }
+    let cuts = endings.iter().filter(|ending| ending.cause.is_some()).collect_vec();
+    if cuts.is_empty() && !dry_run {
+        derived::discard_if_thinned(tree, std::mem::take(&mut progress.has_thinned)).await?;
         finish(tree, &endings, environment, done).await?;
         return Ok(done.problems.is_empty() || tree.is_still_live().await?);
     } else if !still_holds(tree, &cuts).await? {
         return Ok(false);
     }
     try_join_all(cuts.iter().map(|cut| later_runs::rule_out(tree, cut)).collect_vec()).await?;
-    if !dry_run && endings.iter().map(|ending| &ending.view.manifest.log.seal).ne(&progress.seals) {
+    if !dry_run && !is_frozen {
         progress.seals = freeze(tree, &endings).await?;
         return Ok(false);
     }
     give_up(tree, &endings, &cuts, dry_run, progress, done).await?;
     Ok(dry_run)
+}
+
+/// A damaged file leaves them as they are, and is reported later.
+async fn renew_ties(tree: &Tree) -> Result<()> {
+    let renew = async |number| tree.renew_ties(number).await.or_else(|error| as_problem(error).map(drop));
+    try_join_all((0..tree.partition_count()).map(renew).collect_vec()).await?;
+    tree.storage.runtime.unless_stopped()
 }
 
 /// Returns each partition's seal.
@@ -191,7 +227,7 @@ async fn fence_open_logs(tree: &Tree) -> Result<()> {
     try_join_all((0..tree.partition_count()).map(fence).collect_vec()).await.map(drop)
 }
 
-/// It stops at the first partition that has changed meanwhile.
+/// It leaves a partition that has changed meanwhile, and then those that show the loss.
 #[boxed]
 async fn give_up(
     tree: &Tree,
@@ -201,36 +237,79 @@ async fn give_up(
     progress: &mut Progress,
     done: &mut Recovered,
 ) -> Result<()> {
-    let read = async |Ending { view, end, .. }: &Ending| {
-        tree.partition(view.key.number).stranded_from(view, *end, !dry_run).await
-    };
-    let stranded = try_join_all(cuts.iter().map(|cut| read(cut)).collect_vec()).await?;
-    // What shows the loss goes last, so a recovery that is run again comes to the same result.
-    let stranded =
-        cuts.iter().copied().zip(stranded).sorted_by_key(|(cut, _)| cut.lost.is_some()).collect_vec();
+    let stranded = stranded_behind(tree, endings, !dry_run).await?;
     let rewriter = Rewriter::new(tree, Survivors::find(tree, endings, &stranded).await?, &stranded);
     if dry_run {
         rewriter.sequels.iter().for_each(|sequel| done.note(sequel, "would be"));
         return Ok(());
+    }
+    let mut thinned = Vec::new();
+    for sequel in &rewriter.sequels {
+        let Some(runs) = rewriter.thin(sequel).await? else { return Ok(()) };
+        thinned.push(runs);
     }
     let writes = rewriter.sequels.iter().map(|sequel| rewriter.write(sequel)).collect_vec();
     let epochs: Vec<_> = stream::iter(writes).buffered(RECOVERIES_AT_ONCE).try_collect().await?;
     if !still_holds(tree, cuts).await? {
         return Ok(());
     }
-    for (sequel, epoch) in rewriter.sequels.iter().zip(epochs) {
-        let (ending @ Ending { view, end, .. }, number) = (sequel.ending, sequel.ending.view.key.number);
-        let nodes = sequel.loses_anything().then(|| sequel.given_up_nodes + done.readable_nodes_of(number));
-        forget_restores_past(tree, ending).await?;
-        let Some(seal) = tree.partition(number).give_up_from((view, *end), epoch, nodes).await? else {
+    let all = itertools::izip!(&rewriter.sequels, epochs, &thinned).collect_vec();
+    // What shows the loss goes last, so a recovery that is run again comes to the same result.
+    for shows_loss in [false, true] {
+        let due = all.iter().filter(|(sequel, ..)| sequel.ending.lost.is_some() == shows_loss).collect_vec();
+        let swaps = due.iter().map(|&&(sequel, epoch, thinned)| {
+            publish(
+                tree,
+                sequel,
+                epoch,
+                thinned.as_ref(),
+                done.readable_nodes_of(sequel.ending.view.key.number),
+            )
+        });
+        let seals = join_all(swaps.collect_vec()).await;
+        let mut published = Vec::new();
+        for (&(sequel, ..), seal) in due.iter().zip(&seals) {
+            if let &Ok(Some(seal)) = seal {
+                let number = sequel.ending.view.key.number;
+                (progress.seals[usize::from(number)], progress.has_cut) = (seal, Some(true));
+                progress.has_thinned |= sequel.ending.merged.is_some();
+                done.note(sequel, "have been");
+                published.push(tidy_after_cut(tree, sequel.ending));
+            }
+        }
+        done.set_aside.extend(try_join_all(published).await?.concat());
+        if seals.into_iter().collect::<Result<Vec<_>>>()?.contains(&None) {
             break;
-        };
-        (progress.seals[usize::from(number)], progress.has_cut) = (seal, Some(true));
-        done.note(sequel, "have been");
-        // A stray may be all that shows a loss, until the manifest records it.
-        done.set_aside.extend(tree.partition(number).set_strays_aside().await?);
+        }
     }
     Ok(())
+}
+
+/// Returns the partition's new seal, unless it has changed. Earlier rounds have given up `earlier_nodes` of it.
+#[boxed]
+async fn publish(
+    tree: &Tree,
+    sequel: &Sequel<'_>,
+    epoch: Option<LoggedEpoch>,
+    thinned: Option<&Thinned>,
+    earlier_nodes: u64,
+) -> Result<Option<u64>> {
+    let (ending @ Ending { view, end, .. }, now_ms) = (sequel.ending, tree.storage.runtime.unix_ms());
+    let record =
+        sequel.loses_anything().then(|| ending.record(now_ms, sequel.given_up_nodes + earlier_nodes));
+    let thin = |manifest: &mut Manifest| thinned.is_none_or(|thinned| thinned.publish(manifest));
+    forget_restores_past(tree, ending).await?;
+    tree.partition(view.key.number).give_up_from((view, *end), epoch, record, thin).await
+}
+
+/// A stray may be all that shows a loss, until the manifest records it. Returns what has been set aside.
+#[boxed]
+async fn tidy_after_cut(tree: &Tree, Ending { view, merged, .. }: &Ending) -> Result<Vec<String>> {
+    if merged.is_some() {
+        // The logs no longer give this manifest.
+        note_manifest(&tree.storage, view.key, 1).await?;
+    }
+    tree.partition(view.key.number).tidy_after_cut().await
 }
 
 /// The loss of a manifest, of its last versions or of a fence costs no piece that the logs still have.
@@ -239,7 +318,8 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
         let (partition, verb) = (tree.partition(number), if dry_run { "would be" } else { "has been" });
         let manifest = partition.key.manifest();
         let mut is_rewritten = partition.rebuild_or_assume_manifest(&tree.name, dry_run).await?;
-        if !is_rewritten && partition.give_up_stray_files(dry_run).await? {
+        // A pruning leaves only files and a manifest.
+        if !is_rewritten && tree.life().pruned.is_empty() && partition.give_up_stray_files(dry_run).await? {
             let cause = format!("{manifest} is missing, and only files of its merges are left");
             return Ok((
                 Vec::new(),
@@ -274,8 +354,12 @@ async fn stop_late_children(tree: &Tree) -> Result<()> {
     Ok(())
 }
 
-/// Recovers each tree in which this node finds a loss.
-pub async fn keep_recovering(storage: Arc<Storage>, environment: Environment) {
+/// Recovers each tree in which this node finds a loss, and holds `at_work` meanwhile.
+pub async fn keep_recovering(
+    storage: Arc<Storage>,
+    environment: Environment,
+    at_work: Arc<tokio::sync::Mutex<()>>,
+) {
     while storage.runtime.unless_stopped().is_ok() {
         let recover_one = async |tree: String| {
             let environment = Environment { seed: storage.runtime.random(), ..environment.clone() };
@@ -288,7 +372,9 @@ pub async fn keep_recovering(storage: Arc<Storage>, environment: Environment) {
         };
         // Each node has its own order, so that they share the work.
         let trees = storage.logs.take_losses().into_iter().sorted_by_cached_key(|_| storage.runtime.random());
+        let held = at_work.lock().await;
         stream::iter(trees).for_each_concurrent(RECOVERIES_AT_ONCE, recover_one).await;
+        drop(held);
         sleep(storage.settings.store_deadline).await;
     }
 }
@@ -313,9 +399,8 @@ async fn finish(
 ) -> Result<()> {
     let tidy = async |Ending { view, .. }: &Ending| {
         let partition = tree.partition(view.key.number);
-        let set_aside = partition.set_strays_aside().await?;
+        let set_aside = partition.tidy_after_cut().await?;
         partition.shut_out_late_receipt(view).await?;
-        tree.renew_outdated_ties(view.key.number).await?;
         Result::<_>::Ok(set_aside)
     };
     done.set_aside.extend(try_join_all(endings.iter().map(tidy).collect_vec()).await?.concat());
@@ -344,7 +429,7 @@ async fn finish(
 impl Recovered {
     /// It adds to what an earlier round has noted of the partition.
     fn note(&mut self, sequel: &Sequel, verb: &str) {
-        let (Ending { view, end, cause, .. }, kept_nodes) = (sequel.ending, sequel.kept_nodes);
+        let (ending @ Ending { view, cause, .. }, kept_nodes) = (sequel.ending, sequel.kept_nodes);
         let (partition, cause) = (view.key.number, cause.clone().unwrap_or_default());
         if !sequel.loses_anything() {
             let nodes = format!("the last {kept_nodes} nodes of partition {partition}");
@@ -354,7 +439,7 @@ impl Recovered {
         self.given_up.retain(|earlier| earlier.partition != partition);
         self.given_up.push(GivenUp {
             partition,
-            after_ms: view.written_before(*end),
+            after_ms: ending.record(0, readable_nodes).kept_until_ms,
             readable_nodes,
             kept_nodes,
             cause,

@@ -3,13 +3,17 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, NodeId, Result};
 
+use super::merged_orphans::MergedLoss;
 use crate::base::Trace;
 use crate::catalog::{Tree, is_outdated};
+use crate::format::epoch::{Epoch, Recovery};
 use crate::format::file::BlockEntry;
 use crate::format::ties::Tie;
+use crate::log::Stranded;
 use crate::lsm::{Partition, View};
 
 /// A partition as far as it can be read, and the first piece that it is not to keep.
@@ -20,18 +24,51 @@ pub struct Ending {
     pub cause: Option<String>,
     /// Its own first piece that is lost.
     pub lost: Option<u64>,
+    /// With this, it ends at its floor.
+    pub merged: Option<MergedLoss>,
+}
+
+impl Ending {
+    /// Whether the id lies in or after merged nodes of its stream that are given up.
+    pub fn thins_out(&self, id: NodeId) -> bool {
+        self.merged.as_ref().is_some_and(|loss| !loss.ends.keep(id))
+    }
+
+    pub fn record(&self, unix_ms: u64, readable_nodes: u64) -> Recovery {
+        let of_log = self.view.recovery_from(self.end, unix_ms, readable_nodes);
+        let Some(loss) = &self.merged else { return of_log };
+        Recovery { first_piece: loss.epoch.start, kept_until_ms: Some(loss.since_ms), ..of_log }
+    }
 }
 
 /// The greatest cut in which no piece is lost, and no unmerged node lacks its parent.
 pub async fn plan(tree: &Tree) -> Result<Vec<Ending>> {
     let read = |number| up_to_a_loss(tree.partition(number));
     let mut endings = try_join_all((0..tree.partition_count()).map(read)).await?;
-    while let Some((number, end, parent)) = first_orphan(tree, &endings).await? {
+    cut_before_orphans(tree, &mut endings).await?;
+    Ok(endings)
+}
+
+pub async fn cut_before_orphans(tree: &Tree, endings: &mut [Ending]) -> Result<()> {
+    while let Some((number, end, parent)) = first_orphan(tree, endings).await? {
         endings[number].end = end;
         endings[number].cause =
             Some(format!("it has a child of node {parent}, which is lost or came after a loss"));
     }
-    Ok(endings)
+    Ok(())
+}
+
+/// What lies behind each cut.
+pub async fn stranded_behind<'a>(
+    tree: &Tree,
+    endings: &'a [Ending],
+    sets_aside: bool,
+) -> Result<Vec<(&'a Ending, Stranded)>> {
+    let read = async |cut: &'a Ending| {
+        let partition = tree.partition(cut.view.key.number);
+        Ok((cut, partition.stranded_from(&cut.view, cut.end, sets_aside).await?))
+    };
+    try_join_all(endings.iter().filter(|ending| ending.cause.is_some()).map(read).collect_vec()).await
 }
 
 /// Whether the losses on which these `cuts` rest are still there.
@@ -60,7 +97,7 @@ async fn up_to_a_loss(partition: Arc<Partition>) -> Result<Ending> {
     };
     let loss = partition.first_damaged_piece(&view).await?.or(gap.map(|cause| (view.end(), cause)));
     let (lost, cause) = loss.unzip();
-    Ok(Ending { end: lost.unwrap_or(view.end()), view, cause, lost })
+    Ok(Ending { end: lost.unwrap_or(view.end()), view, cause, lost, merged: None })
 }
 
 /// A partition, its first piece with a parent that the `endings` do not keep, and that parent.
@@ -78,9 +115,14 @@ async fn first_orphan(tree: &Tree, endings: &[Ending]) -> Result<Option<(usize, 
     Ok(None)
 }
 
-async fn keeps_parent(tree: &Tree, endings: &[Ending], tie: Tie) -> Result<bool> {
+pub async fn keeps_parent(tree: &Tree, endings: &[Ending], tie: Tie) -> Result<bool> {
     let Some(kept) = keeper_of(tree, endings, tie.parent).await? else { return Ok(false) };
-    Ok(!is_outdated(&kept, tie, &Trace::default()).await?)
+    let is_thinned = thinned_epoch(endings, &kept).is_some_and(|epoch| tie.slot >= epoch.start);
+    Ok(!is_thinned && !is_outdated(&kept, tie, &Trace::default()).await?)
+}
+
+fn thinned_epoch(endings: &[Ending], partition: &Partition) -> Option<Epoch> {
+    Some(endings.get(usize::from(partition.key.number))?.merged.as_ref()?.epoch)
 }
 
 /// What the `endings` keep of the node's partition, if that has the node.
@@ -88,6 +130,7 @@ async fn keeps_parent(tree: &Tree, endings: &[Ending], tie: Tie) -> Result<bool>
 async fn keeper_of(tree: &Tree, endings: &[Ending], id: NodeId) -> Result<Option<Arc<Partition>>> {
     let Some(partition) = tree.find_partition(id, &Trace::default()).await? else { return Ok(None) };
     match endings.get(usize::from(partition.key.number)).filter(|ending| ending.cause.is_some()) {
+        Some(cut) if cut.thins_out(id) => Ok(None),
         Some(cut) => {
             let entry = kept_entry_up_to(tree, cut, id).await?.filter(|entry| entry.ids().contains(&id));
             Ok(entry.map(|_| partition.up_to(cut.end)))
@@ -100,11 +143,12 @@ async fn keeper_of(tree: &Tree, endings: &[Ending], id: NodeId) -> Result<Option
     }
 }
 
-/// The last entry of `id`'s stream that starts at or before `id`, and lies before the `cut`.
+/// The last entry of `id`'s stream that starts at or before `id`, and lies before the `cut` if it is one.
 #[boxed]
 pub async fn kept_entry_up_to(tree: &Tree, cut: &Ending, id: NodeId) -> Result<Option<BlockEntry>> {
     let (partition, trace) = (tree.partition(cut.view.key.number), &Trace::default());
-    let look = || async { partition.entry_up_to(&partition.up_to(cut.end).known(), id, trace).await };
+    let end = if cut.cause.is_some() { cut.end } else { u64::MAX };
+    let look = || async { partition.entry_up_to(&partition.up_to(end).known(), id, trace).await };
     Ok(partition.despite_compaction(trace, look).await?.map(|location| location.entry))
 }
 
@@ -113,5 +157,6 @@ pub async fn kept_entry_up_to(tree: &Tree, cut: &Ending, id: NodeId) -> Result<O
 pub async fn tie_to_kept(tree: &Tree, endings: &[Ending], parent: NodeId) -> Result<Option<Tie>> {
     let Some(kept) = keeper_of(tree, endings, parent).await? else { return Ok(None) };
     let head = tree.head(parent, &Trace::default()).await?;
-    Ok(head.map(|head| Tie { parent, slot: head.slot_of(parent), epoch: kept.known().epoch().id }))
+    let epoch = thinned_epoch(endings, &kept).unwrap_or(kept.known().epoch()).id;
+    Ok(head.map(|head| Tie { parent, slot: head.slot_of(parent), epoch }))
 }

@@ -9,11 +9,12 @@ use rootline_protocol::{NodeId, Result};
 
 use super::plan::Ending;
 use super::survivors::Survivors;
+use super::thinning::{self, Thinned};
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::epoch::{Epoch, LoggedEpoch};
 use crate::format::file::{File, FileWriter, Item, SlotHeader};
-use crate::format::rows::{Children, Term, cut_epoch, mark};
+use crate::format::rows::{Children, Row, Term, cut_epoch, mark};
 use crate::format::ties::Tie;
 use crate::log::{PIECES_IN_FLIGHT, Stranded, StrandedPiece};
 use crate::retention::{Indexed, thin_unstamped};
@@ -26,6 +27,8 @@ pub struct Sequel<'a> {
     pieces: Vec<&'a StrandedPiece>,
     /// The ids of the epochs that had pieces from the cut on.
     cut_epochs: BTreeSet<u64>,
+    /// The rows of earlier recoveries in those pieces.
+    earlier_cuts: BTreeSet<Row>,
     /// Otherwise only its manifest or a receipt was lost.
     lacks_pieces: bool,
     pub kept_nodes: u64,
@@ -62,6 +65,7 @@ impl<'a> Rewriter<'a> {
             let mut sequel = Sequel {
                 ending,
                 epoch: tree.partition(view.key.number).epoch_after_cut(view, *end),
+                earlier_cuts: pieces.iter().flat_map(|piece| &piece.cut_epochs).copied().collect(),
                 pieces: pieces.iter().filter(survives).collect(),
                 cut_epochs: epochs.map(|epoch| epoch.id).collect(),
                 lacks_pieces: ending.lost.is_some()
@@ -76,9 +80,20 @@ impl<'a> Rewriter<'a> {
                 }
             }
             sequel.given_up_nodes -= sequel.kept_nodes;
+            if let Some(loss) = &ending.merged {
+                sequel.epoch.follows = loss.epoch.id;
+                sequel.kept_nodes += loss.kept_nodes;
+                sequel.given_up_nodes += loss.given_up_nodes;
+            }
             sequels.push(sequel);
         }
         Rewriter { tree, survivors, sequels, places }
+    }
+
+    /// The outer `None` says that the partition has changed, and the inner one that its runs stay.
+    pub async fn thin(&self, sequel: &Sequel<'a>) -> Result<Option<Option<Thinned>>> {
+        let Ending { view, merged: Some(loss), .. } = sequel.ending else { return Ok(Some(None)) };
+        Ok(thinning::write(self.tree, view, loss, &sequel.cut_epochs).await?.map(Some))
     }
 
     /// `None` if nothing survives.
@@ -125,8 +140,11 @@ impl<'a> Rewriter<'a> {
         // The merge makes those.
         rows.retain(|row| Children::of(row).is_none());
         rows.extend(old.marks.iter().filter(|&row| marks.contains(row)));
-        if number == epoch.start + 1 && sequel.loses_anything() {
-            rows.extend(sequel.cut_epochs.iter().map(|&id| cut_epoch(id, epoch.start)));
+        if number == epoch.start + 1 {
+            let cut = sequel.cut_epochs.iter().filter(|_| sequel.loses_anything());
+            rows.extend(
+                &cut.map(|&id| cut_epoch(id, epoch.start)).collect::<BTreeSet<_>>() | &sequel.earlier_cuts,
+            );
         }
         rows.sort_unstable();
         rows.chunks(tree.storage.settings.page_rows).for_each(|page| file.push_page(page));

@@ -21,7 +21,9 @@ use crate::format::rows::Term;
 use crate::format::ties::Tie;
 use crate::log::{Standing, Stranded, StrandedPiece};
 
-const LOOKUPS_IN_FLIGHT: usize = 128;
+pub const LOOKUPS_IN_FLIGHT: usize = 128;
+/// The next id of a stream that nothing continues.
+const ENDED: NodeId = NodeId::MAX;
 
 #[derive(Default)]
 pub struct Survivors {
@@ -33,6 +35,10 @@ pub struct Survivors {
     reopened: BTreeSet<NodeId>,
     /// The parents that stay where they are.
     kept: BTreeMap<NodeId, Tie>,
+    /// Each is an id, and a parent without which its stream ends before it.
+    pub needs: Vec<(NodeId, NodeId)>,
+    /// After a failover, a batch may have been refused although its slot was recorded.
+    pub trusts_records: bool,
 }
 
 fn committed(stranded: &Stranded) -> impl Iterator<Item = &StrandedPiece> + Clone {
@@ -47,12 +53,11 @@ impl Survivors {
         for (ending, stranded) in cut {
             found.follow_streams(tree, ending, stranded).await?;
         }
-        // After a failover, a batch may have been refused although its slot was recorded.
-        let trusts_records = cut.iter().any(|(_, stranded)| stranded.lacks_acknowledged);
+        found.trusts_records = cut.iter().any(|(_, stranded)| stranded.lacks_acknowledged);
         let pieces = cut.iter().flat_map(|(_, stranded)| committed(stranded));
         let mut needs = Vec::new();
         for piece in pieces.sorted_by_key(|piece| piece.header.written_ms).collect_vec() {
-            let is_divisible = trusts_records && piece.standing == Standing::Acknowledged;
+            let is_divisible = found.trusts_records && piece.standing == Standing::Acknowledged;
             let heads =
                 piece.heads.iter().filter(|head| found.is_in_turn(piece, head.ids().start)).collect_vec();
             for of_stream in heads.chunk_by(|a, b| id::same_stream(a.ids().start, b.ids().start)) {
@@ -69,7 +74,7 @@ impl Survivors {
         let ties: Vec<_> = ties.try_collect().await?;
         found.kept = ties.into_iter().flatten().map(|tie| (tie.parent, tie)).collect();
         found.drop_orphans(&needs);
-        Ok(found)
+        Ok(Survivors { needs, ..found })
     }
 
     /// Takes each stream up to its first hole.
@@ -86,8 +91,8 @@ impl Survivors {
         streams.retain(|&stream| tree.known_partition_of(stream) == Some(number));
         let next_id = async |stream| {
             let next_id = match kept_entry_up_to(tree, ending, id::stream_end(stream)).await? {
-                // Nothing continues a sealed one.
-                Some(last) => Some(if last.is_seal() { NodeId::MAX } else { last.ids().end }),
+                Some(last) if last.is_seal() || ending.thins_out(last.ids().end - 1) => Some(ENDED),
+                Some(last) => Some(last.ids().end),
                 None if opened.contains_key(&stream) => Some(opened[&stream]),
                 None => {
                     let rows = Term::STREAM.row(stream)..=Term::STREAM.row(id::stream_end(stream));
@@ -126,7 +131,6 @@ impl Survivors {
         Ok(())
     }
 
-    /// Each of the `needs` is an id, and a parent without which its stream ends before it.
     fn drop_orphans(&mut self, needs: &[(NodeId, NodeId)]) {
         let mut has_dropped = true;
         while std::mem::take(&mut has_dropped) {
@@ -149,6 +153,16 @@ impl Survivors {
 
     fn stays(&self, id: NodeId) -> bool {
         self.has(id) || self.kept.contains_key(&id)
+    }
+
+    /// `None` unless stranded nodes may continue the stream.
+    pub fn end_of(&self, stream: NodeId) -> Option<NodeId> {
+        self.streams.get(&stream).map(|ids| ids.end).filter(|&end| end != ENDED)
+    }
+
+    /// Whether the id was lost with the opening of its stream, whose later nodes survive.
+    pub fn begins_after(&self, id: NodeId) -> bool {
+        self.reopened.range(id..=id::stream_end(id)).any(|&first| first > id)
     }
 
     pub fn tie_to_kept(&self, parent: NodeId) -> Option<Tie> {

@@ -35,7 +35,7 @@ use parking_lot::Mutex;
 pub use pruning::{refuse_unknown_kinds, request_pruning};
 pub use rewrite::Indexed;
 use rootline_protocol::Result;
-pub use thinning::thin_unstamped;
+pub use thinning::{thin_unstamped, truncate};
 use tokio::sync::Semaphore;
 
 use crate::base::{Budget, Stage, Trace};

@@ -320,6 +320,8 @@ impl Leader<'_> {
             let confirmed = self.retention.clone().confirm_uptime(tree.clone(), up_since_ms);
             async move { if is_by_policy { confirmed.await } else { Ok(()) } }
         };
+        let has_runs = |&number: &u16| tree.partition(number).known().manifest.floor > 0;
+        let written = (0..tree.partition_count()).filter(has_runs).collect();
         let switch = |descriptor: &mut Descriptor| {
             let life = &mut descriptor.life;
             life.pruning.take_if(|stored| *stored == self.pruning).ok_or_else(is_taken_over)?;
@@ -330,6 +332,7 @@ impl Leader<'_> {
             }
             descriptor.retired.push(descriptor.current);
             descriptor.current.id = staged;
+            descriptor.note_written(&written);
             descriptor.life.pruned.push(pruned.clone());
             Ok(())
         };

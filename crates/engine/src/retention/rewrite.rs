@@ -14,7 +14,7 @@ use super::thinning::{join_small, thin, within};
 use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
 use crate::catalog::Tree;
-use crate::format::block::Block;
+use crate::format::block::{Block, Head};
 use crate::format::contents::decode_body;
 use crate::format::file::Item;
 use crate::format::manifest::Run;
@@ -157,15 +157,24 @@ impl Indexed {
         Indexed { rows, tally: Tally::default(), kinds: KindCounts::first(usize::MAX) }
     }
 
-    pub fn add(&mut self, Block { head, body_frame, .. }: &Block, levels: Levels) -> Option<()> {
-        let (payloads, places, salt) = (decode_body(body_frame)?, head.topology.places()?, levels.salt);
+    /// Makes no rows.
+    pub fn count(&mut self, head: &Head, levels: Levels) -> Option<()> {
+        let places = head.topology.places()?;
         for node in head.topology.held().flatten() {
-            let id = head.ids().start + node as u64;
-            self.tally.count_nodes(levels.of(id) as usize, 1);
+            self.tally.count_nodes(levels.of(head.ids().start + node as u64) as usize, 1);
             self.tally.max_depth = self.tally.max_depth.max(places[node].0);
-            self.rows.extend(payloads.get(node).raw_key().map(|key| Term::key(salt, key).row(id)));
         }
         head.contents.kinds().for_each(|kind| self.kinds.add(kind.name, kind.events));
+        Some(())
+    }
+
+    pub fn add(&mut self, Block { head, body_frame, .. }: &Block, levels: Levels) -> Option<()> {
+        let (payloads, salt) = (decode_body(body_frame)?, levels.salt);
+        self.count(head, levels)?;
+        for node in head.topology.held().flatten() {
+            let id = head.ids().start + node as u64;
+            self.rows.extend(payloads.get(node).raw_key().map(|key| Term::key(salt, key).row(id)));
+        }
         let kinds = head.contents.kinds().map(|kind| Term::kind(salt, kind.name));
         let kinds = kinds.chain(head.contents.has_any(None).then_some(Term::ANY_EVENT));
         self.rows

@@ -45,6 +45,16 @@ pub fn thin_unstamped(old: &Block, kept: &[Range<NodeId>]) -> Option<Block> {
     keep(&old.head, &old.body_frame, kept)?.finish()
 }
 
+/// The nodes before `end`, of a block in a run with this stamp.
+pub fn truncate(old: &Block, end: NodeId, of_run: Stamp) -> Option<Block> {
+    let (Block { head, body_frame, .. }, kept) = (old, old.head.ids().start..end);
+    let mut new = keep(head, body_frame, std::slice::from_ref(&kept))?;
+    for (nodes, stamp) in head.stamps.iter(head.topology.len(), of_run) {
+        new.stamp_up_to(kept.start + nodes.end as u64, stamp);
+    }
+    new.finish()
+}
+
 fn keep(head: &Head, body: &Bytes, kept: &[Range<NodeId>]) -> Option<Draft> {
     let (decoded, kept) = (Decoded::new(head, body)?, within(kept, &head.ids()).collect_vec());
     let (first, mut new) = (head.ids().start, Draft::starting_at(kept.first()?.start));

@@ -31,7 +31,7 @@ pub async fn problems(partition: &Arc<Partition>) -> Result<Vec<String>> {
 }
 
 /// The epoch of each sound fence by its number, and the damage of the others.
-pub(super) async fn read_all(partition: &Partition) -> Result<(BTreeMap<u64, Epoch>, Vec<String>)> {
+pub async fn read_all(partition: &Partition) -> Result<(BTreeMap<u64, Epoch>, Vec<String>)> {
     let (storage, key) = (&partition.storage, partition.key);
     let read = async |ObjectMeta { location, size, .. }| match key.folder().file_at(&location) {
         Some(file) if is_fence(storage, file, size).await? => {

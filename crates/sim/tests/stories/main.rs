@@ -47,6 +47,7 @@ mod lowest_level;
 mod many_trees;
 mod marks;
 mod mended_logs;
+mod merged_orphans;
 mod merging;
 mod named_streams;
 mod older_manifests;

@@ -623,7 +623,7 @@ fn a_node_takes_no_manifest_of_another_history() {
 }
 
 /// Takes a token of each sort, and returns what asks with them all.
-async fn tokens(tree: &Arc<Tree>, parent: NodeId) -> impl AsyncFn() -> Vec<Result<()>> {
+pub async fn tokens(tree: &Arc<Tree>, parent: NodeId) -> impl AsyncFn() -> Vec<Result<()>> {
     let take = move |node: Node| async move {
         let (search, children) = (
             SearchQuery { limit: 1, ..Default::default() },

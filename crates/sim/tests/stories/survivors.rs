@@ -17,7 +17,7 @@ use rootline_sim::{Tree, persist};
 use crate::kit::*;
 
 /// Two owners whose epochs stay open, and nothing that merges.
-async fn unmerged(world: &Arc<World>, partitions: u16) -> Arc<Tree> {
+pub async fn unmerged(world: &Arc<World>, partitions: u16) -> Arc<Tree> {
     let settings = Settings { idle_after: Duration::from_secs(600), backlog_slots: 2048, ..Settings::tiny() };
     let (cluster, tree) = scene_with(world, [2, 1, 0], settings).await;
     tree.grow_to(partitions).await;
@@ -27,7 +27,7 @@ async fn unmerged(world: &Arc<World>, partitions: u16) -> Arc<Tree> {
 }
 
 /// The model forgets these nodes, and all that follow one in its stream or descend from one. Counts the latter.
-fn forget(tree: &Tree, lost: Range<NodeId>) -> u64 {
+pub fn forget(tree: &Tree, lost: Range<NodeId>) -> u64 {
     let (mut model, mut gone) = (tree.model.lock(), BTreeSet::from_iter(lost.clone()));
     for &id in model.saved() {
         if gone.contains(&(id - 1)) || model[id].parent.is_some_and(|parent| gone.contains(&parent)) {
@@ -38,11 +38,11 @@ fn forget(tree: &Tree, lost: Range<NodeId>) -> u64 {
     (gone.len() - lost.count()) as u64
 }
 
-fn readable(done: &Recovered) -> u64 {
+pub fn readable(done: &Recovered) -> u64 {
     done.given_up.iter().map(|end| end.readable_nodes).sum()
 }
 
-async fn assert_serves(tree: &Arc<Tree>) {
+pub async fn assert_serves(tree: &Arc<Tree>) {
     *tree.cluster.settings.lock() = Settings::tiny();
     *tree.cluster.excuses_corrupt.lock() = false;
     tree.cluster.restart_all().await;
@@ -126,14 +126,14 @@ fn a_restored_log_keeps_other_streams_behind_a_lost_piece() {
 }
 
 /// With no check against the model.
-async fn append(tree: &Tree, via: &str, id: NodeId, parent: NodeId) -> Result<()> {
+pub async fn append(tree: &Tree, via: &str, id: NodeId, parent: NodeId) -> Result<()> {
     let mut batch = Batch { first_id: id, parents: vec![Some(parent)], ..Batch::default() };
     batch.payloads.push(None, []);
     tree.cluster.call(via, |node: Node| async move { node.append("main", batch).await.map(drop) }).await
 }
 
 /// One batch of partition 1 has a child of a node behind the returned slot, and perhaps one of the node in it.
-async fn children_around_a_slot(tree: &Arc<Tree>, has_orphan: bool) -> (NodeId, String) {
+pub async fn children_around_a_slot(tree: &Arc<Tree>, has_orphan: bool) -> (NodeId, String) {
     let [mut loser, mut other, mut children] =
         [pen_in(tree, 0).await, pen_in(tree, 0).await, pen_in(tree, 1).await];
     let (lost, slot) = (loser.write(1).await, slot_of(tree.world(), 0));
@@ -166,55 +166,6 @@ fn a_recovery_that_ends_at_any_write_hides_no_orphan_and_can_be_run_again() {
         assert_eq!(cluster.recover("main").await.unwrap().problems, [""; 0]);
         assert_serves(&tree).await;
     });
-}
-
-/// The same, where that batch is merged and the slot is lost. Returns the lost node.
-async fn merged_children_around_a_loss(tree: &Arc<Tree>, has_orphan: bool) -> NodeId {
-    let (world, (lost, slot)) = (tree.world(), children_around_a_slot(tree, has_orphan).await);
-    let merges = world.store.trap_all(Mishap::Error, |request| {
-        request.writes(Object::Data) && request.key.as_ref().contains("/0/")
-    });
-    tree.cluster.add(Role::Compact).await;
-    while world.commits().iter().any(|slot| world.partitions_in(slot).contains(&1)) {
-        wait(1.0).await;
-    }
-    tree.cluster.kill_all();
-    wait(1.0).await;
-    merges.release();
-    world.lose(&slot);
-    lost
-}
-
-/// A known issue.
-#[test]
-#[should_panic(expected = "the tree stays damaged")]
-fn a_recovery_gives_up_merged_orphans() {
-    stories(0..1, |world| async move {
-        let tree = unmerged(&world, 2).await;
-        merged_children_around_a_loss(&tree, true).await;
-        assert!(tree.cluster.recover("main").await.unwrap().problems.is_empty(), "the tree stays damaged");
-    });
-}
-
-#[test]
-fn merged_children_of_survivors_stay_and_hide_no_merged_orphan() {
-    for has_orphan in [false, true] {
-        story(|world| async move {
-            let tree = unmerged(&world, 2).await;
-            let (cluster, lost) = (&tree.cluster, merged_children_around_a_loss(&tree, has_orphan).await);
-            let problems = cluster.recover("main").await.unwrap().problems;
-            if has_orphan {
-                assert!(problems.concat().contains(&format!("node {lost} is lost")), "{problems:?}");
-                *cluster.excuses_corrupt.lock() = true;
-                cluster.restart("query-0").await;
-                assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
-            } else {
-                assert_eq!(problems, [""; 0]);
-                forget(&tree, lost..lost + 1);
-                assert_serves(&tree).await;
-            }
-        });
-    }
 }
 
 #[test]
@@ -294,5 +245,53 @@ fn appends_resume_by_themselves_if_a_recovery_has_failed_and_the_slot_is_put_bac
         }
         assert_serves(&tree).await;
         fall_silent(cluster).await;
+    });
+}
+
+#[test]
+fn a_long_recovery_ends_beside_a_writer() {
+    story(|world| async move {
+        let tree = unmerged(&world, 2).await;
+        let (cluster, (lost, slot)) = (&tree.cluster, children_around_a_slot(&tree, true).await);
+        let mut writer = pen_in(&tree, 1).await;
+        writer.write(1).await;
+        cluster.kill_all();
+        wait(1.0).await;
+        world.lose(&slot);
+        let orphans = forget(&tree, lost..lost + 1);
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart_all().await;
+        let slowly = async {
+            loop {
+                let write = hold(&world, "recover", |request| request.writes(Object::SetAside));
+                write.sprung().await;
+                wait(5.0).await;
+                write.release();
+                for _ in 0..24 {
+                    let all = hold(&world, "recover", |request| request.concerns(Object::Slot));
+                    wait(5.0).await;
+                    all.release();
+                }
+            }
+        };
+        let write = async {
+            loop {
+                let _is_refused = tree.append("query-0", writer.leaf()..writer.leaf() + 1).await;
+                wait(1.0).await;
+            }
+        };
+        let logs =
+            || BTreeSet::from_iter(world.slots().iter().map(|slot| slot.split('/').nth(1).map(String::from)));
+        let (began, earlier_logs) = (world.now(), logs());
+        let done = tokio::select! {
+            biased;
+            done = cluster.recover("main") => done.unwrap(),
+            never = slowly => never,
+            never = write => never,
+        };
+        assert!(world.now() - began > Duration::from_secs(40), "{:?}", world.now() - began);
+        assert!((&logs() - &earlier_logs).len() <= 4, "it has started again");
+        assert_eq!((readable(&done), done.problems), (orphans, Vec::new()));
+        assert_serves(&tree).await;
     });
 }

@@ -1,24 +1,49 @@
 //! Keeps owners away from a tree while a recovery changes its logs.
 //!
 //! A partition is **frozen** while its manifest has a recovery's seal. No epoch ends or opens then, so once its open log is
-//! fenced it gains no piece. A node breaks a seal that has lasted long, since the recovery may have been killed. That only
-//! makes a living one start again.
+//! fenced it gains no piece. Nor is any job claimed. A node breaks a seal once the recovery's **pulse** has stood still for long,
+//! since it may have been killed. That only makes a living one start again.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 
-use super::{Partition, View};
+use super::give_up::is_thinned;
+use super::{Partition, Storage, View};
 use crate::base::limits::COMMAND_DEADLINE;
 use crate::format::manifest::Manifest;
+use crate::format::names;
+use crate::format::record::{Beat, Record};
 
 /// The upper half of a recovery's seal.
 const RECOVERING: u64 = 0xffff_fffe;
 
 pub(super) fn is_of_a_recovery(seal: u64) -> bool {
     seal >> 32 == RECOVERING
+}
+
+/// Shows that a recovery is alive. A short one writes nothing.
+#[derive(Default)]
+pub struct Pulse {
+    next_beat: Option<Instant>,
+}
+
+impl Pulse {
+    #[boxed]
+    pub async fn keep_beating(&mut self, storage: &Storage, tree: u64) -> Infallible {
+        let (store, path, interval) = (&storage.store, &names::pulse_of_recovery(tree), COMMAND_DEADLINE / 4);
+        loop {
+            // guard recoveries-have-a-pulse: `+ interval` -> `+ 1000 * interval`
+            sleep_until(*self.next_beat.get_or_insert(Instant::now() + interval)).await;
+            let beat = Beat(storage.runtime.random()).encode();
+            let _or_the_next =
+                async { store.replace(path, store.examine(path, Some).await?, beat).await }.await;
+            self.next_beat = None;
+        }
+    }
 }
 
 impl Manifest {
@@ -52,18 +77,31 @@ impl Partition {
     }
 
     #[boxed]
+    pub async fn thaw_if_abandoned(self: &Arc<Self>, view: &View) -> Result<()> {
+        if !view.manifest.is_frozen() {
+            return Ok(());
+        }
+        let (store, pulse) = (&self.storage.store, names::pulse_of_recovery(self.key.tree));
+        let beat = store.examine(&pulse, |bytes| Beat::decode(&bytes)).await?.content;
+        let (_, since) = {
+            let sign = view.manifest.log.seal ^ beat.map_or(0, |Beat(beat)| beat);
+            let frozen = &mut *self.frozen_since.lock();
+            frozen.take_if(|(earlier, _)| *earlier != sign);
+            *frozen.get_or_insert((sign, Instant::now()))
+        };
+        if since.elapsed() <= COMMAND_DEADLINE {
+            return Ok(());
+        } else if is_thinned(view.manifest.epoch.id) && !self.has_a_loss().await? {
+            self.tidy_after_cut().await?;
+        }
+        self.thaw(view).await
+    }
+
     pub(super) async fn refuse_if_frozen(self: &Arc<Self>, view: &View) -> Result<()> {
         if !view.manifest.is_frozen() {
             return Ok(());
         }
-        let (_, since) = {
-            let (frozen, seal) = (&mut *self.frozen_since.lock(), view.manifest.log.seal);
-            frozen.take_if(|(earlier, _)| *earlier != seal);
-            *frozen.get_or_insert((seal, Instant::now()))
-        };
-        if since.elapsed() > COMMAND_DEADLINE {
-            self.thaw(view).await?;
-        }
+        self.thaw_if_abandoned(view).await?;
         Err(Error::unavailable("`rootline recover` is at work on the tree"))
     }
 }

@@ -27,6 +27,13 @@ use crate::format::slot::{Directory, Entry, EpochKey, Prelude};
 use crate::format::soundness::if_sound;
 use crate::store::Examined;
 
+/// The upper half of the id of an epoch whose merged slots a recovery has thinned.
+const THINNED: u64 = 0xffff_fffd;
+
+pub(super) fn is_thinned(epoch: u64) -> bool {
+    epoch >> 32 == THINNED
+}
+
 impl View {
     /// The record of giving up the pieces from this one on.
     pub fn recovery_from(&self, first_piece: u64, unix_ms: u64, readable_nodes: u64) -> Recovery {
@@ -108,6 +115,22 @@ impl Partition {
         Epoch { id, start: end, follows: view.epoch_before(end).expect("a cut lies in its view") }
     }
 
+    /// For the merged slots from `start` on. Its id follows from the seal, so ties can name it before it is published.
+    pub async fn epoch_of_thinning(&self, view: &View, start: u64) -> Result<Epoch> {
+        let follows = self.epoch_before(view, start, &Trace::default()).await?;
+        let id = THINNED << 32 | view.manifest.log.seal & u64::from(u32::MAX);
+        Ok(Epoch { id, start, follows: follows.expect("a merged slot has an epoch") })
+    }
+
+    /// Of its last recovery, if that gave up merged nodes.
+    pub async fn time_of_thinning(&self) -> Result<Option<u64>> {
+        let view = self.known();
+        let merged = view.manifest.log.last_recovery.filter(|last| last.first_piece < view.manifest.floor);
+        let Some(Recovery { first_piece, unix_ms, .. }) = merged else { return Ok(None) };
+        let epoch = self.epoch_before(&view, first_piece + 1, &Trace::default()).await?;
+        Ok(epoch.is_some_and(is_thinned).then_some(unix_ms))
+    }
+
     /// Writes a log that has only this epoch.
     #[boxed]
     pub async fn write_epoch(
@@ -151,18 +174,18 @@ impl Partition {
     }
 
     /// Puts the `sequel` in the place of the pieces from `end` on, and leaves the partition frozen. Returns its new seal, unless
-    /// the manifest has changed since the view. `readable_nodes` is `None` if nothing is lost.
+    /// the manifest has changed since the view. There is no `recovery` if nothing is lost. `thin` changes the runs, or says that it cannot.
     #[boxed]
     pub async fn give_up_from(
         &self,
         (view, end): (&View, u64),
         sequel: Option<LoggedEpoch>,
-        readable_nodes: Option<u64>,
+        recovery: Option<Recovery>,
+        thin: impl Fn(&mut Manifest) -> bool + Send + Sync,
     ) -> Result<Option<u64>> {
-        let (seal, now_ms) = (self.new_recovery_seal(), self.storage.runtime.unix_ms());
-        let recovery = readable_nodes.map(|nodes| view.recovery_from(end, now_ms, nodes));
+        let seal = self.new_recovery_seal();
         let cut = |manifest: &mut Manifest| {
-            if view.has_log_of(manifest) {
+            if view.has_log_of(manifest) && thin(manifest) {
                 view.cut(manifest, end, seal);
                 manifest.log.unmerged.extend(sequel);
                 manifest.log.last_recovery = recovery.or(manifest.log.last_recovery);
@@ -184,11 +207,30 @@ impl Partition {
         Ok(())
     }
 
+    /// Gives a thinned epoch its fence, and sets aside the receipts of those that a cut has replaced. That must precede the
+    /// next merge, after which only the folder tells the history.
+    #[boxed]
+    pub async fn tidy_after_cut(&self) -> Result<Vec<String>> {
+        let store = &self.storage.store;
+        let manifest @ Manifest { epoch, .. } = store.load(&self.key.manifest(), &Trace::default()).await?;
+        if is_thinned(epoch.id) {
+            let (path, found) = (self.key.slot(epoch.start).path(), self.examine_slot(epoch.start).await?);
+            let fence = File::fence(epoch, SlotKind::Fence, manifest.floor_ms());
+            if !found.content.as_ref().is_ok_and(|(header, _)| header.epoch == epoch) {
+                store.replace_unless_changed(&path, found, fence.bytes).await?;
+            }
+        }
+        self.set_strays_aside().await
+    }
+
     /// Sets aside what the folder has of pieces that were given up, since their numbers are used again. A late delete
     /// could destroy a later receipt, so a void replaces each. Returns their keys.
     pub async fn set_strays_aside(&self) -> Result<Vec<String>> {
         let (store, runtime, trace) = (&self.storage.store, &self.storage.runtime, &Trace::default());
-        let first = |manifest: &Manifest| Some(manifest.log.folder_end?.max(manifest.floor));
+        let first = |manifest: &Manifest| match is_thinned(manifest.epoch.id) {
+            true => Some(manifest.epoch.start + 1),
+            false => Some(manifest.log.folder_end?.max(manifest.floor)),
+        };
         let Some(from) = first(&store.load(&self.key.manifest(), trace).await?) else {
             return Ok(Vec::new());
         };
@@ -210,6 +252,7 @@ impl Partition {
                 {
                     continue;
                 }
+                Ok((SlotHeader { kind: SlotKind::Commit, .. }, _)) if number < manifest.floor => continue,
                 Ok((_, bytes)) => bytes.clone(),
                 // The merge of its epoch writes a damaged receipt again.
                 Err(Fault::Damaged(_)) if !is_receipt => store.read_whole(file, Some).await?,

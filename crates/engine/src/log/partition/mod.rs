@@ -33,6 +33,7 @@ pub use self::epochs::Tenure;
 use self::follow::{Cursor, Reached};
 use self::follower::Follower;
 pub(super) use self::follower::Owners;
+pub use self::freeze::Pulse;
 use self::lost_manifest::Unwritten;
 pub(super) use self::passes::Passes;
 pub use self::stranded::{PIECES_IN_FLIGHT, Standing, Stranded, StrandedPiece};
@@ -65,7 +66,7 @@ pub struct Partition {
     cursor: Mutex<Option<Cursor>>,
     continuity: Continuity,
     follower: Follower,
-    /// The seal of a recovery, and when it first kept this node out.
+    /// A recovery's seal and last beat in one, and when this node first saw those.
     frozen_since: Mutex<Option<(u64, Instant)>>,
     /// When a lookup last sought a node in the log.
     pub node_sought: Mutex<Option<Instant>>,

@@ -22,7 +22,7 @@ use crate::format::file::{Extent, Index, Prelude, SlotHeader, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{FileKey, FileName, LogId};
 use crate::format::old::log_end::LogEnd;
-use crate::format::rows::{Row, Term, decode_page, is_mark};
+use crate::format::rows::{Row, Term, decode_page, is_cut_epoch, is_mark};
 use crate::format::slot::Entry;
 use crate::format::soundness::frames;
 use crate::log::{KEYS, Reader};
@@ -47,6 +47,8 @@ pub struct StrandedPiece {
     pub index: Index,
     pub heads: Vec<Head>,
     pub marks: Vec<Row>,
+    /// An earlier recovery's rows.
+    pub cut_epochs: Vec<Row>,
     /// The first ids of the streams that it has opened.
     pub openings: Vec<NodeId>,
     file: FileKey,
@@ -93,6 +95,12 @@ impl Partition {
     #[boxed]
     pub async fn stranded_from(&self, view: &View, end: u64, sets_aside: bool) -> Result<Stranded> {
         let (epochs, mut found) = (&view.manifest.log, self.stranded_in_folder(view, end).await?);
+        // A recovery may have been killed before it set the receipts of the epochs that it replaced aside.
+        if epochs.unmerged.iter().any(|logged| is_of_a_recovery(logged.epoch.id))
+            && !Partition::with_view(self.storage.clone(), self.known()).has_a_loss().await?
+        {
+            found.pieces.retain(|piece| piece.header.kind != SlotKind::Receipt);
+        }
         let mut logs = BTreeSet::from_iter(epochs.unmerged.iter().map(|logged| logged.log));
         // The manifest may have gone back, and then only their receipts name the later epochs.
         let receipts = found.pieces.iter().filter(|piece| piece.header.kind == SlotKind::Receipt);
@@ -254,6 +262,7 @@ impl Partition {
                 index,
                 heads,
                 marks,
+                cut_epochs: others.into_iter().filter(is_cut_epoch).collect(),
                 openings,
                 file,
                 extent,
