@@ -6,8 +6,6 @@ Cause: backup/save.rs reads only the new image back, and carries `before_pruning
 Right: the run names the lost object.
 --control loses nothing."""
 
-# Open: `backup` exits with 0 and says nothing beside a damaged snapshot from before a pruning
-
 from rig_recovery import *
 
 c = small_cluster()
