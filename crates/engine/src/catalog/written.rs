@@ -56,7 +56,7 @@ impl Tree {
             descriptor.version += u64::from(is_older && !unnoted(descriptor).is_empty());
             Ok(())
         };
-        // guard notes-replace-young-descriptors: `self.change(renew).await?` -> `drop(renew)`
+        // guard notes-replace-young-descriptors: `self.change(renew).await?` -> `if false { $; }`
         self.change(renew).await?;
         let new = Mutex::new(Vec::new());
         let note = |descriptor: &mut Descriptor| {

@@ -80,6 +80,28 @@ fn a_damaged_tree_is_dropped_under_its_writer_and_restored() {
 }
 
 #[test]
+fn a_paused_writer_that_no_manifest_names_acknowledges_nothing_after_the_drop() {
+    story(|world| async move {
+        let (tree, mut pen) = merged(&world).await;
+        let cluster = &tree.cluster;
+        pen.write(1).await;
+        cluster.kill("compact-0");
+        cluster.restart("query-0").await;
+        pen.write(1).await;
+        let commit = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        let append = pen.attempt("ingest-0", 1);
+        commit.sprung().await;
+        cluster.pause("ingest-0");
+        flip(&world, &world.stored(Object::Manifest)[0]);
+        tree.expect_drop();
+        persist(|| drop_only(&tree, None)).await.unwrap();
+        commit.release();
+        cluster.resume("ingest-0");
+        append.await.unwrap().expect_err("the tree was dropped before the commit");
+    });
+}
+
+#[test]
 fn verify_names_the_fence_or_the_name_that_stops_a_backup() {
     for object in [Object::FolderSlot, Object::StreamName] {
         stories(0..2, |world| async move {

@@ -535,31 +535,36 @@ fn a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown() {
 /// The log is fenced while the epoch is open, or the epoch has ended and no fence is there yet.
 #[test]
 fn no_fence_takes_the_place_of_last_slots_whose_loss_shows() {
-    for is_fenced in [false, true] {
-        story(|world| async move {
-            let (tree, mut pen) = busy_log(&world).await;
-            let cluster = &tree.cluster;
-            let mut other = Pen::start(&Tree::create(cluster, "other", 1).await, 1).await;
-            pen.write_slowly(2).await;
-            let last = Vec::from_iter(world.commits().into_iter().rev().take(2));
-            if is_fenced {
-                cluster.restart("ingest-0").await;
-                other.write(1).await;
-            } else {
-                wait(15.0).await;
-            }
-            cluster.kill_all();
-            let sound = lose(&world, &last);
-            cluster.restart_all().await;
-            cluster.add(Role::Compact).await;
-            wait(10.0).await;
+    for loses_acks in [false, true] {
+        for is_fenced in [false, true] {
+            story(|world| async move {
+                let (tree, mut pen) = busy_log(&world).await;
+                let cluster = &tree.cluster;
+                let mut other = Pen::start(&Tree::create(cluster, "other", 1).await, 1).await;
+                pen.write_slowly(2).await;
+                let last = Vec::from_iter(world.commits().into_iter().rev().take(2));
+                if is_fenced {
+                    cluster.restart("ingest-0").await;
+                    other.write(1).await;
+                } else {
+                    wait(15.0).await;
+                }
+                cluster.kill_all();
+                let sound = lose(&world, &last);
+                if loses_acks {
+                    lose_acks(&world);
+                }
+                cluster.restart_all().await;
+                cluster.add(Role::Compact).await;
+                wait(10.0).await;
 
-            assert_names(tree.describe("query-0").await, &last[1]);
-            assert_names(pen.attempt("ingest-0", 5).await.unwrap(), &last[1]);
-            assert!(last.iter().all(|slot| world.copies_of(slot).is_empty()));
-            put_back(&world, &last, &sound);
-            other.tree.drop_tree().await;
-            assert_intact(&tree).await;
-        });
+                assert_names(tree.describe("query-0").await, &last[1]);
+                assert_names(pen.attempt("ingest-0", 5).await.unwrap(), &last[1]);
+                assert!(last.iter().all(|slot| world.copies_of(slot).is_empty()));
+                put_back(&world, &last, &sound);
+                other.tree.drop_tree().await;
+                assert_intact(&tree).await;
+            });
+        }
     }
 }

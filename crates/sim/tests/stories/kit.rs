@@ -64,6 +64,11 @@ pub async fn wait_until_presumed_dead() {
     wait(4.0).await;
 }
 
+/// A sweep hurries through the trees that have changed lately.
+pub async fn wait_until_no_tree_is_recent() {
+    wait(310.0).await;
+}
+
 /// An open epoch keeps its last slots, so this takes until the epochs have fallen idle.
 pub async fn wait_until_slots_are_collected(cluster: &Cluster) {
     let (world, idle_after) = (&cluster.world, cluster.settings.lock().idle_after);
@@ -95,6 +100,11 @@ pub fn slot_of(world: &World, partition: u64) -> String {
         .into_iter()
         .rfind(|slot| world.partitions_in(slot).contains(&partition))
         .expect("it has one")
+}
+
+/// Loses every record of acknowledgements, which would show what a story wants shown in another way.
+pub fn lose_acks(world: &World) {
+    world.stored(Object::Acks).iter().for_each(|key| world.lose(key));
 }
 
 pub fn exists(world: &World, key: impl AsRef<str>) -> bool {

@@ -29,17 +29,26 @@ async fn quiet_log(world: &Arc<World>) -> (Pen, SlotKey) {
 
 #[test]
 fn the_third_key_stands_in_for_one_that_does_not_answer_and_is_enough_to_read_the_slot() {
-    for (silent, written) in [(0, 1), (1, 0)] {
-        story(|world| async move {
-            let (mut pen, last) = quiet_log(&world).await;
-            let keys = last.next().keys();
-            let silent = keys[silent].clone();
-            let _never = hold(&world, "ingest-0", move |request| request.key.as_ref() == silent);
-            timeout(Duration::from_millis(500), pen.attempt("ingest-0", 5)).await.unwrap().unwrap().unwrap();
-            pen.tree.cluster.kill("ingest-0");
-            world.store.bucket.lock().delete(&keys[written]);
-            pen.tree.path("query-0", pen.leaf()).await.unwrap();
-        });
+    for loses_acks in [false, true] {
+        for (silent, written) in [(0, 1), (1, 0)] {
+            story(|world| async move {
+                let (mut pen, last) = quiet_log(&world).await;
+                let keys = last.next().keys();
+                let silent = keys[silent].clone();
+                let _never = hold(&world, "ingest-0", move |request| request.key.as_ref() == silent);
+                timeout(Duration::from_millis(500), pen.attempt("ingest-0", 5))
+                    .await
+                    .unwrap()
+                    .unwrap()
+                    .unwrap();
+                pen.tree.cluster.kill("ingest-0");
+                world.store.bucket.lock().delete(&keys[written]);
+                if loses_acks {
+                    lose_acks(&world);
+                }
+                pen.tree.path("query-0", pen.leaf()).await.unwrap();
+            });
+        }
     }
 }
 

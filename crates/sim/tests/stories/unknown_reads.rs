@@ -101,3 +101,18 @@ fn an_owner_whose_objects_are_denied_does_not_stop() {
         });
     }
 }
+
+#[test]
+fn commands_count_a_slot_with_one_copy_and_write_no_second() {
+    stories(0..2, |world| async move {
+        let (tree, _) = abandoned_tree(&world, false).await;
+        tree.cluster.kill_all();
+        let last = slot_of(&world, 0);
+        world.store.bucket.lock().delete(&last);
+        lose_acks(&world);
+        let verify = async { assert_eq!(tree.cluster.verify("main").await.unwrap().nodes, 13) };
+        let requests = world.store.requests_during(verify).await;
+        let write = requests.iter().find(|request| request.is_from("verify") && request.is_write());
+        assert!(write.is_none(), "{write:?}");
+    });
+}
