@@ -7,6 +7,6 @@
 **Fix.** The files of trees that are dropped already go first. The revision is checked on the descriptor that is read just before the live tree's first delete, and that delete decides the drop: it names no revision from then on.
 Nothing can be written on a full store, so the decision cannot be recorded first.
 
-**Cost.** A withdrawal that overlaps such a drop is confirmed, and the tree goes all the same. If the node dies in between, the client's repeat can still get `conflict`, and the tree is `corrupt` until it is dropped again.
+**Cost.** A withdrawal that overlaps such a drop is confirmed, and the tree goes all the same.
 
-**Still open.** The same happens if the store stays full and the client repeats the 503 (`retention/repeated_drop_on_a_full_store_is_refused_too_late`). No fix was built. The repeat could pass once it finds the tree's files gone, but a lost file would then let any late drop through.
+The client's repeat [needed another fix](repeated-drop-is-refused-too-late.md).

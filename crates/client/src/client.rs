@@ -114,13 +114,20 @@ impl Client {
         self.drop_as_seen(tree, self.with_revision(tree, seen.into()).await?).await
     }
 
-    async fn drop_as_seen(&self, tree: &str, seen: Seen) -> Result<()> {
-        let request = on_tree(Method::DELETE, tree, "")?.with_query(&query_string::format_seen(seen));
-        let Outcome { result, retries } = self.bytes(request).await;
-        match result {
-            // An earlier attempt may have dropped it and lost its reply.
-            Err(error) if error.code == Code::UnknownTree && retries > 0 => Ok(()),
-            result => result.map(drop),
+    async fn drop_as_seen(&self, tree: &str, mut seen: Seen) -> Result<()> {
+        let mut may_have_begun = false;
+        loop {
+            let request = on_tree(Method::DELETE, tree, "")?.with_query(&query_string::format_seen(seen));
+            let Outcome { result, retries } = self.bytes(request).await;
+            may_have_begun |= retries > 0;
+            match result {
+                // An earlier attempt may have dropped it and lost its reply.
+                Err(error) if error.code == Code::UnknownTree && may_have_begun => return Ok(()),
+                // On a full store it may have deleted files, and then no later change can keep the tree.
+                Err(error)
+                    if error.code == Code::Corrupt && may_have_begun && seen.revision.take().is_some() => {}
+                result => return result.map(drop),
+            }
         }
     }
 

@@ -13,7 +13,7 @@ use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
 use rootline_protocol::{
-    ClusterStatus, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
+    ClusterStatus, Code, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
 };
 use rootline_protocol::{
     Received, SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, copies_tree,
@@ -221,6 +221,14 @@ impl Node {
                 Err(error)
                     if is_full(&error)
                         && collect::make_room_to_drop(&self.0.storage, tree, &mut seen).await? => {}
+                Err(error)
+                    if error.code == Code::Conflict
+                        && collect::may_have_made_room(&self.0.storage, tree).await? =>
+                {
+                    return Err(Code::Corrupt.error(format!(
+                        "another change has come first, but {tree} lacks files, as after a drop that began on a full store; drop it again"
+                    )));
+                }
                 outcome => return outcome,
             }
         }
@@ -580,6 +588,9 @@ impl Node {
             Request::PruningTask(task) => self.0.retention.run_task(task).await.map(Reply::PruningTask),
             Request::Attendance { tree, within } => {
                 self.0.retention.attendance(&tree, within).await.map(Reply::Attendance)
+            }
+            Request::RecentBatches { after } => {
+                Ok(Reply::RecentBatches(self.0.retention.batches.report(after)))
             }
             Request::Liveness(message) => self.0.membership.answer(message),
             Request::Reach(member) => self.0.membership.reach(&member).await,

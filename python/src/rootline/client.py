@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 from rootline import tokens
 from rootline.batch import exact_text
 from rootline.bell import sleep
-from rootline.errors import BadRequest, Conflict, RetryableError, UnknownTree
+from rootline.errors import BadRequest, Conflict, Corrupt, RetryableError, UnknownTree
 from rootline.filters import Kinds, kind_names
 from rootline.held import HeldPaths
 from rootline.reports import MemberStatus, PruneResult, from_json
@@ -74,12 +74,18 @@ class Client:
         """Deletes the tree that has this name now. However late a request arrives, it drops no later one."""
         path, seen = self._identify(name)
         setbacks: list[RetryableError] = []
-        request = Request("DELETE", path, seen)
-        try:
-            self._transport.call(request, Reply.json, setbacks=setbacks)
-        except UnknownTree:
-            if not setbacks:  # Otherwise an earlier attempt may have dropped it and lost its reply.
+        while True:
+            try:
+                self._transport.call(Request("DELETE", path, seen), Reply.json, setbacks=setbacks)
+            except UnknownTree:
+                if not setbacks:  # Otherwise an earlier attempt may have dropped it and lost its reply.
+                    raise
+            except Corrupt:
+                # On a full store it may have deleted files, and then no later change can keep the tree.
+                if setbacks and seen.pop("revision", None):
+                    continue
                 raise
+            return
 
     def close_tree(self, name: str) -> None:
         """Ends the tree's appends for good. It keeps what was acknowledged, and new nodes raise `Closed`."""

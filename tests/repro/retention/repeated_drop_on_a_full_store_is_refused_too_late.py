@@ -11,8 +11,6 @@ client's next attempt names it again.
 Right result: the drop is refused and the tree is whole, or the drop succeeds. With --control nobody changes the tree.
 """
 
-# Open: on a full store, a drop that has deleted the tree's files can get `conflict` when the client repeats it
-
 from rig_log import counted, reroute, restart
 from rig_retention import *
 

@@ -101,6 +101,10 @@ pub enum Request {
     PlaceStream {
         tree: String,
     },
+    /// From the keeper of a policy: which trees' batches have you had since your last such reply?
+    RecentBatches {
+        after: Duration,
+    },
 }
 
 #[derive(Serialize, Deserialize)]
@@ -108,6 +112,14 @@ pub struct Attendance {
     /// For how much of the time in question the node was on duty.
     pub on_duty: Duration,
     pub since_last_batch: Option<Duration>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RecentBatches {
+    /// By the node's own clock.
+    pub until: Duration,
+    /// Of each tree's last batch.
+    pub ages: Vec<(String, Duration)>,
 }
 
 /// What an owner has committed lately.
@@ -298,6 +310,7 @@ pub enum Reply {
     },
     /// A stream's partition.
     Placed(u16),
+    RecentBatches(RecentBatches),
 }
 
 impl Record for Call {

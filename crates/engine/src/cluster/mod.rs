@@ -36,7 +36,8 @@ mod turns;
 pub use crate::base::limits::LARGE_BYTES as LARGE_FORWARD_BYTES;
 pub use membership::Membership;
 pub use messages::{
-    Address, Attendance, Call, Command, Nudge, RecentHead, Reply, Request, SlotStart, Tail, WantedHead,
+    Address, Attendance, Call, Command, Nudge, RecentBatches, RecentHead, Reply, Request, SlotStart, Tail,
+    WantedHead,
 };
 use messenger::Messenger;
 pub use messenger::ask_from_outside;

@@ -4,6 +4,7 @@
 //! gets anything deleted. That a descriptor does not show it live proves nothing, since one can be lost.
 //! The exception is a store that is full, where a drop must [`make_room`] before it can write at all.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -84,6 +85,29 @@ pub async fn make_room_to_drop(storage: &Storage, name: &str, seen: &mut Option<
 #[boxed]
 pub async fn make_room_to_collect(storage: &Storage, name: &str) -> Result<bool> {
     make_room(storage, name, |_| false).await
+}
+
+/// Whether the live tree lacks files. A full store takes no record of a drop that has begun, so that is its only trace.
+/// They may also be lost, so it lets no drop through.
+#[boxed]
+pub async fn may_have_made_room(storage: &Storage, name: &str) -> Result<bool> {
+    let Descriptor { current, .. } = storage.store.load(&names::descriptor(name), &Trace::default()).await?;
+    let look = |number| lacks_files(storage, PartitionKey { tree: current.id, number });
+    Ok(try_join_all((0..current.partitions).map(look)).await?.contains(&true))
+}
+
+async fn lacks_files(storage: &Storage, key: PartitionKey) -> Result<bool> {
+    let (store, trace) = (&storage.store, &Trace::default());
+    let before: Manifest = store.load(&key.manifest(), trace).await?;
+    let listed = store.list(&key.folder().path().join("data")).await?;
+    let listed = BTreeSet::from_iter(listed.into_iter().map(|object| object.location));
+    let after: Manifest = store.load(&key.manifest(), trace).await?;
+    let is_gone = |file| {
+        !listed.contains(&FileKey { folder: key.folder(), name: FileName::Data(file) }.path())
+            && after.named_files().contains(&file)
+    };
+    // The archive's files are only counted.
+    Ok(before.named_files().any(is_gone) || (listed.len() as u64) < before.stored().0.min(after.stored().0))
 }
 
 /// The levels go first, since they are derived. A tree without some of its runs gives `corrupt` and no wrong answer,

@@ -3,6 +3,8 @@
 //! Each is written even if the tree is as it asks already, so that no earlier request or write can take effect after it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 
 use rootline_macros::boxed;
 use rootline_protocol::identity::Seen;
@@ -138,8 +140,10 @@ impl Node {
         let terms = wanted.as_ref().map(Policy::terms);
         let change = self.change_of(seen, &(Subject::Policy, terms));
         let up_since_ms = self.0.membership.settled_up_since_ms().await;
+        let may_replace_one = &AtomicBool::new(policy.is_none());
         let set = &|descriptor: &mut Descriptor| {
             let life = &mut descriptor.life;
+            may_replace_one.fetch_or(life.policy_uptime == Some(up_since_ms), SeqCst);
             let is_no_news =
                 life.policy.as_ref().map(Policy::terms) == terms && !life.is_policy_held(up_since_ms);
             let would_undo = |later: Option<&Subject>| match later {
@@ -156,7 +160,9 @@ impl Node {
         };
         let change = |tree: Arc<Tree>| async move {
             tree.change(set).await?;
-            if policy.is_none() {
+            // A store that loses this write brings that policy back.
+            if may_replace_one.load(SeqCst) {
+                let _unanswered = policy.map(|_| self.0.retention.settings.note(&tree.name));
                 self.0.outbox.nudge(&tree, None);
                 self.0.membership.until_roster_is_renewed().await;
             }

@@ -7,11 +7,11 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result, Role};
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 
 use super::Retention;
 use super::policy::WAIT;
@@ -70,9 +70,10 @@ impl Retention {
             return Err(Error::unavailable(format!("{} cannot write to the store", self.membership.me.url)));
         }
         self.storage.runtime.unless_stopped()?;
+        let batch = self.batches.since_last(&tree.name).filter(|_| !tree.is_closed());
         Ok(Attendance {
             on_duty,
-            since_last_batch: self.batches.since_last(&tree.name).filter(|_| !tree.is_closed()),
+            since_last_batch: batch.into_iter().chain(self.settings.since_last(&tree.name)).min(),
         })
     }
 
@@ -93,24 +94,15 @@ impl Retention {
         })
     }
 
-    /// Of those that answer. They may be restarted before the policy is due, and would forget their batches.
-    pub(super) async fn time_since_a_suspended_batch(
-        &self,
-        tree: &Tree,
-        within: Duration,
-    ) -> Option<Duration> {
-        let (roster, mut members) = (self.membership.roster(), self.membership.seated_others());
-        members.retain(|member| !tree.is_closed() && !roster.serving().contains(member));
-        let ask = |member| timeout(WAIT.start / 2, self.ask_for_attendance(vec![member], &tree.name, within));
-        let all = join_all(members.iter().map(ask).collect_vec()).await;
-        all.into_iter().flatten().flatten().flatten().filter_map(|each| each.since_last_batch).min()
-    }
-
     /// Any member may be refusing batches, or holding them, so that no owner sees them. Each also looks at the descriptor.
     pub(super) async fn time_since_any_batch(&self, tree: &Tree) -> Result<Option<Duration>> {
         let members = self.membership.members_that_may_run().await;
         let all = self.ask_for_attendance(Vec::from_iter(&members), &tree.name, Duration::ZERO).await?;
-        Ok(all.iter().filter_map(|each| each.since_last_batch).min())
+        Ok(all
+            .iter()
+            .filter_map(|each| each.since_last_batch)
+            .chain(self.time_since_a_reported_batch(tree))
+            .min())
     }
 
     async fn ask_for_attendance(

@@ -18,6 +18,7 @@ mod marking;
 mod outline;
 mod policy;
 mod pruning;
+mod reports;
 mod rewrite;
 mod spill;
 mod staging;
@@ -33,6 +34,7 @@ pub use batches::BatchAtHand;
 use batches::LastBatches;
 use parking_lot::Mutex;
 pub use pruning::{refuse_unknown_kinds, request_pruning};
+use reports::Reports;
 pub use rewrite::Indexed;
 use rootline_protocol::Result;
 pub use thinning::{thin_unstamped, truncate};
@@ -65,6 +67,9 @@ pub struct Retention {
     told: Mutex<BTreeSet<(u64, MemberId)>>,
     shifts: Mutex<Shifts>,
     pub batches: LastBatches,
+    /// The calls that have set a policy and are not answered yet, as if they were batches.
+    pub settings: LastBatches,
+    reports: Reports,
 }
 
 impl Retention {
@@ -88,7 +93,9 @@ impl Retention {
             chores,
             told: Mutex::default(),
             shifts: Shifts::new().into(),
-            batches: LastBatches::default(),
+            batches: LastBatches::new(),
+            settings: LastBatches::new(),
+            reports: Reports::new(),
         })
     }
 
@@ -104,6 +111,12 @@ impl Retention {
             if told.insert(own) && !told_before.contains(&own) {
                 tracing::warn!(tree = tree.name, "a policy is held until `rootline retain --resume`");
             }
+        }
+        let is_counted =
+            |tree: &Arc<Tree>| tree.life().active_policy(up_since_ms).is_some() && !tree.is_closed();
+        // guard keepers-collect-batches: if $ && false
+        if opened.iter().any(|tree| is_counted(tree) && self.keeps(tree)) {
+            self.ask_for_reports();
         }
         for tree in opened.iter().filter(|tree| tree.life().has_work(up_since_ms)) {
             let keeper = roster.tree_keeper(&tree.name);

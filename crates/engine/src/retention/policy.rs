@@ -48,13 +48,17 @@ impl Retention {
             && life.running().is_none()
             && self.keeps(tree)
         {
+            // At once, since this node may end too.
+            if self.time_since_a_reported_batch(tree).is_some_and(|since| since < counted.min(wait)) {
+                return self.start_anew(tree, policy).await;
+            }
             sleep_until((began + wait).min(Instant::now() + self.storage.settings.housekeeping_interval))
                 .await;
         }
         let Attendance { on_duty, since_last_batch } =
             self.attendance_of_owners(tree, began.elapsed().min(wait)).await?;
         let since_last_batch =
-            since_last_batch.into_iter().chain(self.time_since_a_suspended_batch(tree, after).await).min();
+            since_last_batch.into_iter().chain(self.time_since_a_reported_batch(tree)).min();
         if count_nodes(tree).await? != nodes {
             return Ok(());
         }

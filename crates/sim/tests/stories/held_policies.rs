@@ -133,16 +133,29 @@ fn lose_only_the_withdrawal(without_keeper_s: f64) {
     });
 }
 
-/// No node is ever paused or alone, so none is in doubt.
 #[test]
 fn nor_does_a_short_one_that_kills_all_who_have_seen_the_withdrawal() {
+    lose_a_change_and_its_node(None);
+}
+
+#[test]
+fn nor_does_one_that_kills_all_who_have_seen_a_longer_policy() {
+    lose_a_change_and_its_node(Some(3600));
+}
+
+/// No node is ever paused or alone, so none is in doubt.
+fn lose_a_change_and_its_node(after_s: Option<u64>) {
     stories(0..12, |world| async move {
         let (cluster, _) = scene_with_policy(&world, 60).await;
         let via = cluster.add(rootline_protocol::Role::Query).await;
         wait(10.0 + world.dice.delay(1500).as_secs_f64()).await;
         cluster.kill("compact-0");
         let copy = world.store.bucket.lock().clone();
-        cluster.call(&via, |node| async move { node.set_policy("main", None, None).await }).await.unwrap();
+        let later = after_s.and_then(drop_after);
+        cluster
+            .call(&via, |node| async move { node.set_policy("main", None, later.as_ref()).await })
+            .await
+            .unwrap();
         cluster.kill(&via);
         *world.store.bucket.lock() = copy;
         cluster.restart("compact-0").await;

@@ -224,3 +224,32 @@ fn a_refused_batch_is_remembered_for_longer_than_two_hours() {
     });
     told.unwrap_or_else(|failure| panic!("{failure}"));
 }
+
+#[test]
+fn a_refused_batch_outlives_its_node_and_then_the_keeper() {
+    stories(0..4, |world| async move {
+        let (cluster, _) = scene_with_policy(&world, 1280).await;
+        wait(600.0 + world.dice.delay(20_000).as_secs_f64()).await;
+        drop(cluster.call("query-0", |node| async move { Ok(node.note_batch("main")) }).await);
+        for name in ["query-0", "compact-0"] {
+            wait(1.0).await;
+            cluster.restart(name).await;
+        }
+        assert_open_for(&cluster, 1260.0).await;
+        assert_dropped_within(&cluster, 120.0).await;
+    });
+}
+
+#[test]
+fn a_policy_that_replaces_another_counts_from_its_reply() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with_policy(&world, 3600).await;
+        if world.dice.chance(0.5) {
+            tree.close().await;
+        }
+        tree.set_policy(drop_after(1)).await;
+        wait(0.8).await;
+        describe(&cluster).await.expect("the policy has dropped the tree");
+        assert_dropped_within(&cluster, 10.0).await;
+    });
+}
