@@ -8,7 +8,6 @@ Cause: the descriptor has one partition again, while the other store keeps manif
 
 Right: after `recover`, adding partitions changes no count. The control takes both stores back.
 """
-# Open: growth revives partitions that a failover lost
 
 from rig_stripes import *
 

@@ -6,8 +6,6 @@ Cause: backup/copier.rs, `copy_findings`, needs the object, and only a pruning w
 Right: `verify --repair` or `recover` gives the findings up, so that their questions get `removed` and the nodes can be backed up.
 --control loses nothing."""
 
-# Open: a pruned tree that has lost its `findings` can never be backed up again
-
 from rig_recovery import *
 
 c = small_cluster()

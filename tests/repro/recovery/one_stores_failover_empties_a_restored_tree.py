@@ -8,7 +8,6 @@ Cause: only owners note a partition as written (catalog/written.rs), and no read
 
 Right: each tree is whole, unknown or `corrupt`. The control takes both stores back.
 """
-# Open: one store's failover empties a restored tree
 
 from rig_stripes import *
 

@@ -18,6 +18,7 @@ use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::catalog::Tree;
 use crate::format::file::{Extent, File, Index, Prelude, SlotKind};
+use crate::format::findings::StoredFindings;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey, FileName, Folder, PartitionKey};
 use crate::format::record::Record;
@@ -163,7 +164,13 @@ impl Copier {
                 .store
                 .examine(&self.from.locate(names::findings(from_tree)), if_sound)
                 .await?;
-            self.to.write(&names::findings(self.to_tree), found.content?).await?;
+            let (findings, copy) = (found.content?, names::findings(self.to_tree));
+            // A backup may have the only copy of those that the tree has given up.
+            if findings != StoredFindings::given_up()
+                || self.to.storage().store.examine(&copy, if_sound).await?.content.is_err()
+            {
+                self.to.write(&copy, findings).await?;
+            }
         }
         Ok(())
     }

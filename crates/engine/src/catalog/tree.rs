@@ -273,6 +273,9 @@ impl Tree {
         }
         let new = Partition::new(self.storage.clone(), self.key(number));
         new.tree_name.get_or_init(|| self.name.clone());
+        if let Some(&end) = self.restores.last().and_then(|ends| ends.get(usize::from(number))) {
+            new.restored_end.get_or_init(|| end);
+        }
         self.partitions.write().entry(number).or_insert(new).clone()
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use rootline_protocol::{NodeId, Rule};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,13 @@ pub struct StoredBug {
     /// The era, time, slot and id of the first crash, and of the newest.
     pub commits: [[u64; 4]; 2],
     pub shallowest: (u32, NodeId),
+}
+
+impl StoredFindings {
+    /// What stands in for lost ones.
+    pub fn given_up() -> Bytes {
+        StoredFindings::default().encode()
+    }
 }
 
 impl Record for StoredFindings {

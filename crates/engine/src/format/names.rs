@@ -184,6 +184,10 @@ pub fn pulse_of_recovery(tree: u64) -> Path {
     format!("{PROBES}/{tree:016x}").into()
 }
 
+pub fn log_ends(tree: u64) -> Path {
+    tree_folder(tree).join("ends")
+}
+
 pub fn bug_tables(tree: u64) -> Path {
     tree_folder(tree).join("bugs")
 }
@@ -343,7 +347,7 @@ impl PartitionKey {
     }
 
     pub fn log_end(self) -> Path {
-        tree_folder(self.tree).join("ends").join(self.number.to_string())
+        log_ends(self.tree).join(self.number.to_string())
     }
 
     /// Where a repair keeps a slot that it has taken out of the log.

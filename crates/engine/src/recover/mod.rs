@@ -10,6 +10,7 @@
 
 mod derived;
 mod later_runs;
+mod lost_growth;
 mod merged_orphans;
 mod plan;
 mod remains;
@@ -31,15 +32,18 @@ use self::plan::{Ending, plan, still_holds, stranded_behind};
 use self::rewrite::{Rewriter, Sequel};
 use self::survivors::Survivors;
 use self::thinning::Thinned;
+use crate::base::wire::unframe;
 use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::format::descriptor::Descriptor;
 use crate::format::epoch::LoggedEpoch;
+use crate::format::findings::StoredFindings;
 use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::jobs::{note_manifest, nudge_from_outside};
 use crate::log::Pulse;
 use crate::lsm::Storage;
+use crate::triage::has_findings;
 use crate::verify::{as_problem, fences};
 
 const MEMORY_BYTES: u64 = 1 << 30;
@@ -129,9 +133,18 @@ async fn run_rounds(
     let (mut progress, mut pulse) = (Progress::default(), Pulse::default());
     // One environment may serve several trees, whose recoveries must not share a log.
     environment.seed = xxh3_64_with_seed(name.as_bytes(), environment.seed);
-    for _ in 0..MOST_ROUNDS {
+    for round in 0..MOST_ROUNDS {
         // Afresh, since a node that remembers what it has given up takes that for a loss.
-        let tree = open(&environment, name).await?;
+        let mut tree = open(&environment, name).await?;
+        // guard recoveries-regrow: `round == 0 || dry_run` -> `round == MOST_ROUNDS`
+        if (round == 0 || dry_run)
+            && let Some(grown) = lost_growth::regrow(&tree, dry_run).await?
+        {
+            let (count, verb) = (grown.partition_count(), if dry_run { "would be" } else { "has been" });
+            done.replaced
+                .push(format!("its descriptor had gone back, and {verb} given its {count} partitions again"));
+            tree = grown;
+        }
         environment.seed = tree.storage.runtime.random();
         let may_be_frozen = !progress.seals.is_empty() || progress.has_cut.is_some();
         let outcome = tokio::select! {
@@ -318,8 +331,9 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
         let (partition, verb) = (tree.partition(number), if dry_run { "would be" } else { "has been" });
         let manifest = partition.key.manifest();
         let mut is_rewritten = partition.rebuild_or_assume_manifest(&tree.name, dry_run).await?;
-        // A pruning leaves only files and a manifest.
-        if !is_rewritten && tree.life().pruned.is_empty() && partition.give_up_stray_files(dry_run).await? {
+        // The files of a pruning or a restore are no late uploads.
+        let is_copy = !tree.life().pruned.is_empty() || tree.past_restores(number) > 0;
+        if !is_rewritten && !is_copy && partition.give_up_stray_files(dry_run).await? {
             let cause = format!("{manifest} is missing, and only files of its merges are left");
             return Ok((
                 Vec::new(),
@@ -420,10 +434,27 @@ async fn finish(
         }
         Result::<_>::Ok(replaced)
     };
+    done.replaced.extend(give_up_lost_findings(tree).await?);
     done.replaced.extend(try_join_all((0..tree.partition_count()).map(replace)).await?.into_iter().flatten());
     let views = endings.iter().map(|ending| tree.partition(ending.view.key.number).known()).collect_vec();
     done.problems = remains::problems(tree, &views).await?;
     Ok(())
+}
+
+/// Their questions then get `removed`, and the tree can be backed up.
+async fn give_up_lost_findings(tree: &Tree) -> Result<Option<String>> {
+    if !has_findings(tree) {
+        return Ok(None);
+    }
+    let (store, path) = (&tree.storage.store, names::findings(tree.id));
+    let found = store.examine(&path, |bytes| unframe(&bytes).map(drop)).await?;
+    if found.content.is_ok() || !tree.is_still_live().await? {
+        return Ok(None);
+    } else if let Ok(damaged) = store.examine(&path, Some).await?.content {
+        store.upload(&tree.key(0).set_aside(tree.storage.runtime.random()), damaged).await?;
+    }
+    let done = format!("{path} is lost, so the bugs and causes from before the pruning have been given up");
+    Ok(store.replace_unless_changed(&path, found, StoredFindings::given_up()).await?.then_some(done))
 }
 
 impl Recovered {

@@ -12,7 +12,8 @@ use super::rewrite::{RewriteTask, Rewritten};
 use super::sweep::{Counts, Sweep, Swept};
 use super::tasks::{Tasks, Work};
 use crate::backup::copy_fences;
-use crate::catalog::Tree;
+use crate::base::Trace;
+use crate::catalog::{Cut, Tree};
 use crate::format::life::KeptKinds;
 use crate::format::manifest::Manifest;
 use crate::format::names::job_of;
@@ -47,6 +48,10 @@ pub async fn stage(tasks: &Arc<Tasks>, tree: &Arc<Tree>, staged: &Tree, keep: &K
         manifests: vec![Manifest::default(); tree.partition_count().into()],
     };
     let (mut sweep, mut staging) = (Sweep::new(tasks, tree, keep, false).await?, begin());
+    // The copy has no ties, so it would hide an orphan.
+    let views = Vec::from_iter((0..tree.partition_count()).map(|number| tree.partition(number).known()));
+    // guard prunings-check-ties: drop
+    tree.check_ties(&views, &Cut::of(&views), &Trace::default()).await?;
     loop {
         match sweep.next().await? {
             Swept::Run(run) => staging.add(run).await?,

@@ -106,8 +106,10 @@ async fn recover(tree: &Tree, has_lost_a_file: bool) {
         // A copy whose logs have all the commits of the epochs that its manifest lacks gets those back.
         let is_mended = replaced.iter().any(|what| what.ends_with("written again from the logs"));
         let was_whole = given_up.is_empty() && !is_mended;
+        // No query looks at a partition that the descriptor lacks.
+        let has_regrown = replaced.iter().any(|what| what.ends_with("partitions again"));
         assert!(
-            is_corrupt != Some(was_whole),
+            is_corrupt != Some(was_whole) || has_regrown && !was_whole,
             "corrupt: {is_corrupt:?}, given up: {given_up:?}, {replaced:?}"
         );
     }

@@ -200,3 +200,42 @@ fn running_nodes_do_not_go_on_with_a_merged_node_that_was_given_up() {
         assert_serves(&tree).await;
     });
 }
+
+#[test]
+fn recoveries_that_overlap_or_are_automatic_give_up_the_same_merged_orphans() {
+    stories(0..12, |world| async move {
+        let tree = unmerged(&world, 3).await;
+        let (cluster, orphans) = (&tree.cluster, forget(&tree, forks_around_a_loss(&tree, 30).await));
+        *cluster.excuses_corrupt.lock() = true;
+        if world.dice.chance(0.5) {
+            cluster.settings.lock().auto_recover = true;
+            for _lives in 0..2 {
+                cluster.restart_all().await;
+                let _right_or_refused = tree.describe("query-0").await;
+                wait(30.0).await;
+            }
+        } else {
+            let run = async |name| {
+                tokio::time::sleep(world.dice.delay(3000)).await;
+                persist(|| cluster.command(name, |environment| recover(environment, "main", false))).await
+            };
+            let (one, other) = tokio::join!(biased; run("one"), run("other"));
+            assert_eq!([one.unwrap().problems, other.unwrap().problems].concat(), [""; 0]);
+        }
+        assert_eq!(shown(&tree).await, orphans);
+        assert_serves(&tree).await;
+    });
+}
+
+#[test]
+fn a_thinned_partition_that_loses_its_manifest_gets_no_orphan_back() {
+    story(|world| async move {
+        let tree = unmerged(&world, 2).await;
+        tree.cluster.settings.lock().collection_grace = std::time::Duration::from_secs(600);
+        tree.cluster.restart_all().await;
+        forget(&tree, merged_children_around_a_loss(&tree, true).await);
+        tree.cluster.recover("main").await.unwrap();
+        world.lose(&world.stored(Object::Manifest)[1]);
+        assert_eq!(tree.cluster.recover("main").await.unwrap_err().code, Code::Corrupt);
+    });
+}

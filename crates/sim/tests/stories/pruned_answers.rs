@@ -146,3 +146,30 @@ fn a_pruning_without_a_cache_on_a_slow_store_finds_the_causes_of_many_bugs_side_
         assert!(all_bugs < 8 * one_bug, "{all_bugs:?} for 32 bugs, and {one_bug:?} for one");
     });
 }
+
+#[test]
+fn a_recovery_gives_up_lost_findings_and_a_backup_keeps_its_copy_of_them() {
+    stories(0..2, |world| async move {
+        let (tree, _) = campaign(&world, Settings::for_memory(1 << 30), "crash", 3).await;
+        tree.run_pruning(&share_of("crash", 0.25), false).await.unwrap();
+        let cluster = &tree.cluster;
+        let bugs = async || {
+            cluster.restart_all().await;
+            let ask = |node: Node| async move { node.bugs("main", BugsQuery::default(), &Trees::All).await };
+            let found = rootline_sim::persist(|| cluster.call("query-0", ask)).await;
+            found
+                .map(|found| Vec::from_iter(found.bugs.iter().map(|bug| bug.count)))
+                .map_err(|error| error.code)
+        };
+        let findings = world.stored(rootline_sim::layout::Object::Findings).remove(0);
+        cluster.back_up("backup", "main").await.unwrap();
+        world.lose(&findings);
+        let done = cluster.recover("main").await.unwrap();
+        assert_eq!((done.replaced.len(), done.problems), (1, Vec::new()));
+        assert_eq!(bugs().await, Err(Code::Removed));
+        cluster.back_up("backup", "main").await.unwrap();
+        crate::backups::lose_the_store(&tree).await;
+        cluster.restore("main").await.unwrap();
+        assert_eq!(bugs().await, Ok(vec![20; 3]));
+    });
+}

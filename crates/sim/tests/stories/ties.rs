@@ -243,3 +243,26 @@ fn a_merge_waits_for_parents_that_cannot_be_read_even_when_appends_must_be_refus
         assert_intact(&tree).await;
     });
 }
+
+#[test]
+fn a_closed_tree_with_a_merged_orphan_is_pruned_only_after_its_recovery() {
+    story(|world| async move {
+        let (tree, mut parents, mut children) = two_logs(&world, [2, 1, 1], Settings::tiny()).await;
+        fork(&mut children, parents.write_alike(3, None, b"kept").await).await;
+        wait(45.0).await;
+        let (copy, lost) = (copy_of(&world), parents.write(1).await);
+        fork(&mut children, lost).await;
+        wait(45.0).await;
+        let close = |node: Node| async move { node.close_tree("main", None).await };
+        persist(|| tree.cluster.call("query-0", close)).await.unwrap();
+        put_in_place(&tree, &copy).await;
+        let keep = rootline_protocol::Keep { kinds: ["log".to_owned()].into(), ..Default::default() };
+        assert_eq!(tree.run_pruning(&keep, false).await.unwrap_err().code, Code::Corrupt);
+        tree.model.lock().forget(&[lost, children.leaf()].into());
+        assert!(crate::restores::recover(&tree).await);
+        tree.close().await;
+        assert_intact(&tree).await;
+        tree.prune("log").await;
+        assert_intact(&tree).await;
+    });
+}

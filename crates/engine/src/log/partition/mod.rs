@@ -57,6 +57,8 @@ pub struct Partition {
     pub key: PartitionKey,
     /// Of its tree, whose descriptor says if a closing fence counts.
     pub tree_name: OnceLock<String>,
+    /// A restore has given it the slots before this one.
+    pub restored_end: OnceLock<u64>,
     state: Mutex<State>,
     /// Told of each new slot.
     pub extended: Notify,
@@ -91,6 +93,7 @@ impl Partition {
             storage,
             key: view.key,
             tree_name: OnceLock::new(),
+            restored_end: OnceLock::new(),
             state: Mutex::new(State { view, manifest_read: None, renewing: false, is_assumed: false }),
             extended: Notify::new(),
             manifest_reads: Refresher::default(),

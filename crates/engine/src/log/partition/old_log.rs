@@ -77,7 +77,12 @@ impl Partition {
             }
             let Some(last) = listed.get(LISTED_SLOTS - 1) else {
                 let manifest = || self.lost(Fault::Missing(self.key.manifest().into()));
-                return Ok(lacks_manifest.then(manifest));
+                let is_short = self.restored_end.get().is_some_and(|&end| view.end() < end);
+                return if is_short && !lacks_manifest {
+                    lost(view.end())
+                } else {
+                    Ok(lacks_manifest.then(manifest))
+                };
             };
             listed = self.list_slots_from(last + 1, LISTED_SLOTS, trace).await?;
         }
