@@ -7,3 +7,5 @@
 **Fix.** [Samples go by the tree's shape](../samples-by-shape.md), up to 4 million nodes.
 
 **Tests.** `causes::trees_that_differ_only_in_their_ids_have_the_same_causes`; that Python test, which is strict again; and the tutorial's, which now compares all the output that the page shows.
+
+**Still open** for larger trees, which needs a stored hash of each path. The script `causes_of_large_trees_vary_with_ids` shows it with 250,000 runs.

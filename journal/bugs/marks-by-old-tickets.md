@@ -10,4 +10,4 @@
 | `pruned_kind_spreads_known_to_a_new_bug` | One removed kind made the marked tree count as gone | Its other kinds are read |
 | `pruned_kind_hides_a_return_in_the_baselines_project` | The gate's second question left out the baseline, and so its marks | It fails for any such bug that the baseline's project has as fixed |
 
-**What is left.** A mark of 0.8.0 is not followed through a `keep` rule that 0.8.0 added later, or a rule that it removed. Guessing there would make the other parts of a marked bug return at the upgrade. The last fix goes by signatures alone.
+**What is left.** A mark of 0.8.0 is not followed through a `keep` rule that 0.8.0 added later, or a rule that it removed. Guessing there would make the other parts of a marked bug return at the upgrade. [It was done later.](old-mark-misses-other-rules.md) The last fix goes by signatures alone.

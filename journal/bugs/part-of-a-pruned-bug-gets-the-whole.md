@@ -8,6 +8,6 @@
 
 **Fix.** Under rules that may split it, the bug stays whole unless all its crashes are left. Only the parts that remain count as not new. It also keeps its `shallowest` now.
 
-**What is left.** A bug that 0.8.0 pruned is still renamed after its one heir, or the upgrade would make nearly all of them new. `count_against` of a part counts only the crashes that remain.
+**What is left.** A bug that 0.8.0 pruned is still [most often](pruned-baseline-adopts-by-its-text.md) renamed after its one heir, or the upgrade would make nearly all of them new. `count_against` of a part counts only the crashes that remain.
 
 **Tests.** The script, and `marks::a_finer_rule_gives_no_part_of_a_pruned_bug_the_whole_count`.

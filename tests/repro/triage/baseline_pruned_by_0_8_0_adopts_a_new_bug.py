@@ -6,7 +6,6 @@ Cause: `may_be_a_part` in crates/engine/src/triage/regrouping.rs knows of finer 
 Right: in doubt the gate fails or warns, as it does after a `keep` rule. The control's pruning keeps the crashes.
 """
 
-# Open: a baseline whose crashes 0.8.0 has pruned adopts a new bug
 # Needs: RELEASE_0_8_0
 
 import os

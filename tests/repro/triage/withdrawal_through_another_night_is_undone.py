@@ -7,8 +7,6 @@ Cause: `Triage::mark` in crates/engine/src/triage/marks.rs fills `replaces` only
 Right: the bug stays without a status. In the control it is withdrawn through the marked night.
 """
 
-# Open: a mark that was withdrawn through another tree returns when a rule is removed
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -81,7 +81,7 @@ impl Node {
             let mut query = query.clone();
             async move {
                 spell_out_crashes(&self.0.queries, &tree, None, &mut query.kinds).await?;
-                self.0.triage.mark(tree, signature, &query, author, readable).await
+                self.0.triage.mark(&self.0.catalog, tree, signature, &query, author, readable).await
             }
         };
         self.query(tree, Freshness::All, &Trace::default(), mark).await

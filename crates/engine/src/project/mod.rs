@@ -24,6 +24,8 @@ pub struct Project {
     pub marks: Vec<StoredMark>,
     pub namings: BTreeMap<u64, Naming>,
     pub revision: Revision,
+    /// Under format 8, which kept no trace of those that were removed.
+    pub had_old_rules: bool,
     rule_history: Vec<(u64, Vec<Rule>)>,
 }
 
@@ -34,7 +36,8 @@ impl Project {
         let rules = record.rules_of(&tree.name).into_iter().map(|entry| entry.rule.clone()).collect();
         let rule_history = record.rule_history_of(&tree.name);
         let marks = record.marks.into_iter().filter(|mark| mark.scope.includes(&tree.name)).collect();
-        Ok(Project { rules, marks, namings: record.namings, revision, rule_history })
+        let had_old_rules = !record.old_scopes.is_empty();
+        Ok(Project { rules, marks, namings: record.namings, revision, had_old_rules, rule_history })
     }
 
     pub fn naming(&self) -> Naming {

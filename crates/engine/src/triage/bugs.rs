@@ -12,7 +12,7 @@ use rootline_protocol::{
 };
 
 use super::marks::MarksByBug;
-use super::regrouping::{follow_stored, may_be_a_part};
+use super::regrouping::{follow_stored, may_be_a_part, may_be_kept_apart, was_misread};
 use super::verdict::verdict;
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::catalog::{Catalog, Tree};
@@ -34,8 +34,11 @@ impl Comparison {
         self.earlier.iter().chain([&self.found])
     }
 
-    /// Where the earlier tree has only a bug's former name, this tree's crashes may show the present one.
-    fn match_names(&mut self, made_by: Option<&Naming>) {
+    /// Where the earlier tree has only a bug's former name, this tree's crashes may show the present one. In doubt
+    /// they are new.
+    fn match_names(&mut self, made_by: Option<&Naming>, projects: &[Project]) {
+        let (rules, marks) = (&self.grouping.rules, projects.iter().flat_map(|project| &project.marks));
+        let marked = BTreeMap::from_iter(marks.map(|mark| (mark.signature, mark.status != Status::None)));
         let Some(Findings { summary, remaining: Some(remaining), of_other_rules, .. }) = &mut self.earlier
         else {
             return;
@@ -46,9 +49,23 @@ impl Comparison {
                 summary.groups.remove(&former);
                 summary.renamings.extend(&remaining.renamings);
                 proven.into_iter().for_each(|heir| _ = summary.add(heir, remaining.groups[&heir].clone()));
-            } else if let Ok(&heir) = heirs.iter().exactly_one()
-                && let Some(Group { text, .. }) = summary.groups.get(&former)
-                && !may_be_a_part(&self.found.summary.groups[&heir].text, text, made_by, &self.grouping.rules)
+                continue;
+            }
+            let Some(Group { text, .. }) = summary.groups.get(&former) else { continue };
+            let is_renamed = |&heir: &Signature| {
+                let heir = &self.found.summary.groups[&heir].text;
+                !may_be_a_part(heir, text, made_by, rules)
+                    && (marked.get(&former) == Some(&true)
+                        || made_by.is_none_or(|then| !was_misread(heir, text, then, rules)))
+            };
+            if !heirs.is_empty()
+                && !self.found.of_other_rules.contains(&former)
+                && made_by.is_some_and(|then| may_be_kept_apart(text, then, rules, &self.found.summary))
+            {
+                if heirs.contains(&former) {
+                    summary.groups.remove(&former);
+                }
+            } else if let Some(heir) = heirs.into_iter().exactly_one().ok().filter(is_renamed)
                 && let Some(group) = summary.groups.remove(&former)
             {
                 summary.add(heir, Group { text: self.found.summary.groups[&heir].text.clone(), ..group });
@@ -89,7 +106,7 @@ impl Triage {
             try_join(self.findings(&tree, &grouping), async { earlier.await.transpose() }).await?;
 
         let (mut compared, mut marks) = (Comparison { grouping, found, earlier }, Vec::new());
-        compared.match_names(made_by.as_ref());
+        compared.match_names(made_by.as_ref(), &projects);
         for project in &projects {
             marks.push(self.marks_by_bug(catalog, project, readable, &compared).await?);
         }

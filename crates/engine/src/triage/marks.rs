@@ -11,6 +11,8 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, Mark, MarkQuery, Naming, Result, Rule, Signature, Status, Trees};
 
 use super::bugs::Comparison;
+use super::old_marks::{is_old, lacks_a_keep_rule, may_have_lost_its_rules};
+use super::regrouping::is_part_of;
 use super::verdict::Inherited;
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::base::Trace;
@@ -29,6 +31,7 @@ impl Triage {
     #[boxed]
     pub async fn mark(
         self: &Arc<Self>,
+        catalog: &Arc<Catalog>,
         tree: Arc<Tree>,
         signature: Signature,
         query: &MarkQuery,
@@ -64,6 +67,8 @@ impl Triage {
             mark.replaces.extend(
                 known.map(|other| other.signature).filter(|other| *other != signature && own.contains(other)),
             );
+            mark.replaces
+                .extend(self.joined_with(catalog, &tree, &project, signature, query, readable).await?);
         }
         // The next campaign may have run already, so the time of the mark would miss its crashes.
         mark.fixed_after_ms =
@@ -73,6 +78,32 @@ impl Triage {
             };
         project::set_mark(&tree, author, &mark, &namings).await?;
         Ok(project::shown(&[&earlier[..], &[&mark]].concat()).expect("there is a mark"))
+    }
+
+    /// The marked signatures that later rules have joined with this bug. The tree need not have their crashes.
+    async fn joined_with(
+        self: &Arc<Self>,
+        catalog: &Arc<Catalog>,
+        tree: &Tree,
+        project: &Project,
+        bug: Signature,
+        query: &MarkQuery,
+        readable: &Trees,
+    ) -> Result<Vec<Signature>> {
+        let grouping = Grouping::by(project, &query.kinds, &tree.storage.runtime).await?;
+        let (mut by_tree, mut joined) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        for mark in project.marks_for(readable) {
+            if mark.signature != bug && mark.status == Status::Known && may_be_joined(mark, &grouping) {
+                by_tree.entry(&mark.tree).or_default().push(mark);
+            }
+        }
+        for (tree, marks) in by_tree {
+            let marked = self.summary_of(catalog, tree, &grouping).await?;
+            joined.extend(
+                marks.iter().filter(|mark| heirs_in(&marked, mark).contains(&bug)).map(|mark| mark.signature),
+            );
+        }
+        Ok(joined)
     }
 
     /// The tree's bugs, and the namings by which the signature may have been made. It may be from a ticket that is older
@@ -140,7 +171,10 @@ impl Triage {
             );
             let may_be_split =
                 mark.status == Status::Known && (heirs.len() > 1 || may_mean_another_bug(mark, compared));
-            if may_be_split || may_be_joined(mark, &compared.grouping) {
+            let namings =
+                mark.namings.iter().filter_map(|naming| project.namings.get(naming)).cloned().collect_vec();
+            let may_be_lost = is_old(&namings) && may_have_lost_its_rules(mark, project);
+            if may_be_split || may_be_lost || may_be_joined(mark, &compared.grouping) {
                 if !marked_trees.contains_key(&mark.tree) {
                     marked_trees
                         .insert(&mark.tree, self.summary_of(catalog, &mark.tree, &compared.grouping).await?);
@@ -160,27 +194,29 @@ impl Triage {
                     .chain(earlier.map(|summary| heirs_in(summary, mark)));
                 heirs = seen.find(|heirs| !heirs.is_empty()).unwrap_or(heirs);
             }
-            let namings =
-                mark.namings.iter().filter_map(|naming| project.namings.get(naming)).cloned().collect_vec();
-            // Under finer rules its signature may have been a present one, and meant only one part.
-            let is_sure = |then: &&Naming| !namings.iter().any(|other| may_be_split_by(then, other));
-            let sure = StoredMark {
-                namings: namings.iter().filter(is_sure).map(Naming::fingerprint).collect(),
-                ..mark.clone()
-            };
-            let in_doubt = BTreeSet::from_iter(
-                compared
-                    .both()
-                    .flat_map(|found| &heirs_in(&found.summary, mark) - &heirs_in(&found.summary, &sure)),
-            );
+            let summaries = compared.both().map(|found| &found.summary).chain(marked_trees.get(&mark.tree));
+            let mut in_doubt = heirs_in_doubt(mark, &namings, summaries);
+            if may_be_lost {
+                let marked = &marked_trees[&mark.tree];
+                let timely = self.heirs_by_time(catalog, mark, marked, &compared.grouping).await?;
+                in_doubt.extend(&timely - &heirs);
+                heirs.extend(timely);
+            }
             for heir in heirs {
-                let is_on_the_whole = is_on_the_whole(mark.signature, &namings, heir, compared);
+                let is_in_doubt = mark.status == Status::Fixed && in_doubt.contains(&heir);
                 by_bug.entry(heir).or_default().push(Inherited {
                     mark: mark.clone(),
                     namings: namings.clone(),
-                    is_on_the_whole,
-                    is_in_doubt: mark.status == Status::Fixed && in_doubt.contains(&heir),
+                    is_on_the_whole: is_on_the_whole(mark.signature, &namings, heir, compared),
+                    is_in_doubt: is_in_doubt || is_on_a_part_of_pruned(mark, heir, &compared.found),
+                    is_guess: is_in_doubt && is_old(&namings),
                 });
+            }
+        }
+        // A bug that had a mark of its own before the upgrade keeps that.
+        for marks in by_bug.values_mut() {
+            if marks.iter().any(|own| is_old(&own.namings) && !own.is_guess) {
+                marks.retain(|other| !other.is_guess);
             }
         }
         Ok(by_bug)
@@ -209,9 +245,30 @@ impl Triage {
     }
 }
 
-fn heirs_in(summary: &Summary, mark: &StoredMark) -> BTreeSet<Signature> {
+pub(super) fn heirs_in(summary: &Summary, mark: &StoredMark) -> BTreeSet<Signature> {
     let renamed = mark.namings.iter().flat_map(|&naming| summary.heirs(under(naming, mark.signature)));
     renamed.chain(summary.groups.contains_key(&mark.signature).then_some(mark.signature)).collect()
+}
+
+/// Under finer rules the mark's signature may have been a present one, and meant only one part. These are the others.
+fn heirs_in_doubt<'a>(
+    mark: &StoredMark,
+    namings: &[Naming],
+    summaries: impl Iterator<Item = &'a Summary>,
+) -> BTreeSet<Signature> {
+    let is_coarser = if is_old(namings) { lacks_a_keep_rule } else { may_be_split_by };
+    let sure = namings.iter().filter(|then| !namings.iter().any(|other| is_coarser(then, other)));
+    let sure = StoredMark { namings: sure.map(Naming::fingerprint).collect(), ..mark.clone() };
+    summaries.flat_map(|summary| &heirs_in(summary, mark) - &heirs_in(summary, &sure)).collect()
+}
+
+/// A pruned bug stays whole under a later `keep` rule, and so may have other crashes than the marked ones.
+fn is_on_a_part_of_pruned(mark: &StoredMark, bug: Signature, found: &Findings) -> bool {
+    let remaining = found.remaining.as_ref().and_then(|left| left.groups.get(&mark.signature));
+    let text = mark.text.as_ref().or(remaining.map(|part| &part.text));
+    mark.status != Status::None
+        && found.of_other_rules.contains(&bug)
+        && text.is_some_and(|text| is_part_of(text, &found.summary.groups[&bug].text))
 }
 
 fn may_be_split_by(then: &Naming, later: &Naming) -> bool {
@@ -270,11 +327,9 @@ fn heirs_by_text(mark: &StoredMark, compared: &Comparison) -> Vec<Signature> {
     let made_by = mark.namings.iter().filter_map(|naming| grouping.followed.get(naming));
     let regrouped =
         made_by.map(|(rules, _)| Signature::of(&grouping.rules.regroup(text, &rules.naming().rules)));
-    let extends =
-        |long: &str, short: &str| long.strip_prefix(short).is_some_and(|kept| kept.starts_with(" ["));
     let is_alike = |bug: &Signature| {
         let other = &found.summary.groups[bug].text;
-        extends(other, text) || extends(text, other)
+        is_part_of(other, text) || is_part_of(text, other)
     };
     regrouped.chain(found.of_other_rules.iter().copied().filter(is_alike)).collect()
 }

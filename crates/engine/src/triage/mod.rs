@@ -15,6 +15,7 @@ mod causes;
 mod grouping;
 mod kept;
 mod marks;
+mod old_marks;
 mod regrouping;
 mod scan;
 mod table;

@@ -51,8 +51,10 @@ impl Regrouping<'_> {
     /// A bug that today's rules would split stays whole, since the counts of its parts are lost.
     pub fn add(&self, bug: &StoredBug, found: &mut Findings) {
         let (rules, former) = (&self.grouping.rules, Signature::of(&bug.text));
-        let heirs = self.remaining.heirs(former);
         let has_other_rules = self.made_by.as_ref() != Some(rules.naming());
+        let other_rules = self.made_by.as_ref().filter(|_| has_other_rules);
+        let heirs =
+            self.remaining.heirs(other_rules.map_or(former, |then| under(then.fingerprint(), former)));
         let whole = heirs.iter().exactly_one().ok().map(|heir| &self.remaining.groups[heir]);
         let whole = whole.filter(|heir| {
             heir.count == bug.count || !may_be_a_part(&heir.text, &bug.text, self.made_by.as_ref(), rules)
@@ -89,4 +91,53 @@ pub fn may_be_a_part(heir: &str, former: &str, made_by: Option<&Naming>, rules: 
     let are_finer = heir.ends_with(']') && now.iter().any(|rule| is_keep(rule) && !then.contains(rule))
         || then.iter().any(|rule| !is_keep(rule) && !now.contains(rule));
     are_finer && heir != rules.regroup(former, then)
+}
+
+/// Whether the texts differ only by what `keep` rules have added to the first.
+pub fn is_part_of(part: &str, whole: &str) -> bool {
+    part.strip_prefix(whole).is_some_and(|kept| kept.starts_with(" ["))
+}
+
+/// Whether a later `keep` rule may match the lost bodies of this text, though not the text itself. It shows that by
+/// matching `others` with that text, or by naming no word that the text lacks.
+pub fn may_be_kept_apart(text: &str, made_by: &Naming, rules: &Rules, others: &Summary) -> bool {
+    let mut later = rules.naming().rules.iter().filter(|rule| !made_by.rules.contains(rule));
+    let lowered = text.to_lowercase();
+    let concerns_it = |rule: &Rule| {
+        let Rule::Keep(pattern) = rule else { return false };
+        let choices =
+            pattern.split('|').map(words_in_pattern).filter(|words| !words.is_empty()).collect_vec();
+        choices.is_empty()
+            || choices.iter().any(|words| words.iter().all(|word| lowered.contains(word)))
+            || others.groups.values().any(|other| is_part_of(&other.text, text))
+    };
+    later.any(concerns_it) && rules.regroup(text, &made_by.rules) == text
+}
+
+/// Whether earlier steps have taken another line or frame of the `heir`'s crashes, which other bugs may share.
+pub fn was_misread(heir: &str, former: &str, made_by: &Naming, rules: &Rules) -> bool {
+    let (now, then) = (words(heir), words(&rules.regroup(former, &made_by.rules)));
+    made_by.steps != rules.naming().steps && !now.is_subset(&then) && !then.is_subset(&now)
+}
+
+fn words(text: &str) -> BTreeSet<String> {
+    text.split(|sign: char| !sign.is_alphabetic())
+        .filter(|word| word.len() > 1)
+        .map(str::to_lowercase)
+        .collect()
+}
+
+/// Outside its escapes, classes and flags.
+fn words_in_pattern(pattern: &str) -> BTreeSet<String> {
+    let (mut signs, mut plain) = (pattern.chars().peekable(), String::new());
+    while let Some(sign) = signs.next() {
+        plain.push(sign);
+        _ = match sign {
+            '\\' => signs.next(),
+            '[' | '{' => signs.find(|end| matches!(end, ']' | '}')),
+            '(' if signs.peek() == Some(&'?') => signs.find(|end| matches!(end, ')' | ':' | '>')),
+            _ => None,
+        };
+    }
+    words(&plain)
 }

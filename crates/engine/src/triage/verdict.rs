@@ -17,6 +17,8 @@ pub struct Inherited {
     pub is_on_the_whole: bool,
     /// It may mean another bug, so it can show a return but gives no status.
     pub is_in_doubt: bool,
+    /// See [`old_marks`](super::old_marks).
+    pub is_guess: bool,
 }
 
 impl Inherited {

@@ -262,3 +262,40 @@ fn known_goes_to_no_part_that_the_marked_tree_got_later() {
         assert_eq!(statuses(&tree, None).await, ["none", "known"]);
     });
 }
+
+async fn pruned_night(cluster: &Arc<Cluster>, name: &'static str, messages: &[&str]) -> Arc<Tree> {
+    let tree = night(cluster, name, messages).await;
+    Pen::open(&tree, "query-0").await.write_alike(1, None, b"kept").await;
+    tree.close().await;
+    tree.run_pruning(&crate::pruning::keep("log"), false).await.unwrap();
+    tree
+}
+
+#[test]
+fn a_pruned_bug_that_a_later_rule_may_have_renamed_adopts_no_other_part() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = pruned_night(cluster, "web-1", &["HTTP 503", "lost write"]).await;
+        set_rules(&monday, &[Rule::Keep(r"(?i)\bhttp 5[0-9]\d".into())], None).await.unwrap();
+        for (name, message, new_bugs) in [("web-2", "lost write", 0), ("web-3", "HTTP 404", 1)] {
+            let later = night(cluster, name, &[message]).await;
+            assert_eq!(against(&later, Some("web-1")).await.new_bugs, new_bugs, "{message}");
+        }
+    });
+}
+
+#[test]
+fn a_mark_on_a_part_gives_a_pruned_bug_no_status_but_shows_its_return() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = pruned_night(cluster, "web-1", &["HTTP 409"]).await;
+        let tuesday = night(cluster, "web-2", &["HTTP 503"]).await;
+        let wednesday = pruned_night(cluster, "web-3", &["HTTP 503"]).await;
+        set_rules(&monday, &[keep_status()], None).await.unwrap();
+        mark(&tuesday, "HTTP N at N [HTTP 503]", Status::Fixed, None).await.unwrap();
+        assert_eq!(
+            [statuses(&monday, None).await, statuses(&wednesday, None).await],
+            [["none"], ["returned"]]
+        );
+    });
+}

@@ -50,13 +50,10 @@ impl From<OldProject> for ProjectRecord {
         for OldMark { signature, status, link, tree, scope, marked_ms, fixed_after_ms } in old.marks {
             let rules =
                 old.rules.iter().rfind(|(scope, _)| scope.includes(&tree)).map(|(_, rules)| rules.clone());
-            // A rule may have renamed a fixed bug since its mark. Before a `keep` rule, the signature would mean other parts too.
+            // A rule may have renamed a fixed bug since its mark.
             let rules = rules.unwrap_or_default();
-            let later = rules
-                .iter()
-                .rev()
-                .take_while(|rule| status == Status::Fixed && !matches!(rule, Rule::Keep(_)));
-            let lists = (rules.len() - later.count()..=rules.len()).map(|length| rules[..length].to_vec());
+            let fewest = if status == Status::Fixed { 0 } else { rules.len() };
+            let lists = (fewest..=rules.len()).map(|length| rules[..length].to_vec());
             let own = lists.map(|rules| Naming { steps: Steps::Format8, rules }).collect_vec();
             record.marks.push(StoredMark {
                 signature,
@@ -88,7 +85,8 @@ fn a_project_of_format_8_stays_readable() {
     let rules = vec![Rule::Mask("m".into()), Rule::Keep("k".into()), Rule::Only("o".into())];
     assert_eq!([rules_of("raft-1"), rules_of("raft")], [rules.clone(), vec![Rule::Mask("x".into())]]);
 
-    let [earlier, naming] = [rules[..2].to_vec(), rules].map(|rules| Naming { steps: Steps::Format8, rules });
+    let namings =
+        [0, 1, 2, 3].map(|length| Naming { steps: Steps::Format8, rules: rules[..length].to_vec() });
     let fixed = StoredMark {
         signature: Signature(0xab),
         status: Status::Fixed,
@@ -97,7 +95,7 @@ fn a_project_of_format_8_stays_readable() {
         scope: Trees::All,
         marked_ms: 9,
         fixed_after_ms: 8,
-        namings: [earlier.fingerprint(), naming.fingerprint()].into(),
+        namings: namings.iter().map(Naming::fingerprint).collect(),
         text: None,
         replaces: [].into(),
         order: 9,
@@ -105,10 +103,10 @@ fn a_project_of_format_8_stays_readable() {
     let known = StoredMark {
         status: Status::Known,
         link: Some(String::new()),
-        namings: [naming.fingerprint()].into(),
+        namings: [namings[3].fingerprint()].into(),
         ..fixed.clone()
     };
     assert_eq!((record.version, &record.marks), (3, &vec![fixed, known]));
-    assert_eq!(record.namings, [earlier, naming].map(|naming| (naming.fingerprint(), naming)).into());
+    assert_eq!(record.namings, namings.map(|naming| (naming.fingerprint(), naming)).into());
     assert_eq!(ProjectRecord::decode(&record.encode()), Some(record));
 }
