@@ -23,6 +23,12 @@ const ASSERTION_WORDS: &str = "assert(ed|s|ing|ions?)?";
 const PASS_WORDS: &str = "pass(ed|es)?|ok|success|succeeded";
 const FAULT_WORDS: &str = "fault[sy]?|inject[a-z]*|nemesis|chaos";
 const PATTERNS: [&str; 5] = [CRASH_WORDS, ASSERTION_WORDS, PASS_WORDS, FAULT_WORDS, CRASH_NAMES];
+/// Nobody injects these, so `chaos_test_failed` is a crash.
+const VERDICT_WORDS: &str = "tests?|runs?|check(er|s)?|experiment|scenario|tolerance|recovery|handl(er|ing)|induced|caused\
+    |invariants?|violat[a-z]+|assert(ions?)?|bugs?";
+/// What follows one of these says only where a crash was, as in `crash_in_opt_pass`.
+const PREPOSITIONS: [&str; 10] =
+    ["in", "on", "at", "after", "during", "under", "while", "from", "by", "with"];
 /// As in `not_ok` and `passed_without_errors`.
 const DENIALS: [&str; 3] = ["no", "not", "without"];
 
@@ -38,8 +44,8 @@ impl Meaning {
     /// Of two endings the later counts, as in `opt_pass_crash` and `crash_test_ok`. What is injected is a fault.
     pub fn of(kind: &str) -> Option<Meaning> {
         static ANYWHERE: LazyLock<RegexSet> = LazyLock::new(|| RegexSet::new(PATTERNS).expect("valid"));
-        static WHOLE: LazyLock<[Regex; 5]> =
-            LazyLock::new(|| PATTERNS.map(|words| Regex::new(&format!("^({words})$")).expect("valid")));
+        static WHOLE: LazyLock<[Regex; 5]> = LazyLock::new(|| PATTERNS.map(whole));
+        static VERDICT: LazyLock<Regex> = LazyLock::new(|| whole(VERDICT_WORDS));
         let mut letters = kind.to_ascii_lowercase();
         letters.retain(|letter| letter.is_ascii_alphabetic());
         // A tree may have millions of kinds.
@@ -53,11 +59,17 @@ impl Meaning {
             };
             (0..words.len()).rfind(|&at| is_at(at))
         };
-        if last(pass) > last(crash) {
-            Some(Meaning::Pass)
-        } else if words.first().is_some_and(|first| fault.is_match(first))
-            || words.contains(&"injected".into())
+        let place = words.iter().rposition(|word| PREPOSITIONS.contains(&&**word));
+        let is_placed = last(crash).is_some() && place > last(crash);
+        let is_injected = words.first().is_some_and(|first| fault.is_match(first))
+            || words.contains(&"injected".into()) && !is_placed;
+        let is_a_verdict = words.iter().any(|word| VERDICT.is_match(word))
+            && !words.iter().any(|word| ["inject", "injected"].contains(&&**word));
+        if last(pass) > last(crash)
+            && !(is_placed && last(pass).is_some_and(|at| words[at] == "pass" || place == Some(at - 1)))
         {
+            Some(Meaning::Pass)
+        } else if is_injected && !is_a_verdict {
             Some(Meaning::Fault)
         } else if last(crash).or(last(assertion)).is_some() || crash_name.is_match(&letters) {
             Some(Meaning::Crash)
@@ -65,6 +77,10 @@ impl Meaning {
             last(fault).map(|_| Meaning::Fault)
         }
     }
+}
+
+fn whole(words: &str) -> Regex {
+    Regex::new(&format!("^({words})$")).expect("valid")
 }
 
 /// In lower case. A capital begins one in `AssertionError` and in `IOError`.
@@ -113,14 +129,19 @@ impl Extend<String> for Meanings {
 #[test]
 fn whole_words_count_and_the_later_ending_unless_it_is_denied() {
     let crashes = "crash node_crash AssertionError IOError ASan core_dump SIG_KILL thread-sanitizer asserted \
-        case_no_3_failed opt_pass_crash pass_failed segmentation_fault crash2 @crash";
+        case_no_3_failed opt_pass_crash pass_failed segmentation_fault crash2 @crash chaos_test_failed \
+        fault_tolerance_violation crash_in_opt_pass panic_after_injected_fault fault_injection_test_failed";
     let others =
         "failover default_config send_SIGKILL sanitizer_coverage not_ok no_errors debug token cov:12 é";
     for (kinds, meaning) in [
         (crashes, Some(Meaning::Crash)),
-        ("pass assert_ok crash_test_ok passed_assertion passed_without_errors", Some(Meaning::Pass)),
         (
-            "fault fault_sigkill diskFault injected nemesis @fault inject_disk_error fault_crash crash_injected",
+            "pass assert_ok crash_test_ok passed_assertion passed_without_errors crash_on_start_ok",
+            Some(Meaning::Pass),
+        ),
+        (
+            "fault fault_sigkill diskFault injected nemesis @fault inject_disk_error fault_crash crash_injected \
+            fault_crash_on_write inject_assertion_failure chaos_test",
             Some(Meaning::Fault),
         ),
         (others, None),

@@ -7,8 +7,6 @@ sign. `python::one` looks for a line that begins with `assert`, and Python 3.11 
 Right: the gate fails. In the control the chain is short and plain, and the `assert` has one line.
 """
 
-# Open: a chain's root cause and a wrapped assert's condition are left out
-
 from rig_programs import in_python
 from rig_triage import CONTROL, judge
 

@@ -7,8 +7,6 @@ manual does not say so.
 Right: the gate fails, or names the kinds that it leaves out. In the control the same words have another order.
 """
 
-# Open: `@crash` silently leaves out kinds that also have a word of a fault or a pass
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

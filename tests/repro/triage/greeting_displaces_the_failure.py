@@ -7,7 +7,6 @@ word of "double free" or "stack smashing". It also takes any "level: w..." or "l
 Right: the gate fails. In the control the program prints no seed.
 """
 
-# Open: a plain first line displaces glibc's messages, and one that mentions a level
 # Needs: gcc
 
 from rig_programs import program

@@ -6,8 +6,6 @@ Cause: `chain` in crates/protocol/src/signature/runtime/python.rs keeps only the
 Right: the wrapper's direct cause counts. In the control the function runs outside the `except` block.
 """
 
-# Open: the middle of a Python chain of exceptions is left out
-
 from rig_programs import in_python
 from rig_triage import CONTROL, judge
 

@@ -8,8 +8,6 @@ Right: an `error` or a `type` within it counts, at least where no other field na
 named `errors`.
 """
 
-# Open: the objects in a JSON list do not count for a signature
-
 import json
 
 from rig_triage import CONTROL, judge

@@ -8,8 +8,6 @@ a panic leaves.
 Right: the gate fails. In the control pytest has `-rfs`, GoogleTest no parameter, and Rust's test panics.
 """
 
-# Open: failed tests are missed without pytest's summary, with a parameter in GoogleTest, or without a panic in Rust
-
 import sys
 
 from rig_programs import program

@@ -7,8 +7,6 @@ first words in the escaped text, where it has no lines.
 Right: one group. In the control the body is only that line.
 """
 
-# Open: a report within JSON Lines is read with its escapes
-
 import json
 
 from rig_triage import CONTROL, asan, judge, python

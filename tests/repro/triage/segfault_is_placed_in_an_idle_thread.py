@@ -7,8 +7,6 @@ first, and calls the one that died "Current thread".
 Right: that thread's function. In the control there is no second thread.
 """
 
-# Open: faulthandler's report is placed in the first thread that it lists
-
 from rig_programs import in_python
 from rig_triage import CONTROL, judge
 

@@ -7,8 +7,6 @@ Cause: `around_exception` and `worst_lines` in crates/protocol/src/signature/log
 Right: a last line that names a failure counts. In the control nothing is logged before it.
 """
 
-# Open: a survived error displaces the line with which the program ends
-
 from rig_programs import in_python, program
 from rig_triage import CONTROL, judge
 

@@ -6,7 +6,6 @@ Cause: UndefinedBehaviorSanitizer has no reader in `runtime::READERS` of crates/
 Right: both errors are in the text, as a race and a crash are. In the control no crash follows.
 """
 
-# Open: UndefinedBehaviorSanitizer's errors do not count beside another report
 # Needs: g++
 
 from rig_programs import program

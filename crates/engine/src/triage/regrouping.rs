@@ -27,9 +27,8 @@ pub async fn follow_stored(
             beginnings.chain(namings.into_values().map(|naming| naming.rules)).collect()
         }
     };
-    let namings = lists.into_iter().flat_map(|rules| {
-        [Steps::Latest, Steps::Format9, Steps::Format8].map(|steps| Naming { steps, rules: rules.clone() })
-    });
+    let namings =
+        lists.into_iter().flat_map(|rules| Steps::ALL.map(|steps| Naming { steps, rules: rules.clone() }));
     let Some(naming) =
         Vec::from_iter(namings).into_iter().find(|naming| naming.fingerprint() == stored.rules)
     else {

@@ -6,7 +6,7 @@ use serde_json::{Map, Value};
 
 use super::mask::{mask, mask_place, names_code};
 use super::message::{distinct, says_nothing};
-use super::{pattern, report, runtime};
+use super::{json_items, pattern, report, runtime};
 
 /// What a field's name says about its text.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +24,8 @@ enum Role {
 struct Fields {
     telling: BTreeSet<(String, String)>,
     spare: BTreeSet<(String, String)>,
+    /// From lists that may be a run's history. They count only if all other fields say nothing.
+    doubtful: BTreeSet<(String, String)>,
 }
 
 /// `name=value` for each such field, in the order of names. `None` if the body is neither an object nor a list.
@@ -39,6 +41,9 @@ pub fn summary(body: &str) -> Option<String> {
     if !fields.telling.iter().any(has_message) {
         fields.telling.extend(fields.spare);
     }
+    if fields.telling.iter().all(|(_, text)| says_nothing(text)) {
+        fields.telling.extend(fields.doubtful);
+    }
     distinct(fields.telling.iter().map(|(name, text)| format!("{}={text}", mask(name))), " ")
 }
 
@@ -46,12 +51,18 @@ impl Fields {
     fn add_all(&mut self, object: &Map<String, Value>, outer: Role) {
         for (name, value) in object {
             let role = role_of(name);
+            self.telling.extend(json_items::name_of_check(name, value));
             self.add(name, value, if role == Role::Failure { role } else { role.max(outer) });
         }
     }
 
     /// Numbers, flags and most lists are the state at the crash, and are left out with their names, since they may be absent.
     fn add(&mut self, name: &str, value: &Value, role: Role) {
+        if name == "exception"
+            && let Some(text) = json_items::exceptions_of_sentry(value)
+        {
+            return self.keep(name, text);
+        }
         let (text, role) = match value {
             Value::Object(inner) => return self.add_all(inner, role),
             Value::Number(code) if names_code(name) => return self.keep(name, code.to_string()),
@@ -61,9 +72,11 @@ impl Fields {
             Value::String(stack) if is_stack(name) => (report::of_stack(stack), Role::Failure),
             Value::Array(stack) if is_stack(name) => (top_of(stack), Role::Failure),
             Value::Array(items) if role == Role::Failure => {
-                return items.iter().for_each(|item| self.add(name, item, role));
+                let failed = items.iter().filter(|item| json_items::has_failed(item) != Some(false));
+                return failed.for_each(|item| self.add(name, item, role));
             }
             Value::Array(items) => {
+                items.iter().for_each(|item| self.add_item(name, item, role));
                 let text = report::summary(&lines(items));
                 (if text.contains(' ') { text } else { String::new() }, role.max(Role::Container))
             }
@@ -81,6 +94,31 @@ impl Fields {
             Role::Container if role_of(name) == role && text.chars().all(char::is_lowercase) => {}
             Role::Container => _ = self.spare.insert((name.to_owned(), text)),
             Role::Circumstance => {}
+        }
+    }
+
+    /// The objects in a list may be a checker's results, or the state and the history at the crash.
+    fn add_item(&mut self, list: &str, item: &Value, role: Role) {
+        let Some(object) = item.as_object() else { return };
+        let mut own = Fields::default();
+        own.add_all(object, Role::Unknown);
+        let of_results = pattern!(
+            "(?i-u)(result|test|case|suite|check(er)?|finding|issue|problem|report|diagnostic|cause|detail|anomalie)s$"
+        );
+        let of_history =
+            pattern!("(?i-u)(ops|operations|events|steps|faults|history|logs?|requests|attempts)$");
+        let are_results = role == Role::Unknown && of_results.is_match(list);
+        let failures = own.telling.iter().filter(|(name, _)| role_of(name) == Role::Failure).cloned();
+        match json_items::has_failed(item) {
+            Some(false) => {}
+            Some(true) if are_results => self.telling.extend(own.telling),
+            None if are_results => self.telling.extend(failures),
+            _ if of_history.is_match(list) && role == Role::Circumstance => {}
+            _ if of_history.is_match(list) => self.doubtful.extend(failures),
+            Some(true) if role == Role::Circumstance => self.spare.extend(failures),
+            Some(true) => self.spare.extend(own.telling),
+            None if role == Role::Circumstance => {}
+            None => self.doubtful.extend(failures),
         }
     }
 
@@ -121,7 +159,7 @@ fn role_of(name: &str) -> Role {
     }
 }
 
-fn lines(items: &[Value]) -> String {
+pub fn lines(items: &[Value]) -> String {
     Vec::from_iter(items.iter().filter_map(Value::as_str).map(|line| line.trim_end_matches('\n'))).join("\n")
 }
 

@@ -1,19 +1,11 @@
 //! Picks the lines that name the failure from the output of a logger.
 
+use super::closing::{self, Counts};
 use super::mask::{mask, mask_place};
 use super::message::{distinct, end_in, first_and_last, says_nothing};
+use super::rank::{Rank, complains, indent, level, rank, without_origin};
 use super::test_runners::failed_tests;
 use super::{json, pattern, runtime};
-
-/// How surely a line names the failure.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Rank {
-    Routine,
-    Plain,
-    Hint,
-    Error,
-    Fatal,
-}
 
 /// Masked.
 pub fn summary(log: &str) -> String {
@@ -39,11 +31,17 @@ pub fn last_words(log: &str) -> Option<String> {
 
 /// Of a program that may also have ended well. Its last line needs no mark, unless it only counts a step.
 pub fn reason_to_exit(log: &str) -> Option<String> {
+    fatal_line(log).or_else(|| last_message(log).map(mask))
+}
+
+/// The last line that is not a sanitizer's, unless it is routine.
+pub fn last_message(log: &str) -> Option<&str> {
     let is_a_tools = |line| pattern!(r"^==|^[A-Za-z]+Sanitizer:").is_match(without_origin(line));
-    let last = log.lines().rfind(|line| line.contains(char::is_alphabetic) && !is_a_tools(line))?;
+    let last =
+        log.lines().rev().take(32).find(|line| line.contains(char::is_alphabetic) && !is_a_tools(line))?;
     let is_a_step = pattern!(r"(?i-u)^(step|tick|round|iteration|run|seed)[ =#:]+[0-9]").is_match(last);
-    fatal_line(log)
-        .or_else(|| (rank(last, last) > Rank::Plain || is_prose(last) && !is_a_step).then(|| mask(last)))
+    (rank(last, last) > Rank::Plain || is_prose(last) && !is_a_step && !closing::is_a_greeting(last))
+        .then_some(last)
 }
 
 /// Whether it is neither a logger's line, nor a count or a frame.
@@ -55,14 +53,39 @@ pub fn is_prose(line: &str) -> bool {
 pub fn around_exception(log: &str, end: usize) -> Option<String> {
     let announces =
         |line: &&str| pattern!(r"(?-u)\b(FATAL|CRITICAL)\b").is_match(line) && !line.starts_with(' ');
-    let before = log[..end].lines().rfind(announces).map(mask);
+    let before = log[..end].lines().rfind(announces).map(|line| text_of(&[line]));
     let (rank, after) = worst_lines(&log[end..]);
-    failed_tests(log)
-        .or_else(|| distinct(before.into_iter().chain((rank >= Rank::Error).then_some(after)), "; "))
+    let counts =
+        if ends_with_a_logged_exception(&log[..end]) { Counts::Sentences } else { Counts::Complaints };
+    let after = if rank >= Rank::Error { Some(after) } else { closing_words(&log[end..], counts) };
+    failed_tests(log).or_else(|| distinct(before.into_iter().chain(after), "; "))
+}
+
+fn ends_with_a_logged_exception(log: &str) -> bool {
+    let Some(logged) = log.lines().rfind(|line| level(line).is_some()) else { return false };
+    let exception = &log[end_in(log, logged)..];
+    pattern!("(?i-u)warn|error|severe").is_match(logged)
+        && pattern!(r"^\s*(Traceback |[A-Za-z0-9_.$]*(Exception|Error)|$)").is_match(exception)
+        && exception.matches("Traceback (").count() <= 1 + exception.matches(" above exception").count()
+}
+
+/// Of the log after a report that the program may have survived.
+pub fn closing_words(log: &str, counts: Counts) -> Option<String> {
+    let lines = worded_lines(log);
+    let chosen = closing::lines(&lines, "", counts);
+    (!chosen.is_empty()).then(|| messages_at(&chosen, &lines))
+}
+
+pub fn worst_rank(log: &str) -> Option<Rank> {
+    log.lines().map(|line| rank(line, "")).max()
+}
+
+fn worded_lines(log: &str) -> Vec<&str> {
+    log.lines().filter(|line| line.contains(char::is_alphabetic)).collect()
 }
 
 fn worst_lines(log: &str) -> (Rank, String) {
-    let lines = Vec::from_iter(log.lines().filter(|line| line.contains(char::is_alphabetic)));
+    let lines = worded_lines(log);
     let ranks = Vec::from_iter(lines.iter().map(|line| rank(line, lines[0])));
     let Some(&worst) = ranks.iter().max() else { return (Rank::Routine, String::new()) };
     // A message often comes first and has no mark, so it takes a sure one to displace it.
@@ -84,62 +107,48 @@ fn worst_lines(log: &str) -> (Rank, String) {
             chosen.sort_unstable();
         }
     }
+    let place = runtime::first_own(&log[end_in(log, lines[chosen[0]])..]);
+    add_closing_lines(&mut chosen, &lines, &ranks);
+    let place = place.map(|place| format!(" in {}", mask_place(&place)));
+    (worst, messages_at(&chosen, &lines) + &place.unwrap_or_default())
+}
+
+/// The program may have survived all that is chosen. A greeting is left out if that shows another line.
+fn add_closing_lines(chosen: &mut Vec<usize>, lines: &[&str], ranks: &[Rank]) {
+    let greets = |at: usize| closing::is_progress(without_origin(lines[at]).trim());
+    let trails = |at: usize| {
+        length_of_message(&lines[at..]) == 1 && closing::is_a_trailer(without_origin(lines[at]).trim())
+    };
+    let last = chosen.iter().copied().rfind(|&at| !trails(at)).unwrap_or(chosen[0]);
+    let is_a_bare_failure =
+        level(lines[last]).is_none() && (ranks[last] == Rank::Error || complains(lines[last]));
+    let counts = match ranks[last] {
+        _ if greets(last) => Counts::Any,
+        Rank::Fatal if !lines[last].contains(": runtime error: ") => Counts::Nothing,
+        Rank::Hint if without_origin(lines[last]) == lines[last] => Counts::Complaints,
+        _ if is_a_bare_failure && closing::is_a_dump(&lines[last + 1..], lines[0]) => Counts::Complaints,
+        _ => Counts::Sentences,
+    };
+    let rest = last + length_of_message(&lines[last..]);
+    chosen.extend(closing::lines(&lines[rest..], lines[0], counts).into_iter().map(|at| rest + at));
+    chosen.sort_unstable();
+    if closing::is_a_greeting(without_origin(lines[chosen[0]]).trim())
+        && chosen.iter().any(|&at| !greets(at) && !trails(at))
+    {
+        chosen.remove(0);
+    }
+}
+
+fn messages_at(chosen: &[usize], lines: &[&str]) -> String {
     let (mut texts, mut read) = (Vec::new(), 0);
-    for &at in &chosen {
+    for &at in chosen {
         if at >= read {
             read = at + length_of_message(&lines[at..]);
             texts.push(text_of(&lines[at..read]));
         }
     }
     texts.dedup();
-    let place = runtime::first_own(&log[end_in(log, lines[chosen[0]])..]);
-    (worst, texts.join("; ") + &place.map(|place| format!(" in {}", mask_place(&place))).unwrap_or_default())
-}
-
-fn rank(line: &str, first_line: &str) -> Rank {
-    let level = pattern!(
-        r#"(?-u)\b(TRACE|DEBUG|INFO|NOTICE|WARN|WARNING|ERROR|SEVERE|FATAL|CRITICAL|PANIC)\b|"#
-        r#"(?i:\b(?:level|lvl|levelname|severity)"?[=:] ?"?([a-z]+))|\b([IWEF])[0-9]{4,8} [0-9]{2}:|"#
-        r"\[(trace|debug|info|warn|warning|error|fatal|critical)\]"
-    );
-    let fatal = pattern!(
-        r"(?i-u)assert[ -~]*fail|check failed|violat|terminate called|runtime error: |fatal python error: |^(fatal|panic|assertion)\b|"
-        r"^(exception in thread|unhandled exception|uncaught) "
-    );
-    let error = pattern!(r"(?-u)^(?i:error)\b|: error: |^[A-Za-z0-9_.$]*(Exception|Error)(:|$| \[)");
-    let hint = pattern!(
-        r"(?i-u)\b(fail(ed|s|ure)?|error|fatal|panic(ked)?|exception|invariant|crash(ed)?|abort(ed|ing)?|"
-        r"segmentation fault|timed out|deadlock|killed|corrupt(ed)?|mismatch)\b"
-    );
-    let indent = |line: &str| line.len() - line.trim_start().len();
-    let message = without_origin(line).trim_start();
-    let level = level.captures(line).and_then(|found| found.iter().skip(1).flatten().next());
-    match level.map(|level| level.as_str().as_bytes()[0].to_ascii_uppercase()) {
-        Some(b'T' | b'D' | b'I' | b'N' | b'W') => Rank::Routine,
-        None if pattern!(r" \.\.\. ok$|^--- PASS: |^ok ").is_match(message) => Rank::Routine,
-        // The state that is printed below a message mentions failures too.
-        _ if indent(without_origin(line)) > indent(without_origin(first_line)) && level.is_none() => {
-            Rank::Plain
-        }
-        Some(b'F' | b'C' | b'P') => Rank::Fatal,
-        _ if fatal.is_match(message) => Rank::Fatal,
-        Some(b'E' | b'S') => Rank::Error,
-        _ if error.is_match(message) => Rank::Error,
-        _ if hint.is_match(message)
-            && !pattern!(r"(?i-u)^(last|recent) |retry|try again").is_match(message) =>
-        {
-            Rank::Hint
-        }
-        _ => Rank::Plain,
-    }
-}
-
-/// Without a container's name, a time, or the head of a line of the system's log.
-pub fn without_origin(line: &str) -> &str {
-    let origin = pattern!(
-        r"^([^ ]+ +\| |\[?[0-9][0-9:.,/TZ+-]{7,}\]? |[A-Z][a-z]{2} +[0-9]+ [0-9:.]+ [^ ]+ [^ ]+: )+"
-    );
-    &line[origin.find(line).map_or(0, |origin| origin.end())..]
+    texts.join("; ")
 }
 
 /// How many lines the first leads to, itself included.
@@ -152,7 +161,14 @@ fn length_of_message(lines: &[&str]) -> usize {
         let [last, next] = [pair[0].trim_end(), pair[1]].map(without_origin);
         (last.ends_with(':') || says_nothing(last) || label.is_match(next)) && !runtime::begins_trace(next)
     };
-    1 + lines.windows(2).take(4).take_while(goes_on).count()
+    let length = 1 + lines.windows(2).take(4).take_while(goes_on).count();
+    // Rust's `anyhow` lists an error's causes, and the last is the root.
+    let Some(heading) = lines[..length].iter().position(|line| without_origin(line).trim() == "Caused by:")
+    else {
+        return length;
+    };
+    let causes = lines[heading + 1..].iter().take_while(|line| indent(line) > indent(lines[heading]));
+    length.max(heading + 1 + causes.count())
 }
 
 fn text_of(lines: &[&str]) -> String {

@@ -48,22 +48,33 @@ pub fn mask(line: &str) -> String {
     all_but(is_code, line)
 }
 
-/// A number in a function's name is a part of it, as in `read_u32`. Not so in a compiler's names, or in a script's.
+/// Only their numbers tell the lambdas of one function apart in Java, Kotlin, Scala, C# and Go, and only their lines under GCC.
 pub fn mask_place(place: &str) -> String {
-    let is_name = |before: &str, word: &str, after: &str| {
-        let is_of_file = before.rfind('(') > before.rfind(')')
-            || !before.rsplit(' ').next().unwrap_or_default().contains(['.', ':', '/'])
-                && word.starts_with(|first: char| !first.is_uppercase())
-                && pattern!(r"^[a-z0-9_-]*\.").is_match(after);
-        let is_generated = pattern!(r"^(tmp|func|gowrap|deferwrap|Proxy|Generated)").is_match(word)
-            || pattern!(r"__(\x01_)?$").is_match(before);
-        let has_number = pattern!(r"^[A-Za-z]*[0-9]{1,3}[A-Za-z]*$").is_match(word);
-        has_number
-            && (word.starts_with(char::is_alphabetic) || before.ends_with('_'))
-            && !is_of_file
-            && !is_generated
+    let is_kept = |before: &str, word: &str, after: &str| {
+        let numbers_a_lambda = || {
+            pattern!(r"(lambda|anonfun)(\$[^ .]+)?[$-]$|>b__([0-9]+_)?$|\.func[0-9.]+\.$").is_match(before)
+        };
+        is_name(before, word, after)
+            || word.parse::<u8>().is_ok() && numbers_a_lambda()
+            || before.ends_with('.') && pattern!("^func[0-9]+$").is_match(word)
+            || before.ends_with("operator() of line ")
     };
-    all_but(is_name, place)
+    all_but(is_kept, place)
+}
+
+/// A number in a function's name is a part of it, as in `read_u32`. Not so in a compiler's names, or in a script's.
+pub fn is_name(before: &str, word: &str, after: &str) -> bool {
+    let is_of_file = before.rfind('(') > before.rfind(')')
+        || !before.rsplit(' ').next().unwrap_or_default().contains(['.', ':', '/'])
+            && word.starts_with(|first: char| !first.is_uppercase())
+            && pattern!(r"^[a-z0-9_-]*\.").is_match(after);
+    let is_generated = pattern!(r"^(tmp|func|gowrap|deferwrap|Proxy|Generated)").is_match(word)
+        || pattern!(r"__(\x01_)?$").is_match(before);
+    let has_number = pattern!(r"^[A-Za-z]*[0-9]{1,3}[A-Za-z]*$").is_match(word);
+    has_number
+        && (word.starts_with(char::is_alphabetic) || before.ends_with('_'))
+        && !is_of_file
+        && !is_generated
 }
 
 pub fn all_but(is_code: IsCode, line: &str) -> String {

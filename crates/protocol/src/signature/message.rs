@@ -44,6 +44,12 @@ pub fn distinct(texts: impl IntoIterator<Item = String>, between: &str) -> Optio
     (!texts.is_empty()).then(|| texts.join(between))
 }
 
+/// For those whose order says something.
+pub fn once_each(texts: impl Iterator<Item = String>, between: &str) -> String {
+    let mut seen = BTreeSet::new();
+    Vec::from_iter(texts.filter(|text| seen.insert(text.clone()))).join(between)
+}
+
 /// The first may be what caused the others, and the last what the program did not survive.
 pub fn first_and_last<T>(mut all: impl Iterator<Item = T>) -> impl Iterator<Item = T> {
     all.next().into_iter().chain(all.last())

@@ -7,12 +7,16 @@
 //! Users keep signatures in marks and tickets. So a change to a released step needs a new [`Steps`], and the old ones stay.
 
 mod abridge;
+mod closing;
 mod json;
+mod json_items;
+mod json_lines;
 mod lists;
 mod log;
 mod mask;
 mod message;
 mod prefix;
+mod rank;
 mod report;
 mod rules;
 mod runtime;
@@ -20,6 +24,7 @@ mod test_runners;
 #[cfg(test)]
 mod tests;
 mod v1;
+mod v3;
 
 use std::fmt;
 use std::str::FromStr;

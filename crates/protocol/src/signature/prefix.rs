@@ -16,24 +16,26 @@ pub fn strip(log: &str) -> Cow<'_, str> {
         pattern!(r"    #[0-9]+ (0x|[A-Za-z_])"),
         pattern!(r"(\t+| {3,})at [^ \n].*[)0-9]"),
     ];
-    starts.into_iter().fold(of_docker(log).map_or(log.into(), Cow::from), |log: Cow<str>, start| {
-        let prefix_of = |start: regex::Match| log[..start.start()].rsplit('\n').next().unwrap_or_default();
-        // Within an exception group, later tracebacks have its frame before them.
-        let most = if log.contains("Exception Group") { 1 } else { usize::MAX };
-        let begins_other_lines = |prefix: &&str| {
-            (1..=PREFIX_BYTES).contains(&prefix.len())
-                && log.lines().any(|line| after(prefix, line).is_some() && !start.is_match(line))
-        };
-        let Some(prefix) = start.find_iter(&log).take(most).last().map(prefix_of).filter(begins_other_lines)
-        else {
-            return log;
-        };
-        Vec::from_iter(log.lines().map(|line| after(prefix, line).unwrap_or(line))).join("\n").into()
-    })
+    starts.into_iter().fold(of_docker(log).map_or(log.into(), Cow::from), strip_before)
+}
+
+pub fn strip_before<'a>(log: Cow<'a, str>, start: &regex::Regex) -> Cow<'a, str> {
+    let prefix_of = |start: regex::Match| log[..start.start()].rsplit('\n').next().unwrap_or_default();
+    // Within an exception group, later tracebacks have its frame before them.
+    let most = if log.contains("Exception Group") { 1 } else { usize::MAX };
+    let begins_other_lines = |prefix: &&str| {
+        (1..=PREFIX_BYTES).contains(&prefix.len())
+            && log.lines().any(|line| after(prefix, line).is_some() && !start.is_match(line))
+    };
+    let Some(prefix) = start.find_iter(&log).take(most).last().map(prefix_of).filter(begins_other_lines)
+    else {
+        return log;
+    };
+    Vec::from_iter(log.lines().map(|line| after(prefix, line).unwrap_or(line))).join("\n").into()
 }
 
 /// Docker's files have an object for each line.
-fn of_docker(file: &str) -> Option<String> {
+pub fn of_docker(file: &str) -> Option<String> {
     #[derive(serde::Deserialize)]
     struct Line {
         log: String,

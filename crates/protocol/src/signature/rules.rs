@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::mask::{MASK, mask};
-use super::{Signature, abridge, json, pattern, report, v1};
+use super::{Signature, abridge, json, pattern, report, v1, v3};
 use crate::error::bad_request;
 use crate::rules::at_most;
 use crate::{Pattern, Result, limits};
@@ -29,14 +29,21 @@ pub enum Rule {
     Only(String),
 }
 
-/// The version of the built-in steps.
+/// The version of the built-in steps. Each keeps the name under which it was first stored.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Steps {
     Format8 = 1,
-    /// No release had these. They are taken for the latest with the numbers in names masked, as they nearly were.
+    /// No release had these. They are taken for the next with the numbers in names masked, as they nearly were.
     Format9 = 2,
+    #[serde(rename = "Latest")]
+    Format10 = 3,
     #[default]
-    Latest = 3,
+    #[serde(rename = "Fourth")]
+    Latest = 4,
+}
+
+impl Steps {
+    pub const ALL: [Steps; 4] = [Steps::Latest, Steps::Format10, Steps::Format9, Steps::Format8];
 }
 
 /// All that decides which signature a crash has. Its serde form is stored.
@@ -109,14 +116,13 @@ impl Rules {
     /// One line that says what went wrong, with `N` for each number, address, id or time, and `…` for a list.
     pub fn text(&self, body: &[u8]) -> String {
         let (body, kept) = self.applied_to(body);
-        match self.naming().steps {
-            Steps::Format8 => [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
-            steps => {
-                let text = json::summary(&body).unwrap_or_else(|| report::summary(&body));
-                let text = if steps == Steps::Format9 { mask(&text.replace(MASK, "0")) } else { text };
-                shortened(text.replace(MASK, "N")) + &shortened(kept)
-            }
-        }
+        let text = match self.naming().steps {
+            Steps::Format8 => return [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
+            Steps::Format9 => mask(&v3::text(&body).replace(MASK, "0")),
+            Steps::Format10 => v3::text(&body),
+            Steps::Latest => json::summary(&body).unwrap_or_else(|| report::summary(&body)),
+        };
+        shortened(text.replace(MASK, "N")) + &shortened(kept)
     }
 
     /// What the built-in steps get of the body, and what is added to their text.

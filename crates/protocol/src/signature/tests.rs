@@ -7,16 +7,24 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 /// Each line that begins with `== ` has a bug's text, and the lines after it have the form of its reports.
-const REPORTS: &str = concat!(include_str!("reports/plain.txt"), include_str!("reports/tangled.txt"));
+const REPORTS: &str = concat!(
+    include_str!("reports/plain.txt"),
+    include_str!("reports/tangled.txt"),
+    include_str!("reports/alike.txt")
+);
 /// After this, such a line of the plain reports has the text of format 8, where that differs.
 const WAS: &str = " ⇐ ";
+/// Likewise for the first steps of format 10, whose text comes between the two.
+const WAS_IN_10: &str = " ← ";
 
 fn forms(reports: &str) -> impl Iterator<Item = (&str, &str)> {
     reports.split("\n== ").skip(1).map(|bug| bug.split_once('\n').unwrap())
 }
 
 fn bugs() -> impl Iterator<Item = (&'static str, &'static str)> {
-    forms(REPORTS).map(|(texts, form)| (texts.split(WAS).next().unwrap(), form))
+    forms(REPORTS).map(|(texts, form)| {
+        (texts.split(WAS).flat_map(|texts| texts.split(WAS_IN_10)).next().unwrap(), form)
+    })
 }
 
 /// Puts random values in the place of each `«name»`, and picks one of each `«a¦b»`.
@@ -82,7 +90,22 @@ fn the_steps_of_format_8_give_the_texts_that_it_stored() {
     let mut random = StdRng::seed_from_u64(1);
     for (texts, form) in forms(include_str!("reports/plain.txt")) {
         for report in (0..100).map(|_| fill(form, &mut random)) {
-            assert_eq!(rules.text(report.as_bytes()), texts.rsplit(WAS).next().unwrap(), "{report}");
+            let oldest = texts.split(WAS).flat_map(|texts| texts.split(WAS_IN_10)).last().unwrap();
+            assert_eq!(rules.text(report.as_bytes()), oldest, "{report}");
+        }
+    }
+}
+
+#[test]
+fn the_first_naming_that_format_10_stored_gives_the_texts_of_then() {
+    let stored: Naming = serde_json::from_str(r#"{"steps": "Latest", "rules": []}"#).unwrap();
+    assert_eq!(stored.fingerprint(), xxhash_rust::xxh3::xxh3_64_with_seed(b"[]", 3));
+    let (rules, mut random) = (Rules::of(stored).unwrap(), StdRng::seed_from_u64(1));
+    for (texts, form) in forms(REPORTS) {
+        let expected = texts.split(WAS).next().unwrap().rsplit(WAS_IN_10).next().unwrap();
+        // Those steps gave such a bug several texts.
+        for report in (0..100).map(|_| fill(form, &mut random)).filter(|_| expected != "split") {
+            assert_eq!(rules.text(report.as_bytes()), expected, "{report}");
         }
     }
 }

@@ -1,6 +1,6 @@
 //! The exceptions of Java, JavaScript and C#, whose frames all begin with `at`.
 
-use super::{Ending, Report, recursion};
+use super::{Ending, Report, callers};
 use crate::signature::mask::mask;
 use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
@@ -77,8 +77,20 @@ fn heading(above: &str) -> Option<&str> {
     last.or_else(|| within_line.find_iter(above).last()).map(|found| &above[found.start()..]).or(thrown)
 }
 
+/// AssertJ and Hamcrest begin below the exception's name, and say what they expected only after a value.
+fn message_of(heading: &str) -> String {
+    match pattern!(
+        r"^[^\n]*(Assert|Comparison|MultipleFailures)[A-Za-z]*:( \[.*\])? *\r?\n|\nExpect(ing|ed:) "
+    )
+    .is_match(heading)
+    {
+        true => heading.trim().to_owned(),
+        false => beginning(heading),
+    }
+}
+
 fn add(all: &mut Vec<Thrown>, above: &str, heading: &str, frames: &str) {
-    let (message, is_indented) = (beginning(heading), heading.starts_with([' ', '\t']));
+    let (message, is_indented) = (message_of(heading), heading.starts_with([' ', '\t']));
     let cause = pattern!(r"^(Caused by:|\[cause\]:|--->) ").find(&message);
     let opens_group = above.contains("[errors]: [");
     let is_member = opens_group || is_indented && all.last().is_some_and(|last| last.is_group);
@@ -90,15 +102,15 @@ fn add(all: &mut Vec<Thrown>, above: &str, heading: &str, frames: &str) {
         all.push(Thrown { is_uncaught: uncaught.is_match(above), ..Thrown::default() });
     }
     let thrown = all.last_mut().expect("one was added");
+    let message = without_thread(&message[cause.map_or(0, |cause| cause.end())..]);
     // A cause leaves out the frames that it shares with its wrapper.
-    thrown.place = recursion(&message, frames.lines().filter_map(first_own))
+    thrown.place = callers::place(message, frames.lines().filter_map(first_own))
         .or_else(|| first_own(frames))
         .or(thrown.place.take());
     if opens_group || cause.is_some() {
         thrown.texts.pop();
     }
     thrown.is_group |= opens_group;
-    let message = without_thread(&message[cause.map_or(0, |cause| cause.end())..]);
     thrown.texts.push(located(message, thrown.place.as_ref()));
 }
 

@@ -1,6 +1,6 @@
 //! Go's panics, and the reports of its race detector.
 
-use super::{Ending, Report, recursion};
+use super::{Ending, Report, callers, goroutines};
 use crate::signature::message::{beginning, distinct, end_in, located};
 use crate::signature::pattern;
 
@@ -21,11 +21,17 @@ fn last_panic(output: &str) -> Option<(String, &str)> {
     let frames = trace.split("\ngoroutine ").next()?;
     // A deferred function that panics too is listed above the first panic's, and either may have the bug.
     let places = || distinct(frames.split("\npanic(").filter_map(first_own), " and ");
-    let function = recursion(message, frames.lines().filter_map(first_own)).or_else(places);
-    // In a deadlock, which goroutine is listed first says nothing.
-    let function =
-        function.or_else(|| first_own(trace)).filter(|_| !message.contains("all goroutines are asleep"));
-    Some((located(message, function), start.as_str()))
+    let function = if message.contains("all goroutines are asleep") {
+        goroutines::deadlocked(trace)
+    } else if message.contains("test timed out") {
+        let running = pattern!(r"(?m)^\s+(Test[^ /]*)[^ ]* \(").captures_iter(head);
+        goroutines::timed_out(trace).or_else(|| distinct(running.map(|test| test[1].to_owned()), " and "))
+    } else {
+        callers::recursion(message, own_functions(frames))
+            .or_else(|| callers::helper(message, own_functions(frames)))
+            .or_else(places)
+    };
+    Some((located(message, function.or_else(|| first_own(trace))), start.as_str()))
 }
 
 /// Which of the two accesses came last is chance.
@@ -38,10 +44,14 @@ pub fn race(output: &str) -> Option<Report> {
     Some(Report { text, end: end_in(output, report), ending: Ending::Warning })
 }
 
-/// A program's package may be named like a standard one, and then only its file tells them apart.
 pub fn first_own(trace: &str) -> Option<String> {
+    own_functions(trace).next()
+}
+
+/// A program's package may be named like a standard one, and then only its file tells them apart.
+fn own_functions(trace: &str) -> impl Iterator<Item = String> {
     let call = pattern!(r"(?mR)^ *([A-Za-z][^\s(]*\.[^\s]+)\([^()\n]*\)$(?:\s+([^\s]+\.(?:go|s)):)?");
-    call.captures_iter(trace).find_map(|found| {
+    call.captures_iter(trace).filter_map(|found| {
         let (name, file) = (&found[1], found.get(2).map(|file| file.as_str()));
         let is_elsewhere = file.is_some_and(|file| {
             file.starts_with('/') && !pattern!("/src/|/pkg/mod/|/vendor/").is_match(file)

@@ -1,18 +1,24 @@
 //! A reader for each runtime's report. It gives the message and the innermost function of the program. That function's
 //! callers vary within one bug, so they are left out.
 
+mod callers;
 mod exceptions;
 mod go;
+mod goroutines;
 mod native;
 mod python;
+mod ruby;
 mod rust;
 
 pub use exceptions::without_thread;
+pub use native::undefined_behaviour;
 
 use super::pattern;
 
-pub const READERS: [fn(&str) -> Option<Report>; 9] = [
+const READERS: [fn(&str) -> Option<Report>; 11] = [
     rust::panic,
+    rust::tests_without_a_panic,
+    ruby::exception,
     python::exception,
     native::errors,
     native::warnings,
@@ -48,20 +54,14 @@ pub enum Ending {
     Exit,
 }
 
+pub fn reports(output: &str) -> impl Iterator<Item = Report> {
+    READERS.iter().filter_map(|read| read(output))
+}
+
 /// In a trace of any runtime that begins with the innermost frame.
 pub fn first_own(trace: &str) -> Option<String> {
     let readers = [native::first_own, exceptions::first_own, rust::first_own, go::first_own, python::place];
     readers.iter().find_map(|first_own| first_own(trace))
-}
-
-/// Which function of a recursion finds the stack full is chance, so that has the least name of its innermost cycle.
-fn recursion(message: &str, innermost_first: impl Iterator<Item = String>) -> Option<String> {
-    pattern!(r"(?i-u)stack[ -]?overflow|RecursionError|maximum call stack").find(message)?;
-    let names = Vec::from_iter(innermost_first.take(32));
-    (0..names.len()).find_map(|at| {
-        let length = 1 + names[at + 1..].iter().position(|name| *name == names[at])?;
-        names[at..at + length].iter().min().cloned()
-    })
 }
 
 /// Whether the line is a frame, or the heading of frames.

@@ -2,7 +2,7 @@
 
 use regex::Regex;
 
-use super::{Ending, Report, recursion, rust};
+use super::{Ending, Report, callers, rust};
 use crate::signature::message::{distinct, end_in, located};
 use crate::signature::{log, pattern};
 
@@ -39,6 +39,17 @@ pub fn leaks(output: &str) -> Option<Report> {
     Some(Report { text, end: before.rfind('\n').unwrap_or(0), ending: Ending::Afterwards })
 }
 
+/// Masked. UndefinedBehaviorSanitizer goes on after each error, and prints frames only if it is asked to.
+pub fn undefined_behaviour(output: &str) -> impl Iterator<Item = String> {
+    let error = pattern!(r"(?m)([^\s]+:[0-9]+: runtime error: .*)((?:\n +#[0-9].*)*)");
+    let errors = output.contains(": runtime error: ").then(|| error.captures_iter(output));
+    let errors = errors.into_iter().flatten().map(|found| found.extract().1);
+    // Within JSON it has been read with its field.
+    errors
+        .filter(|[line, _]| !line.trim_end().ends_with('}'))
+        .map(|[line, frames]| located(line, first_own(frames)))
+}
+
 /// Each comes with its start.
 fn reports(output: &str, heading: &Regex) -> impl Iterator<Item = (usize, Report)> {
     let mut headings = heading.find_iter(output).peekable();
@@ -56,15 +67,20 @@ fn read(output: &str, report: &str) -> Option<Report> {
     let line = report.lines().next()?;
     let sort =
         &line[..pattern!(r" on | \(|: [0-9]| 0x").find(line).map_or(line.len(), |details| details.start())];
-    let function = match sort.ends_with("data race") {
-        // Which of the two accesses came last is chance.
-        true => distinct(report.split(" of size ").skip(1).take(2).filter_map(first_own), " and "),
-        false => recursion(sort, report.lines().filter_map(own_function)).or_else(|| first_own(report)),
-    };
     let ending = match sort.rsplit(": ").next()? {
         "fuzz target exited" => Ending::Exit,
         "deadly signal" | "ABRT" | "ILL" | "TRAP" => Ending::Abort,
         _ => Ending::Fatal,
+    };
+    let frames = report.lines().filter_map(own_function);
+    let function = if sort.ends_with("data race") {
+        // Which of the two accesses came last is chance.
+        distinct(report.split(" of size ").skip(1).take(2).filter_map(first_own), " and ")
+    } else if ending == Ending::Fatal {
+        callers::recursion(sort, frames).or_else(|| first_own(report))
+    } else {
+        let before = output[..end_in(output, report) - report.len()].rsplit_once('\n').unwrap_or_default().0;
+        callers::helper(log::last_message(before).unwrap_or_default(), frames).or_else(|| first_own(report))
     };
     let text = located(if function.is_none() && line.contains(" in ") { line } else { sort }, function);
     Some(Report { text, end: end_in(output, report), ending })
@@ -89,10 +105,21 @@ fn own_function(line: &str) -> Option<String> {
     } else if place.contains(".rs:") || rust::plain(call) != call.trim_end() {
         return Some(rust::plain(call)).filter(|name| !rust::is_library(name));
     }
-    let name = name_in(call);
+    let name = lambda_in(call).unwrap_or_else(|| name_in(call));
     // Two files may each have a static function of one name.
-    let file = pattern!(r"([^ /]+\.[a-z+]+):[0-9]").captures(place).filter(|_| !name.contains("::"));
-    (!is_library(&name)).then(|| file.map_or(name.clone(), |file| format!("{name} ({})", &file[1])))
+    let file = pattern!(r"([^ /]+\.[a-z+]+):([0-9]+)").captures(place).filter(|_| !name.contains("::"));
+    (!is_library(&name)).then(|| match file.map(|found| found.extract().1) {
+        // GCC gives every lambda this name.
+        Some([file, line]) if name.starts_with("operator()") => format!("operator() of line {line} ({file})"),
+        Some([file, _]) => format!("{name} ({file})"),
+        None => name,
+    })
+}
+
+/// A lambda's full name has the function around it, and its number there.
+fn lambda_in(call: &str) -> Option<String> {
+    let found = pattern!(r"::(?:\{lambda\(.*\)#|\$_)([0-9]+)\}?::operator\(\)").captures(call)?;
+    Some(format!("{}::lambda${}", name_in(&call[..found.get(0)?.start()]), &found[1]))
 }
 
 /// The last word before the arguments. A template's frame begins with its return type.

@@ -4,9 +4,9 @@ use std::ops::Range;
 
 use regex::Regex;
 
-use super::{Ending, Report, recursion};
+use super::{Ending, Report, callers};
 use crate::signature::mask::mask;
-use crate::signature::message::{beginning, distinct, end_in, located};
+use crate::signature::message::{beginning, distinct, end_in, located, once_each};
 use crate::signature::pattern;
 
 const TRACEBACK: &str = "Traceback (most recent call last):";
@@ -25,7 +25,7 @@ pub fn exception(output: &str) -> Option<Report> {
     let (text, end) = last_exception(&output[..end])?;
     let end = last_exception(output).map_or(end, |(_, with_ignored)| with_ignored);
     let uncaught = pattern!(
-        r"(?mR)^(Exception in thread .*|Process [^ ]+:|future: <.*|(FAIL|ERROR): [^ ]+ \(.*(\r?\n.*)?\s+-{20,})\s+Traceback"
+        r"(?mR)^(Exception in thread .*|Process [^ ]+:|future: <.*|_+ .* _+|(FAIL|ERROR): [^ ]+ \(.*(\r?\n.*)?\s+-{20,})\s+Traceback"
     );
     let uncaught = Vec::from_iter(chains_under(uncaught, output).filter_map(|part| chain(&output[part])));
     let ending = if uncaught.is_empty() { Ending::PerhapsHandled } else { Ending::Warning };
@@ -68,27 +68,31 @@ fn group(output: &str) -> Option<String> {
     distinct(parts.filter_map(member), "; ").or_else(|| chain(outer))
 }
 
-/// The last exception, and the first of those that led to it.
+/// The last exception, and those that led to it. How often one was raised again is chance.
 fn chain(output: &str) -> Option<String> {
     let tracebacks = Vec::from_iter(output.split(TRACEBACK).skip(1));
     let (last, earlier) = tracebacks.split_last()?;
-    let first = earlier.iter().rev().take_while(|traceback| leads_on(traceback)).last();
-    Some(match first.and_then(|first| one(first)) {
-        Some(first) => format!("{}, from {first}", one(last)?),
-        None => one(last)?,
-    })
+    let causes = earlier.iter().rev().take_while(|traceback| leads_on(traceback));
+    Some(once_each([one(last)?].into_iter().chain(causes.filter_map(|cause| one(cause))), ", from "))
 }
 
 fn one(traceback: &str) -> Option<String> {
     let line = message_line(traceback)?;
     let (frames, message) = traceback.split_at(end_in(traceback, line) - line.len());
-    let statement = frames.lines().map(str::trim).rfind(|line| line.starts_with("assert"));
-    let message = match statement.filter(|_| line == "AssertionError") {
+    let message = match (line == "AssertionError").then(|| assertion(frames)).flatten() {
         Some(statement) => format!("{line}: {statement}"),
         None => beginning(message),
     };
-    let cycle = recursion(&message, frames.lines().rev().filter_map(place));
-    Some(located(&message, cycle.or_else(|| place(frames))))
+    let own = frames.lines().rev().filter(|line| !is_standard(line)).filter_map(place);
+    Some(located(&message, callers::place(&message, own).or_else(|| place(frames))))
+}
+
+/// Of a statement on several lines, Python shows only the condition, and before 3.13 only its first line.
+fn assertion(frames: &str) -> Option<String> {
+    let source =
+        frames.rsplit("File \"").next()?.lines().skip(1).filter(|line| line.starts_with([' ', '\t']));
+    let source = Vec::from_iter(source.map(str::trim).filter(|line| line.contains(char::is_alphanumeric)));
+    (!source.first()?.starts_with("raise")).then(|| source.join(" "))
 }
 
 /// Another thread's log may come between the frames.
@@ -102,6 +106,11 @@ fn message_line(traceback: &str) -> Option<&str> {
 /// function that is in none.
 pub fn place(traceback: &str) -> Option<String> {
     let frame = pattern!(r#"(?m)^\s*File "(.*)", line [0-9]+,? in ([^\s]+)"#);
+    // `faulthandler` lists every thread, and the main one last.
+    let traceback = match traceback.split_once("Current thread 0x") {
+        Some((_, current)) => current.split("Thread 0x").next()?,
+        None => traceback.rsplit("\nThread 0x").next()?,
+    };
     let mut frames = Vec::from_iter(frame.captures_iter(traceback).map(|found| found.extract().1));
     if !traceback.contains("most recent call first") {
         frames.reverse();

@@ -1,8 +1,11 @@
 //! Rust's panics. The file tells them apart, and so does the function where the message is a library's.
 
-use super::{Ending, Report};
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{Ending, Report, callers};
+use crate::signature::mask::mask;
 use crate::signature::message::{beginning, distinct, end_in, located};
-use crate::signature::pattern;
+use crate::signature::{log, pattern};
 
 pub fn panic(output: &str) -> Option<Report> {
     let panics = output.split_once("panicked at ")?.1;
@@ -17,6 +20,30 @@ pub fn panic(output: &str) -> Option<Report> {
     Some(Report { text, end: end_in(output, message), ending: Ending::Thread })
 }
 
+/// Those that have returned an error, or should have panicked.
+pub fn tests_without_a_panic(output: &str) -> Option<Report> {
+    let failed = pattern!(
+        r"(?mR)^test ([^ ]+) (?:- should panic )?\.\.\. FAILED$|^failures:((?:\r?\n    [^\s]+$)+)\s+test result"
+    );
+    let failed = Vec::from_iter(output.contains("FAILED").then(|| failed.captures_iter(output))?);
+    let printed =
+        BTreeMap::from_iter(output.split("\n---- ").filter_map(|part| part.split_once(" stdout ----")));
+    let threads =
+        BTreeSet::from_iter(output.split("thread '").skip(1).filter_map(|rest| rest.split('\'').next()));
+    let tests =
+        BTreeSet::from_iter(failed.iter().flat_map(|found| found.extract::<1>().1[0].split_whitespace()));
+    let texts = tests.difference(&threads).filter_map(|test| {
+        let printed = printed.get(test).copied().unwrap_or_default().split("\nfailures:").next()?;
+        let text = [mask(&format!("test {test} failed"))].into_iter().chain(log::last_words(printed));
+        (!printed.contains("panicked at ")).then(|| Vec::from_iter(text).join(": "))
+    });
+    // With `--nocapture`, nothing says which test an error is of.
+    let errors =
+        pattern!(r"(?m)(?:^|\.\.\. )(Error: .*)").captures_iter(output).filter(|_| printed.is_empty());
+    let texts = [distinct(texts, "; ")?].into_iter().chain(errors.map(|error| mask(&error[1])));
+    Some(Report { text: distinct(texts, "; ")?, end: output.len(), ending: Ending::Fatal })
+}
+
 fn text(panic: &str) -> Option<String> {
     let (head, trace) = panic.split_once("stack backtrace:").unwrap_or((panic, ""));
     let head = head.split("\nnote: ").next()?;
@@ -28,7 +55,10 @@ fn text(panic: &str) -> Option<String> {
     let message = match beginning(message) {
         // A value that is printed on many lines.
         line if line.ends_with(['{', '(', '[']) => message.trim().to_owned(),
-        line => line,
+        // The causes of an error of `anyhow`.
+        line => {
+            line + pattern!(r"\nCaused by:(\r?\n +.*)+").find(message).map_or("", |causes| causes.as_str())
+        }
     };
     let file = pattern!(r"(:[0-9]+)*:?(\s(?s:.*))?$").replace(place, "").replace('\\', "/");
     let is_standard = pattern!(
@@ -41,7 +71,8 @@ fn text(panic: &str) -> Option<String> {
     let is_a_librarys = is_standard.is_match(&message)
         || pattern!(r"^/rustc/|(^|/)library/(std|core|alloc)/|/registry/src/").is_match(&file)
         || callee.is_some_and(|callee| !only_raises.is_match(&callee));
-    let function = first_own(trace).filter(|_| is_a_librarys);
+    let function =
+        callers::helper(&message, own_frames(trace)).or_else(|| first_own(trace).filter(|_| is_a_librarys));
     Some(located(&format!("panicked at {}: {message}", within_workspace(&file)), function))
 }
 
@@ -56,7 +87,11 @@ fn within_workspace(file: &str) -> &str {
 }
 
 pub fn first_own(trace: &str) -> Option<String> {
-    frames(trace).find(|name| name.contains("::") && !is_library(name))
+    own_frames(trace).next()
+}
+
+fn own_frames(trace: &str) -> impl Iterator<Item = String> {
+    frames(trace).filter(|name| name.contains("::") && !is_library(name))
 }
 
 fn frames(trace: &str) -> impl Iterator<Item = String> {

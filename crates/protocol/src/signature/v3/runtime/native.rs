@@ -1,0 +1,134 @@
+//! The reports of sanitizers and libFuzzer, and the frames that they and debuggers print.
+
+use regex::Regex;
+
+use super::{Ending, Report, recursion, rust};
+use crate::signature::pattern;
+use crate::signature::v3::log;
+use crate::signature::v3::message::{distinct, end_in, located};
+
+const LEAKS: &str = "LeakSanitizer: detected memory leaks";
+
+/// An abort has the message that came before it, and counts only if no earlier error explains it.
+pub fn errors(output: &str) -> Option<Report> {
+    let mut all = reports(output, pattern!(r"(?-u)ERROR: ([A-Za-z]+Sanitizer|libFuzzer): "));
+    let (start, first) = all.next()?;
+    let is_a_helper = pattern!(
+        r"(?i-u) in ([!-~]*[:_])?(die|fatal|panic|abort|fail(ed)?|check|assert|bug|crash|exit)($|[ _])"
+    );
+    let read = if is_a_helper.is_match(&first.text) { log::reason_to_exit } else { log::fatal_line };
+    let reason = (first.ending != Ending::Fatal).then(|| read(&output[..start])).flatten();
+    let later =
+        Vec::from_iter(all.filter(|(_, later)| later.ending == Ending::Fatal).map(|(_, later)| later.text));
+    let ending = if later.is_empty() { first.ending } else { Ending::Fatal };
+    let texts = reason.into_iter().chain(distinct(later.into_iter().chain([first.text]), "; "));
+    Some(Report { text: Vec::from_iter(texts).join("; "), end: first.end, ending })
+}
+
+pub fn warnings(output: &str) -> Option<Report> {
+    let all = Vec::from_iter(reports(output, pattern!(r"(?-u)WARNING: [A-Za-z]+Sanitizer: ")));
+    let end = all.last()?.1.end;
+    let text = distinct(all.into_iter().map(|(_, report)| report.text), "; ")?;
+    Some(Report { text, end, ending: Ending::Warning })
+}
+
+/// An indirect leak follows from a direct one, unless they form a cycle.
+pub fn leaks(output: &str) -> Option<Report> {
+    let (before, report) = output.split_once(LEAKS)?;
+    let places = |sort| distinct(report.split(sort).skip(1).filter_map(first_own), " and ");
+    let text = located(LEAKS, places("Direct leak").or_else(|| places("Indirect leak")));
+    Some(Report { text, end: before.rfind('\n').unwrap_or(0), ending: Ending::Afterwards })
+}
+
+/// Each comes with its start.
+fn reports(output: &str, heading: &Regex) -> impl Iterator<Item = (usize, Report)> {
+    let mut headings = heading.find_iter(output).peekable();
+    let parts = std::iter::from_fn(move || {
+        Some(headings.next()?.start()..headings.peek().map_or(output.len(), |next| next.start()))
+    });
+    parts.filter_map(move |part| {
+        let report = output[part.clone()].split_once(' ')?.1.split("\nSUMMARY: ").next()?;
+        Some((part.start, read(output, report).filter(|_| !report.starts_with(LEAKS))?))
+    })
+}
+
+/// The tool, the sort of error, and the function.
+fn read(output: &str, report: &str) -> Option<Report> {
+    let line = report.lines().next()?;
+    let sort =
+        &line[..pattern!(r" on | \(|: [0-9]| 0x").find(line).map_or(line.len(), |details| details.start())];
+    let function = match sort.ends_with("data race") {
+        // Which of the two accesses came last is chance.
+        true => distinct(report.split(" of size ").skip(1).take(2).filter_map(first_own), " and "),
+        false => recursion(sort, report.lines().filter_map(own_function)).or_else(|| first_own(report)),
+    };
+    let ending = match sort.rsplit(": ").next()? {
+        "fuzz target exited" => Ending::Exit,
+        "deadly signal" | "ABRT" | "ILL" | "TRAP" => Ending::Abort,
+        _ => Ending::Fatal,
+    };
+    let text = located(if function.is_none() && line.contains(" in ") { line } else { sort }, function);
+    Some(Report { text, end: end_in(output, report), ending })
+}
+
+pub fn first_own(trace: &str) -> Option<String> {
+    trace.lines().find_map(own_function)
+}
+
+fn own_function(line: &str) -> Option<String> {
+    let frame = &line[pattern!(r"^\s*#[0-9]+ +(0x[0-9a-f]+ +)?(in )?").find(line)?.end()..];
+    let place =
+        pattern!(r"( at| from)? ([^ ]+\.[A-Za-z+]+(:[0-9]+)*|[^ ]*/[^ ]*)( \(.*\))?$|(^| )\([^ ]*\+0x.*$");
+    let (call, place) = frame.split_at(place.find(frame).map_or(frame.len(), |place| place.start()));
+    let libraries = pattern!(
+        r"libsanitizer/|compiler-rt/|/include/c\+\+/|/usr/include/|sysdeps/|glibc|/rustc/|libstdc\+\+|"
+        r" (\./)?(nptl|stdlib|assert|malloc|libio|string|stdio-common)/[a-z_-]+\.c|"
+        r"[/(]lib(c|m|pthread|gcc_s|c\+\+|c\+\+abi|[a-z]+san)[.-](so|[0-9])"
+    );
+    if libraries.is_match(place) {
+        return None;
+    } else if place.contains(".rs:") || rust::plain(call) != call.trim_end() {
+        return Some(rust::plain(call)).filter(|name| !rust::is_library(name));
+    }
+    let name = name_in(call);
+    // Two files may each have a static function of one name.
+    let file = pattern!(r"([^ /]+\.[a-z+]+):[0-9]").captures(place).filter(|_| !name.contains("::"));
+    (!is_library(&name)).then(|| file.map_or(name.clone(), |file| format!("{name} ({})", &file[1])))
+}
+
+/// The last word before the arguments. A template's frame begins with its return type.
+fn name_in(call: &str) -> String {
+    let call =
+        pattern!(r"\(anonymous namespace\)::|\[abi:[a-z0-9]+\]|^decltype ?\(.*?\) ").replace_all(call, "");
+    let (mut name, mut depth) = (String::new(), 0usize);
+    for (at, letter) in call.trim().char_indices() {
+        match letter {
+            _ if depth == 0
+                && name.rsplit("::").next() == Some("operator")
+                && !letter.is_alphanumeric()
+                && letter != '_' =>
+            {
+                let sign = &call.trim()[at..];
+                return name + &sign[..sign.rfind('(').filter(|&open| open > 0).unwrap_or(sign.len())];
+            }
+            '<' => depth += 1,
+            '>' => depth = depth.saturating_sub(1),
+            _ if depth > 0 => {}
+            '(' => break,
+            ' ' if call.trim()[at..].starts_with(" (") || call.trim()[at..].starts_with(" <") => break,
+            ' ' => name.clear(),
+            _ => name.push(letter),
+        }
+    }
+    name
+}
+
+/// Of C, C++ and the tools, and the helpers that only raise an error.
+pub fn is_library(name: &str) -> bool {
+    let libraries = pattern!(
+        r"^($|\?\?|__|_IO_|_Unwind_|std::|fuzzer::|google::Log|absl::.*log_internal|operator (new|delete)|"
+        "(malloc|calloc|realloc|free|mem(cpy|move|set|cmp|r?chr|mem)|bcmp|strn?(cpy|cat|cmp|casecmp|len|dup)|strr?chr|strstr|"
+        "v?(f|s|sn)?printf|printf_common|f?puts|[A-Za-z]+InterceptorCommon|raise|gsignal|abort|_?exit|pthread_[a-z_]+)$)"
+    );
+    libraries.is_match(name)
+}
