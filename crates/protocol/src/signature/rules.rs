@@ -29,16 +29,14 @@ pub enum Rule {
     Only(String),
 }
 
-/// The version of the built-in steps. Each keeps the name under which it was first stored.
+/// The version of the built-in steps. They are stored by their place in this list.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Steps {
     Format8 = 1,
     /// No release had these. They are taken for the next with the numbers in names masked, as they nearly were.
     Format9 = 2,
-    #[serde(rename = "Latest")]
     Format10 = 3,
     #[default]
-    #[serde(rename = "Fourth")]
     Latest = 4,
 }
 

@@ -98,7 +98,8 @@ fn the_steps_of_format_8_give_the_texts_that_it_stored() {
 
 #[test]
 fn the_first_naming_that_format_10_stored_gives_the_texts_of_then() {
-    let stored: Naming = serde_json::from_str(r#"{"steps": "Latest", "rules": []}"#).unwrap();
+    let third = serde::de::value::U32Deserializer::<serde::de::value::Error>::new(2);
+    let stored = Naming { steps: Steps::deserialize(third).unwrap(), rules: Vec::new() };
     assert_eq!(stored.fingerprint(), xxhash_rust::xxh3::xxh3_64_with_seed(b"[]", 3));
     let (rules, mut random) = (Rules::of(stored).unwrap(), StdRng::seed_from_u64(1));
     for (texts, form) in forms(REPORTS) {
