@@ -64,11 +64,6 @@ pub async fn wait_until_presumed_dead() {
     wait(4.0).await;
 }
 
-/// A sweep hurries through the trees that have changed lately.
-pub async fn wait_until_no_tree_is_recent() {
-    wait(310.0).await;
-}
-
 /// An open epoch keeps its last slots, so this takes until the epochs have fallen idle.
 pub async fn wait_until_slots_are_collected(cluster: &Cluster) {
     let (world, idle_after) = (&cluster.world, cluster.settings.lock().idle_after);
