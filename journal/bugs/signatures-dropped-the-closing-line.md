@@ -17,5 +17,6 @@
 **Left.** A line with no word of failure right after a printed traceback looks like the rest of its message (`unmarked_failure_is_taken_for_state`).
 
 **Cost.** A survived error stays in the text, since it may be the bug. One that comes and goes splits the failure after it.
+Another tester, a model, varied the lines around one bug in 130 ways, and 10 were newly split. Labelled state such as `injected faults:` no longer counts. A sentence such as `leader was alice` still splits a bug.
 
 **Tests.** Those scripts, and `signature/reports/alike.txt`, which has each text before and after.

@@ -119,10 +119,13 @@ fn without_seed(message: &str) -> std::borrow::Cow<'_, str> {
     pattern!("(?i-u)((with|for|at) )?seed[ :=]+[0-9a-fx]+").replace(message, "")
 }
 
+/// Not every word may come before such a label, since `unknown state:` begins a failure.
 fn is_state(message: &str) -> bool {
     let state = pattern!(
-        r"(?i-u)^((last|recent|current|final) [a-z ]+|seed|state|faults|history|schedule|config|nodes|peers|"
-        r"left|right|expected|actual|got|want) ?(: |=)"
+        r"(?i-u)^((last|recent|current|final|injected|active|enabled|pending) [a-z ]+|"
+        r"((cluster|node|fault|network|sim|simulation) )?(seed|state|faults|history|schedule|config)|"
+        r"nodes|peers|left|right|expected|actual|got|want) ?(: |=)"
     );
-    state.is_match(message)
+    let names_a_failure = |label| complains(label) || rank(label, label) > Rank::Plain;
+    state.find(message).is_some_and(|label| !names_a_failure(label.as_str()))
 }
