@@ -11,3 +11,6 @@
 **Cost.** A callback that waits for the main greenlet now fails such an ending after `retry_for`. Other greenlets still run, as threads do, since a callback may need them.
 
 **Tests.** `test_the_program_stands_still_once_a_watchdog_ends_it`, `test_the_program_goes_on_after_an_exec_that_fails_in_a_greenlet`, and the script `program_outlives_an_exit_in_gevents_handler`.
+
+**The fix caused a bug,** which a tester, a model, found: `greenlets_exit_waits_for_the_held_main`. The main greenlet was frozen with a lock that a callback needed. I had listed that as a cost, and took it for rare.
+Now only a handler in the hub freezes it, as any handler does. Beside another greenlet it runs until it appends or ends. An append raises `SystemExit`, which frees its locks; before an `exec`, which may fail, it waits. Its other effects go on.

@@ -140,7 +140,7 @@ def test_the_program_goes_on_after_an_exec_that_fails_in_a_greenlet(tree: Tree, 
             os.execv("/absent", ["absent"])
         except FileNotFoundError:
             os.write(2, b"failed")
-    gevent.spawn(replace), time.sleep(0.1), os.write(2, b", went on")
+    gevent.spawn(replace), time.sleep(0.1), w.append(None), os.write(2, b", went on")
     """
     assert run(START + WAITING_CALLBACKS + dedent(text), proxy.url, tree.name) == (0, "...failed, went on")
 

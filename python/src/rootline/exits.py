@@ -150,6 +150,7 @@ def _ending() -> Iterator[None]:
 def _save() -> bool:
     """Goes round until the callbacks rest, since they may append to any writer. Says whether one ran."""
     _forget_parent()
+    greenlets.halt_main()
     before, seen = callback_steps, None
     try:
         while seen != callback_steps:
@@ -229,7 +230,8 @@ def _at_sigterm() -> None:
 def _saving_first(end: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(end)
     def wrapper(*arguments: Any, **named: Any) -> Any:
-        with _ending(), greenlets.main_held():  # An `exec` that fails comes back.
+        # An `exec`, which has more arguments, comes back if it fails.
+        with _ending(), greenlets.main_held(is_final=len(arguments) + len(named) == 1):
             if _save() and not workers.flush_queues() and notes.is_worker():
                 report_loss("what the last callbacks put into a queue may be lost, since nobody reads it")
             _fail_if_lost()

@@ -17,6 +17,8 @@ from rootline.host import os, queue, thread, time
 TURN_S = 0.002
 
 _is_given_up = _holds_main = False
+#: For each ending that another greenlet than the main one has begun, whether it is sure to end the process.
+_endings: dict[object, bool] = {}
 #: The waits of the main thread during which its hub stands still.
 _stalls: set[object] = set()
 
@@ -57,16 +59,51 @@ def pass_to_main(interrupt: BaseException) -> None:
 
 
 @contextmanager
-def main_held() -> Iterator[None]:
-    """A handler or a watchdog ends the process from another greenlet, and the program must not go on."""
+def main_held(*, is_final: bool) -> Iterator[None]:
+    """The program must not go on while a handler or a watchdog ends the process.
+
+    A handler in the hub stands for the main greenlet. Beside any other greenlet that one runs until
+    `halt_main`, since it may hold a lock that a callback needs.
+    """
+    gevent = (
+        sys.modules.get("gevent") if not sys.is_finalizing() and is_hubs_thread() and is_patched() else None
+    )
+    if not gevent or _holds_main or gevent.getcurrent() is gevent.get_hub().parent:
+        yield
+    elif gevent.getcurrent() is gevent.get_hub():
+        with _main_frozen():
+            yield
+    else:
+        _endings[token := object()] = is_final
+        try:
+            yield
+        finally:
+            _endings.pop(token, None)
+
+
+def halt_main(*, may_unwind: bool = False) -> None:
+    """Before an append or an ending. To unwind frees the main greenlet's locks."""
+    if (
+        not (_endings and is_hubs_thread())
+        or (gevent := sys.modules["gevent"]).getcurrent().parent is not None
+    ):
+        return
+    if may_unwind and any(_endings.values()):
+        raise SystemExit
+    thrown = None
+    while _endings:
+        try:
+            gevent.sleep(TURN_S)
+        except BaseException as error:
+            thrown = error
+    if thrown is not None:
+        raise thrown
+
+
+@contextmanager
+def _main_frozen() -> Iterator[None]:
     global _holds_main
-    if _holds_main or sys.is_finalizing() or not (is_hubs_thread() and is_patched()):
-        yield
-        return
     greenlet, hub = sys.modules["greenlet"], sys.modules["gevent"].get_hub()
-    if greenlet.getcurrent() is hub.parent:
-        yield
-        return
     is_waiting = False
 
     def hold(_event: str, switch: tuple[object, object]) -> None:
@@ -94,7 +131,7 @@ def main_held() -> Iterator[None]:
 def turn_hub(is_needed: Callable[[], bool]) -> None:
     """Lets the other greenlets go on while the process ends."""
     gevent = sys.modules["gevent"]
-    with main_held():
+    with main_held(is_final=_is_given_up):
         while is_needed():
             if gevent.getcurrent() is gevent.get_hub():
                 gevent.get_hub().loop.run(nowait=True)
@@ -226,6 +263,7 @@ def _forget_parent() -> None:
         _doorway.close()
     _doorway, _is_given_up, _holds_main = None, False, False
     _stalls.clear()
+    _endings.clear()
 
 
 if hasattr(os, "register_at_fork"):

@@ -73,6 +73,7 @@ class Outbox:
     def add(self, parent: int | None, key: str | None, events: EventFields, size: int) -> int:
         self._check_process()
         if exits.is_ending():
+            greenlets.halt_main(may_unwind=True)
             exits.refuse_late_callback(self._callback_wait_s)
         senders, stream_end = self._senders, self.first_id + limits.STREAM_IDS
         # Such a parent may itself wait for a node of the open batch, which could then never be saved.

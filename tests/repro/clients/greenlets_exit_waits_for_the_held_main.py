@@ -6,8 +6,6 @@ Cause: `main_held` in python/src/rootline/greenlets.py stops the main greenlet w
 Right: the callback ends, and the status is 3. The control's callback takes another lock.
 """
 
-# Open: under gevent, `os._exit` in a greenlet stalls if a callback needs a lock of the main one
-
 from rig_clients import *
 
 PROGRAM = """
