@@ -29,3 +29,6 @@ The same mistake merged two exports with `--under` whose tops look alike (`subtr
 **The same mistake in `copy-paths`.** A copy gained a root that looked like its old one, and that was copied back, or into another copy. It was merged too, since only the target's records were read.
 Now the source's records also pair its nodes with the target's, directly or through the ids that both have from a third tree. That costs one lookup, and the read of those records. Trees that are related only through further copies still go by looks, as unrelated ones do.
 The test is `a_copys_new_root_is_new_to_its_source_and_to_other_copies`.
+
+**Two leads of a tester,** a model. Files of `path` from two nights were refused, which 0.8.0 gathers below one root; they go by looks again unless their source knows better.
+And a copy's whole export merged its new root with one that the original had gained. Files now use their source's records too.

@@ -16,3 +16,6 @@
 A job whose first night wrote `1` and whose second wrote `1.0`, as pandas does once a column has a gap, gives the same tree, file and command. That must find its parent, so no rule can refuse only the first.
 
 **Tests.** `a_saved_node_is_not_added_again_under_another_spelling_of_its_key`, the script `import_doubles_a_key_that_was_misread`, and four scripts that were run with a build of 0.4.0.
+
+**The fix caused a bug,** which a tester, a model, found: `import_refuses_hexadecimal_keys`. I had thought of hashes, which hardly ever collide, and not of a counter, which reaches `1e0` after `1`.
+A key is now a number only if it has a decimal point, or if the file has bare numbers with exponents as keys.

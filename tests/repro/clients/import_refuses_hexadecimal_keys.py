@@ -6,8 +6,6 @@ Cause: `other_spellings` in crates/cli/src/import/target/respelled.rs reads any 
 Right: the tree has all 513 nodes. The control numbers the runs in decimal.
 """
 
-# Open: `import` refuses the hexadecimal key `1e0` beside a saved `1` with the same events
-
 from rig_import import *
 
 form = "d" if "--control" in sys.argv else "x"

@@ -30,6 +30,9 @@ pub struct Plan {
     pub largest_node: usize,
     /// The source's id for each position. An edge list has none.
     pub(super) ids: Vec<NodeId>,
+    pub(super) is_a_path_file: bool,
+    /// See [`Rows::has_exponents`].
+    pub(super) has_exponents: bool,
     /// From position and parent to payload.
     placed: Records,
 }
@@ -66,7 +69,9 @@ impl Plan {
             encoded.clear();
             rows.push(&numbered(row.name, row_count), postcard::to_io(&row, &mut encoded)?)
         };
-        let place = source::read(file, &progress.bar, &mut Rows::new(options, memory, &mut add))?;
+        let mut reader = Rows::new(options, memory, &mut add);
+        let place = source::read(file, &progress.bar, &mut reader)?;
+        let (is_a_path_file, has_exponents) = (reader.are_a_path(), reader.has_exponents);
 
         let check_memory = |nodes: &Nodes| {
             let doing = format!("ordering its {}", count(nodes.count.into(), "node"));
@@ -82,7 +87,11 @@ impl Plan {
             check_memory(&nodes)?;
         }
         match order::positions(&links.parents, limits::PATH_NODES) {
-            Ok(positions) => Plan::of_nodes(&nodes, links, &positions, progress),
+            Ok(positions) => Ok(Plan {
+                is_a_path_file,
+                has_exponents,
+                ..Plan::of_nodes(&nodes, links, &positions, progress)?
+            }),
             Err(fault) => bail!(nodes.explain(fault)?),
         }
     }
@@ -118,6 +127,8 @@ impl Plan {
             ancestors: nodes.ancestors.as_ref().map_or(0, |plan| plan.nodes),
             events: nodes.events,
             largest_node: nodes.largest,
+            is_a_path_file: false,
+            has_exponents: false,
             placed: placed.finish()?,
         })
     }

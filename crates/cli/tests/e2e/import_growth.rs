@@ -90,14 +90,14 @@ async fn a_key_whose_content_differs_is_refused_before_anything_is_sent() {
 async fn a_saved_node_is_not_added_again_under_another_spelling_of_its_key() {
     let world = World::start().await;
     import(&world, &format!("{EDGES}r,\n12e3,r\n500,r\nb,r\nNA,r\n1.1,r\n"), &["--null", ""]).await;
-    for (new, saved) in [("12000", "12e3"), ("5E2", "500"), ("\"b \"", "b")] {
-        assert_refused(&world, &format!("{EDGES}{new},r\n"), &[], &[&format!("{saved:?}")]).await;
-        let both = format!("{EDGES}{new},r\n{saved},r\n");
-        assert!(import(&world, &both, &[]).await.starts_with("Imported 1 node "));
+    let row = |key: &str| format!("{{\"key\":{key},\"parent_key\":\"r\"}}\n");
+    for (new, saved) in [("12.000e3", r#""12e3""#), (r#""5.0E2""#, r#""500""#), (r#""b ""#, r#""b""#)] {
+        assert_refused(&world, &row(new), &[], &[saved]).await;
+        assert!(import(&world, &(row(new) + &row(saved)), &[]).await.starts_with("Imported 1 node "));
     }
     assert_refused(&world, &format!("{EXPORT}0,1,,r,,\n1,2,1,NA,,\n"), &["--null", "NA"], &["\"NA\""]).await;
-    let others = format!("{EDGES}5e2,r,log,other events\n50e1,b\n1.10,r\n");
-    assert!(import(&world, &others, &[]).await.starts_with("Imported 3 nodes"));
+    let others = format!("{EDGES}5.0e2,r,log,other events\n50.0e1,b\n1.10,r\n5e2,r\n");
+    assert!(import(&world, &others, &[]).await.starts_with("Imported 4 nodes"));
 }
 
 /// Earlier releases saved a file that had grown beside its first import.

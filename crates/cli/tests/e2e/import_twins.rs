@@ -295,6 +295,32 @@ async fn a_copys_new_root_is_new_to_its_source_and_to_other_copies() {
 }
 
 #[tokio::test]
+async fn roots_that_a_tree_and_its_copy_have_each_gained_stay_apart() {
+    let world = &World::start().await;
+    let [mut source, mut work] = ["s", "work"].map(|tree| Source::new(world, tree));
+    source.add([(None, true)]).await;
+    source.import("work", &[]).await;
+    source.add([(None, true)]).await;
+    work.add([(None, true), (Some(0), false)]).await;
+    for _ in 0..2 {
+        work.import("s", &[]).await;
+        assert_eq!(shape(world, "s").await, "true()true()true(false())");
+    }
+}
+
+#[tokio::test]
+async fn single_paths_of_several_trees_are_gathered_below_one_root() {
+    let world = &World::start().await;
+    for (tree, look) in [("monday", true), ("tuesday", false)] {
+        let mut night = Source::new(world, tree);
+        night.add([(None, true), (Some(0), look), (Some(0), !look)]).await;
+        night.run(&["path", tree, "-o", "path.csv", "--id"], &[1]).await;
+        night.run(&["import", "t", "path.csv"], &[]).await;
+    }
+    assert_eq!(shape(world, "t").await, "true(false()true())");
+}
+
+#[tokio::test]
 async fn a_copy_does_not_take_a_lone_saved_node_for_its_twin() {
     let world = &World::start().await;
     let [mut source, mut target] = ["s", "t"].map(|tree| Source::new(world, tree));

@@ -239,7 +239,9 @@ impl Objects {
         }
         let own = values(&header, &fields)?;
         let mut node = with(Cells::default(), &own);
-        node.has_key = fields.get(&header, Column::Key).is_some_and(|key| key.get().starts_with('"'));
+        let key = fields.get(&header, Column::Key).map_or("", RawValue::get);
+        node.has_key = key.starts_with('"');
+        rows.has_exponents |= !node.has_key && key.contains(['e', 'E']);
         node.has_parent_list =
             fields.get(&header, Column::ParentKey).is_some_and(|parent| parent.get().starts_with('['));
         let events: Option<Vec<Fields<'_>>> = match fields.get(&header, Column::Events) {

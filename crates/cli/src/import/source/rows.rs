@@ -105,6 +105,8 @@ pub struct Rows<'a> {
     pub memory: Memory,
     sink: &'a mut dyn FnMut(Row<'_>) -> Result<()>,
     path: PathEnd,
+    /// Some key is a number of JSON with an exponent, and so is not read as it is written.
+    pub has_exponents: bool,
 }
 
 /// How far an exported path has come.
@@ -138,7 +140,12 @@ impl PathEnd {
 
 impl<'a> Rows<'a> {
     pub fn new(options: &'a Options, memory: Memory, sink: &'a mut dyn FnMut(Row<'_>) -> Result<()>) -> Self {
-        Rows { options, memory, sink, path: PathEnd::default() }
+        Rows { options, memory, sink, path: PathEnd::default(), has_exponents: false }
+    }
+
+    /// Whether they were what `rootline path` writes.
+    pub fn are_a_path(&self) -> bool {
+        self.path.nodes > 0
     }
 
     /// Checks the row and passes it on, unless it is blank.

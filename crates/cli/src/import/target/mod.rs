@@ -222,6 +222,8 @@ impl Target<'_> {
             }
             roots_go_by_look = sources::are_whole_in(self.client, &sources, plan).await?;
         }
+        // Single paths of many trees are often gathered in one.
+        roots_go_by_look |= plan.is_a_path_file;
         overlap.roots.take_if(|(likeness, _)| roots_go_by_look || *likeness == Likeness::SameKey);
         Ok(overlap)
     }

@@ -14,7 +14,7 @@ use rootline_protocol::identity::Incarnation;
 use rustc_hash::FxHashSet;
 
 use super::pairing::{Origin, Pairs};
-use super::records::{READS_IN_FLIGHT, Record, Records, Run, file_source, is_file};
+use super::records::{READS_IN_FLIGHT, Record, Records, Run, is_file};
 use super::side::Side;
 use super::sources::have_given;
 use super::translation::Translation;
@@ -22,6 +22,9 @@ use crate::import::Paths;
 
 /// Nearly all ids that a tree gives. Counters lie below, and the hashes of other names above.
 pub const DRAWN_IDS: Range<NodeId> = 1 << 32..1 << 63;
+
+/// The source of pairs that follow from another tree's records, and that the target has yet to record.
+const INFERRED: Incarnation = Incarnation(u32::MAX as u64);
 
 /// What is recorded of one source.
 struct Recorded {
@@ -73,11 +76,13 @@ impl Origins {
             recorded.is_ours = Some(recorded.source == paths.source);
         }
         self.0.sort_by_key(|recorded| recorded.source != paths.source);
-        self.identify(client, tree, std::slice::from_ref(&paths.tree)).await?;
+        self.identify(client, tree, std::slice::from_ref(&paths.tree)).await.map(drop)
+    }
 
-        // The source may itself have nodes from the target, or from a tree that the target has them from.
-        let records = Records::read_all(client, &paths.tree, paths.source).await?;
-        let of_source = Origins::read(client, &paths.tree, records).await?;
+    /// The `source` may itself have nodes from the target, or from a tree that the target has them from.
+    async fn add_records_of(&mut self, client: &Client, source: &str) -> Result<()> {
+        let records = Records::read_all(client, source, client.origin(source).await?).await?;
+        let of_source = Origins::read(client, source, records).await?;
         let (ids, mut runs) = (self.translation(), Vec::new());
         let received = of_source.0.iter().flat_map(|recorded| &recorded.runs);
         for &Run { target: own, source: first, nodes } in
@@ -87,8 +92,7 @@ impl Origins {
                 ids.runs_of(first..first + nodes).chain([Run { target: first, source: first, nodes }]);
             runs.extend(in_target.map(|run| Run { source: own + (run.source - first), ..run }));
         }
-        // Not under the source's name, since the target has no record of these pairs yet.
-        self.0.push(Recorded { source: file_source(u32::MAX), runs, is_ours: Some(true) });
+        self.0.extend((!runs.is_empty()).then_some(Recorded { source: INFERRED, runs, is_ours: Some(true) }));
         Ok(())
     }
 
@@ -100,6 +104,9 @@ impl Origins {
         };
         let unknown = self.0.iter_mut().filter(|recorded| recorded.is_ours.is_none());
         stream::iter(unknown).map(Ok).try_for_each_concurrent(READS_IN_FLIGHT, identify).await?;
+        if let Some(source) = sources.first() {
+            self.add_records_of(client, source).await?;
+        }
         Ok(self.0.iter().any(|recorded| recorded.is_ours == Some(true)))
     }
 
@@ -158,7 +165,7 @@ impl Origins {
             }
             let is_certain = recorded.is_ours.unwrap_or(is_drawn && !has_moved);
             let origin = if is_certain || (!agreed.is_empty() && agreed.len() == links.len()) {
-                if *name.get_or_insert(recorded.source) == recorded.source {
+                if recorded.source != INFERRED && *name.get_or_insert(recorded.source) == recorded.source {
                     agreed.iter().for_each(|&(node, _)| pairs.skips_record[node] = true);
                 }
                 Origin::Taken

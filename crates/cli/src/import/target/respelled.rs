@@ -73,7 +73,7 @@ fn for_each_spelling(
     block_in_place(|| {
         plan.for_each(|node| {
             let mut others = match node.payload.key() {
-                Some(key) => other_spellings(key),
+                Some(key) => other_spellings(key, plan.has_exponents),
                 None => Vec::from_iter(options.null.clone()),
             };
             others.retain(|other| (1..=limits::KEY_BYTES).contains(&other.len()));
@@ -91,17 +91,21 @@ fn for_each_spelling(
     })
 }
 
-/// Without its padding, and with an exponent in place of its zeros or the other way round.
-fn other_spellings(key: &str) -> Vec<String> {
+/// Without its padding, and with an exponent in place of its zeros or the other way round. A key that may be
+/// hexadecimal, such as `1e3`, is taken for a number only if the file says so.
+fn other_spellings(key: &str, has_exponents: bool) -> Vec<String> {
     if key.trim() != key {
         return vec![key.trim().into()];
     }
-    if key.parse::<i64>().is_ok() {
+    if has_exponents && key.parse::<i64>().is_ok() {
         let zeros = (key.len() - key.trim_end_matches('0').len()).min(key.len() - 1);
         let spell = |zeros| ['e', 'E'].map(|letter| format!("{}{letter}{zeros}", &key[..key.len() - zeros]));
         return (1..=zeros).flat_map(spell).collect();
     }
-    let number = key.parse().ok().filter(|number: &f64| number.is_finite() && key.contains(['e', 'E']));
+    let number = key
+        .parse()
+        .ok()
+        .filter(|number: &f64| number.is_finite() && key.contains(['e', 'E']) && key.contains('.'));
     // As a decimal of 18 places shows it.
     Vec::from_iter(
         number.map(|number| format!("{number:.18}").trim_end_matches('0').trim_end_matches('.').into()),
