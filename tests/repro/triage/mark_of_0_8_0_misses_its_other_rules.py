@@ -23,6 +23,7 @@ PROJECTS = {
     "unmasked": (["lost write of user bob"], [MASK, ("fixed", "lost"), REMOVE], ["returned"]),
     "masked": ([python("OSError: no user bob", ["load"], 1)], [MASK, ("fixed", "OSError")], ["returned"]),
     "parts": (HTTP, [KEEP, ("known", "503"), ("fixed", "HTTP")], ["returned", "known"]),
+    "hangs": (["torn page", ("hang", "no leader")], [MASK, ("fixed", "leader", "hang")], ["none"]),
     "kinds": (["torn page", ("panic", "overflow")], [MASK, ("fixed", "overflow", "panic")], ["none"]),
 }
 site, wrong = Site(), []

@@ -58,6 +58,19 @@ pub async fn all_kinds(queries: &Queries, tree: &Tree) -> Result<Option<BTreeSet
     Ok((!kinds.has_more).then(|| kinds.events.into_keys().collect()))
 }
 
+/// The rarest, up to so many `events` in all.
+pub async fn rare_kinds(queries: &Queries, tree: &Tree, events: u64) -> Result<Vec<String>> {
+    let (admission, trace) = (queries.limits.admission(Class::Scan), &Trace::default());
+    let mut kinds =
+        Vec::from_iter(count(&admission, tree, &tree.prove_all(trace).await?, trace).await?.1.events);
+    kinds.sort_by_key(|&(_, count)| count);
+    let fitting = kinds.into_iter().scan(events, |left, (kind, count)| {
+        *left = left.checked_sub(count)?;
+        Some(kind)
+    });
+    Ok(fitting.collect())
+}
+
 pub(super) async fn unknown_in(
     queries: &Queries,
     admission: &Admission,

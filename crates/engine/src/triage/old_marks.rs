@@ -7,13 +7,17 @@ use std::sync::Arc;
 use rootline_protocol::{ALL_CRASHES, Code, Naming, Result, Rule, Signature, Status, Steps};
 
 use super::marks::heirs_in;
-use super::{Grouping, Triage};
+use super::{Grouping, Triage, has_findings};
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
 use crate::format::bug_table::Summary;
 use crate::format::project::StoredMark;
 use crate::project::Project;
+use crate::query::kinds::rare_kinds;
 use crate::query::meanings::spell_out_crashes;
+
+/// A mark does not name its kinds. So many events of any kinds are few enough to be grouped as crashes.
+const RARE_EVENTS: u64 = 10_000;
 
 /// Of the mark that has these namings.
 pub fn is_old(namings: &[Naming]) -> bool {
@@ -49,6 +53,9 @@ impl Triage {
             let mut all = grouping.clone();
             all.kinds.insert(ALL_CRASHES.into());
             spell_out_crashes(&self.queries, &tree, None, &mut all.kinds).await?;
+            if !has_findings(&tree) {
+                all.kinds.extend(rare_kinds(&self.queries, &tree, RARE_EVENTS).await?);
+            }
             Ok(!heirs_in(&self.findings(&tree, &all).await?.summary, mark).is_empty())
         };
         match catalog.with_tree(&mark.tree, Freshness::All, &Trace::default(), is_followed).await {
