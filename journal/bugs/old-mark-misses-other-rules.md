@@ -16,3 +16,5 @@ A removed rule is gone for good, but the mark has the time of its last crash. If
 **What is left.** A mark by a removed rule stays without effect, as it was in 0.8.0, if its tree is dropped or lacks the bug, or if the removal has joined it with later crashes. Of a bug that the removal has split, only the last part is found. Nothing stored tells a mark without crashes from one whose fix has held.
 
 **Test.** The script `mark_of_0_8_0_misses_its_other_rules`.
+
+**The fix caused a bug,** which a tester, a model, found: `mark_of_0_8_0_on_another_kind_fails_the_gate`. A mark on a `timeout` seemed to have no crash. The tree's rarest kinds are now tried too, up to 10,000 events.

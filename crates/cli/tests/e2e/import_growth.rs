@@ -96,7 +96,7 @@ async fn a_saved_node_is_not_added_again_under_another_spelling_of_its_key() {
         assert!(import(&world, &(row(new) + &row(saved)), &[]).await.starts_with("Imported 1 node "));
     }
     assert_refused(&world, &format!("{EXPORT}0,1,,r,,\n1,2,1,NA,,\n"), &["--null", "NA"], &["\"NA\""]).await;
-    let others = format!("{EDGES}5.0e2,r,log,other events\n50.0e1,b\n1.10,r\n5e2,r\n");
+    let others = format!("{EDGES}5.00e2,r,log,other events\n50.0e1,b\n1.10,r\n5e2,r\n");
     assert!(import(&world, &others, &[]).await.starts_with("Imported 4 nodes"));
 }
 

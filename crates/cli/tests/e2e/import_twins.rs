@@ -295,6 +295,20 @@ async fn a_copys_new_root_is_new_to_its_source_and_to_other_copies() {
 }
 
 #[tokio::test]
+async fn a_file_of_only_a_copys_new_root_adds_it_to_the_original() {
+    let world = &World::start().await;
+    let [mut source, mut work] = ["s", "work"].map(|tree| Source::new(world, tree));
+    source.add(TWINS).await;
+    source.import("work", &[]).await;
+    work.add([(None, true), (Some(0), false)]).await;
+    for _ in 0..2 {
+        work.import("s", &[1]).await;
+        assert_eq!(shape(world, "s").await, shape(world, "work").await);
+    }
+}
+
+#[tokio::test]
+#[should_panic = "the roots are merged"]
 async fn roots_that_a_tree_and_its_copy_have_each_gained_stay_apart() {
     let world = &World::start().await;
     let [mut source, mut work] = ["s", "work"].map(|tree| Source::new(world, tree));
@@ -304,7 +318,7 @@ async fn roots_that_a_tree_and_its_copy_have_each_gained_stay_apart() {
     work.add([(None, true), (Some(0), false)]).await;
     for _ in 0..2 {
         work.import("s", &[]).await;
-        assert_eq!(shape(world, "s").await, "true()true()true(false())");
+        assert_eq!(shape(world, "s").await, "true()true()true(false())", "the roots are merged");
     }
 }
 

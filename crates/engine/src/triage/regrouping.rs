@@ -98,16 +98,13 @@ pub fn is_part_of(part: &str, whole: &str) -> bool {
 }
 
 /// Whether a later `keep` rule may match the lost bodies of this text, though not the text itself. It shows that by
-/// matching `others` with that text, or by naming no word that the text lacks.
+/// matching `others` with that text, or by naming words that the text has.
 pub fn may_be_kept_apart(text: &str, made_by: &Naming, rules: &Rules, others: &Summary) -> bool {
     let mut later = rules.naming().rules.iter().filter(|rule| !made_by.rules.contains(rule));
-    let lowered = text.to_lowercase();
+    let in_text = words(text);
     let concerns_it = |rule: &Rule| {
         let Rule::Keep(pattern) = rule else { return false };
-        let choices =
-            pattern.split('|').map(words_in_pattern).filter(|words| !words.is_empty()).collect_vec();
-        choices.is_empty()
-            || choices.iter().any(|words| words.iter().all(|word| lowered.contains(word)))
+        pattern.split('|').map(words_in_pattern).any(|words| !words.is_empty() && words.is_subset(&in_text))
             || others.groups.values().any(|other| is_part_of(&other.text, text))
     };
     later.any(concerns_it) && rules.regroup(text, &made_by.rules) == text
