@@ -6,7 +6,6 @@ Cause: `heirs_by_time` in crates/engine/src/triage/old_marks.rs seeks the mark's
 Right: the crash is `ongoing`, and the gate passes. The control's kind is `panic`.
 """
 
-# Open: a `fixed` that 0.8.0 put on a kind outside `@crash` makes an unrelated crash return
 # Needs: RELEASE_0_8_0
 
 import os

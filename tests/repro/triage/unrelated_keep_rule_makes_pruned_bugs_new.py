@@ -7,8 +7,6 @@ text, even one without a number, and finds a rule's words inside others, as `rc`
 Right: the gate passes. The control's rule has a word that no text contains.
 """
 
-# Open: a `keep` rule that matches no crash makes the bugs of a pruned baseline new
-
 from rig import verdict
 from rig_triage import CONTROL, Site, rust
 
