@@ -14,6 +14,7 @@ use rootline_sim::workload::{assert_verified, read_back};
 use rootline_sim::world::{Mishap, Verb, World};
 
 use crate::kit::*;
+use crate::shared_logs::lose;
 
 fn lose_the_manifest(world: &World) -> String {
     world.stored(Object::Manifest).pop().inspect(|key| world.lose(key)).unwrap()
@@ -103,19 +104,9 @@ fn a_manifest_that_is_put_back_while_a_node_sets_out_to_write_it_again_stops_nob
     });
 }
 
+/// Nor is a dropped tree's written again.
 #[test]
-fn a_dropped_trees_lost_manifest_is_not_written_again() {
-    lose_a_dropped_trees_manifest(true);
-}
-
-/// A known issue: a node that has seen a manifest which it cannot write again takes its absence for a rollback.
-#[test]
-#[should_panic(expected = "has lost a write")]
 fn no_lost_manifest_ends_a_node() {
-    lose_a_dropped_trees_manifest(false);
-}
-
-fn lose_a_dropped_trees_manifest(excuses_stops: bool) {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 2, 1]).await;
         Pen::start(&tree, 5).await;
@@ -130,7 +121,6 @@ fn lose_a_dropped_trees_manifest(excuses_stops: bool) {
             asked.call("query-1", |node| async move { node.describe_tree("main").await }).await
         });
         read.sprung().await;
-        cluster.excuses_stops.store(excuses_stops, Relaxed);
         tree.drop_tree().await;
         wait(3.0).await;
         world.stored(Object::Watermark).iter().for_each(|key| world.lose(key));
@@ -216,4 +206,60 @@ fn a_token_outlives_an_epoch_without_commits_that_a_rebuilt_manifest_lacks() {
         Pen::start(&tree, 1).await;
         search(Some(token)).await.unwrap();
     });
+}
+
+/// Returns the keys of the slot with its opening.
+async fn add_an_epoch(pen: &mut Pen) -> Vec<String> {
+    let (tree, earlier) = (pen.tree.clone(), pen.tree.world().slots());
+    tree.cluster.restart("ingest-0").await;
+    pen.write(5).await;
+    tree.describe("query-0").await.unwrap();
+    let is_opening = |key: &String| !earlier.contains(key) && SlotKey::parse(key).unwrap().number == 0;
+    tree.world().copies_of(&tree.world().slots().into_iter().find(is_opening).unwrap())
+}
+
+#[test]
+fn a_manifest_that_is_lost_with_the_newest_receipts_is_written_again_with_their_epochs() {
+    for (lost, is_restarted) in [(1, true), (1, false), (2, true), (2, false)] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            add_an_epoch(&mut pen).await;
+            add_an_epoch(&mut pen).await;
+            world.stored(Object::FolderSlot).iter().rev().take(lost).for_each(|receipt| world.lose(receipt));
+            lose_the_manifest(&world);
+            if is_restarted {
+                cluster.restart_all().await;
+            }
+            read_back(&tree).await;
+            pen.write(5).await;
+            cluster.add(Role::Compact).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_lost_manifest_whose_epochs_are_in_doubt_hides_none_and_ends_no_node() {
+    for is_restarted in [true, false] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let opening = add_an_epoch(&mut pen).await;
+            let put_back = lose(
+                &world,
+                [&world.stored(Object::FolderSlot)[1..], &world.stored(Object::Manifest), &opening].concat(),
+            );
+            *cluster.excuses_corrupt.lock() = true;
+            if is_restarted {
+                cluster.restart_all().await;
+            }
+            assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+            wait(10.0).await;
+            put_back();
+            pen.write(5).await;
+            cluster.add(Role::Compact).await;
+            assert_intact(&tree).await;
+        });
+    }
 }

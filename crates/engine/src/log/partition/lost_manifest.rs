@@ -40,8 +40,23 @@ pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manife
         return Ok(Manifest::clone(&seen.manifest));
     }
     // It may also have been put back meanwhile, or written by another node.
-    rebuild(partition).await?;
-    load_stored(partition, trace).await
+    let is_lost_alone = !rebuild(partition).await? && is_lost_alone(partition, &seen, trace).await?;
+    match load_stored(partition, trace).await? {
+        // guard manifests-lost-alone: `if is_lost_alone` -> `$ && false`
+        Manifest { version: 0, .. } if is_lost_alone => Err(Fault::Missing(partition.key.manifest().into())),
+        manifest => Ok(manifest),
+    }
+}
+
+/// Whether nothing else shows that the store has gone back to before a manifest that was `seen`. Such a copy has no receipt,
+/// or only a late one, and lacks the last piece. The node answers for no tree that is not live.
+async fn is_lost_alone(partition: &Partition, seen: &View, trace: &Trace) -> Result<bool> {
+    let name = partition.tree_name.get().unwrap_or(&seen.manifest.log.tree);
+    if seen.manifest.version == 0 || partition.list_slots_from(0, 1, trace).await?.is_empty() {
+        return Ok(false);
+    }
+    let Some(last) = seen.tail.iter().rev().find_map(|piece| piece.file.place()) else { return Ok(true) };
+    Ok(partition.storage.logs.keys.has(last, trace).await? || !partition.is_live_as(name, trace).await?)
 }
 
 async fn rebuild(partition: &Partition) -> Result<bool> {

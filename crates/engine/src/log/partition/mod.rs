@@ -9,6 +9,7 @@ mod freeze;
 mod give_up;
 mod lost_fence;
 mod lost_manifest;
+mod lost_receipts;
 mod old_log;
 mod passes;
 #[cfg(test)]
@@ -24,7 +25,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Result};
+use rootline_protocol::{Code, Error, Result};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -185,7 +186,12 @@ impl Partition {
             let view = state.view.under(manifest);
             // A rebuilt manifest may follow a merge that the view has learned of since the read began.
             if view.manifest.floor < state.view.manifest.floor && !view.manifest.closed {
-                return Err(self.storage.store.has_lost(&self.key.manifest()));
+                return Err(match view.manifest.log.rebuilt_in {
+                    Some(_) => {
+                        Error::unavailable(format!("{} has just been written again", self.key.manifest()))
+                    }
+                    None => self.storage.store.has_lost(&self.key.manifest()),
+                });
             } else if view.end() > state.view.end() {
                 self.watch();
             }

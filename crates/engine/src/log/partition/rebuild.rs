@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
-use super::{Partition, Standing, StrandedPiece, View};
+use super::Partition;
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::wire::unframe;
@@ -41,15 +41,6 @@ impl Partition {
             return Ok(false);
         }
         let Some(manifest) = self.manifest_by_receipts(name).await? else { return Ok(false) };
-        // The last receipt may be lost too. Then a recovery takes the pieces from the logs.
-        let none = View { key: self.key, manifest: Arc::default(), tail: Vec::new() };
-        let is_left_out = |StrandedPiece { header, standing, .. }: &StrandedPiece| {
-            *standing == Standing::Acknowledged
-                && Some(header.epoch.start) > manifest.log.open().map(|last| last.epoch.start)
-        };
-        if self.stranded_from(&none, 0, false).await?.pieces.iter().any(is_left_out) {
-            return Ok(false);
-        }
         match found.content {
             Err(Fault::Missing(_)) => self.create_manifest(manifest, dry_run).await,
             _ if dry_run => self.assume(manifest).map(|()| true),
@@ -102,6 +93,8 @@ impl Partition {
         if needs_runs || !self.is_live_as(name, &Trace::default()).await? {
             return Ok(None);
         }
+        // guard epochs-without-receipts: `self.with_later_epochs(unmerged, &numbers).await?` -> `Some(unmerged)`
+        let Some(unmerged) = self.with_later_epochs(unmerged, &numbers).await? else { return Ok(None) };
         let (folder_end, rebuilt_in) = (Some(end), unmerged.last().map(|last| last.epoch.id));
         let log = Epochs { folder_end, unmerged, rebuilt_in, tree: name.to_owned(), ..Epochs::default() };
         // Versions rise more slowly than the clock, so nodes that have seen the lost one take this one.
@@ -163,7 +156,7 @@ impl Partition {
                     && let Some(last) = epochs.last().filter(|_| epochs[0].epoch.start == start)
                     && self.slots_of(last.epoch, last.log).await?.contains_key(&(last.epoch.start + 1))
                 {
-                    return Ok(epochs);
+                    return Ok(self.with_later_epochs(epochs, &numbers).await?.unwrap_or_default());
                 }
             }
         }
@@ -205,7 +198,7 @@ impl Partition {
     }
 
     /// The slot of each of an epoch's pieces, and of its opening.
-    async fn slots_of(&self, epoch: Epoch, log: LogId) -> Result<BTreeMap<u64, u64>> {
+    pub(super) async fn slots_of(&self, epoch: Epoch, log: LogId) -> Result<BTreeMap<u64, u64>> {
         let (logs, mut slots) = (&self.storage.logs, BTreeMap::new());
         let newest_first = logs.keys.slots_of(log).await?.into_iter().rev().collect();
         let mut directories = logs.reader(log).directories(newest_first);
