@@ -92,3 +92,30 @@ fn an_owner_that_was_idle_during_a_takeover_acknowledges_nothing_in_the_fences_p
         assert_kept(old, late, appended).await;
     });
 }
+
+#[test]
+fn an_owner_that_wakes_to_a_collected_log_outlives_the_loss_of_any_key_of_its_fence() {
+    for copy in 0..3 {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [2, 1, 1]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let owner = pen.owner.clone();
+            let look = hold(&world, &owner, |request| request.reads(Object::Slot));
+            let append = pen.attempt(&owner, 5);
+            look.sprung().await;
+            cluster.pause(&owner);
+            wait_until_presumed_dead().await;
+            Pen::start(&tree, 5).await;
+            wait_until_slots_are_collected(&cluster).await;
+            let fences =
+                Vec::from_iter(world.stored(Object::Slot).into_iter().filter(|key| world.is_fence(key)));
+            assert_eq!(fences.len(), 3);
+            world.store.bucket.lock().delete(&fences[copy]);
+            look.release();
+            cluster.resume(&owner);
+            let _either_way = append.await;
+            wait(10.0).await;
+            rootline_sim::workload::read_back(&tree).await;
+        });
+    }
+}

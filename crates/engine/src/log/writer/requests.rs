@@ -126,11 +126,25 @@ impl Writer {
         if is_found || slot < self.mark().first {
             return Ok(());
         }
-        let listed = keys.list(self.id, KEYS - 1, 0, usize::MAX, &Trace::default()).await?;
-        Err(match listed.iter().any(|key| key.is_fence) || self.state.lock().has_ended {
+        Err(match self.is_collected(slot).await? || self.state.lock().has_ended {
             true => Error::unavailable("its slots have been collected"),
             false => keys.store.has_lost(&place.path(0)),
         })
+    }
+
+    /// For a slot that is gone. Another node fences the log first, and then deletes the slots in order.
+    async fn is_collected(&self, slot: u64) -> Result<bool> {
+        let has_fence = async |copy, first_slot| {
+            let listed = self.keys.list(self.id, copy, 0, usize::MAX, &Trace::default()).await?;
+            Result::<_>::Ok(
+                listed
+                    .iter()
+                    .take_while(|key| key.is_fence || key.slot >= first_slot)
+                    .any(|key| key.is_fence),
+            )
+        };
+        // guard fences-without-a-third-key: `has_fence(0, slot).await?` -> `$ && false`
+        Ok(has_fence(KEYS - 1, 0).await? || has_fence(0, slot).await? && has_fence(1, slot).await?)
     }
 
     /// Repeats a request that has run out of time, unless the log stands still. Even then it does while the store answers other
