@@ -5,8 +5,6 @@ Promise, docs/recovery.md: `--repair` mends a damaged object under `births/`.
 Cause: `repair` in crates/engine/src/verify/logs.rs only fences the log. The node's next log has the same birth.
 Right: the tree stays sound after its repair. --control damages nothing."""
 
-# Open: `verify --repair` does not mend the damaged birth of a running node
-
 from rig_recovery import *
 
 c = small_cluster()

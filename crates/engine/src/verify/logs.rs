@@ -15,7 +15,8 @@ use crate::base::fault::Fault;
 use crate::base::wire::unframe;
 use crate::catalog::Tree;
 use crate::format::epoch::LoggedEpoch;
-use crate::format::names;
+use crate::format::names::{self, LogId};
+use crate::format::record::Count;
 use crate::log::USUAL_ACK_KEYS;
 
 /// One that is absent may never have been written, by a node that was killed or of an earlier release. So that is only a note.
@@ -40,6 +41,10 @@ pub async fn repair(tree: &Tree) -> Result<Vec<String>> {
         let mut damage = faults(tree, open).await?;
         damage.retain(|fault| matches!(fault, Fault::Damaged(_)));
         if !damage.is_empty() {
+            // Its node's next log has the same birth. That only has to be there, and the lowest count stands in for nothing.
+            for [birth, _] in witnesses(tree, open.log) {
+                tree.storage.store.mend(&birth, &Count::ONE).await?;
+            }
             tree.partition(number).fence_open_log().await?;
         }
         done.extend(
@@ -57,6 +62,13 @@ fn open_logs(tree: &Tree) -> Vec<(u16, LoggedEpoch)> {
     BTreeMap::from_iter(by_log).into_values().collect()
 }
 
+/// Of the log's writer, in each store: the birth, and the witness itself.
+fn witnesses(tree: &Tree, log: LogId) -> Vec<[Path; 2]> {
+    let stores = tree.storage.witness.stores();
+    let witnesses = (0..stores).map(|stripe| names::witness_in(stripe, stores, log.writer));
+    witnesses.map(|witness| [names::birth_of(&witness, stores), witness]).collect()
+}
+
 #[boxed]
 async fn faults(tree: &Tree, LoggedEpoch { log, anchor, .. }: LoggedEpoch) -> Result<Vec<Fault>> {
     let (storage, reader, trace) = (&tree.storage, tree.storage.logs.reader(log), &Trace::default());
@@ -69,10 +81,7 @@ async fn faults(tree: &Tree, LoggedEpoch { log, anchor, .. }: LoggedEpoch) -> Re
     let mut paths = BTreeSet::from_iter((0..USUAL_ACK_KEYS).map(|key| log.at(end - 1).acks(key)));
     let listed = storage.store.list(&log.acks()).await?.into_iter().map(|object| object.location);
     paths.extend(listed);
-    let stores = storage.witness.stores();
-    for witness in (0..stores).map(|stripe| names::witness_in(stripe, stores, log.writer)) {
-        paths.extend([names::birth_of(&witness, stores), witness]);
-    }
+    paths.extend(witnesses(tree, log).concat());
     let examine = async |path: Path| storage.store.examine(&path, |bytes| unframe(&bytes).map(drop)).await;
     let examined = try_join_all(paths.into_iter().map(examine).collect_vec()).await?;
     Ok(examined.into_iter().filter_map(|found| found.content.err()).collect())
