@@ -267,12 +267,13 @@ pub async fn nudge_from_outside(tree: &Tree, peers: &dyn Peers) -> Result<bool> 
     }
     let mut stored = store.load_roster().await?;
     let (roster, epoch) = (Roster::new(&stored), stored.epoch);
-    let nudge = |number| Nudge { tree: tree.name.clone(), incarnation: tree.id, partition: Some(number) };
+    let nudge = |partition| Nudge { tree: tree.name.clone(), incarnation: tree.id, partition };
     let compact = roster.serving().iter().filter(|member| member.role == Role::Compact).collect_vec();
     // Any compact node passes them on to the partitions' keepers.
     let tell_one = |from| async move {
         for member in compact {
-            let request = Request::Nudges((0..tree.partition_count()).map(nudge).collect());
+            let request =
+                Request::Nudges((0..tree.partition_count()).map(Some).chain([None]).map(nudge).collect());
             let reply = ask_from_outside(peers, from, member, request).await;
             if matches!(reply, Ok(Reply::Accepted(each)) if !each.contains(&false)) {
                 return true;
