@@ -29,6 +29,17 @@ pub struct Acks {
     pub keys: u8,
     /// Format 9 ends before it, and has only the first section's keys for the whole log.
     pub last_pieces: Option<LastPieces>,
+    /// The end that the store had confirmed for each key when this write began. A record may end before it.
+    pub follows: BTreeMap<u8, u64>,
+}
+
+impl Acks {
+    /// Whether it has landed in an older copy of the store, by all `keys` of its section as they were read after it.
+    pub fn is_late(&self, keys: &[Acks]) -> bool {
+        let is_older =
+            |(&key, &end)| keys.get(usize::from(key)).is_some_and(|now| now.version > 0 && now.end < end);
+        self.follows.iter().any(is_older)
+    }
 }
 
 /// For the epochs with pieces in a section, by the low bits of their ids: after how many of its slots they have no more.
@@ -52,7 +63,10 @@ impl Record for Acks {
     const VERSION: u16 = 10;
 
     fn decode(bytes: &[u8]) -> Option<Self> {
-        old::extended(after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?, None::<LastPieces>)
+        old::extended(
+            after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?,
+            (None::<LastPieces>, BTreeMap::<u8, u64>::new()),
+        )
     }
 }
 

@@ -3,6 +3,7 @@
 //! A section's record has several keys, and the furthest one counts. So no acknowledgement waits
 //! for an earlier write of the record, for one slow key, or for a store that takes one write a second to a name.
 //! Nothing is acknowledged until the records of all earlier sections are full, so a reader needs only that of the slot in doubt.
+//! A write may land in an older copy of the store that has its key unchanged. The other keys show that, and it counts as a blank.
 
 use std::ops::Range;
 
@@ -120,6 +121,14 @@ impl Keys {
         let keys = found.iter().map(|acks| acks.keys).max().unwrap_or(0);
         found.extend(self.read_acks(place, USUAL_ACK_KEYS..keys, trace).await?);
         let is_whole = found.iter().all(|acks| acks.version > 0);
+        // guard late-records-vouch-for-nothing: if false && $
+        if found.iter().any(|acks| acks.is_late(&found)) {
+            // Or another key was read too early.
+            let afterwards = self.read_acks(place, 0..found.len() as u8, trace).await?;
+            for late in found.iter_mut().filter(|acks| acks.is_late(&afterwards)) {
+                (late.start, late.end) = (0, 0);
+            }
+        }
         found.retain(|acks| acks.version > 0);
         Ok(Section { furthest: found.into_iter().max_by_key(|acks| (acks.end, acks.start)), is_whole })
     }

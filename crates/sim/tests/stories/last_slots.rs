@@ -277,3 +277,53 @@ fn no_key_of_a_record_is_written_often_or_outlasts_its_slots() {
         are_collected().await;
     });
 }
+
+#[test]
+fn the_loss_of_9_slots_shows_without_the_newest_key_of_the_record() {
+    for written in [20, 47, 64, 120, 150] {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+            let mut pen = Pen::start(&tree, 1).await;
+            while world.slots().len() < written {
+                pen.write(1).await;
+            }
+            world.store.all_writes_landed().await;
+            cluster.kill_all();
+            let is_newest = |key: &String| world.inspect(key).contains(&format!("end: {written},"));
+            world.lose(&world.stored(Object::Acks).into_iter().find(is_newest).unwrap());
+            world.slots()[written - 9..].iter().for_each(|slot| world.lose(slot));
+            *cluster.excuses_corrupt.lock() = true;
+            cluster.restart_all().await;
+            assert_eq!(persist(|| tree.describe("query-0")).await.unwrap_err().code, Code::Corrupt);
+        });
+    }
+}
+
+#[test]
+fn a_record_that_lands_in_a_copy_from_commits_ago_acknowledges_nothing_and_leaves_it_sound() {
+    for (commits, seconds) in (1..12).cartesian_product([0.02, 0.5]) {
+        stories(0..2, |world| async move {
+            let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            wait(1.0).await;
+            let (copy, model) = (world.store.bucket.lock().clone(), tree.model.lock().clone());
+            for _ in 0..commits {
+                pen.write(1).await;
+            }
+            let record = hold(&world, "ingest-0", |request| request.writes(Object::Acks));
+            let append = pen.attempt("ingest-0", 1);
+            record.sprung().await;
+            wait(seconds).await;
+            cluster.excuses_stops.store(true, Relaxed);
+            *world.store.bucket.lock() = copy;
+            record.release();
+            append.await.unwrap().unwrap_err();
+            cluster.kill_all();
+            world.store.all_writes_landed().await;
+            *tree.model.lock() = model;
+            cluster.restart_all().await;
+            read_back(&tree).await;
+            assert_verified(&tree).await;
+        });
+    }
+}

@@ -226,19 +226,19 @@ fn an_owner_of_too_many_small_pieces_has_them_merged_and_meanwhile_refuses_more(
 
 #[test]
 fn a_tree_that_fills_its_owners_link_keeps_no_light_tree_waiting_for_long() {
-    light_beside_heavy(false, 3.0);
-    light_beside_heavy(true, 3.0);
+    light_beside_heavy(0..2, false, 3.0);
+    light_beside_heavy(0..2, true, 3.0);
 }
 
 /// A known issue: an append takes up to 1.54 s.
 #[test]
 #[should_panic(expected = "a light append took")]
 fn a_light_tree_that_came_first_waits_under_1_5_s_beside_a_heavy_one() {
-    light_beside_heavy(false, 1.5);
+    light_beside_heavy(0..8, false, 1.5);
 }
 
-fn light_beside_heavy(comes_late: bool, longest: f64) {
-    stories(0..2, |world| async move {
+fn light_beside_heavy(seeds: std::ops::Range<u64>, comes_late: bool, longest: f64) {
+    stories(seeds, |world| async move {
         let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(4 << 30)).await;
         let mut light = Pen::open(&Tree::create(&cluster, "light", 1).await, "ingest-0").await;
         let mut heavy = join_all([(); 60].map(|()| Pen::open(&tree, "ingest-0"))).await;

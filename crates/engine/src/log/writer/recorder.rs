@@ -3,7 +3,7 @@
 //! Each key is created as a blank before it is needed. So a write that vouches for slots always replaces one, and fails in a copy
 //! of the store from before that.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,6 +18,9 @@ use crate::format::acks::{Acks, LastPieces, SECTION_SLOTS, section_of};
 use crate::format::slot::Directory;
 use crate::log::acks::{MOST_ACK_KEYS, USUAL_ACK_KEYS};
 use crate::store::{Held, SLOW_KEY};
+
+/// No key takes the writes of more slots in a row, so that its loss leaves no more without a record.
+const TURN_SLOTS: u64 = SECTION_SLOTS / 16;
 
 pub(super) struct Recorder {
     /// Slots that are saved, and whose looks have passed.
@@ -42,6 +45,8 @@ struct Section {
     first: u64,
     last_pieces: LastPieces,
     recorded: u64,
+    /// The same for each key that is no blank.
+    ends: BTreeMap<u8, u64>,
     /// The end in the last write, and when that began.
     requested: (u64, Instant),
     /// Since when a write has been due with no key free.
@@ -59,6 +64,7 @@ impl Section {
             first,
             last_pieces: LastPieces::default(),
             recorded: first,
+            ends: BTreeMap::new(),
             requested: (first, Instant::now()),
             starved_since: None,
             free: VecDeque::new(),
@@ -107,6 +113,12 @@ impl Recorder {
         })
     }
 
+    /// Whether a record with this `end` acknowledges a slot whose look is long past.
+    fn is_overdue(&self, end: u64) -> bool {
+        let oldest = self.waiting.front().filter(|(directory, _)| directory.place.slot < end);
+        oldest.is_some_and(|(_, sent)| sent.stage_began.elapsed() > self.patience)
+    }
+
     fn section(&mut self, slot: u64) -> Option<&mut Section> {
         self.sections.iter_mut().find(|section| section.first == section_of(slot))
     }
@@ -114,6 +126,7 @@ impl Recorder {
     fn note_written(&mut self, first: u64, key: u8, held: Held<Acks>) {
         let section = self.section(first).expect("it is in use");
         section.recorded = section.recorded.max(held.record.end);
+        section.ends.extend(Some((key, held.record.end)).filter(|&(_, end)| end > 0));
         section.known_keys = section.known_keys.max(held.record.keys);
         section.free.push_back((key, held));
         section.free.make_contiguous().sort_by_key(|(_, held)| held.record.end);
@@ -152,8 +165,8 @@ impl Writer {
             let (first, end) = (section.first, section.end().min(*needed));
             for key in std::mem::replace(&mut section.begun_keys, section.known_keys)..section.known_keys {
                 let last_pieces = Some(LastPieces::default());
-                let blank = Acks { version: 1, start: 0, end: 0, keys: *keys, last_pieces };
-                begin(self.clone().record(first, key, Held::absent(), blank).boxed());
+                let blank = Acks { version: 1, keys: *keys, last_pieces, ..Acks::default() };
+                begin(self.clone().record(first, key, Held::absent(), blank, false).boxed());
             }
             while section.recorded < end || *is_start_due && first < end && end == *needed {
                 let (requested, at) = section.requested;
@@ -163,9 +176,13 @@ impl Writer {
                     return Some(due);
                 }
                 // The key that was written last fails in the most copies.
+                let ends_turn = interval.is_zero() && end / TURN_SLOTS > requested / TURN_SLOTS;
                 // guard records-replace-the-last: `interval.is_zero()` -> `$ && false`
-                let free =
-                    if interval.is_zero() { section.free.pop_back() } else { section.free.pop_front() };
+                // guard keys-take-turns: `!ends_turn` -> `true`
+                let takes_last = interval.is_zero() && !ends_turn;
+                let spares_last =
+                    ends_turn && section.free.back().is_some_and(|(_, last)| last.record.end == requested);
+                let free = if takes_last { section.free.pop_back() } else { section.free.pop_front() };
                 let Some((key, held)) = free else {
                     section.starved_since = section.starved_since.or((requested < end).then(Instant::now));
                     break;
@@ -174,9 +191,16 @@ impl Writer {
                     *keys = (2 * section.known_keys).clamp(*keys, MOST_ACK_KEYS);
                 }
                 let (version, last_pieces) = (held.record.version + 1, Some(section.last_pieces.clone()));
-                let acks = Acks { version, start: *start, end, keys: *keys, last_pieces };
+                let acks = Acks {
+                    version,
+                    start: *start,
+                    end,
+                    keys: *keys,
+                    last_pieces,
+                    follows: section.ends.clone(),
+                };
                 (section.requested, *requested_start, *is_start_due) = ((end, Instant::now()), *start, false);
-                begin(self.clone().record(first, key, held, acks).boxed());
+                begin(self.clone().record(first, key, held, acks, spares_last || requested == end).boxed());
             }
             None
         };
@@ -184,9 +208,24 @@ impl Writer {
     }
 
     /// Writes a key of the section that begins with the slot `first`.
-    async fn record(self: Arc<Self>, first: u64, key: u8, held: Held<Acks>, acks: Acks) -> Result<()> {
+    ///
+    /// An older copy of the store may take the write and show no loss. So if it is slow, or `spares_last` key which would have
+    /// failed there, another look follows it.
+    async fn record(
+        self: Arc<Self>,
+        first: u64,
+        key: u8,
+        held: Held<Acks>,
+        acks: Acks,
+        spares_last: bool,
+    ) -> Result<()> {
         let (path, look) = (self.id.at(first).acks(key), || self.clone().look_before_repeat(first));
         let written = self.persist(|| self.keys.store.rewrite(&path, &held, &acks, look)).await;
+        let is_in_doubt = spares_last || self.state.lock().recorder.is_overdue(acks.end);
+        // guard look-after-a-slow-record: if false && $
+        if is_in_doubt && matches!(written, Ok(Some(_))) {
+            self.persist(look).await?;
+        }
         // Other keys have completed the section, which may be collected by now.
         if self.state.lock().recorder.section(first).is_none() {
             return Ok(());
