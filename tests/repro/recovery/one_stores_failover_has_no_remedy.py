@@ -9,7 +9,6 @@ Cause: log/partition/rebuild.rs needs the receipt, lost_manifest.rs `give_up_str
 
 Right: after `recover` and `verify --repair`, every tree has at least the nodes from before the copy. The control takes both stores back.
 """
-# Open: one store's failover has no remedy
 # By hand: it waits for merges, and the hash of the keys decides which trees are hit
 
 from rig_stripes import *

@@ -1,4 +1,4 @@
-//! Finds a partition's last epochs in the logs, if their receipts were lost with the manifest or are still on their way.
+//! Finds a partition's epochs in the logs, if their receipts were lost with the manifest or are still on their way.
 //!
 //! An owner writes a piece only once the manifest has its epoch, and the piece names the epoch before.
 
@@ -11,6 +11,7 @@ use rootline_protocol::Result;
 
 use super::Partition;
 use super::freeze::is_of_a_recovery;
+use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::epoch::{EpochEnd, LoggedEpoch};
 use crate::format::file::SlotHeader;
@@ -25,6 +26,26 @@ struct Beginning {
 }
 
 impl Partition {
+    /// From the first on. `None` unless the folder's slots, which have these `numbers`, are all their receipts.
+    #[boxed]
+    pub(super) async fn epochs_by_logs(&self, numbers: &[u64]) -> Result<Option<Vec<LoggedEpoch>>> {
+        let first = self.epochs_in_logs_from(0, &[]).await?.into_iter().flatten();
+        let first = first.filter(|logged| logged.epoch.start == 0).exactly_one().ok();
+        let Some(first) = first.filter(|first| !is_of_a_recovery(first.epoch.id)) else { return Ok(None) };
+        let epochs = self.with_later_epochs(vec![first], &[]).await?;
+        for &number in numbers {
+            let id = self.storage.store.slot_nonce(&self.key.slot(number).path(), &Trace::default()).await?;
+            if !epochs
+                .iter()
+                .flatten()
+                .any(|logged| (logged.epoch.start, Some(logged.epoch.id)) == (number, id))
+            {
+                return Ok(None);
+            }
+        }
+        Ok(epochs)
+    }
+
     /// Adds to the `epochs` all later ones that have a piece, and begin at none of the folder's `numbers`. `None` if such a
     /// one cannot be placed, since it may have been acknowledged.
     #[boxed]
@@ -34,7 +55,7 @@ impl Partition {
         numbers: &[u64],
     ) -> Result<Option<Vec<LoggedEpoch>>> {
         let Some(&(mut last)) = epochs.last() else { return Ok(Some(epochs)) };
-        let Some(later) = self.epochs_in_logs_after(last.epoch.start, numbers).await? else {
+        let Some(later) = self.epochs_in_logs_from(last.epoch.start + 1, numbers).await? else {
             return Ok(None);
         };
         for next in later {
@@ -58,10 +79,10 @@ impl Partition {
     }
 
     /// In order, and each as if it were open. `None` if one has lost its opening, or its first piece is damaged.
-    async fn epochs_in_logs_after(&self, start: u64, numbers: &[u64]) -> Result<Option<Vec<LoggedEpoch>>> {
+    async fn epochs_in_logs_from(&self, start: u64, numbers: &[u64]) -> Result<Option<Vec<LoggedEpoch>>> {
         let mut epochs = Vec::new();
         for Beginning { opening, first_piece } in self.beginnings().await?.into_values() {
-            let Some((place, entry)) = first_piece.filter(|(_, entry)| entry.number > start + 1) else {
+            let Some((place, entry)) = first_piece.filter(|(_, entry)| entry.number > start) else {
                 continue;
             };
             let file = FileKey { folder: self.key.folder(), name: FileName::Piece(entry.number, place) };
@@ -71,7 +92,7 @@ impl Partition {
             };
             match (header, opening) {
                 (Some(SlotHeader { epoch, .. }), _)
-                    if epoch.start <= start || numbers.contains(&epoch.start) => {}
+                    if epoch.start < start || numbers.contains(&epoch.start) => {}
                 (Some(SlotHeader { epoch, written_ms: opened_ms, .. }), Some(anchor)) => {
                     epochs.push(LoggedEpoch { epoch, opened_ms, log: place.log, anchor, end: None })
                 }

@@ -82,7 +82,11 @@ impl Partition {
         let files = listed.iter().map(|object| Some(key.folder().file_at(&object.location)?.name));
         let Some(files) = Option::<Vec<_>>::from_iter(files) else { return Ok(None) };
         let numbers = Vec::from_iter(files.iter().filter_map(|file| file.piece()));
-        let Some(unmerged) = self.epochs_by_receipts(0, &numbers).await? else { return Ok(None) };
+        let unmerged = match self.epochs_by_receipts(0, &numbers).await? {
+            // With no data files, a recovery takes the pieces from the logs.
+            None if numbers.len() < files.len() => self.epochs_by_logs(&numbers).await?.unwrap_or_default(),
+            epochs => epochs.unwrap_or_default(),
+        };
         let Some(end) = unmerged.first().map(|first| first.epoch.start) else { return Ok(None) };
         // Jobs that are numbered by the clock came with the watermark. Earlier ones collected the folder's slots with none.
         let is_old = |file: &FileName| matches!(*file, FileName::Data(name) if !is_numbered_by_clock(name));
