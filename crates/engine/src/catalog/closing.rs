@@ -12,11 +12,14 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
+use tokio::time::{Instant, sleep};
 
 use super::Tree;
 use crate::base::Trace;
+use crate::base::limits::{COMMAND_DEADLINE, PROMPT};
 use crate::format::descriptor::Descriptor;
 use crate::format::life::{Appends, Phase};
+use crate::log::has_moved_on;
 
 impl Tree {
     /// Also if that has only begun. It goes by what this node has heard.
@@ -74,6 +77,7 @@ impl Tree {
     /// Step 2. It stops early if the policy that was due no longer is.
     pub async fn end_epochs(&self) -> Result<()> {
         let is_ending = || self.is_closed() || self.life().policy_is(Phase::Due);
+        let began = Instant::now();
         let end = async |number| {
             let partition = self.partition(number);
             partition.reload_manifest(&Trace::default()).await?;
@@ -88,7 +92,14 @@ impl Tree {
                 partition.break_seal(log.seal).await?;
             }
             while let Some(open) = partition.known().manifest.log.open().copied().filter(|_| is_ending()) {
-                partition.end_epoch(open.epoch.id).await?;
+                match partition.end_epoch(open.epoch.id).await {
+                    // Another node finishes the close too. It gets the time for its swap, which a new seal would void.
+                    Err(race) if race == has_moved_on() && began.elapsed() < COMMAND_DEADLINE => {
+                        sleep(2 * self.storage.store.rewrite_interval() + self.storage.runtime.jitter(PROMPT))
+                            .await
+                    }
+                    ended => ended?,
+                }
             }
             if is_ending() && self.life().appends != Appends::Closed {
                 partition.end_old_log().await?;

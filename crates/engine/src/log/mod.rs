@@ -35,7 +35,7 @@ pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use partition::{
     OwnEpoch, PIECES_IN_FLIGHT, Partition, Pulse, Slot, Standing, Stranded, StrandedPiece, Tenure, View,
-    last_entry_up_to,
+    has_moved_on, last_entry_up_to,
 };
 pub use reader::{End, Reader};
 use steady::Steadiness;

@@ -74,7 +74,7 @@ fn unless_damaged(fenced: Result<()>) -> Result<()> {
     fenced.or_else(|error| if error.code == Code::Corrupt { Ok(()) } else { Err(error) })
 }
 
-fn has_moved_on() -> Error {
+pub fn has_moved_on() -> Error {
     Error::unavailable("another node is taking the partition over")
 }
 

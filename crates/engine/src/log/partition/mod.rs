@@ -30,7 +30,7 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use self::continuity::Continuity;
-pub use self::epochs::Tenure;
+pub use self::epochs::{Tenure, has_moved_on};
 use self::follow::{Cursor, Reached};
 use self::follower::Follower;
 pub(super) use self::follower::Owners;
