@@ -175,12 +175,14 @@ impl<T: Root> Driver<T> {
     }
 
     pub fn is_searching(&self) -> bool {
-        self.search.is_running()
+        // guard searches-rest: `self.search.rests_until().is_none()` -> `true`
+        self.search.is_running() && self.search.rests_until().is_none()
     }
 
     async fn wait(&mut self, Pause { length, may_rest, wake_at }: Pause) {
         let may_rest = may_rest && self.is_idle() && !self.is_searching();
-        let rest_ends = self.worker.next_collection().into_iter().chain(wake_at).min().filter(|_| may_rest);
+        let due = [self.worker.next_collection(), self.search.rests_until(), wake_at];
+        let rest_ends = due.into_iter().flatten().min().filter(|_| may_rest);
         self.worker.wait(length).await;
         if let Some(end) = rest_ends {
             let _either_way = timeout_at(end, self.requests.until_made()).await;

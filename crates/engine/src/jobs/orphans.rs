@@ -16,6 +16,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
+use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::time::{Instant, sleep};
@@ -38,6 +39,8 @@ pub struct Search {
     files: Files,
     began: Instant,
     running: Option<RemoteHandle<Result<()>>>,
+    /// The end of the grace period of the orphans that it has found last.
+    due: Arc<Mutex<Instant>>,
     /// The next job's number when the last search began, if the root had settled by then.
     covers: Option<u64>,
 }
@@ -45,11 +48,22 @@ pub struct Search {
 impl Search {
     pub fn new(storage: Arc<Storage>, folder: Folder) -> Self {
         let files = Files { storage, folder, is_lossy: false };
-        Search { files, began: Instant::now(), running: None, covers: None }
+        Search {
+            files,
+            began: Instant::now(),
+            running: None,
+            due: Arc::new(Instant::now().into()),
+            covers: None,
+        }
     }
 
     pub fn is_running(&self) -> bool {
         self.running.is_some()
+    }
+
+    /// When it goes on, if it only waits for a grace period.
+    pub fn rests_until(&self) -> Option<Instant> {
+        Some(*self.due.lock()).filter(|&due| Instant::now() < due)
     }
 
     /// A file may have come since the last search began.
@@ -74,7 +88,8 @@ impl Search {
         }
         if is_settled || self.began.elapsed() >= storage.settings.orphan_search_interval {
             (self.began, self.covers) = (Instant::now(), state);
-            self.running = Some(storage.runtime.spawn_child(search(self.files.clone(), root.clone())));
+            self.running =
+                Some(storage.runtime.spawn_child(search(self.files.clone(), root.clone(), self.due.clone())));
         }
         false
     }
@@ -82,7 +97,7 @@ impl Search {
 
 /// Goes on from page to page while it finds any, since lost levels leave every file an orphan.
 #[boxed]
-async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
+async fn search<T: Root>(files: Files, mut root: T, due: Arc<Mutex<Instant>>) -> Result<()> {
     let (Files { storage, folder, .. }, mut pages_left) = (&files, 1);
     while pages_left > 0 {
         let after = root.searched_to().clone();
@@ -96,6 +111,7 @@ async fn search<T: Root>(files: Files, mut root: T) -> Result<()> {
         }
         let orphans = orphans_among(&files, &listed, &root).await?;
         if !orphans.is_empty() {
+            *due.lock() = Instant::now() + storage.grace(*folder);
             sleep(storage.grace(*folder)).await;
             let gate = Gate::<T>::new(storage.clone(), *folder, *root.version());
             let listed = sized(*folder, &listed).filter(|(file, _)| orphans.contains(file)).collect();

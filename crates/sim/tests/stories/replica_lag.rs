@@ -181,3 +181,23 @@ fn a_file_and_a_watermark_that_reach_a_copy_from_before_the_first_commit_take_a_
         persist(|| cluster.call("query-0", describe)).await.unwrap();
     });
 }
+
+#[test]
+fn an_orphan_waits_for_the_lag_at_no_cost_in_requests() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], with_lag()).await;
+        Pen::start(&tree, 5).await.write_slowly(8).await;
+        let (files, earlier) = (world.stored(Object::Data), world.store.bucket.lock().clone());
+        wait(5.0 * LAG.as_secs_f64()).await;
+        let orphan = files.iter().find(|file| !exists(&world, file)).unwrap();
+        let bytes = earlier.get(orphan).unwrap().1;
+        world.store.bucket.lock().put(&orphan.as_str().into(), bytes, &Default::default(), 0).unwrap();
+        cluster.restart("compact-0").await;
+        wait(40.0).await;
+        let mut requests = world.store.requests_during(wait(30.0)).await;
+        requests.retain(|request| !request.concerns(Object::Roster));
+        assert!(requests.is_empty() && exists(&world, orphan), "{requests:?}");
+        wait(LAG.as_secs_f64()).await;
+        assert!(!exists(&world, orphan));
+    });
+}
