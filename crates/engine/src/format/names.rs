@@ -33,6 +33,7 @@ pub const TREES: &str = "trees";
 pub const PROJECTS: &str = "projects";
 pub const PROBES: &str = "probes";
 pub const WITNESSES: &str = "witnesses";
+pub const BIRTHS: &str = "births";
 /// The folders of a place's keys.
 const COPIES: [&str; 3] = ["log-a/", "log-b/", "log-c/"];
 
@@ -154,7 +155,13 @@ pub fn node_of_witness(key: &Path) -> Option<u64> {
 
 /// The second record of a `witness`, in the same store.
 pub fn birth_of(witness: &Path, stripes: usize) -> Path {
-    name_in(stripe_of(witness, stripes), stripes, witness.as_ref().replacen(WITNESSES, "births", 1).into())
+    name_in(stripe_of(witness, stripes), stripes, witness.as_ref().replacen(WITNESSES, BIRTHS, 1).into())
+}
+
+/// Whether a node with so many stores would keep this witness or birth in that one. True of any other key.
+pub fn fits_stripe(key: &Path, stripe: usize, stripes: usize) -> bool {
+    let witness = node_of_witness(key).map(|id| witness_in(stripe, stripes, id));
+    witness.is_none_or(|witness| [birth_of(&witness, stripes), witness].contains(key))
 }
 
 /// A key that nothing writes, in the store that holds `key`.

@@ -9,9 +9,11 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use object_store::{Error as StoreError, ObjectStoreExt, PutMode};
-use rootline_engine::{REWRITE_INTERVAL, Throttling};
+use futures::TryStreamExt;
+use futures::future::{ready, try_join_all};
+use futures::stream::select_all;
+use object_store::{Error as StoreError, ObjectMeta, ObjectStoreExt, PutMode};
+use rootline_engine::{BIRTHS, REWRITE_INTERVAL, Throttling, WITNESSES, fits_stripe};
 use rootline_protocol::{Code, Error, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -102,6 +104,9 @@ impl Striped {
                 }
                 (Some(_), None) => "is in use, but the first store is empty".to_owned(),
                 (Some(found), Some(first)) if found.set != first.set => "belongs to another set".to_owned(),
+                (None, _) if self.has_misplaced_witness(index).await? => {
+                    "has lost its markers, and was used with other stores or in another order".to_owned()
+                }
                 _ => continue,
             };
             return Err(Code::BadRequest.error(format!(
@@ -110,6 +115,14 @@ impl Striped {
             )));
         }
         Ok(markers[0].filter(|_| complete))
+    }
+
+    /// The names of the nodes' own objects depend on the number and the order of the stores.
+    async fn has_misplaced_witness(&self, index: usize) -> Result<bool> {
+        let listings = [WITNESSES, BIRTHS].map(|folder| self.stores[index].list(Some(&folder.into())));
+        let is_misplaced =
+            |object: ObjectMeta| ready(!fits_stripe(&object.location, index, self.stores.len()));
+        within_timeout(select_all(listings).try_any(is_misplaced)).await?.map_err(diagnose)
     }
 
     /// Checks the stores' markers, and writes them if the set is new. Any number of nodes may race.
