@@ -7,7 +7,6 @@ tree that has lost it, with no read of either.
 
 Right: the true list, or a retryable error. The control flips nothing.
 """
-# Open: garbled listing invents a tree
 
 from rig_log import *
 

@@ -5,9 +5,9 @@
 //! snapshot by then. That takes the claim over, and the earlier one can no longer publish. The claim ends when the
 //! name's second record gets the incarnation, which is before any append.
 
-use futures::{StreamExt, TryStreamExt, stream};
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Code, Error, Result};
 
 use super::files::PARTITIONS_IN_FLIGHT;

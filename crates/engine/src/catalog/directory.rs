@@ -208,6 +208,12 @@ impl Catalog {
         let (listed, used) = try_join(self.list(names::CATALOG), self.list(names::USED_NAMES)).await?;
         let mut lost: BTreeSet<_> = used.iter().filter_map(|used| used.location.filename()).collect();
         listed.iter().filter_map(|object| object.location.filename()).for_each(|name| _ = lost.remove(name));
+        // A listing has no checksum.
+        for name in lost.clone() {
+            if !counts_as_live(store, name).await? {
+                lost.remove(name);
+            }
+        }
         let listed = stream::iter(listed);
         let liveness: BTreeMap<_, _> =
             listed.map(look).buffered(DESCRIPTOR_READS_IN_FLIGHT).try_collect().await?;
