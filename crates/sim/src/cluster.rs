@@ -1,8 +1,8 @@
 //! Engine nodes, each in a simulated process of its own. They are named `ingest-0`, `query-1` and so on.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -27,7 +27,7 @@ pub struct Cluster {
     /// Whether the store has lost writes, so that a node may say so and stop.
     pub excuses_stops: Arc<AtomicBool>,
     /// Lost objects that a node may take for a rollback, if it names them.
-    pub(crate) grounds_to_stop: Arc<Mutex<Vec<String>>>,
+    pub(crate) grounds_to_stop: Grounds,
     /// Whether objects are being lost and put back, which writers wait for.
     pub(crate) loses_objects: AtomicBool,
     /// Whether the store may go back under a node that starts.
@@ -277,8 +277,14 @@ impl Cluster {
     }
 }
 
-async fn assert_no_false_alarm(node: Node, is_excused: Arc<AtomicBool>, grounds: Arc<Mutex<Vec<String>>>) {
+type Grounds = Arc<Mutex<Vec<Weak<Vec<String>>>>>;
+
+async fn assert_no_false_alarm(node: Node, is_excused: Arc<AtomicBool>, grounds: Grounds) {
     let cause = node.stopped().await;
-    let has_grounds = grounds.lock().iter().any(|key| cause.message.contains(key));
+    let has_grounds = grounds
+        .lock()
+        .iter()
+        .filter_map(Weak::upgrade)
+        .any(|keys| keys.iter().any(|key| cause.message.contains(key)));
     assert!(has_grounds || is_excused.load(Ordering::Relaxed), "{cause}");
 }

@@ -1,14 +1,22 @@
 //! The store loses one object for a while. Calls may get `corrupt`, but no answer is wrong, and all
 //! is well once the object is put back. A slot may lose both copies, if a later slot vouches for it.
 
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
 use object_store::PutMode;
 use rootline_engine::Node;
 use rootline_protocol::{NodeId, Result};
+use tokio::time::sleep;
 
 use super::Stage;
 use crate::Cluster;
-use crate::layout::{Object, SlotKey};
+use crate::layout::{Object, SlotKey, partition_folder};
 use crate::world::{Mishap, Request, Verb};
+
+/// A node that is paused, or whose replies are slow, may act on a loss for so long after its end.
+const ECHO: Duration = Duration::from_secs(20);
 
 /// The files of the levels have an incident of their own.
 const KINDS: [Object; 15] = {
@@ -50,7 +58,7 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     world.note(format_args!("== {keys:?} are lost"));
     let sound = world.store.bucket.lock().clone();
     keys.iter().for_each(|key| world.store.bucket.lock().delete(key));
-    allow_stops(cluster, &key, &earlier_losses);
+    let grounds = allow_stops(cluster, &key, &earlier_losses);
     earlier_losses.extend(Object::at(&key));
     let earlier_requests = world.store.history.lock().len();
     let put_back = async {
@@ -68,15 +76,17 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
             // It may have become garbage meanwhile.
             world.store.stragglers.lock().insert(key.clone());
         }
+        world.spawn(sleep(ECHO).map(move |()| drop(grounds)));
     };
     if let (Ok(before), (Ok(after), ())) = (named, tokio::join!(biased; open_named(cluster), put_back)) {
         assert_eq!(before, after, "the loss of {key} gives a name another stream");
     }
 }
 
-/// For the losses that a node takes for a rollback. It must name the object.
-fn allow_stops(cluster: &Cluster, lost: &str, earlier: &[Object]) {
-    let mut grounds = cluster.grounds_to_stop.lock();
+/// For the losses that a node takes for a rollback, while the result is held. It must name the object.
+fn allow_stops(cluster: &Cluster, lost: &str, earlier: &[Object]) -> Arc<Vec<String>> {
+    let mut grounds = Vec::new();
+    let is_beside = |key: &String| partition_folder(key) == partition_folder(lost);
     match Object::at(lost) {
         Some(Object::Slot) if cluster.world.copies_of(lost).is_empty() => {
             grounds.extend(lost.split('/').nth(1).map(|log| format!("/{log}/")));
@@ -85,10 +95,15 @@ fn allow_stops(cluster: &Cluster, lost: &str, earlier: &[Object]) {
         Some(Object::Roster) if !earlier.contains(&Object::Witness) => {}
         Some(Object::Witness) if !earlier.contains(&Object::Roster) => {}
         Some(Object::Roster | Object::Witness) => grounds.extend(["witnesses/", "roster"].map(String::from)),
-        // A known issue, which `no_lost_manifest_ends_a_node` shows.
-        Some(Object::Manifest) => grounds.push(lost.to_owned()),
+        // Until its first receipt, the partition is then as in a copy from before its first owner.
+        Some(Object::Manifest) if !cluster.world.stored(Object::FolderSlot).iter().any(is_beside) => {
+            grounds.push(lost.to_owned())
+        }
         _ => {}
     }
+    let grounds = Arc::new(grounds);
+    cluster.grounds_to_stop.lock().push(Arc::downgrade(&grounds));
+    grounds
 }
 
 /// Nothing is lost, so nothing may be `corrupt`, and no node may stop.
