@@ -1,8 +1,8 @@
-# A lost manifest stops the nodes that had read it
+# A lost manifest stopped the nodes that had read it
 
-No promise was weakened, and nothing is changed.
-
-- **Raised by** a model that read the promises: the sentence is new, and might have weakened one.
-- **Checked.** With a partition's manifest deleted under running nodes, the query node of 0.4.0 exits just as today's does. Its promises said so too, in another row: a node stops if a manifest has gone back.
-- **Why it stays.** A watermark that shows the manifest too old could tell such a node to answer `corrupt` and go on, as one that has not read it lately does. But a tree that is being put back object by object looks the same, and the node would go on answering from its cache.
-  With the default `--replica-lag` a partition also has no watermark for its first 15 minutes.
+- **Found by** a model that read the promises, and by seeds with losses.
+- **Showed as** exits where the manifest had no watermark yet and could not be rebuilt, as after a drop.
+- **Cause.** Its absence was taken for a rollback. That was first left so, since a node that misses a rollback goes on answering from its cache.
+- **Fix.** The node looks for what a copy from before the manifest lacks too: a receipt, and the slot of the last piece that it has seen. With both, or with a receipt of a tree that is not live, only the tree is `corrupt`. A rebuilt manifest that races with a merge now gives a retryable error.
+- **Left.** Before its first receipt, a partition with no manifest has the bytes of such a copy, so the node stops. The seeds excuse only that case, and any ground to stop now ends 20 s after the object is back.
+- **Test.** `no_lost_manifest_ends_a_node`.

@@ -9,7 +9,6 @@ the replica, and it vouches for slots that this lacks. Under load that happened 
 
 Right: the restarted nodes serve what the replica held. The control lets the record land before the failover.
 """
-# Open: slow record makes a failover corrupt
 
 from rig_gateway import *
 from rig_log import *
