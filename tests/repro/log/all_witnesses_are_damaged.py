@@ -3,8 +3,6 @@
 Promises B1 and B7: no answer is wrong or `corrupt`. A node that cannot read its witness exits, and serves again once it is restarted.
 --control damages nothing."""
 
-# Open: with every witness damaged, appends stall for good
-
 from rig_log import *
 
 c = small_cluster()

@@ -20,7 +20,7 @@ use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::unframe;
 use crate::format::file::Extent;
-use crate::format::names::{self, WITNESSES};
+use crate::format::names::{self, BIRTHS, ROSTER, WITNESSES};
 
 /// An object is suspected once this many reads in a row fail their checksum.
 pub(super) const READS_BEFORE_DAMAGED: usize = 10;
@@ -160,7 +160,7 @@ impl Store {
     #[boxed]
     async fn reads_others_well(&self, class: Class, path: &Path) -> Result<bool> {
         let (absent, folder) = (names::absent_beside(path, self.0.stripes), Path::from(WITNESSES));
-        let (page, mut controls) =
+        let (page, listed) =
             try_join(self.read_once(class, &absent, None), self.list_page(&folder, &folder, CONTROLS))
                 .await?;
         // A gateway that is down may answer with a page of its own, also for a key that nothing writes.
@@ -169,9 +169,13 @@ impl Store {
                 "something in front of the object store answers for {path}"
             )));
         }
-        controls.retain(|control| control.location != *path);
-        for control in &controls {
-            let read = self.read_once(class, &control.location, None).await?;
+        let controls =
+            listed.into_iter().map(|control| control.location).filter(|key| key != path).collect_vec();
+        // Whatever has damaged this witness may have damaged them all.
+        let is_witness = [WITNESSES, BIRTHS].iter().any(|&folder| path.prefix_matches(&folder.into()));
+        let roster = is_witness.then(|| Path::from(ROSTER));
+        for control in controls.iter().chain(&roster) {
+            let read = self.read_once(class, control, None).await?;
             if read.is_some_and(|bytes| unframe(&bytes).is_some()) {
                 return Ok(true);
             }
