@@ -7,5 +7,5 @@
 - **What the fix needed.** Such a record no longer reports a loss, so its append should not be acknowledged. A second look follows a record that is slow, is a repeat, or begins a key's turn. At first I left out the repeat, and the story got an acknowledgement through it.
 - **Left.** A prompt record beside another gets no second look, which would be a third round for most commits under load. Its slot was found in the old store just before, so its client is where a slow reply would have left it. A replica that has the newest confirmed record still takes the next, [as it must](record-overtaken-by-a-failover.md).
 - **Not chosen.** To name only the newest key. Three late writes in a row then vouch for each other.
-- **Cost.** A few bytes in each record. A slow record is followed by one more round of reads.
+- **Cost.** A few bytes in each record. A slow record is followed by one more read.
 - **Tests.** `a_record_that_lands_in_a_copy_from_commits_ago_acknowledges_nothing_and_leaves_it_sound`; the script `log/slow_record_makes_a_failover_corrupt`.

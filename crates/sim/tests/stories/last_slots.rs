@@ -279,7 +279,7 @@ fn no_key_of_a_record_is_written_often_or_outlasts_its_slots() {
 }
 
 #[test]
-fn the_loss_of_9_slots_shows_without_the_newest_key_of_the_record() {
+fn the_loss_of_17_slots_shows_without_the_newest_key_of_the_record() {
     for written in [20, 47, 64, 120, 150] {
         stories(0..2, |world| async move {
             let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
@@ -291,7 +291,7 @@ fn the_loss_of_9_slots_shows_without_the_newest_key_of_the_record() {
             cluster.kill_all();
             let is_newest = |key: &String| world.inspect(key).contains(&format!("end: {written},"));
             world.lose(&world.stored(Object::Acks).into_iter().find(is_newest).unwrap());
-            world.slots()[written - 9..].iter().for_each(|slot| world.lose(slot));
+            world.slots()[written - 17..].iter().for_each(|slot| world.lose(slot));
             *cluster.excuses_corrupt.lock() = true;
             cluster.restart_all().await;
             assert_eq!(persist(|| tree.describe("query-0")).await.unwrap_err().code, Code::Corrupt);

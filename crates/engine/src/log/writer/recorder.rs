@@ -20,7 +20,7 @@ use crate::log::acks::{MOST_ACK_KEYS, USUAL_ACK_KEYS};
 use crate::store::{Held, SLOW_KEY};
 
 /// No key takes the writes of more slots in a row, so that its loss leaves no more without a record.
-const TURN_SLOTS: u64 = SECTION_SLOTS / 16;
+const TURN_SLOTS: u64 = SECTION_SLOTS / 8;
 
 pub(super) struct Recorder {
     /// Slots that are saved, and whose looks have passed.
@@ -224,7 +224,7 @@ impl Writer {
         let is_in_doubt = spares_last || self.state.lock().recorder.is_overdue(acks.end);
         // guard look-after-a-slow-record: if false && $
         if is_in_doubt && matches!(written, Ok(Some(_))) {
-            self.persist(look).await?;
+            self.persist(|| self.find_last()).await?;
         }
         // Other keys have completed the section, which may be collected by now.
         if self.state.lock().recorder.section(first).is_none() {

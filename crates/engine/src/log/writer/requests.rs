@@ -94,6 +94,14 @@ impl Writer {
         try_join(try_join_all(finds), self.keys.confirm_witness(self.id.at(slot))).await.map(drop)
     }
 
+    /// The last slot whose look has passed. A store that has gone back since lacks it.
+    #[boxed]
+    pub(super) async fn find_last(&self) -> Result<()> {
+        let mark = self.mark();
+        let Some(replicas) = mark.replicas.last() else { return Ok(()) };
+        self.find(mark.end() - 1, replicas).await
+    }
+
     /// For another node, whose children have parents here. Succeeds if the store has all that was acknowledged before the call.
     #[boxed]
     pub async fn confirm(self: &Arc<Self>) -> Result<()> {
