@@ -8,6 +8,7 @@ use super::counts::By;
 use super::describe::Growth;
 use super::forest::Forest;
 use super::model::{READ_GRACE, Tree};
+use super::policies::may_be_too_late;
 use super::promises::{Findings, Line, Promise};
 use crate::content::Id;
 use crate::history::{Call, Fault, Filter, Micros, Outcome, Problem, Reply, Search};
@@ -74,6 +75,11 @@ impl<'a> Judge<'a> {
                 self.refused_cursor(line, search)
             }
             (Call::Ancestor { ids }, &Outcome::Ok(Reply::Ancestor(found))) => self.ancestor(line, ids, found),
+            (Call::Withdraw, outcome) if outcome.is_refused_as("conflict") => {
+                self.findings.require(Promise::Policies, may_be_too_late(self.tree, line), line, || {
+                    "a conflict, but no policy can have pruned the tree since the last withdrawal".into()
+                });
+            }
             (Call::RetainLate { .. }, outcome) => {
                 let is_refused = !matches!(outcome, Outcome::Ok(_));
                 self.findings

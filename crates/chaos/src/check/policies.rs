@@ -85,6 +85,24 @@ fn withdrawal(tree: &Tree) -> Option<Micros> {
     (!prunes || end(first) == withdrawn).then_some(withdrawn)
 }
 
+/// Whether this withdrawal may be the first after a policy's pruning. It names no revision, so nothing else can conflict.
+pub fn may_be_too_late(tree: &Tree, withdrawal: Line) -> bool {
+    let end = |line: &Line| if matches!(line.outcome, Outcome::Unknown(_)) { NEVER } else { line.end };
+    let is_written =
+        |line: &&Line| matches!(line.outcome, Outcome::Ok(_)) || line.outcome.is_refused_as("conflict");
+    let earlier =
+        tree.lines.iter().filter(|line| matches!(line.call, Call::Withdraw) && line.end < withdrawal.start);
+    let last_withdrawn = earlier.filter(is_written).map(|line| line.start).max();
+    let may_have_pruned = |set: &Line| match set.call {
+        Call::PruneAfter { after_s } if !matches!(set.outcome, Outcome::Failed(_)) => {
+            set.start + after_s * SECOND < withdrawal.end && last_withdrawn <= Some(end(set))
+        }
+        _ => false,
+    };
+    tree.lines.iter().any(may_have_pruned)
+        && Expiry::of(tree).is_some_and(|expiry| expiry.removal < withdrawal.end)
+}
+
 fn sets_policy(line: &Line) -> bool {
     matches!(line.call, Call::Retain { .. } | Call::PruneAfter { .. })
 }

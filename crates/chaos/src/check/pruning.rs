@@ -27,7 +27,10 @@ impl Pruning {
             tree.lines.iter().filter(|line| matches!(line.call, Call::Prune)).map(|line| line.start);
         let by_policy = Expiry::of(tree).filter(|expiry| expiry.prunes && expiry.removal < NEVER);
         let began = requests.chain(by_policy.map(|expiry| expiry.removal)).min()?;
-        let done = tree.lines.iter().find(|line| matches!(line.outcome, Outcome::Ok(Reply::Pruned { .. })));
+        let done = tree.lines.iter().find(|line| match line.call {
+            Call::Withdraw => line.outcome.is_refused_as("conflict"),
+            _ => matches!(line.outcome, Outcome::Ok(Reply::Pruned { .. })),
+        });
         let mut kept = HashSet::new();
         for (leaf, _) in
             tree.saved(..).filter(|(_, node)| node.content.events.iter().any(|it| it.kind == KEPT_KIND))

@@ -295,6 +295,22 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Policies, "a late request", |s| {
         with_policy(s).call(Call::Withdraw, DONE).call(Call::RetainLate { incarnation: "a".into() }, DONE)
     }),
+    (Policies, "a withdrawal of nothing conflicts", |s| s.call(Call::Withdraw, too_late())),
+    (Policies, "that of a drop conflicts", |s| {
+        with_policy(s).wait(9 * SECOND).call(Call::Withdraw, too_late())
+    }),
+    (Policies, "a withdrawal in time conflicts", |s| {
+        with_pruning_policy(s).wait(4 * SECOND).call(Call::Withdraw, too_late())
+    }),
+    (Policies, "a second withdrawal conflicts", |s| {
+        with_pruning_policy(s)
+            .wait(9 * SECOND)
+            .call(Call::Withdraw, too_late())
+            .call(Call::Withdraw, too_late())
+    }),
+    (Prunes, "a withdrawal conflicts, and the tree is whole", |s| {
+        totals_with(with_pruning_policy(s).wait(9 * SECOND).call(Call::Withdraw, too_late()), |_| ())
+    }),
     (Policies, "held for no reason", |s| totals_with(s, |totals| totals.policy_held = true)),
     (Prunes, "before its policy's time", |s| {
         s.call(Call::Close, DONE)

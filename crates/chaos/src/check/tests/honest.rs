@@ -228,6 +228,13 @@ fn a_withdrawal_may_come_after_the_close_or_before_a_late_policy() {
 }
 
 #[test]
+fn the_first_withdrawal_after_a_policys_pruning_conflicts() {
+    allowed(|s| {
+        with_pruning_policy(s).wait(9 * SECOND).call(Call::Withdraw, too_late()).call(Call::Withdraw, DONE)
+    });
+}
+
+#[test]
 fn a_pruned_tree_counts_as_the_whole_one_did_or_refuses() {
     allowed(|s| across::logs_of_a_pruned_tree(s, true));
     allowed(|s| pruned(s, 0).call(across::ask(Question::Bugs { kind: "log".into() }), removed()));

@@ -345,3 +345,11 @@ pub fn opening_totals() -> Totals {
     }
     totals
 }
+
+pub fn with_pruning_policy(s: &mut Story) -> &mut Story {
+    s.call(Call::Close, DONE).call(Call::PruneAfter { after_s: 5 }, DONE)
+}
+
+pub fn too_late() -> Outcome {
+    refused(refusal(409, "conflict"))
+}
