@@ -15,7 +15,7 @@ import pyarrow as pa
 import pytest
 import trustme
 from cluster import Cluster, append_chain, cluster_up, lone_node
-from proxy import Answer, Call, Proxy
+from proxy import Answer, Call, Proxy, refusal
 
 import rootline
 from rootline import Client, Tree, forks, host
@@ -216,6 +216,16 @@ def test_a_drop_whose_reply_is_lost_succeeds(tree: Tree, proxy: Proxy) -> None:
     assert [answer.status for answer in answers] == [200, 200, 404]
     with pytest.raises(rootline.UnknownTree):
         Client(proxy.url).drop_tree(tree.name)
+
+
+def test_a_drop_that_may_have_begun_outlasts_a_later_change(tree: Tree, proxy: Proxy) -> None:
+    refusals = [refusal(500, "corrupt"), refusal(503, "unavailable"), refusal(500, "corrupt")]
+    proxy.rule = lambda call: refusals.pop(0) if "revision=" in call.target else call.forward()
+    with pytest.raises(rootline.Corrupt):
+        Client(proxy.url).drop_tree(tree.name)
+    assert tree.name in Client(proxy.url).trees()
+    Client(proxy.url).drop_tree(tree.name)
+    assert tree.name not in Client(proxy.url).trees()
 
 
 def test_bad_settings_are_refused_before_anything_is_sent(client: Client) -> None:
