@@ -10,7 +10,6 @@ Cause: jobs/collect.rs `collect_dropped` asks only whether the descriptor lists 
 
 Right: at the latest after `recover`, the path to the kept crash answers, and it goes on doing so. The control takes both stores back.
 """
-# Open: collector deletes the original of a lost pruning
 # By hand: it waits for a merge and a collection, which takes two minutes
 
 from rig_stripes import *

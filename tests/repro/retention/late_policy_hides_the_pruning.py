@@ -5,8 +5,6 @@ Cause: node/retention.rs, `set_policy`, reports the pruning only if no other pol
 Right: the withdrawal gives `conflict`, unless the new policy has.
 --control sets no new policy."""
 
-# Open: a policy that is set after the last one's pruning keeps the withdrawal from reporting it
-
 from rig_retention import *
 
 url = small_cluster().url("query0")

@@ -10,7 +10,6 @@ that drop, and recover/mod.rs `run_rounds` takes `unknown_tree` for a change.
 
 Right: at the latest after `recover`, each tree is gone or answers. The control takes both stores back.
 """
-# Open: one store undoes half a drop
 
 from rig_stripes import *
 

@@ -119,7 +119,12 @@ impl Catalog {
             }
             match newest {
                 Some(newest) if (newest.id, newest.bank_count(), newest.life()) != seen => tree = newest,
-                _ => return self.storage.runtime.unless_stopped().and(result),
+                _ => {
+                    if result.as_ref().is_err_and(|error| error.code == Code::UnknownTree) {
+                        tree.refuse_if_half_dropped().await?;
+                    }
+                    return self.storage.runtime.unless_stopped().and(result);
+                }
             }
         }
     }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 
 use super::Tree;
@@ -39,5 +40,26 @@ async fn close_manifest(tree: &Arc<Tree>, partition: &Partition) -> Result<()> {
         if manifest.closed || storage.store.replace(&path, found, closed.encode()).await? {
             return Ok(());
         }
+    }
+}
+
+impl Tree {
+    /// For a call that has found the tree dropped. One of several stores may have gone back to before that, with the descriptor.
+    #[boxed]
+    pub async fn refuse_if_half_dropped(&self) -> Result<()> {
+        let mut partitions = (0..self.partition_count()).map(|number| self.partition(number));
+        let Some(closed) = partitions.find(|partition| partition.known().manifest.closed) else {
+            return Ok(());
+        };
+        let path = closed.key.manifest();
+        if self.storage.store.load::<Manifest>(&path, &Trace::default()).await?.closed
+            && self.is_still_live().await?
+        {
+            let name = &self.name;
+            return Err(Code::Corrupt.error(format!(
+                "{path} is closed, so the store has lost a part of a drop of {name}; drop it again"
+            )));
+        }
+        Ok(())
     }
 }

@@ -44,6 +44,10 @@ impl<S> Changes<S> {
         self.since(change.makes).is_some()
     }
 
+    pub fn latest_first(&self) -> impl Iterator<Item = &S> {
+        self.0.iter().rev().map(|(_, subject)| subject)
+    }
+
     /// The subjects of those that came before this one, latest first.
     pub fn before(&self, change: Change) -> impl Iterator<Item = &S> {
         self.0

@@ -96,7 +96,7 @@ pub async fn may_have_made_room(storage: &Storage, name: &str) -> Result<bool> {
     Ok(try_join_all((0..current.partitions).map(look)).await?.contains(&true))
 }
 
-async fn lacks_files(storage: &Storage, key: PartitionKey) -> Result<bool> {
+pub(super) async fn lacks_files(storage: &Storage, key: PartitionKey) -> Result<bool> {
     let (store, trace) = (&storage.store, &Trace::default());
     let before: Manifest = store.load(&key.manifest(), trace).await?;
     let listed = store.list(&key.folder().path().join("data")).await?;

@@ -11,6 +11,7 @@ mod gate;
 mod load;
 mod nudger;
 mod orphans;
+pub mod pruned_copy;
 #[cfg(test)]
 mod races;
 mod standing;

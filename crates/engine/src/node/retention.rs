@@ -152,7 +152,14 @@ impl Node {
                 Some(Subject::Expiry) => true,
                 Some(Subject::Close | Subject::Pruning | Subject::Drop) => false,
             };
-            if life.changes.admit(change, Subject::Policy, would_undo)? {
+            // One that only gives the spent policy another time leaves its pruning to be reported.
+            let is_spent = life.changes.latest_first().find(of_policies) == Some(&Subject::Expiry)
+                && terms.and_then(|(_, keep)| keep).is_some_and(|keep| life.is_or_will_be_pruned_to(keep));
+            if life.changes.admit(
+                change,
+                if is_spent { Subject::Expiry } else { Subject::Policy },
+                would_undo,
+            )? {
                 life.policy_uptime = Some(up_since_ms);
                 descriptor.set_policy(wanted.clone());
             }
@@ -168,7 +175,6 @@ impl Node {
             }
             // guard policies-are-read-back: drop
             self.0.storage.runtime.spawn(read_back_later(tree.clone()));
-            let of_policies = |earlier: &&Subject| matches!(earlier, Subject::Policy | Subject::Expiry);
             if policy.is_none()
                 && tree.life().changes.before(change).find(of_policies) == Some(&Subject::Expiry)
             {
@@ -202,6 +208,10 @@ impl Node {
         };
         self.0.catalog.with_tree(name, Freshness::Refusals, &Trace::default(), change).await
     }
+}
+
+fn of_policies(subject: &&Subject) -> bool {
+    matches!(subject, Subject::Policy | Subject::Expiry)
 }
 
 fn refuse_another(tree: &Tree, seen: Option<Seen>) -> Result<()> {

@@ -40,6 +40,7 @@ use crate::format::epoch::LoggedEpoch;
 use crate::format::findings::StoredFindings;
 use crate::format::manifest::Manifest;
 use crate::format::names;
+use crate::jobs::pruned_copy::go_back_to_original;
 use crate::jobs::{note_manifest, nudge_from_outside};
 use crate::log::Pulse;
 use crate::lsm::Storage;
@@ -160,8 +161,8 @@ async fn run_rounds(
             Ok(true) => return Ok(()),
             Ok(false) => {}
             // It has been pruned or dropped, or another recovery has given up what this one has read.
-            Err(error)
-                if error.code == Code::UnknownTree || tree.storage.runtime.unless_stopped().is_err() => {}
+            Err(_) if tree.storage.runtime.unless_stopped().is_err() => {}
+            Err(error) if error.code == Code::UnknownTree => tree.refuse_if_half_dropped().await?,
             Err(error) => return Err(error),
         }
     }
@@ -180,6 +181,12 @@ async fn run_round(
     if progress.has_cut == Some(true) {
         stop_late_children(tree).await?;
         progress.has_cut = Some(false);
+    }
+    if go_back_to_original(tree, dry_run).await? {
+        let verb = if dry_run { "would undo" } else { "undid" };
+        done.replaced
+            .push(format!("{verb} its last pruning, since the store has lost a part of the pruned copy"));
+        return Ok(dry_run);
     }
     mend(tree, dry_run, done).await?;
     let mut endings = plan(tree).await?;
