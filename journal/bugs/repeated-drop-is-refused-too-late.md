@@ -9,6 +9,8 @@
 **Fix.** Before a drop gets `conflict`, the node lists the tree's files. If some are gone, it gives `corrupt` instead, and destroys nothing.
 A client whose earlier attempt had no sure outcome then repeats the drop without a revision. Its call overlaps the withdrawal, so it may come after it.
 
+The first attempt may outlive its client's patience, and end the drop while the repeat looks. The repeat then gets `unknown_tree`. The first fix missed that, and one run of the old program showed it.
+
 | other option | where it fails |
 |---|---|
 | Write down that the drop has begun | The store is full |

@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use super::gate::Gate;
 use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::catalog::lifecycle;
+use crate::catalog::{lifecycle, unknown_tree};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::file::{Extent, Index, SlotKind};
 use crate::format::manifest::Manifest;
@@ -91,9 +91,17 @@ pub async fn make_room_to_collect(storage: &Storage, name: &str) -> Result<bool>
 /// They may also be lost, so it lets no drop through.
 #[boxed]
 pub async fn may_have_made_room(storage: &Storage, name: &str) -> Result<bool> {
-    let Descriptor { current, .. } = storage.store.load(&names::descriptor(name), &Trace::default()).await?;
+    let (store, path) = (&storage.store, names::descriptor(name));
+    let Descriptor { current, .. } = store.load(&path, &Trace::default()).await?;
     let look = |number| lacks_files(storage, PartitionKey { tree: current.id, number });
-    Ok(try_join_all((0..current.partitions).map(look)).await?.contains(&true))
+    let lacks_any = try_join_all((0..current.partitions).map(look)).await?.contains(&true);
+    // The attempt that has begun may still be running.
+    let now: Descriptor = store.load(&path, &Trace::default()).await?;
+    if now.state == State::Live && now.is_or_was(current.id) {
+        Ok(lacks_any)
+    } else {
+        Err(unknown_tree(name))
+    }
 }
 
 pub(super) async fn lacks_files(storage: &Storage, key: PartitionKey) -> Result<bool> {
