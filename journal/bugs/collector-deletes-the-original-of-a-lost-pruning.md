@@ -10,6 +10,8 @@
 `recover` then makes the original the tree again, if that passes the same check, and marks the pruning as failed.
 The collector does not undo it itself: an absent object may come back, and a confirmed pruning would be gone for nothing.
 
-**Cost.** A pruning costs a listing and five reads more for each partition.
+**Wrong first.** It also applied to a single store, where `recovery/dry_run_overlooks_a_lost_file` failed: the dry run names the copy's damage and exits with 1, while the recovery mends it. With several stores that is still so, beside the line "would undo its last pruning".
+
+**Cost.** With several stores, a pruning costs a listing and five reads more for each partition.
 
 **What is left.** If both lack objects, both stay until the tree is dropped, and nothing puts them together. A damaged file is not noticed, since none is read.

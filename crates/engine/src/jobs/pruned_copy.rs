@@ -19,7 +19,10 @@ use crate::lsm::Storage;
 #[boxed]
 pub async fn needed_original(storage: &Storage, descriptor: &Descriptor) -> Result<Option<Incarnation>> {
     let Descriptor { state, current, retired, life, .. } = descriptor;
-    let last = life.pruned.iter().skip(life.inherited_prunings).next_back().filter(|_| *state == State::Live);
+    if *state != State::Live || storage.witness.stores() == 1 {
+        return Ok(None);
+    }
+    let last = life.pruned.iter().skip(life.inherited_prunings).next_back();
     let Some(&original) = last.and_then(|last| retired.iter().find(|old| old.id == last.replaced)) else {
         return Ok(None);
     };
