@@ -219,7 +219,8 @@ def test_a_drop_whose_reply_is_lost_succeeds(tree: Tree, proxy: Proxy) -> None:
 
 
 def test_a_drop_that_may_have_begun_outlasts_a_later_change(tree: Tree, proxy: Proxy) -> None:
-    refusals = [refusal(500, "corrupt"), refusal(503, "unavailable"), refusal(500, "corrupt")]
+    full = Answer(503, {}, b'{"error": {"code": "unavailable", "message": "the object store is full"}}')
+    refusals = [refusal(503, "unavailable"), refusal(500, "corrupt"), full, refusal(500, "corrupt")]
     proxy.rule = lambda call: refusals.pop(0) if "revision=" in call.target else call.forward()
     with pytest.raises(rootline.Corrupt):
         Client(proxy.url).drop_tree(tree.name)

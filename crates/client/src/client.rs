@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use http::Method;
 use rootline_protocol::identity::{Incarnation, Seen, TreeIncarnation};
-use rootline_protocol::{ClusterStatus, Code, CommonAncestor, NodeId, Result};
+use rootline_protocol::{ClusterStatus, Code, CommonAncestor, Error, NodeId, Result};
 use rootline_protocol::{TreeDescription, TreeStatus};
 use rootline_protocol::{json, query_string, validate_tree_name};
 use serde::de::DeserializeOwned;
@@ -115,17 +115,22 @@ impl Client {
     }
 
     async fn drop_as_seen(&self, tree: &str, mut seen: Seen) -> Result<()> {
-        let mut may_have_begun = false;
+        let may_have_begun = |setback: &Error| {
+            ["store is full", "no reply for"].iter().any(|words| setback.message.contains(words))
+        };
+        let mut is_repeated = false;
         loop {
             let request = on_tree(Method::DELETE, tree, "")?.with_query(&query_string::format_seen(seen));
-            let Outcome { result, retries } = self.bytes(request).await;
-            may_have_begun |= retries > 0;
+            let Outcome { result, retries, setbacks } = self.bytes(request).await;
+            is_repeated |= retries > 0;
             match result {
                 // An earlier attempt may have dropped it and lost its reply.
-                Err(error) if error.code == Code::UnknownTree && may_have_begun => return Ok(()),
+                Err(error) if error.code == Code::UnknownTree && is_repeated => return Ok(()),
                 // On a full store it may have deleted files, and then no later change can keep the tree.
                 Err(error)
-                    if error.code == Code::Corrupt && may_have_begun && seen.revision.take().is_some() => {}
+                    if error.code == Code::Corrupt
+                        && setbacks.iter().any(may_have_begun)
+                        && seen.revision.take().is_some() => {}
                 result => return result.map(drop),
             }
         }

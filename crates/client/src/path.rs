@@ -113,7 +113,7 @@ impl Client {
                 Ok((summary, Format::from_content_type(&reply.head.headers), chunks))
             }
         };
-        let Outcome { result, retries } =
+        let Outcome { result, retries, .. } =
             self.transport.call(&request(tree, leaf, query, format)?, read).await;
         result.map(|(summary, format, chunks)| RawPath { summary, format, chunks, retries })
     }

@@ -118,7 +118,7 @@ impl Client {
             ids: Some(batch.ids.clone()),
             ..request
         };
-        let Outcome { result, retries } = self.receipt(to, request, |ids| *ids == batch.ids).await;
+        let Outcome { result, retries, .. } = self.receipt(to, request, |ids| *ids == batch.ids).await;
         result.map(|_| Appended { retries })
     }
 

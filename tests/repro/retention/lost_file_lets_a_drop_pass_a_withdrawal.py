@@ -8,8 +8,6 @@ then leave out the revision after any retry, although no attempt has met a full 
 Right: the drop is refused, and the tree stays. The control loses no file.
 """
 
-# Open: in a tree that has lost a file, a repeated drop overrides a later withdrawal
-
 from rig_retention import *
 
 c = small_cluster()
