@@ -18,3 +18,4 @@ A removed rule is gone for good, but the mark has the time of its last crash. If
 **Test.** The script `mark_of_0_8_0_misses_its_other_rules`.
 
 **The fix caused a bug,** which a tester, a model, found: `mark_of_0_8_0_on_another_kind_fails_the_gate`. A mark on a `timeout` seemed to have no crash. The tree's rarest kinds are now tried too, up to 10,000 events.
+It also let such a mark's damaged tree fail every gate (`damaged_tree_of_an_old_mark_fails_every_gate`). That tree now counts as dropped.

@@ -7,7 +7,6 @@ Cause: `marks_by_bug` in crates/engine/src/triage/marks.rs reads the tree of eac
 Right: the gate passes. The control loses no file.
 """
 
-# Open: a damaged tree that has a `fixed` mark of 0.8.0 fails every gate of its project
 # Needs: RELEASE_0_8_0
 
 import os

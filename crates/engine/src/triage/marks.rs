@@ -174,12 +174,18 @@ impl Triage {
             let namings =
                 mark.namings.iter().filter_map(|naming| project.namings.get(naming)).cloned().collect_vec();
             let may_be_lost = is_old(&namings) && may_have_lost_its_rules(mark, project);
-            if may_be_split || may_be_lost || may_be_joined(mark, &compared.grouping) {
+            let needs_tree = may_be_split || may_be_joined(mark, &compared.grouping);
+            if needs_tree || may_be_lost {
                 if !marked_trees.contains_key(&mark.tree) {
-                    marked_trees
-                        .insert(&mark.tree, self.summary_of(catalog, &mark.tree, &compared.grouping).await?);
+                    match self.summary_of(catalog, &mark.tree, &compared.grouping).await {
+                        // The rules of an old mark are only guessed, which is no reason to stop other trees' gates.
+                        Err(error) if error.code == Code::Corrupt && may_be_lost => {}
+                        summary => _ = marked_trees.insert(&mark.tree, summary?),
+                    }
                 }
-                heirs.extend(heirs_in(&marked_trees[&mark.tree], mark));
+                heirs.extend(
+                    marked_trees.get(&mark.tree).into_iter().flat_map(|marked| heirs_in(marked, mark)),
+                );
             }
             if mark.status == Status::Fixed {
                 heirs.extend(heirs_by_text(mark, compared));
@@ -196,8 +202,7 @@ impl Triage {
             }
             let summaries = compared.both().map(|found| &found.summary).chain(marked_trees.get(&mark.tree));
             let mut in_doubt = heirs_in_doubt(mark, &namings, summaries);
-            if may_be_lost {
-                let marked = &marked_trees[&mark.tree];
+            if may_be_lost && let Some(marked) = marked_trees.get(&mark.tree) {
                 let timely = self.heirs_by_time(catalog, mark, marked, &compared.grouping).await?;
                 in_doubt.extend(&timely - &heirs);
                 heirs.extend(timely);
