@@ -8,8 +8,8 @@
 
 **Fix.** Chains and lists of causes count whole. pytest's headings stand in for its summary. Ruby and Rust's tests have readers.
 
-**Marks.** The steps before these fixes stay in `signature/v3`, as `Steps::Format10`. A switch in each of twenty places would have been shorter than that copy, but every later fix could have changed what stored marks mean.
-On 46,017 real and mutated reports the copy gives the same texts as the program before it. `later_steps_rename_marked_bugs` upgrades a project.
+**Marks.** The steps before these fixes first stayed as a frozen copy of 1,050 lines, which gave the same texts on 46,017 reports (4c6d7bee). But no release had those steps, so the copy was deleted.
+Their records still open, and are read by the latest steps. A mark of such a build is therefore lost for a bug whose text has changed. Those of 0.8.0 follow exactly.
 
 **Compared.** The 820 reports of [real_reports.py](../signatures/real_reports.py) still give 47 signatures for 41 bugs, and join none.
 

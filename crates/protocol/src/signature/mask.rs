@@ -63,7 +63,7 @@ pub fn mask_place(place: &str) -> String {
 }
 
 /// A number in a function's name is a part of it, as in `read_u32`. Not so in a compiler's names, or in a script's.
-pub fn is_name(before: &str, word: &str, after: &str) -> bool {
+fn is_name(before: &str, word: &str, after: &str) -> bool {
     let is_of_file = before.rfind('(') > before.rfind(')')
         || !before.rsplit(' ').next().unwrap_or_default().contains(['.', ':', '/'])
             && word.starts_with(|first: char| !first.is_uppercase())

@@ -24,7 +24,6 @@ mod test_runners;
 #[cfg(test)]
 mod tests;
 mod v1;
-mod v3;
 
 use std::fmt;
 use std::str::FromStr;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::mask::{MASK, mask};
-use super::{Signature, abridge, json, pattern, report, v1, v3};
+use super::{Signature, abridge, json, pattern, report, v1};
 use crate::error::bad_request;
 use crate::rules::at_most;
 use crate::{Pattern, Result, limits};
@@ -33,8 +33,9 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Steps {
     Format8 = 1,
-    /// No release had these. They are taken for the next with the numbers in names masked, as they nearly were.
+    /// No release had these. They are taken for the latest with the numbers in names masked, as they nearly were.
     Format9 = 2,
+    /// No release had these either. They are taken for the latest, but their tables are built again.
     Format10 = 3,
     #[default]
     Latest = 4,
@@ -114,11 +115,11 @@ impl Rules {
     /// One line that says what went wrong, with `N` for each number, address, id or time, and `…` for a list.
     pub fn text(&self, body: &[u8]) -> String {
         let (body, kept) = self.applied_to(body);
+        let latest = || json::summary(&body).unwrap_or_else(|| report::summary(&body));
         let text = match self.naming().steps {
             Steps::Format8 => return [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
-            Steps::Format9 => mask(&v3::text(&body).replace(MASK, "0")),
-            Steps::Format10 => v3::text(&body),
-            Steps::Latest => json::summary(&body).unwrap_or_else(|| report::summary(&body)),
+            Steps::Format9 => mask(&latest().replace(MASK, "0")),
+            Steps::Format10 | Steps::Latest => latest(),
         };
         shortened(text.replace(MASK, "N")) + &shortened(kept)
     }

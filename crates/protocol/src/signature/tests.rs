@@ -14,17 +14,13 @@ const REPORTS: &str = concat!(
 );
 /// After this, such a line of the plain reports has the text of format 8, where that differs.
 const WAS: &str = " ⇐ ";
-/// Likewise for the first steps of format 10, whose text comes between the two.
-const WAS_IN_10: &str = " ← ";
 
 fn forms(reports: &str) -> impl Iterator<Item = (&str, &str)> {
     reports.split("\n== ").skip(1).map(|bug| bug.split_once('\n').unwrap())
 }
 
 fn bugs() -> impl Iterator<Item = (&'static str, &'static str)> {
-    forms(REPORTS).map(|(texts, form)| {
-        (texts.split(WAS).flat_map(|texts| texts.split(WAS_IN_10)).next().unwrap(), form)
-    })
+    forms(REPORTS).map(|(texts, form)| (texts.split(WAS).next().unwrap(), form))
 }
 
 /// Puts random values in the place of each `«name»`, and picks one of each `«a¦b»`.
@@ -90,23 +86,7 @@ fn the_steps_of_format_8_give_the_texts_that_it_stored() {
     let mut random = StdRng::seed_from_u64(1);
     for (texts, form) in forms(include_str!("reports/plain.txt")) {
         for report in (0..100).map(|_| fill(form, &mut random)) {
-            let oldest = texts.split(WAS).flat_map(|texts| texts.split(WAS_IN_10)).last().unwrap();
-            assert_eq!(rules.text(report.as_bytes()), oldest, "{report}");
-        }
-    }
-}
-
-#[test]
-fn the_first_naming_that_format_10_stored_gives_the_texts_of_then() {
-    let third = serde::de::value::U32Deserializer::<serde::de::value::Error>::new(2);
-    let stored = Naming { steps: Steps::deserialize(third).unwrap(), rules: Vec::new() };
-    assert_eq!(stored.fingerprint(), xxhash_rust::xxh3::xxh3_64_with_seed(b"[]", 3));
-    let (rules, mut random) = (Rules::of(stored).unwrap(), StdRng::seed_from_u64(1));
-    for (texts, form) in forms(REPORTS) {
-        let expected = texts.split(WAS).next().unwrap().rsplit(WAS_IN_10).next().unwrap();
-        // Those steps gave such a bug several texts.
-        for report in (0..100).map(|_| fill(form, &mut random)).filter(|_| expected != "split") {
-            assert_eq!(rules.text(report.as_bytes()), expected, "{report}");
+            assert_eq!(rules.text(report.as_bytes()), texts.rsplit(WAS).next().unwrap(), "{report}");
         }
     }
 }
