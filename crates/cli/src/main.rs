@@ -181,7 +181,7 @@ fn main() -> ExitCode {
 /// Waits neither for tasks that are still running nor for a log that nobody reads.
 fn end_server(outcome: anyhow::Result<()>) -> ! {
     for line in outcome.as_ref().err().map(|error| format!("error: {error:#}")).unwrap_or_default().lines() {
-        rootline_server::output::print_error(output::Escaped(line.as_bytes()));
+        rootline_server::output::print_cause_of_exit(output::Escaped(line.as_bytes()));
     }
     rootline_server::output::exit(outcome.is_err().into())
 }

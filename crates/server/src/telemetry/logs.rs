@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tracing_subscriber::EnvFilter;
 
-use super::output::STDERR;
+use super::output::Log;
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 enum LogFormat {
@@ -29,7 +29,7 @@ pub struct LogArgs {
 impl LogArgs {
     pub fn install(&self) -> anyhow::Result<()> {
         let filter = EnvFilter::try_new(&self.log).context("--log")?;
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(STDERR.clone());
+        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(|| Log);
         match self.log_format {
             LogFormat::Text => logs.with_ansi(stderr().is_terminal()).try_init(),
             LogFormat::Json => logs.json().flatten_event(true).with_span_list(false).try_init(),
