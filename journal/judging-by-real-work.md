@@ -23,4 +23,4 @@ The aim was to have this measure replace the probes. I designed that, with each 
 
 So the roles are now these. Only real work accuses a node. A probe is one repeat of whatever has stalled, of the same sort and size, and no longer a fixed small upload. And real work overrules it both ways: appends that keep failing or never end move their partition whatever the probes say, and a node that gets on with its work keeps it for 20 s although they fail.
 
-A repeat has at most 256 KiB. A larger one would not pass in time on a busy owner's share of a sound link.
+The first repeat has at most 256 KiB, since a larger one would not pass in time on a busy owner's share of a sound link. [Later ones grow](bugs/very-large-uploads-hang.md).

@@ -14,7 +14,7 @@
 
 **Cost.** An ingest node's probe has up to four times the bytes, within the same 1 MiB, and may list. A node whose listings alone fail now loses all its partitions, unless it commits promptly. Heartbeats have another form.
 
-**Still open.** Where only uploads of over 256 KiB hang, appends wait 30 s: `appends_resume_within_5_s_if_only_very_large_uploads_hang`. A successor that commits promptly for other partitions gives those that it cannot take over up after 9 s, as before.
+**Still open.** [Uploads of over 256 KiB](very-large-uploads-hang.md) came later. A successor that commits promptly for other partitions gives those that it cannot take over up after 9 s, as before.
 
 **Tests**, in `unfit_owners`, each seen to fail first: the two `appends_resume_within_5_s_if_a…`, `a_partition_leaves_an_owner_at_which_its_appends_never_end` and `a_partition_that_has_returned_to_its_broken_owner_leaves_it_again`.
 

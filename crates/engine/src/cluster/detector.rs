@@ -248,6 +248,9 @@ impl Watch {
             (peers.iter().filter(|peer| does_better(peer)).count(), own.wait > STEADY_AFTER);
         // guard lucky-peers: `peers.len() / 3` -> `0`
         let least_better = if is_lasting { 1 } else { (peers.len() / 3).max(1) };
+        // Those that are suspended for the same fault do not excuse one another.
+        // guard only-serving-peers-excuse: `peer.is_serving` -> `$ || true`
+        let serving = &peers.iter().copied().filter(|peer| peer.is_serving).collect_vec();
         // guard committing-owners-stay: `own.gets_on` -> `false`
         if own.gets_on && !is_lasting {
             Health::Doubtful
@@ -255,7 +258,7 @@ impl Watch {
             Health::WithoutStore
         } else if most(peers, does_better) {
             Health::Slow
-        } else if most(peers, |peer| peer.progress().is_some_and(|theirs| theirs.wait > PROBE_TIME)) {
+        } else if most(serving, |peer| peer.progress().is_some_and(|theirs| theirs.wait > PROBE_TIME)) {
             Health::Well
         } else {
             Health::Doubtful

@@ -30,7 +30,6 @@ const LONG_PROBE_BYTES: usize = 64 << 10;
 // guard several-keys: `4` -> `1`
 pub const PROBE_KEYS: usize = 4;
 pub const PROBE_TIME: Duration = percent(PROMPT, 150);
-const MOST_PROBE_BYTES: usize = 256 << 10;
 /// An upload that was given up has landed by then, if it ever does.
 const LANDED_AFTER: Duration = Duration::from_secs(20);
 
@@ -126,17 +125,22 @@ impl Store {
         is_right
     }
 
-    /// One since the last call.
-    pub fn take_stall(&self) -> Option<Stall> {
+    /// One since the last call, cut to about `most_bytes`.
+    pub fn take_stall(&self, most_bytes: usize) -> Option<Stall> {
         let (exchange, path) = self.0.traffic.stalled.lock().take()?;
-        let bytes = exchange.bytes.min(MOST_PROBE_BYTES).next_power_of_two();
+        let bytes = exchange.bytes.min(most_bytes).next_power_of_two();
         Some(Stall { exchange: Exchange { bytes, ..exchange }, store: stripe_of(&path, self.0.stripes) })
     }
 
     pub fn note_commit(&self, took: Duration) {
+        *self.0.traffic.last_commit.lock() = Some(Instant::now());
         if took < PROMPT {
             *self.0.traffic.prompt_commit.lock() = Some(Instant::now());
         }
+    }
+
+    pub fn last_commit(&self) -> Option<Instant> {
+        *self.0.traffic.last_commit.lock()
     }
 
     pub fn last_prompt_commit(&self) -> Option<Instant> {

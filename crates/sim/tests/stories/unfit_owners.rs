@@ -129,9 +129,7 @@ fn a_lone_peer_that_does_better_gets_others_suspended_only_if_that_lasts() {
     story(|world| async move { assert!(members_beside_a_lone_peer(&world).await < 11) });
 }
 
-/// A known issue: some come back although their fault lasts.
 #[test]
-#[should_panic(expected = "some are back")]
 fn owners_stay_suspended_while_only_a_lone_peer_does_better() {
     stories(0..12, |world| async move {
         assert_eq!(members_beside_a_lone_peer(&world).await, 3, "some are back")
@@ -327,24 +325,36 @@ fn appends_resume_within_5_s_if_a_successors_listings_or_large_downloads_hang_or
     }
 }
 
-/// No node repeats a stalled request at this size, so only the append itself shows the fault.
+/// Larger than the first repeat of a stalled request.
 const VERY_LARGE: usize = 300 << 10;
+
+/// Probes pass, so only the append itself shows the fault.
+fn trap_slots(world: &World, node: &'static str, mishap: Mishap, over: usize) -> Trap {
+    world
+        .store
+        .trap_all(mishap, move |it| it.is_from(node) && it.writes(Object::Slot) && it.uploaded_bytes > over)
+}
 
 #[test]
 fn a_partition_leaves_an_owner_at_which_its_appends_never_end() {
-    hang_very_large_uploads(35.0);
+    hang_very_large(trap_slots, 35.0);
 }
 
 /// A known issue.
 #[test]
 #[should_panic(expected = "the append took")]
-fn appends_resume_within_5_s_if_only_very_large_uploads_hang() {
-    hang_very_large_uploads(5.0);
+fn appends_resume_within_5_s_if_only_an_owners_slots_hang() {
+    hang_very_large(trap_slots, 5.0);
 }
 
-fn hang_very_large_uploads(seconds: f64) {
+#[test]
+fn appends_resume_within_5_s_if_only_very_large_uploads_hang() {
+    hang_very_large(trap_uploads, 5.0);
+}
+
+fn hang_very_large(trap: fn(&World, &'static str, Mishap, usize) -> Trap, seconds: f64) {
     for_each_victim(1, |world, mut pen, victim| async move {
-        let _hanging = trap_uploads(&world, victim, Mishap::SlowRequest, VERY_LARGE);
+        let _hanging = trap(&world, victim, Mishap::SlowRequest, VERY_LARGE);
         pen.via = victim.into();
         let took = write_noise(&mut pen, 2 * VERY_LARGE).await;
         assert!(took < seconds, "the append took {took} s");
@@ -354,13 +364,15 @@ fn hang_very_large_uploads(seconds: f64) {
 
 #[test]
 fn a_partition_that_has_returned_to_its_broken_owner_leaves_it_again() {
-    for_each_victim(1, |world, mut pen, victim| async move {
-        let _failing = trap_uploads(&world, victim, Mishap::Error, VERY_LARGE);
-        write_noise(&mut pen, 2 * VERY_LARGE).await;
-        pen.tree.cluster.drain(&pen.owner).await;
-        let took = write_noise(&mut pen, 2 * VERY_LARGE).await;
-        assert!(took < 20.0, "{took}");
-    });
+    for trap in [trap_uploads, trap_slots] {
+        for_each_victim(1, |world, mut pen, victim| async move {
+            let _failing = trap(&world, victim, Mishap::Error, VERY_LARGE);
+            write_noise(&mut pen, 2 * VERY_LARGE).await;
+            pen.tree.cluster.drain(&pen.owner).await;
+            let took = write_noise(&mut pen, 2 * VERY_LARGE).await;
+            assert!(took < 20.0, "{took}");
+        });
+    }
 }
 
 #[test]

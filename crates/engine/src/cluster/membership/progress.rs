@@ -10,11 +10,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Membership;
 use crate::cluster::detector::{STUCK_AFTER, peers};
 use crate::cluster::messages::Progress;
-use crate::cluster::timing::{HEARTBEAT, SLOW_WINDOW};
+use crate::cluster::timing::{HEARTBEAT, PROMPT, SLOW_WINDOW};
 use crate::store::{Exchange, PROBE_TIME, Stall, Store};
 
 /// A node that gets so many answers a second is only busy. Its probes are late for its own queues.
 const BUSY_ANSWERS: f64 = 500.0;
+/// A larger request is repeated at this size first, which passes in time on a busy owner's share of a sound link.
+const FIRST_PROBE_BYTES: usize = 256 << 10;
+const MOST_GROWTH: f64 = 8.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct Probing {
@@ -57,6 +60,22 @@ impl Probing {
         self.waiting_since.map_or(Duration::ZERO, |since| since.elapsed())
     }
 
+    /// While no commit ends, probes grow towards the stalled request's size, as far as the last has shown room on the link.
+    fn most_bytes(&self, store: &Store) -> usize {
+        // guard probes-grow: `> PROMPT + PROBE_TIME` -> `$ && false`
+        let stands_still = store.last_commit().is_none_or(|at| at.elapsed() > PROMPT + PROBE_TIME);
+        let last = self.task.filter(|_| stands_still).map_or(0, |(last, _)| last.exchange.bytes);
+        let growth = self.passed.map_or(1.0, |(_, took)| (PROBE_TIME / 2).div_duration_f64(took));
+        (last << (growth.clamp(1.0, MOST_GROWTH) as usize).ilog2()).max(FIRST_PROBE_BYTES)
+    }
+
+    /// One that has grown accuses no node whose commits have resumed.
+    fn shrink_to(&mut self, most_bytes: usize) {
+        if let Some((Stall { exchange, .. }, true)) = &mut self.task {
+            exchange.bytes = exchange.bytes.min(most_bytes);
+        }
+    }
+
     /// A failed probe is repeated for as long as there is any cause for one, or the node is suspended.
     fn begin(&mut self, stalled: Option<Stall>, wanted: Option<Stall>, is_serving: bool) -> Option<Stall> {
         let failing = self.waiting_since.and(self.task).map(|(stall, _)| stall);
@@ -89,7 +108,10 @@ impl Membership {
                 let can_move =
                     self.me.role == Role::Ingest && peers(&state.stored, &self.me).next().is_some();
                 let least = |stall| Stall { exchange: Exchange::default(), ..stall };
-                let stall = self.store.take_stall().map(|stall| if can_move { stall } else { least(stall) });
+                let most_bytes = state.probing.most_bytes(&self.store);
+                state.probing.shrink_to(most_bytes);
+                let stall = self.store.take_stall(most_bytes);
+                let stall = stall.map(|stall| if can_move { stall } else { least(stall) });
                 if state.probing.waiting_since.is_none() {
                     state.probing.answers_before = self.store.answers();
                 }

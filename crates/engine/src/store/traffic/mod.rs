@@ -153,6 +153,7 @@ pub struct Traffic {
     /// When a request last succeeded.
     pub answered: Mutex<Instant>,
     pub answers: AtomicUsize,
+    pub last_commit: Mutex<Option<Instant>>,
     pub prompt_commit: Mutex<Option<Instant>>,
     pub failed_commit: Mutex<Option<Instant>>,
     share_of_a_slow_store: AtomicUsize,
@@ -190,6 +191,7 @@ impl Traffic {
             next_hedge_on_a_full_link: Instant::now().into(),
             answered: Instant::now().into(),
             answers: 0.into(),
+            last_commit: Mutex::default(),
             prompt_commit: Mutex::default(),
             failed_commit: Mutex::default(),
             share_of_a_slow_store: MOST_AT_A_SLOW_STORE.into(),
