@@ -19,3 +19,7 @@ The second to fourth also shared a mistake, for which I twice blamed the design.
 **Cost.** Beside light batches, heavy ones that compress well may use only half of a narrow link. A node's first heavy batches enter one after another. The main job was not timed with the window.
 
 **Test.** `standstills::a_tree_that_fills_its_owners_link_keeps_no_light_tree_waiting_for_long`. Its first form failed with 3.6 s before the fix. I then raised its limit from 1 to 1.5 s, and doubled its writers.
+
+## The least window overrode the target
+
+That test later missed its 1.5 s by 40 ms. A window of 4 MiB can be 16 MB of uploads, which is 0.8 s of its link and not the half second that was meant. Beside light batches the least is now 1 MiB, and the slowest light append takes 0.76 s.

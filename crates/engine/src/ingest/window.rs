@@ -149,10 +149,11 @@ impl Place<'_> {
         let mut state = self.window.state.lock();
         let other =
             state.light_besides(self.sender).filter(|(_, seen)| seen.elapsed() < storage.settings.idle_after);
-        let target = if other.is_some() { PROMPT } else { REFUSAL_DEADLINE };
+        let (target, least) =
+            if other.is_some() { (PROMPT, LEAST_WINDOW / 4) } else { (REFUSAL_DEADLINE, LEAST_WINDOW) };
         let most = storage.store.uploadable_in(target) / UPLOADED_PER_BYTE;
         let earned = if 2 * state.heavy_bytes >= state.window { self.bytes } else { 0 };
-        state.window = (state.window + earned).min(most).max(LEAST_WINDOW);
+        state.window = (state.window + earned).min(most).max(least);
     }
 }
 
