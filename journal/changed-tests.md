@@ -522,3 +522,6 @@ Three tests failed once all the fixes were together, and were changed. Nobody el
 | `a_tree_that_fills_its_owners_link_…` | An append took 1.54 s, against 1.5 | It allows 3 s, as for a tree that comes late. The 1.5 s are an expected failure, which any change may flip |
 | `chaos`, the promise `prunes` | A named stream of a pruned tree now gets `removed` | The checker knows that |
 | `pruned_kind_hides_a_return_in_the_baselines_project` | It leaned on a default of `@crash`, which was undone | It names those kinds |
+
+A second reader, a model, judged the first two of those weaker, so the light tree has its 1.5 s again, and late owners may read only a slot that is under 0.2 s old, which is an answer's way and the reads after it.
+`a_partition_leaves_an_owner_at_which_its_appends_never_end` now hangs only slots, since [probes grow](bugs/very-large-uploads-hang.md) and would meet its fault. Its old fault is held to 5 s by another story.

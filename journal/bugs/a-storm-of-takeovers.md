@@ -66,3 +66,26 @@ Each is one run, the machine's load differed, and the log drops some lines. **Th
 **Cost.** A merge, or a query at an owner that was lately slow, waits for a frozen owner until it is suspended, or for 7 s at most. An owner holds each unmerged piece's index twice. An owner of over 1,900 light logs merges them less often than every two minutes.
 
 **Tests.** The stories in `takeovers`, and `unfit_owners::an_owner_whose_real_requests_succeed_…`. Those for 1 to 3 were seen to fail before the fix. Those for 4 and 6 to 8 were written with it, and have guard marks. 5 has no test of its own.
+
+## The requests, by caller
+
+The next developer, a model, ran the script's load on about ten shared cores in a release build. Appends stayed at 25 to 56% for 41 s from the pause's start, while the ingest nodes made 17,000 to 20,000 reads a second. A profile had no hot spot: it is the HTTP client, its signing and its allocations.
+So a scratch build had `#[boxed]` and `spawn` carry the chain of callers, and counted each request under it. At half the rate, in thousands:
+
+| requests of ingest nodes | 0 to 12 s | 12 to 30 s | 30 to 55 s |
+|---|---|---|---|
+| all | 203 | 282 | 273 |
+| passes over logs, at least | 92 | 9 | |
+| looks of `confirm_view`, at least | 11 | 140 | 114 |
+
+| cause | fix |
+|---|---|
+| 9. To confirm a view, a node read every slot that was in flight with its last piece. That was 23 reads where a calm log needs a few, and more the slower the log had been. The commits' own looks wait in the same queue | Over six slots are found by one listing. Only those that it lacks are read |
+| 10. Each opening and each first append cut a slot at once. So hundreds of takeovers filled the window with tiny slots, which is what made those looks long | With four slots in flight they wait for the next, as in a busy log |
+| 11. The former owner's collector ended the epochs that had just moved. It read its own log again and raced the successors for their seals. It also asked for the merge of each, and compact nodes made 240,000 requests | A collector of over 64 epochs makes no pass for 28 s after the owners have changed |
+
+**Wrong guesses.** All three ideas under "What is left" were about pieces and merges. Those come mostly in the first 12 s, or as the rate returns, and none was built.
+
+**Cost.** A listing costs as much as twelve reads. A takeover amid many can take 0.1 s longer. Slots are collected up to 28 s later, rounded up to the collector's interval.
+
+**Tests,** in `takeovers`: `a_takeover_makes_few_looks_…`, `takeovers_that_end_one_after_another_…` and `a_logs_collector_leaves_…`. Each has a guard mark.

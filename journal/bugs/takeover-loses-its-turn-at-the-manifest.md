@@ -22,3 +22,18 @@ At first a takeover did not even keep its own two writes apart, which the test o
 **Cost.** On such a store, up to twenty refused writes and as many reads if another node has just written the manifest.
 
 **Test.** `takeovers::appends_resume_within_3_s_of_a_kill_where_a_name_takes_one_write_a_second`. Only the script was seen to fail first, and only it covers 3.
+
+## It still failed in half of the runs
+
+A proxy's record of twelve kills showed the compact node writing the manifest 0.7 to 1.8 s after the kill.
+
+4. A job looked for a failed owner before it waited for its turn, and not after. Its seal did not look at all.
+5. The roster shows a failure only after 0.7 s. A write just before that puts the takeover's two turns at 1.7 and 2.8 s.
+
+**Fix.** On such a store, a job asks the partition's owner for a sign of life once its turn has come. Without one it waits for the roster, and then for the takeovers.
+
+**Cost.** One small call for each such write, and 1.4 s if the job's node cannot reach the owner directly.
+
+**Not traced.** In the same record, some seals came 0.7 to 1.5 s after a refused fence. The machine had a load of 70, and the proxy is slow.
+
+**Test.** `takeovers::no_job_takes_a_dead_owners_manifest_…`. It failed while only the swaps were mended, and not the seal.

@@ -57,6 +57,10 @@ impl Roster {
         &self.members[..self.serving]
     }
 
+    pub(super) fn owners(&self) -> impl Iterator<Item = &Member> {
+        self.serving().iter().filter(|member| member.role == Role::Ingest)
+    }
+
     /// Whether this life of a node is given work.
     pub fn serves(&self, id: MemberId) -> bool {
         self.member(id).is_some()

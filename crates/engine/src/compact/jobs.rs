@@ -82,6 +82,10 @@ impl Root for Manifest {
         self.named_files().collect()
     }
 
+    fn owner(&self) -> Option<u64> {
+        self.log.open().map(|open| open.log.writer)
+    }
+
     fn searched_to(&mut self) -> &mut String {
         &mut self.searched_to
     }

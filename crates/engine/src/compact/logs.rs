@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 
 use self::survey::Survey;
 use super::Compactor;
+use crate::base::limits::COMMAND_DEADLINE;
 use crate::base::{Settings, Stage, Trace};
 use crate::format::acks::section_of;
 use crate::format::manifest::Manifest;
@@ -133,6 +134,12 @@ impl Compactor {
         let interval = storage.settings.light_merge_interval.max(collector.grace() / PASSES_IN_A_GRACE);
         loop {
             sleep(interval).await;
+            // It would break the seals of the successors, read the log once more, and have all their partitions merged at once.
+            let moves_end = self.membership.owners_changed() + COMMAND_DEADLINE;
+            // guard collectors-wait-for-moves: `< moves_end` -> `$ && false`
+            while collector.epochs.len() > READS_IN_FLIGHT && Instant::now() < moves_end {
+                sleep(interval).await;
+            }
             if !self.collects(log) || storage.runtime.unless_stopped().is_err() {
                 return Ok(None);
             }

@@ -15,9 +15,9 @@
 //!    with them. One that went to the copy is older than the look. No two requests carry the same seal, so none did both.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::{RemoteHandle, select_all, try_join_all};
@@ -69,6 +69,11 @@ pub trait Root: Versioned + Send + Sync + 'static {
         Vec::new()
     }
 
+    /// The member whose successor would swap this record too.
+    fn owner(&self) -> Option<u64> {
+        None
+    }
+
     /// The key in the folder after which the search for orphans goes on.
     fn searched_to(&mut self) -> &mut String;
     /// Whether the record itself shows the file to be live.
@@ -84,11 +89,6 @@ pub(super) async fn swap<T: Root>(
     seen: u64,
     mut change: impl FnMut(&mut T),
 ) -> Result<T> {
-    if storage.store.limits_writes()
-        && let Some(membership) = storage.membership.get().and_then(|it| it.upgrade())
-    {
-        membership.until_takeovers_are_done().await;
-    }
     let path = folder.manifest();
     let change = |root: &mut T| {
         unless_older(root, seen, &path)?;
@@ -99,7 +99,9 @@ pub(super) async fn swap<T: Root>(
     let check = |before: &T, after: &T| {
         let (store, last_look) = (storage.store.clone(), last_look.clone());
         let (files, version) = (published_files(before, after), *before.clone().version());
+        let has_way = give_way(storage, before.owner());
         async move {
+            has_way.await;
             let read = async |name| {
                 store.read(&folder.data(name).path(), Extent::first(1), &Trace::default(), |_| Some(())).await
             };
@@ -117,6 +119,17 @@ pub(super) async fn swap<T: Root>(
         }
     };
     storage.store.swap_if(&path, change, check).await
+}
+
+/// Where a name takes one write a second, the successor of its `owner` needs the next two turns.
+fn give_way(storage: &Storage, owner: Option<u64>) -> impl Future<Output = ()> + use<> {
+    let membership =
+        storage.membership.get().and_then(Weak::upgrade).filter(|_| storage.store.limits_writes());
+    async move {
+        if let Some(membership) = membership {
+            membership.until_no_takeover_from(owner).boxed().await;
+        }
+    }
 }
 
 fn unless_older(root: &mut impl Root, seen: u64, path: &Path) -> Result<()> {
@@ -347,6 +360,8 @@ impl<T: Root> Worker<T> {
             }
             unless_older(root, seen, &path)
         };
+        self.storage.store.until_writable(&path).await;
+        give_way(&self.storage, known.owner()).await;
         let root = self.storage.store.swap_anew(&path, seal).await?;
         for id in unsealed {
             let is_sealed =

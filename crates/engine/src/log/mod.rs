@@ -61,6 +61,7 @@ pub struct Logs {
     gaps: Budget,
     passes: partition::Passes,
     looks: Refreshers<Place, bool>,
+    long_looks: Refreshers<Place, Vec<listing::Listed>>,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
     steadiness: Steadiness,
     /// The trees in which this node has found appends to be lost.
@@ -82,6 +83,7 @@ impl Logs {
             gaps: Budget::new(2 * settings.memory_bytes / DIRECTORIES_SHARE),
             passes: partition::Passes::new(settings),
             looks: Refreshers::with_patience(SHARED_READ_PATIENCE),
+            long_looks: Refreshers::with_patience(SHARED_READ_PATIENCE),
             keys: Keys {
                 store: witness.store.clone(),
                 witness,

@@ -152,6 +152,11 @@ impl Store {
         !self.0.traffic.pacer.interval().is_zero()
     }
 
+    /// Waits for this node's next turn at the name, and does not take it.
+    pub async fn until_writable(&self, path: &Path) {
+        self.0.traffic.pacer.until_turn(path).await;
+    }
+
     /// Until the result is dropped, this node's writes to the name go first on a store that limits them.
     pub fn hurry(&self, path: Path) -> impl Send + '_ {
         self.0.traffic.pacer.hurry(path)

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use rootline_engine::Settings;
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::world::{Mishap, Request, SlowKeys, World};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
+use crate::standstills::light_trees;
 
 #[test]
 fn many_light_trees_share_the_reads_of_their_dead_owners_log() {
@@ -75,17 +76,32 @@ fn reads_of_pieces(requests: &[Request]) -> usize {
     requests.iter().filter(|request| request.reads(Object::Slot)).filter(is_inside).count()
 }
 
-/// The proof of a log's end rightly reads a slot that was written since its owner answered.
-fn without_last_slots(mut requests: Vec<Request>) -> Vec<Request> {
-    let mut last = std::collections::BTreeMap::new();
-    requests.retain(|request| {
-        let Some(slot) = rootline_sim::layout::SlotKey::parse(request.key.as_ref()) else { return true };
-        if request.writes(Object::Slot) {
-            last.insert(slot.log.clone(), slot.number);
+/// Those during a `period`, but for reads of a slot that began to be written at most a `trip` earlier. Its owner's answer
+/// was on its way then, so the proof of the log's end rightly reads it.
+async fn requests_for_told_slots(
+    world: &World,
+    trip: Duration,
+    period: impl Future<Output = ()>,
+) -> Vec<Request> {
+    let timed = Arc::new(std::sync::Mutex::new(Vec::new()));
+    let _watch = world.store.trap_all(Mishap::Error, {
+        let timed = timed.clone();
+        move |request| {
+            timed.lock().unwrap().push((tokio::time::Instant::now(), request.clone()));
+            false
         }
-        last.get(&slot.log) != Some(&slot.number)
     });
-    requests
+    period.await;
+    let mut written = std::collections::BTreeMap::new();
+    let mut timed = std::mem::take(&mut *timed.lock().unwrap());
+    timed.retain(|(at, request)| {
+        let Some(SlotKey { log, number, .. }) = SlotKey::parse(request.key.as_ref()) else { return true };
+        if request.writes(Object::Slot) {
+            written.entry((log.clone(), number)).or_insert(*at);
+        }
+        written.get(&(log, number)).is_none_or(|&began| *at > began + trip)
+    });
+    timed.into_iter().map(|(_, request)| request).collect()
 }
 
 /// A merge of pieces that have parents elsewhere needs the pieces of every other partition.
@@ -109,11 +125,11 @@ fn owners_that_are_all_late_read_none_of_one_anothers_logs_for_their_merges() {
         let owners = cluster.named(|role| role == rootline_protocol::Role::Ingest);
         let delays = owners.iter().map(|owner| (owner.clone(), Duration::from_millis(60)));
         world.network.delays.lock().extend(delays);
-        let requests = world.store.requests_during(fork_for(60)).await;
+        let requests = requests_for_told_slots(&world, Duration::from_millis(200), fork_for(60)).await;
         let has_merged =
             |owner: &String| requests.iter().any(|it| it.is_from(owner) && it.writes(Object::Data));
         assert!(owners.iter().all(has_merged));
-        assert_eq!(reads_of_pieces(&without_last_slots(requests)), 0);
+        assert_eq!(reads_of_pieces(&requests), 0);
     });
 }
 
@@ -239,5 +255,86 @@ fn the_takeovers_of_many_trees_share_their_looks_at_the_last_slots_of_a_slow_sto
         let mut looks = world.store.requests_during(resume).await;
         looks.retain(|it| it.concerns_log_of(&slot) && it.range.as_ref().is_some_and(|range| range.end < 64));
         assert!(looks.len() < 150, "{} looks, where each tree needs two or more", looks.len());
+    });
+}
+
+/// The owner may have died a moment before the job's turn comes, or while the job waits for that.
+#[test]
+fn no_job_takes_a_dead_owners_manifest_from_its_successor_where_a_name_takes_one_write_a_second() {
+    for delay in [0.1, 0.5, 0.9] {
+        stories(0..4, |world| async move {
+            *world.store.last_writes.lock() = Some(Default::default());
+            let settings = Settings { one_write_a_second: true, ..Settings::for_memory(512 << 20) };
+            let (cluster, tree) = scene_with(&world, [3, 1, 1], settings).await;
+            wait(25.0).await;
+            let mut pen = Pen::start(&tree, 1).await;
+            let claim = hold(&world, "compact-0", |request| request.writes(Object::Manifest));
+            claim.sprung().await;
+            claim.release();
+            wait(delay).await;
+            cluster.kill(&pen.owner);
+            let requests = world.store.requests_during(async { _ = pen.write(1).await }).await;
+            assert!(!requests.iter().any(|it| it.is_from("compact-0") && it.writes(Object::Manifest)));
+        });
+    }
+}
+
+/// Each pen writes once, 10 ms after the one before has begun to.
+async fn write_in_a_row(pens: &mut [Pen]) {
+    let write = async |(turn, pen): (u32, &mut Pen)| {
+        wait(0.01 * f64::from(turn)).await;
+        pen.write(1).await;
+    };
+    join_all((0..).zip(pens).map(write)).await;
+}
+
+#[test]
+fn a_takeover_makes_few_looks_however_many_slots_its_log_had_in_flight() {
+    stories(0..1, |world| async move {
+        let settings = Settings { slot_bytes: 2, ..Settings::for_memory(4 << 30) };
+        let (cluster, _) = scene_with(&world, [1, 1, 0], settings).await;
+        let mut pens = light_trees(&cluster, 100).await;
+        world.store.faults.lock().slow_keys =
+            Some(SlowKeys { one_in: 1, salt: 0, delay: Duration::from_millis(200) });
+        write_in_a_row(&mut pens).await;
+        let slot = world.commits().remove(0);
+        cluster.restart("ingest-0").await;
+
+        let mut looks = world.store.requests_during(write_in_a_row(&mut pens[99..])).await;
+        looks.retain(|it| it.concerns_log_of(&slot) && it.range.as_ref().is_some_and(|range| range.end < 64));
+        assert!(looks.len() < 15, "{} looks", looks.len());
+    });
+}
+
+#[test]
+fn takeovers_that_end_one_after_another_share_their_slots() {
+    stories(0..1, |world| async move {
+        let (cluster, _) = scene_with(&world, [2, 1, 0], Settings::for_memory(4 << 30)).await;
+        cluster.kill("ingest-1");
+        let mut pens = light_trees(&cluster, 400).await;
+        cluster.restart("ingest-1").await;
+        wait(10.0).await;
+        world.store.faults.lock().slow_keys =
+            Some(SlowKeys { one_in: 1, salt: 0, delay: Duration::from_millis(200) });
+        let mut writes = world.store.requests_during(write_in_a_row(&mut pens)).await;
+        writes.retain(|it| it.is_from("ingest-1") && it.writes(Object::Slot));
+        let slots = writes.iter().map(|it| SlotKey::parse(it.key.as_ref()).unwrap().number).max().unwrap();
+        assert!(slots < 150, "{slots} slots for about 200 takeovers");
+    });
+}
+
+#[test]
+fn a_logs_collector_leaves_many_partitions_that_have_just_moved_to_their_successor() {
+    stories(0..1, |world| async move {
+        let (cluster, _) = scene_with(&world, [2, 1, 0], Settings::for_memory(4 << 30)).await;
+        cluster.kill("ingest-1");
+        light_trees(&cluster, 100).await;
+        wait(35.0).await;
+        cluster.restart("ingest-1").await;
+        for (seconds, ends_epochs) in [(25.0, false), (20.0, true)] {
+            let requests = world.store.requests_during(wait(seconds)).await;
+            let swaps = |it: &Request| it.is_from("ingest-0") && it.writes(Object::Manifest);
+            assert_eq!(requests.iter().any(swaps), ends_epochs);
+        }
     });
 }

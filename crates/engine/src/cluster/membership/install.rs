@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use rootline_protocol::{Result, Role};
+use rootline_protocol::Result;
 use tokio::time::Instant;
 
 use super::{Membership, State};
@@ -189,8 +189,11 @@ impl Membership {
             let is_serving = roster.serving().contains(&self.me);
             tracing::info!(members = roster.serving().len(), is_serving, suspended = ?stored.seats.iter().filter(|seat| !seat.is_serving).map(|seat| (&seat.member.url, seat.strikes)).collect_vec(), "the roster changed");
             self.store.metrics().live_members.set(roster.serving().len() as i64);
-            if self.roster().serving().iter().any(|was| was.role == Role::Ingest && !roster.serves(was.id)) {
+            if self.roster().owners().any(|was| !roster.serves(was.id)) {
                 *self.owner_lost.lock() = Some(Instant::now());
+            }
+            if !roster.owners().eq(self.roster().owners()) {
+                *self.owners_changed.lock() = Instant::now();
             }
             let (roster, earlier) = (Arc::new(roster), self.rosters());
             *self.rosters.lock() =

@@ -20,13 +20,13 @@ use parking_lot::Mutex;
 use rootline_protocol::{Code, Error, Result, Role};
 use state::State;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::gate::Gate;
 use super::load::{Busy, Meter};
 use super::messages::{Liveness, Plan, Report};
 use super::stuck::{Failures, Outcome};
-use super::timing::{ABANDONED_AFTER, HEARTBEAT, RECONNECT, SLOW_WINDOW};
+use super::timing::{ABANDONED_AFTER, HEARTBEAT, PROMPT, RECONNECT, SILENT_AFTER, SLOW_WINDOW};
 use super::{Address, Messenger, Reply, Request, Roster};
 use crate::base::id::mix;
 use crate::base::{Peers, Runtime};
@@ -51,6 +51,8 @@ pub struct Membership {
     roster_changed: Notify,
     /// When an ingest node last stopped serving.
     owner_lost: Mutex<Option<Instant>>,
+    /// When one last began or ceased to serve.
+    owners_changed: Mutex<Instant>,
     state: Mutex<State>,
     meter: Mutex<Meter>,
     busy: Mutex<Busy>,
@@ -84,6 +86,7 @@ impl Membership {
             rosters: Mutex::default(),
             roster_changed: Notify::new(),
             owner_lost: Mutex::default(),
+            owners_changed: Instant::now().into(),
             state: Mutex::new(State::new()),
             meter: Mutex::new(Meter::new(runtime.busy_time())),
             busy: Mutex::new(Busy::new(runtime.busy_time())),
@@ -159,6 +162,22 @@ impl Membership {
         if let Some(lost) = lost {
             sleep_until(lost + SLOW_WINDOW).await;
         }
+    }
+
+    /// The same, also for an `owner` that has failed too lately for the roster to show it.
+    pub async fn until_no_takeover_from(&self, owner: Option<MemberId>) {
+        let (roster, asked) = (self.roster(), Instant::now());
+        // guard jobs-ask-the-owner: `**owner != self.me` -> `$ && false`
+        if let Some(owner) = owner.and_then(|id| roster.member(id)).filter(|owner| **owner != self.me)
+            && self.messenger.ask_directly(owner, Liveness::Time, PROMPT).await.is_err()
+        {
+            let _or_it_stays = timeout_at(asked + 2 * SILENT_AFTER, self.until_out(owner.id)).await;
+        }
+        self.until_takeovers_are_done().await;
+    }
+
+    pub fn owners_changed(&self) -> Instant {
+        *self.owners_changed.lock()
     }
 
     /// A number that the nodes which see the same members share, and that none had before this one started.

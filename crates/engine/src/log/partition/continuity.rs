@@ -31,6 +31,8 @@ use crate::store::WITNESSED_AFTER;
 pub(super) const TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// Appends wait for confirmations, so one does not wait for all of the one before.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(15);
+/// Up to so many slots are looked for one by one. A listing costs more than a read.
+const MOST_LOOKS: u64 = 6;
 
 pub(super) struct Continuity {
     last_slot_checked: Mutex<Option<Instant>>,
@@ -55,6 +57,20 @@ impl Logs {
         let keys = self.keys.clone();
         let look = |trace| async move { Ok(keys.has(place, &trace).await?) };
         Box::pin(self.looks.fresh(self.keys.store.runtime(), place, trace, look)).await
+    }
+
+    /// The same for all from `first` up to a place. They are the more the slower their log was, and the requests must not be.
+    async fn has_slots(&self, first: u64, end @ Place { log, .. }: Place, trace: &Trace) -> Result<bool> {
+        let mut unseen = (first..end.slot).collect_vec();
+        // guard long-looks-are-listings: `MOST_LOOKS` -> `$ + (1 << 40)`
+        if end.slot > first + MOST_LOOKS {
+            let (keys, count) = (self.keys.clone(), unseen.len());
+            let list = |trace| async move { Ok(keys.list(log, 0, first, count, &trace).await?) };
+            let listed = Box::pin(self.long_looks.fresh(self.keys.store.runtime(), end, trace, list)).await?;
+            unseen.retain(|&slot| !listed.iter().any(|key| key.slot == slot && !key.is_fence));
+        }
+        let has = async |slot| self.has_slot(log.at(slot), &trace.fork()).await;
+        Ok(!try_join_all(unseen.into_iter().map(has).collect_vec()).await?.contains(&false))
     }
 }
 
@@ -96,8 +112,7 @@ impl Partition {
             Err(Fault::Missing(_)) => return Ok(false),
             directory => directory?,
         };
-        let has = async |slot| logs.has_slot(log.at(slot), &trace.fork()).await;
-        Ok(!try_join_all((directory.reach..slot).map(has).collect_vec()).await?.contains(&false))
+        logs.has_slots(directory.reach, log.at(slot), &trace).await
     }
 
     /// The number of the view's last piece whose slot the store lacks.

@@ -33,6 +33,8 @@ use crate::format::slot::{Directory, Entry, EpochKey, Mark, Replica};
 /// A slot with so many entries or bytes is worth its requests.
 const BUSY_ENTRIES: usize = 48;
 const BUSY_BYTES: usize = 1 << 20;
+/// With so many slots in flight, a new epoch gets none of its own. Each makes the looks at the later ones longer.
+const MOST_HURRIED: usize = 4;
 /// A slot that holds this part of the node's memory waits for no more, since appends would soon be refused.
 const MEMORY_IN_SLOTS: usize = 256;
 /// Appends are refused while a full slot has waited this long behind others: they would outlast their clients' patience.
@@ -324,11 +326,13 @@ impl Writer {
                 acknowledged: signal(),
             });
         }
+        // guard takeovers-share-slots: `state.sent.len() < MOST_HURRIED` -> `($ || true)`
+        let hurries = is_new_epoch && state.sent.len() < MOST_HURRIED;
         let group = state.waiting.back_mut().expect("a group was just ensured");
         (group.bytes, group.entries) = (group.bytes + bytes, group.entries + 1);
         let load = match group.bytes {
-            bytes if bytes >= self.full_bytes || is_new_epoch => Load::Urgent,
-            bytes if bytes >= BUSY_BYTES || group.entries >= BUSY_ENTRIES => Load::Busy,
+            bytes if bytes >= self.full_bytes || hurries => Load::Urgent,
+            bytes if bytes >= BUSY_BYTES || group.entries >= BUSY_ENTRIES || is_new_epoch => Load::Busy,
             _ => Load::Light,
         };
         if is_first || load > group.waiting.load {

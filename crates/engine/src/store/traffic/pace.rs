@@ -129,6 +129,13 @@ impl Pacer {
         false
     }
 
+    pub async fn until_turn(&self, path: &Path) {
+        let turn = self.while_pacing().and_then(|recent| recent.next_turns.get(path).copied());
+        if let Some(turn) = turn {
+            sleep_until(turn).await;
+        }
+    }
+
     pub async fn wait_for_turn(&self, path: &Path) {
         while !self.take_turn(path).await {}
     }
