@@ -7,6 +7,8 @@ earlier incarnation's manifests nor retires it, and it overwrites the name's sec
 Right: the restore ends the earlier incarnation as a drop does, or refuses until the tree has been dropped.
 --control drops the tree first."""
 
+# Open: a restore over a lost descriptor leaves the earlier incarnation open, which keeps its log from being collected
+
 from rig_recovery import *
 
 c = small_cluster()

@@ -5,8 +5,6 @@
 //! snapshot by then. That takes the claim over, and the earlier one can no longer publish. The claim ends when the
 //! name's second record gets the incarnation, which is before any append.
 
-use std::sync::Arc;
-
 use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::{Code, Error, Result};
 
@@ -15,8 +13,7 @@ use super::image::{Image, PartitionImage};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::mix;
-use crate::catalog::lifecycle::finish_drop;
-use crate::catalog::{give_up_if_damaged, load_descriptor, noted_incarnation};
+use crate::catalog::{load_descriptor, noted_incarnation};
 use crate::format::backup::{BackupRecord, RestoreClaim};
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::manifest::Manifest;
@@ -24,7 +21,7 @@ use crate::format::names;
 use crate::format::record::Record;
 use crate::lsm::Storage;
 
-pub async fn claim_an_incarnation(target: &Arc<Storage>, name: &str, image: &Image) -> Result<u64> {
+pub async fn claim_an_incarnation(target: &Storage, name: &str, image: &Image) -> Result<u64> {
     let mut id = image.descriptor.current.id;
     // guard restores-need-a-new-incarnation: `!claim(target, name, image, id).await?` -> `$ && false`
     while !claim(target, name, image, id).await? {
@@ -33,7 +30,7 @@ pub async fn claim_an_incarnation(target: &Arc<Storage>, name: &str, image: &Ima
     Ok(id)
 }
 
-async fn claim(target: &Arc<Storage>, name: &str, image: &Image, id: u64) -> Result<bool> {
+async fn claim(target: &Storage, name: &str, image: &Image, id: u64) -> Result<bool> {
     let (store, folder, path) = (&target.store, names::tree_folder(id), names::restore_claim(id));
     // A tree with no appends leaves no other trace, and the note goes when the name has its next tree.
     if noted_incarnation(store, name).await? == Some(id) {
@@ -77,8 +74,7 @@ async fn claim(target: &Arc<Storage>, name: &str, image: &Image, id: u64) -> Res
 }
 
 /// A restore publishes by a swap of the descriptor that it read before it last looked at its claim.
-async fn void_earlier_publishing(target: &Arc<Storage>, name: &str, image: &Image) -> Result<()> {
-    drop_if_lost(target, name).await?;
+async fn void_earlier_publishing(target: &Storage, name: &str, image: &Image) -> Result<()> {
     let seen = free_name(target, name).await?.version;
     let least = least_version(target, name).await?;
     let touch = |stored: &mut Descriptor| {
@@ -91,14 +87,6 @@ async fn void_earlier_publishing(target: &Arc<Storage>, name: &str, image: &Imag
         Ok(())
     };
     target.store.swap(&names::descriptor(name), touch).await.map(drop)
-}
-
-/// Before a lost descriptor is replaced. Nothing else would stop its tree's writers, or free its files and its slots.
-pub async fn drop_if_lost(target: &Arc<Storage>, name: &str) -> Result<()> {
-    if let Some(given_up) = give_up_if_damaged(target, name, None).await? {
-        finish_drop(target, name, &given_up).await?;
-    }
-    Ok(())
 }
 
 /// Of the name's next descriptor. Nodes may have seen one that is lost, and versions rise more slowly than the clock.

@@ -1,5 +1,4 @@
-//! Turns a backup into a tree. It may run beside a live cluster, a backup or another restore. It replaces only a tree that has
-//! lost its descriptor, and drops that.
+//! Turns a backup into a tree. It deletes nothing, and may run beside a live cluster, a backup or another restore.
 
 use std::collections::BTreeMap;
 use std::future::ready;
@@ -14,7 +13,7 @@ use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep_until};
 
 use super::claim::{
-    claim_an_incarnation, confirm_claim, drop_if_lost, free_name, least_version, name_is_taken, unfinished,
+    claim_an_incarnation, confirm_claim, free_name, least_version, name_is_taken, unfinished,
 };
 use super::copier::{Copier, Destination, Origin};
 use super::files::PARTITIONS_IN_FLIGHT;
@@ -180,7 +179,6 @@ impl Restore {
         if found.state != State::Absent && found.current.id != tree.id {
             return Err(name_is_taken(name));
         }
-        drop_if_lost(&self.target, name).await?;
         prepare().await?;
         self.publish(name, &image, &descriptor).await?;
         Ok(tree)

@@ -20,7 +20,7 @@ mod untied;
 mod used_names;
 mod written;
 
-pub use damaged::{give_up_if_damaged, incarnation_if_damaged};
+pub use damaged::incarnation_if_damaged;
 pub use directory::{Catalog, Freshness, unknown_tree};
 pub use outdated_ties::is_outdated;
 pub use snapshot::{Cut, History, Snapshot};
