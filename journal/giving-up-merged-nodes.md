@@ -32,4 +32,5 @@ One of 480 random kills gave a count that was 8 too high. The first run had swap
 ## Cost
 
 The search reads all heads of each partition with a failed tie, and holds the links since the first orphan in memory, at 32 bytes each. The totals and the ties read those heads once more each.
-With twelve writers on real processes, a recovery gave up 44,761 nodes and kept 115,121 in 6 s. Nothing larger was timed.
+With twelve writers on real processes, a recovery gave up 44,761 nodes and kept 115,121 in 6 s.
+On the stand-in's `s3` profile and a busy machine, after two killed runs, one gave up 1,045,201 nodes of 600 bytes and kept 2,520,601 in 52 s. Both used the tests' build. Nothing larger was timed.

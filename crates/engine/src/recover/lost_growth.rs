@@ -29,7 +29,7 @@ pub async fn regrow(tree: &Tree, dry_run: bool) -> Result<Option<Arc<Tree>>> {
 }
 
 /// How many the tree needs to have each that has a folder or a record of its end.
-async fn stored_partitions(tree: &Tree) -> Result<u16> {
+pub async fn stored_partitions(tree: &Tree) -> Result<u16> {
     let (store, folder, known) = (&tree.storage.store, names::tree_folder(tree.id), tree.partition_count());
     let unknown =
         Vec::from_iter((known..known + tree.descriptor().banks.unused()).map(|number| tree.key(number)));

@@ -12,6 +12,7 @@ use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, NodeId, Result};
 
+use super::lost_growth::stored_partitions;
 use super::plan::{Ending, cut_before_orphans, keeps_parent, kept_entry_up_to, stranded_behind};
 use super::survivors::{LOOKUPS_IN_FLIGHT, Survivors};
 use crate::base::fault::broken_links;
@@ -198,13 +199,25 @@ impl Search<'_> {
     }
 
     async fn end_of(&self, stream: NodeId) -> Result<NodeId> {
-        let number = self.tree.known_partition_of(stream);
-        // The descriptor may have gone back to before its bank, whose nodes are then still stored.
-        let Some(ending) = number.and_then(|number| self.endings.get(usize::from(number))) else {
+        let Some(partition) = self.tree.find_partition(stream, &Trace::default()).await? else {
+            return Ok(if self.may_be_stored(stream).await? { NodeId::MAX } else { stream });
+        };
+        let Some(ending) = self.endings.get(usize::from(partition.key.number)) else {
             return Ok(NodeId::MAX);
         };
         let kept = kept_entry_up_to(self.tree, ending, id::stream_end(stream)).await?;
         Ok(self.survivors.end_of(stream).or(kept.map(|last| last.ids().end)).unwrap_or(stream))
+    }
+
+    /// For a stream whose bank the descriptor has lost. Putting that back would then bring its nodes back too.
+    #[boxed]
+    async fn may_be_stored(&self, stream: NodeId) -> Result<bool> {
+        for ending in self.endings {
+            if kept_entry_up_to(self.tree, ending, id::stream_end(stream)).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(usize::from(stored_partitions(self.tree).await?) > self.endings.len())
     }
 
     /// Returns the needs at which a stream has ended.

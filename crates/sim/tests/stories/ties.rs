@@ -251,14 +251,18 @@ fn a_closed_tree_with_a_merged_orphan_is_pruned_only_after_its_recovery() {
         fork(&mut children, parents.write_alike(3, None, b"kept").await).await;
         wait(45.0).await;
         let (copy, lost) = (copy_of(&world), parents.write(1).await);
-        fork(&mut children, lost).await;
+        // With no event, no pruning keeps it or looks for its parent.
+        let mut payload = rootline_protocol::Payloads::default();
+        payload.push(None, []);
+        let orphan = tree.model.lock().add(children.stream, Some(lost), payload);
+        children.send(orphan..orphan + 1).await;
         wait(45.0).await;
         let close = |node: Node| async move { node.close_tree("main", None).await };
         persist(|| tree.cluster.call("query-0", close)).await.unwrap();
         put_in_place(&tree, &copy).await;
         let keep = rootline_protocol::Keep { kinds: ["log".to_owned()].into(), ..Default::default() };
         assert_eq!(tree.run_pruning(&keep, false).await.unwrap_err().code, Code::Corrupt);
-        tree.model.lock().forget(&[lost, children.leaf()].into());
+        tree.model.lock().forget(&[lost, orphan].into());
         assert!(crate::restores::recover(&tree).await);
         tree.close().await;
         assert_intact(&tree).await;
