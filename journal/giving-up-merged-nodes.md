@@ -19,7 +19,7 @@ Only the last was built.
 - **The tail** follows another epoch now, so the partition is also cut at its floor. One swap publishes runs, totals, epoch, sequel and count.
 - **The totals.** The greatest depth cannot be subtracted, so all heads are read and counted. The count must equal the old one less the orphans, or nothing is published.
 - **The archive.** Its rows do not name their slots. Filtering its tables would cost as much as making them, while the tree is frozen. So the runs return to the manifest as after an upgrade, and compact nodes archive them again.
-- **The levels** may hold orphans, whose ids a stream can give out again. Their manifest is deleted once every node has had to notice.
+- **The levels** may hold orphans, whose ids a stream can give out again. Their manifest is deleted before the swaps, and again by [whoever thaws](bugs/killed-recovery-leaves-the-levels.md) a thinned partition.
 - **Marks.** A join of blocks forgets the entry that made a mark. So a mark stays if a kept entry names its anchor, or a kept block has a child of it.
 - **Jobs.** Any merge made the swap fail, and a keeper revokes a stranger's claim after half a second. I first designed a claim that never expires, but a backup would have carried it into a restored tree. Now no node works on a frozen partition, and a keeper thaws one whose recovery has died.
 

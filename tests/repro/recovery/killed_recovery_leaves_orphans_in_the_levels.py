@@ -7,8 +7,6 @@ Cause: only the command's last step, `derived::discard_if_thinned`, deletes the 
 Right: the path has the new nodes.
 --control lets the command end."""
 
-# Open: after a killed recovery, the levels answer with nodes that were given up
-
 from rig_recovery import *
 
 DEPTH = 30_000
@@ -30,8 +28,12 @@ def write_children(first, _, parent):
     assert wait_for(lambda: must(url, "GET", "/v1/trees/t/status")["levels"][1]["spans"], 100)
 
 
+def is_last_step(method, path):
+    return method == "GET" and ("/levels/" in path or "bugs" in path)
+
+
 lose(store, merge_orphans(c, write_children))
-command = Held(store, lambda endpoint: ["recover", *at(endpoint)], lambda _, path: "/levels/" in path)
+command = Held(store, lambda endpoint: ["recover", *at(endpoint)], is_last_step)
 if not IS_CONTROL:
     command.process.kill()
 command.end()

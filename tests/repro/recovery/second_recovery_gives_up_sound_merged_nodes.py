@@ -7,8 +7,6 @@ so the next run acts as after a failover, where a stream's nodes in one slot go 
 Right: only the orphan goes.
 --control loses no file."""
 
-# Open: a recovery that follows one beside a damaged file gives up sound merged nodes
-
 from rig_recovery import *
 
 SOUND = 100

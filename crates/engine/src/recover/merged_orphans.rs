@@ -62,8 +62,11 @@ struct Need {
 #[boxed]
 pub async fn add_to(tree: &Tree, endings: &mut [Ending]) -> Result<()> {
     let losses = match find(tree, endings).await {
-        // A damaged file proves no node lost. The tie stays broken, and both are reported.
-        Err(damage) if damage.code == Code::Corrupt => return tree.storage.runtime.unless_stopped(),
+        // A damaged file proves no node lost. The tie stays broken, and both are reported. But a gap must wait for that
+        // file, since only the gap shows that no failover has happened.
+        Err(damage) if damage.code == Code::Corrupt && endings.iter().all(|ending| ending.lost.is_none()) => {
+            return tree.storage.runtime.unless_stopped();
+        }
         losses => losses?,
     };
     if losses.is_empty() {

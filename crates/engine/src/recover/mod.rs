@@ -8,7 +8,6 @@
 //!
 //! It may run beside a live cluster.
 
-mod derived;
 mod later_runs;
 mod lost_growth;
 mod merged_orphans;
@@ -83,7 +82,6 @@ struct Progress {
     seals: Vec<u64>,
     /// `None` until a round has settled it.
     has_cut: Option<bool>,
-    has_thinned: bool,
 }
 
 /// [`recover_logs`], and then [`check_files`].
@@ -207,7 +205,6 @@ async fn run_round(
     }
     let cuts = endings.iter().filter(|ending| ending.cause.is_some()).collect_vec();
     if cuts.is_empty() && !dry_run {
-        derived::discard_if_thinned(tree, std::mem::take(&mut progress.has_thinned)).await?;
         finish(tree, &endings, environment, done).await?;
         return Ok(done.problems.is_empty() || tree.is_still_live().await?);
     } else if !still_holds(tree, &cuts).await? {
@@ -273,6 +270,10 @@ async fn give_up(
     if !still_holds(tree, cuts).await? {
         return Ok(());
     }
+    if thinned.iter().any(Option::is_some) {
+        // A thinned partition's thaw does that again, but another may thaw first and give lost ids out.
+        tree.partition(0).discard_levels().await?;
+    }
     let all = itertools::izip!(&rewriter.sequels, epochs, &thinned).collect_vec();
     // What shows the loss goes last, so a recovery that is run again comes to the same result.
     for shows_loss in [false, true] {
@@ -292,7 +293,6 @@ async fn give_up(
             if let &Ok(Some(seal)) = seal {
                 let number = sequel.ending.view.key.number;
                 (progress.seals[usize::from(number)], progress.has_cut) = (seal, Some(true));
-                progress.has_thinned |= sequel.ending.merged.is_some();
                 done.note(sequel, "have been");
                 published.push(tidy_after_cut(tree, sequel.ending));
             }
@@ -426,7 +426,10 @@ async fn finish(
     };
     done.set_aside.extend(try_join_all(endings.iter().map(tidy).collect_vec()).await?.concat());
     let thaw = async |Ending { view, .. }: &Ending| tree.partition(view.key.number).thaw(view).await;
-    try_join_all(endings.iter().map(thaw).collect_vec()).await?;
+    for is_thinned in [true, false] {
+        let due = endings.iter().filter(|ending| ending.view.manifest.is_thinned() == is_thinned);
+        try_join_all(due.map(thaw).collect_vec()).await?;
+    }
     if endings.iter().any(|ending| ending.view.manifest.is_frozen())
         && let Err(error) = nudge_from_outside(tree, &*environment.peers).await
     {

@@ -11,7 +11,6 @@ use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep_until};
 
-use super::give_up::is_thinned;
 use super::{Partition, Storage, View};
 use crate::base::limits::COMMAND_DEADLINE;
 use crate::format::manifest::Manifest;
@@ -73,7 +72,12 @@ impl Partition {
     }
 
     pub async fn thaw(self: &Arc<Self>, view: &View) -> Result<()> {
-        if view.manifest.is_frozen() { self.break_seal(view.manifest.log.seal).await } else { Ok(()) }
+        if !view.manifest.is_frozen() {
+            return Ok(());
+        } else if view.manifest.is_thinned() {
+            self.discard_derived().await?;
+        }
+        self.break_seal(view.manifest.log.seal).await
     }
 
     #[boxed]
@@ -91,7 +95,7 @@ impl Partition {
         };
         if since.elapsed() <= COMMAND_DEADLINE {
             return Ok(());
-        } else if is_thinned(view.manifest.epoch.id) && !self.has_a_loss().await? {
+        } else if view.manifest.is_thinned() && !self.has_a_loss().await? {
             self.tidy_after_cut().await?;
         }
         self.thaw(view).await

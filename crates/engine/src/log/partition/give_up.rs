@@ -22,7 +22,7 @@ use crate::base::fault::Fault;
 use crate::format::epoch::{Epoch, EpochEnd, Home, LoggedEpoch, Recovery};
 use crate::format::file::{Extent, File, Index, SlotHeader, SlotKind};
 use crate::format::manifest::{Manifest, Work};
-use crate::format::names::{LogId, Place};
+use crate::format::names::{self, Folder, LogId, Place};
 use crate::format::slot::{Directory, Entry, EpochKey, Prelude};
 use crate::format::soundness::if_sound;
 use crate::store::Examined;
@@ -30,8 +30,11 @@ use crate::store::Examined;
 /// The upper half of the id of an epoch whose merged slots a recovery has thinned.
 const THINNED: u64 = 0xffff_fffd;
 
-pub(super) fn is_thinned(epoch: u64) -> bool {
-    epoch >> 32 == THINNED
+impl Manifest {
+    /// It stays so until its next merge of the log, which waits for its thaw.
+    pub fn is_thinned(&self) -> bool {
+        self.epoch.id >> 32 == THINNED
+    }
 }
 
 impl View {
@@ -122,13 +125,17 @@ impl Partition {
         Ok(Epoch { id, start, follows: follows.expect("a merged slot has an epoch") })
     }
 
-    /// Of its last recovery, if that gave up merged nodes.
-    pub async fn time_of_thinning(&self) -> Result<Option<u64>> {
-        let view = self.known();
-        let merged = view.manifest.log.last_recovery.filter(|last| last.first_piece < view.manifest.floor);
-        let Some(Recovery { first_piece, unix_ms, .. }) = merged else { return Ok(None) };
-        let epoch = self.epoch_before(&view, first_piece + 1, &Trace::default()).await?;
-        Ok(epoch.is_some_and(is_thinned).then_some(unix_ms))
+    /// They may repeat merged nodes that are given up, whose ids can be given out again. Compact nodes build them afresh.
+    pub async fn discard_levels(&self) -> Result<()> {
+        self.storage.store.delete(&[Folder::Levels(self.key.tree).manifest()]).await
+    }
+
+    /// The same for all the tree's derived data, once every node has had to notice a thinning.
+    #[boxed]
+    pub(super) async fn discard_derived(&self) -> Result<()> {
+        let tables = self.storage.store.list(&names::bug_tables(self.key.tree)).await?;
+        self.storage.store.delete(&tables.into_iter().map(|table| table.location).collect_vec()).await?;
+        self.discard_levels().await
     }
 
     /// Writes a log that has only this epoch.
@@ -213,7 +220,7 @@ impl Partition {
     pub async fn tidy_after_cut(&self) -> Result<Vec<String>> {
         let store = &self.storage.store;
         let manifest @ Manifest { epoch, .. } = store.load(&self.key.manifest(), &Trace::default()).await?;
-        if is_thinned(epoch.id) {
+        if manifest.is_thinned() {
             let (path, found) = (self.key.slot(epoch.start).path(), self.examine_slot(epoch.start).await?);
             let fence = File::fence(epoch, SlotKind::Fence, manifest.floor_ms());
             if !found.content.as_ref().is_ok_and(|(header, _)| header.epoch == epoch) {
@@ -227,7 +234,7 @@ impl Partition {
     /// could destroy a later receipt, so a void replaces each. Returns their keys.
     pub async fn set_strays_aside(&self) -> Result<Vec<String>> {
         let (store, runtime, trace) = (&self.storage.store, &self.storage.runtime, &Trace::default());
-        let first = |manifest: &Manifest| match is_thinned(manifest.epoch.id) {
+        let first = |manifest: &Manifest| match manifest.is_thinned() {
             true => Some(manifest.epoch.start + 1),
             false => Some(manifest.log.folder_end?.max(manifest.floor)),
         };
