@@ -31,7 +31,6 @@ use self::plan::{Ending, plan, still_holds, stranded_behind};
 use self::rewrite::{Rewriter, Sequel};
 use self::survivors::Survivors;
 use self::thinning::Thinned;
-use crate::base::wire::unframe;
 use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::format::descriptor::Descriptor;
@@ -451,17 +450,15 @@ async fn finish(
     Ok(())
 }
 
-/// Their questions then get `removed`, and the tree can be backed up.
+/// Their questions then get `removed`, and the tree can be backed up. Any stored bytes stay, since only reads may be bad.
 async fn give_up_lost_findings(tree: &Tree) -> Result<Option<String>> {
     if !has_findings(tree) {
         return Ok(None);
     }
     let (store, path) = (&tree.storage.store, names::findings(tree.id));
-    let found = store.examine(&path, |bytes| unframe(&bytes).map(drop)).await?;
+    let found = store.examine(&path, Some).await?;
     if found.content.is_ok() || !tree.is_still_live().await? {
         return Ok(None);
-    } else if let Ok(damaged) = store.examine(&path, Some).await?.content {
-        store.upload(&tree.key(0).set_aside(tree.storage.runtime.random()), damaged).await?;
     }
     let done = format!("{path} is lost, so the bugs and causes from before the pruning have been given up");
     Ok(store.replace_unless_changed(&path, found, StoredFindings::given_up()).await?.then_some(done))
