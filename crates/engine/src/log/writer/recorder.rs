@@ -35,6 +35,8 @@ pub(super) struct Recorder {
     needed: u64,
     /// A write that takes longer is repeated under the next key.
     patience: Duration,
+    /// The store has refused a write, so the log is about to end.
+    is_refused: bool,
     /// From that of the last recorded slot on.
     sections: VecDeque<Section>,
     /// Each section should have so many.
@@ -87,6 +89,7 @@ impl Recorder {
             is_start_due: false,
             needed: 0,
             patience: SECOND_COPY_PATIENCE,
+            is_refused: false,
             sections: [Section::new(0)].into(),
             keys: USUAL_ACK_KEYS,
         }
@@ -200,7 +203,7 @@ impl Writer {
                     follows: section.ends.clone(),
                 };
                 (section.requested, *requested_start, *is_start_due) = ((end, Instant::now()), *start, false);
-                begin(self.clone().record(first, key, held, acks, spares_last || requested == end).boxed());
+                begin(self.clone().record(first, key, held, acks, spares_last).boxed());
             }
             None
         };
@@ -209,8 +212,8 @@ impl Writer {
 
     /// Writes a key of the section that begins with the slot `first`.
     ///
-    /// An older copy of the store may take the write and show no loss. So if it is slow, or `spares_last` key which would have
-    /// failed there, another look follows it.
+    /// An older copy of the store may take the write and show no loss. So if it is slow, follows a refusal, or `spares_last` key
+    /// which would have failed there, another look follows it.
     async fn record(
         self: Arc<Self>,
         first: u64,
@@ -221,7 +224,11 @@ impl Writer {
     ) -> Result<()> {
         let (path, look) = (self.id.at(first).acks(key), || self.clone().look_before_repeat(first));
         let written = self.persist(|| self.keys.store.rewrite(&path, &held, &acks, look)).await;
-        let is_in_doubt = spares_last || self.state.lock().recorder.is_overdue(acks.end);
+        let is_in_doubt = {
+            let recorder = &mut self.state.lock().recorder;
+            recorder.is_refused |= matches!(written, Ok(None)) && recorder.section(first).is_some();
+            spares_last || recorder.is_refused || recorder.is_overdue(acks.end)
+        };
         // guard look-after-a-slow-record: if false && $
         if is_in_doubt && matches!(written, Ok(Some(_))) {
             self.persist(|| self.find_last()).await?;
