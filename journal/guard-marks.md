@@ -241,3 +241,12 @@ The second, on 44074ac0, found a test for 159 guards before it too was stopped. 
 `queued-parents-that-are-lost` (6) and `crowded-level` (3). So of 234 guards, 168 have a test, 10 have none, and 56 are undecided. The three mended marks have not been built.
 
 The first test that fails counts, so read its message. The removal of `slot-before-a-commit` ends every busy owner at once, and so shows nothing about safety.
+
+## The run on b160eb27
+
+It had spare cores for 75 minutes. Of 311 guards, 279 were noticed by a test, and one that needs its own build keeps its earlier test.
+
+Some stories had lost their point. The record of acknowledgements shows the same losses as older guards, so they passed without those. `slots-in-the-third-key` and `fences-spare-ended-epochs` are noticed again since their stories also run with that record lost, and `commands-only-read` has a new story.
+
+No test notices `takeovers-write-first`, `drops-fence-unknown-writers` or `parents-of-a-resend`. The other 25 that `noticed-by.txt` lacks are undecided: most had passed 100 CPU-seconds of the likeliest tests.
+I wrote or widened stories for six of all these, and each passed without its guard: `drops-fence-unknown-writers`, `parents-of-a-resend`, `denied-manifests`, `gaps-of-other-trees`, `work-of-departed-nodes` and `new-keepers-are-told`. A later check probably stands behind each, but I did not trace which, and so deleted none.
