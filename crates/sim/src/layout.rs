@@ -178,6 +178,13 @@ impl World {
         inspect(bytes).unwrap_or_else(|error| panic!("{key}: {error}"))
     }
 
+    /// By the stored descriptor.
+    pub fn partition_count(&self, tree: &str) -> u16 {
+        let descriptor = self.inspect(&format!("catalog/{tree}"));
+        let (_, count) = descriptor.split_once("partitions:").expect("an incarnation has partitions");
+        count.split([' ', ',']).find_map(|word| word.parse().ok()).expect("their number")
+    }
+
     /// By the banks in the tree's descriptor.
     pub fn partition_of(&self, tree: &str, id: NodeId) -> u64 {
         let descriptor = self.inspect(&format!("catalog/{tree}"));

@@ -99,6 +99,7 @@ async fn recover(tree: &Tree, has_lost_a_file: bool) {
         let describe = move |node: Node| async move { node.describe_tree(name).await };
         is_corrupt = Some(persist(|| async { cluster.call(&cluster.any(), describe).await }).await.is_err());
     }
+    let partitions = tree.world().partition_count(name);
     let done = persist(|| cluster.recover(name)).await;
     if !has_lost_a_file {
         let Recovered { given_up, replaced, problems, .. } = done.expect("recovering");
@@ -107,9 +108,9 @@ async fn recover(tree: &Tree, has_lost_a_file: bool) {
         let is_mended = replaced.iter().any(|what| what.ends_with("written again from the logs"));
         let was_whole = given_up.is_empty() && !is_mended;
         // No query looks at a partition that the descriptor lacks.
-        let has_regrown = replaced.iter().any(|what| what.ends_with("partitions again"));
+        let was_unseen = !is_mended && given_up.iter().all(|end| end.partition >= partitions);
         assert!(
-            is_corrupt != Some(was_whole) || has_regrown && !was_whole,
+            is_corrupt != Some(was_whole) || was_unseen && !was_whole,
             "corrupt: {is_corrupt:?}, given up: {given_up:?}, {replaced:?}"
         );
     }
