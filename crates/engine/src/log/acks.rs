@@ -3,7 +3,8 @@
 //! A section's record has several keys, and the furthest one counts. So no acknowledgement waits
 //! for an earlier write of the record, for one slow key, or for a store that takes one write a second to a name.
 //! Nothing is acknowledged until the records of all earlier sections are full, so a reader needs only that of the slot in doubt.
-//! A write may land in an older copy of the store that has its key unchanged. The other keys show that, and it counts as a blank.
+//! A write may land in an older copy of the store that has its key unchanged. The other keys and a missing slot show that,
+//! and it counts as a blank.
 
 use std::ops::Range;
 
@@ -126,7 +127,12 @@ impl Keys {
             // Or another key was read too early.
             let afterwards = self.read_acks(place, 0..found.len() as u8, trace).await?;
             for late in found.iter_mut().filter(|acks| acks.is_late(&afterwards)) {
-                (late.start, late.end) = (0, 0);
+                // A key can also go back alone. Only the loss of a slot has kept the writer from acknowledging.
+                let confirmed = late.follows.values().max().expect("it follows a later end") - 1;
+                // guard late-records-lack-a-slot: if $ || true
+                if !self.has(place.log.at(confirmed), trace).await? {
+                    (late.start, late.end) = (0, 0);
+                }
             }
         }
         found.retain(|acks| acks.version > 0);
