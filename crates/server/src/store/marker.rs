@@ -122,7 +122,8 @@ impl Striped {
         let listings = [WITNESSES, BIRTHS].map(|folder| self.stores[index].list(Some(&folder.into())));
         let is_misplaced =
             |object: ObjectMeta| ready(!fits_stripe(&object.location, index, self.stores.len()));
-        within_timeout(select_all(listings).try_any(is_misplaced)).await?.map_err(diagnose)
+        let found = within_timeout(select_all(listings).try_any(is_misplaced)).await?;
+        found.map_err(|error| diagnose(error).at("listing"))
     }
 
     /// Checks the stores' markers, and writes them if the set is new. Any number of nodes may race.
