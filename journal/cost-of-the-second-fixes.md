@@ -18,3 +18,17 @@ Between the two sets, the window of heavy appends was rewritten.
 
 The second round trip adds about 70 ms to an acknowledgement. The slower cold burst of [the first fixes](record-of-acknowledgements.md) did not show again.
 Three of six runs had a p99 of acknowledgements over 0.8 s, against one of six on 0.8.0. That is untraced.
+
+## A third set
+
+| | 0.8.0 | f7462836 |
+|---|---|---|
+| warm p99 | 465, 556, 488 | 396, 483, 615 |
+| cold p99 | 539, 520, 505 | 644, 536, 621 |
+| acknowledgements' median | 162, 177, 165 | 222, 224, 231 |
+| their p99 | 320, 361, 306 | 380, **717**, 373 |
+| their p99 in the cold burst | 319, 264, **1,194** | **1,086**, 327, **996** |
+| million nodes/s | 1.5, 1.5, 1.5 | 1.5, 1.5, 1.5 |
+| the same in the cold burst | 1.6, 1.5, 0 | 0.28, 1.5, 0.98 |
+
+The three highest warm p99s are of the runs that waited longest for their host's CPUs, 31 to 72 s.

@@ -9,8 +9,6 @@ their appends were acknowledged, since `find_last` passes. The section still cou
 
 Right: the tree is `corrupt`, or whole. --control leaves the record as it is."""
 
-# Open: one undone record of acknowledgements voids the later ones, which hides a lost slot
-
 from rig_log import *
 
 c = small_cluster()
