@@ -9,6 +9,7 @@ since another has.
 
 Right: the backup is whole, or fails. --control takes no store back."""
 
+# Open: after one store's failover, a backup leaves out acknowledged appends
 # By hand: the hash of the keys decides whether a run is hit
 
 from rig_stripes import *
