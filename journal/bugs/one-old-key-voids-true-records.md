@@ -8,6 +8,6 @@
 
 **Fix.** Such a record is a blank only if the last slot that was confirmed before it is missing too.
 
-**Left.** A key that goes back, together with the loss of every copy of just that slot, still voids the record.
+**Left.** The short backup also has an older cause, and its script stays open: `omits` trusts a record that has gone back over later slots. A key that goes back, together with the loss of every copy of just that slot, still voids the record.
 
 **Tests.** `recovery/backup_after_one_stores_failover_is_short` and `log/lost_record_voids_the_later_ones`. It has no story yet.
