@@ -14,7 +14,8 @@
 - It also took a row of the state or the history below a message. Rows, and more than three lines right below a failure, do not count.
 - Leaving out every first line that begins with `running` would merge the timeouts of two tests. Only a greeting without a name in it goes.
 
-**Left.** A line with no word of failure right after a printed traceback looks like the rest of its message (`unmarked_failure_is_taken_for_state`).
+**A line with no word of failure** right after a printed traceback, or after a bare line such as `the connection failed`, was at first taken for the rest of that message (`unmarked_failure_is_taken_for_state`).
+I had guessed that counting it would split the bugs of `routine_line_splits_a_bug`. It does not: those lines say what the program is doing, and are known by that. So the two special cases are deleted.
 
 **Cost.** A survived error stays in the text, since it may be the bug. One that comes and goes splits the failure after it.
 Another tester, a model, varied the lines around one bug in 130 ways, and 10 were newly split. Labelled state such as `injected faults:` no longer counts. A sentence such as `leader was alice` still splits a bug.

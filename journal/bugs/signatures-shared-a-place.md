@@ -10,7 +10,8 @@
 
 **Wrong guesses.** GCC does not call every lambda `operator()`: one outside a function is `bugs::{lambda()#1}::operator()`, which was cut at the bracket. `assert(ok)` is no sign of a helper, since ordinary functions have it too.
 
-**Left.** Nameless functions of Python and JavaScript (`nameless_functions_are_merged`).
+**Python and JavaScript** came last (`nameless_functions_are_merged`). Their nameless functions now keep their line. I had held that back, since an edit above a test's callback renames its bug.
+But that costs a look, and the merge hid a bug. The statement would survive edits, but JavaScript's frames lack it, and so do Python's when the source is not there.
 
 **Cost.** An edit above a lambda can rename its bug, which then shows as new.
 

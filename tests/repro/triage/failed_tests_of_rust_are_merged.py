@@ -7,8 +7,6 @@ out each test that has such a thread. So only the file and the message are left.
 Right: the gate fails. In the control the tests are in two files. The reports are those of `rustc --test`.
 """
 
-# Open: a Rust test that panics loses its name
-
 from rig_triage import CONTROL, judge
 
 EQUAL = "assertion `left == right` failed\n  left: 1\n right: 2"

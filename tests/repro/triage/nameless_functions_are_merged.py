@@ -1,12 +1,9 @@
 """Two lambdas in one Python module, or two anonymous functions in one JavaScript file, fail with one message. They are one bug.
 
 Promises T3 and T4: the gate fails for a new bug.
-Cause: the readers in crates/protocol/src/signature/runtime leave out lines, and nothing else tells these apart. With its
-line, every bug in a test's callback would be renamed by an edit above it.
+Cause: the readers in crates/protocol/src/signature/runtime leave out lines, and nothing else tells these apart.
 Right: the gate fails. In the control the functions are in two files.
 """
-
-# Open: nameless functions of one file share a place in Python and JavaScript
 
 from rig_triage import CONTROL, judge
 

@@ -6,8 +6,6 @@ signal, and not the line below "Problematic frame:".
 Right: the gate fails. In the control the signals differ too. The report is that of OpenJDK 17.
 """
 
-# Open: the report of a fatal error of Java loses its frame
-
 from rig_triage import CONTROL, judge
 
 

@@ -7,8 +7,6 @@ but the last error for handled ones.
 Right: the gate fails. In the control the new failure comes last. The report is that of Node.js 20.
 """
 
-# Open: only the last failed test of Node's own report counts
-
 from rig_triage import CONTROL, judge
 
 

@@ -3,11 +3,9 @@ left out, so the gate passes a new bug.
 
 Promises T3 and T4: the gate fails for a new bug.
 Cause: `closing::lines` in crates/protocol/src/signature takes such a line for the state below the error, or for a line that
-is printed at the exit. Counting it would split the bugs of `routine_line_splits_a_bug`.
+is printed at the exit.
 Right: the gate fails. In the control a logger's line shows that the program went on.
 """
-
-# Open: a last line without a word of failure is left out after an error that no logger has printed
 
 from rig_triage import CONTROL, judge, python
 

@@ -55,18 +55,8 @@ pub fn around_exception(log: &str, end: usize) -> Option<String> {
         |line: &&str| pattern!(r"(?-u)\b(FATAL|CRITICAL)\b").is_match(line) && !line.starts_with(' ');
     let before = log[..end].lines().rfind(announces).map(|line| text_of(&[line]));
     let (rank, after) = worst_lines(&log[end..]);
-    let counts =
-        if ends_with_a_logged_exception(&log[..end]) { Counts::Sentences } else { Counts::Complaints };
-    let after = if rank >= Rank::Error { Some(after) } else { closing_words(&log[end..], counts) };
+    let after = if rank >= Rank::Error { Some(after) } else { closing_words(&log[end..], Counts::Sentences) };
     failed_tests(log).or_else(|| distinct(before.into_iter().chain(after), "; "))
-}
-
-fn ends_with_a_logged_exception(log: &str) -> bool {
-    let Some(logged) = log.lines().rfind(|line| level(line).is_some()) else { return false };
-    let exception = &log[end_in(log, logged)..];
-    pattern!("(?i-u)warn|error|severe").is_match(logged)
-        && pattern!(r"^\s*(Traceback |[A-Za-z0-9_.$]*(Exception|Error)|$)").is_match(exception)
-        && exception.matches("Traceback (").count() <= 1 + exception.matches(" above exception").count()
 }
 
 /// Of the log after a report that the program may have survived.
@@ -125,7 +115,6 @@ fn add_closing_lines(chosen: &mut Vec<usize>, lines: &[&str], ranks: &[Rank]) {
     let counts = match ranks[last] {
         _ if greets(last) => Counts::Any,
         Rank::Fatal if !lines[last].contains(": runtime error: ") => Counts::Nothing,
-        Rank::Hint if without_origin(lines[last]) == lines[last] => Counts::Complaints,
         _ if is_a_bare_failure && closing::is_a_dump(&lines[last + 1..], lines[0]) => Counts::Complaints,
         _ => Counts::Sentences,
     };

@@ -57,7 +57,7 @@ pub fn mask_place(place: &str) -> String {
         is_name(before, word, after)
             || word.parse::<u8>().is_ok() && numbers_a_lambda()
             || before.ends_with('.') && pattern!("^func[0-9]+$").is_match(word)
-            || before.ends_with("operator() of line ")
+            || before.ends_with(" of line ")
     };
     all_but(is_kept, place)
 }

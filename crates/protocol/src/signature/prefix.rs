@@ -15,6 +15,7 @@ pub fn strip(log: &str) -> Cow<'_, str> {
         pattern!(r"thread '.*' (\([0-9]+\) )?panicked at "),
         pattern!(r"    #[0-9]+ (0x|[A-Za-z_])"),
         pattern!(r"(\t+| {3,})at [^ \n].*[)0-9]"),
+        pattern!(r"(?mR)Node\.js v[0-9.]+$|# JRE version: "),
     ];
     starts.into_iter().fold(of_docker(log).map_or(log.into(), Cow::from), strip_before)
 }

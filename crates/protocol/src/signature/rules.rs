@@ -35,14 +35,16 @@ pub enum Steps {
     Format8 = 1,
     /// No release had these. They are taken for the latest with the numbers in names masked, as they nearly were.
     Format9 = 2,
-    /// No release had these either. They are taken for the latest, but their tables are built again.
+    /// No release had these two either. They are taken for the latest, but their tables are built again.
     Format10 = 3,
+    Format10Revised = 4,
     #[default]
-    Latest = 4,
+    Latest = 5,
 }
 
 impl Steps {
-    pub const ALL: [Steps; 4] = [Steps::Latest, Steps::Format10, Steps::Format9, Steps::Format8];
+    pub const ALL: [Steps; 5] =
+        [Steps::Latest, Steps::Format10Revised, Steps::Format10, Steps::Format9, Steps::Format8];
 }
 
 /// All that decides which signature a crash has. Its serde form is stored.
@@ -119,7 +121,7 @@ impl Rules {
         let text = match self.naming().steps {
             Steps::Format8 => return [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
             Steps::Format9 => mask(&latest().replace(MASK, "0")),
-            Steps::Format10 | Steps::Latest => latest(),
+            Steps::Format10 | Steps::Format10Revised | Steps::Latest => latest(),
         };
         shortened(text.replace(MASK, "N")) + &shortened(kept)
     }

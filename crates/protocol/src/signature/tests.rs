@@ -95,7 +95,9 @@ fn the_steps_of_format_8_give_the_texts_that_it_stored() {
 fn a_logs_prefix_changes_no_text_of_a_trace() {
     let (rules, mut random) = (Rules::default(), StdRng::seed_from_u64(3));
     let is_trace = |form: &str| {
-        ["Traceback", "goroutine", "panicked", "#0 ", "\tat ", "  at "].iter().any(|mark| form.contains(mark))
+        ["Traceback", "goroutine", "panicked", "#0 ", "\tat ", "  at ", "Node.js v", "# JRE"]
+            .iter()
+            .any(|mark| form.contains(mark))
     };
     for (expected, form) in bugs().filter(|(_, form)| is_trace(form) && !form.starts_with('{')) {
         for prefix in [

@@ -16,7 +16,7 @@ struct Thrown {
     end: usize,
 }
 
-/// Those that the runtime calls uncaught, or else the last.
+/// Those that the runtime calls uncaught or that have failed a test, or else the last.
 pub fn exception(output: &str) -> Option<Report> {
     let (mut all, mut read) = (Vec::<Thrown>::new(), 0);
     for frames in pattern!(r"(?mR)(^[ \t]+at [^ \n].*(\r?\n|$))+").find_iter(output) {
@@ -97,8 +97,9 @@ fn add(all: &mut Vec<Thrown>, above: &str, heading: &str, frames: &str) {
     if message.starts_with("Suppressed: ") || heading.starts_with("\tCaused by: ") {
         return;
     } else if all.is_empty() || !is_member && cause.is_none_or(|cause| cause.as_str() == "---> ") {
-        let uncaught =
-            pattern!(r"(?m)^\s*(Exception in thread |Unhandled exception|Uncaught |== Java Exception)");
+        let uncaught = pattern!(
+            r"(?m)^\s*(Exception in thread |Unhandled exception|Uncaught |== Java Exception|✖ |[0-9]+\) )"
+        );
         all.push(Thrown { is_uncaught: uncaught.is_match(above), ..Thrown::default() });
     }
     let thrown = all.last_mut().expect("one was added");
@@ -138,8 +139,8 @@ fn own_function(frame: &str) -> Option<String> {
         return (!is_library(name)).then(|| name.to_owned());
     }
     // JavaScript's built-in functions have no line.
-    let javascript =
-        pattern!(r"^(?:async )?(?:(.*?)(?: \[as .*\])? \()?(.*?)(?::[0-9]+)+\)?$").captures(frame)?;
+    let javascript = pattern!(r"^(?:async )?(?:(.*?)(?: \[as .*\])? \()?(.*?):([0-9]+)(?::[0-9]+)*\)?$")
+        .captures(frame)?;
     let (name, file) = (javascript.get(1).map_or("", |name| name.as_str()), &javascript[2]);
     if pattern!(r"^(node:|internal/)|\.rs$").is_match(file) {
         return None;
@@ -147,7 +148,13 @@ fn own_function(frame: &str) -> Option<String> {
     // It names a plain function after whatever called it.
     let name = pattern!(r"^(Object|Timeout|Immediate|Module|Array|EventEmitter)\.").replace(name, "");
     let file = file.rsplit(['/', '\\']).find(|name| !name.starts_with("index.")).unwrap_or(file);
-    Some(if name.contains('.') { name.into_owned() } else { format!("{name} ({file})") })
+    Some(match &*name {
+        name if name.is_empty() || name.ends_with("<anonymous>") => {
+            format!("<anonymous> of line {} ({file})", &javascript[3])
+        }
+        name if name.contains('.') => name.to_owned(),
+        name => format!("{name} ({file})"),
+    })
 }
 
 /// Of Java and C#, and the helpers that only raise an error.

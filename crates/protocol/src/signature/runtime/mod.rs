@@ -5,6 +5,7 @@ mod callers;
 mod exceptions;
 mod go;
 mod goroutines;
+mod jvm;
 mod native;
 mod python;
 mod ruby;
@@ -15,9 +16,9 @@ pub use native::undefined_behaviour;
 
 use super::pattern;
 
-const READERS: [fn(&str) -> Option<Report>; 11] = [
+const READERS: [fn(&str) -> Option<Report>; 12] = [
     rust::panic,
-    rust::tests_without_a_panic,
+    rust::failed_tests,
     ruby::exception,
     python::exception,
     native::errors,
@@ -27,6 +28,7 @@ const READERS: [fn(&str) -> Option<Report>; 11] = [
     go::race,
     exceptions::exception,
     exceptions::thrown_value,
+    jvm::fatal_error,
 ];
 
 pub struct Report {

@@ -105,7 +105,7 @@ fn message_line(traceback: &str) -> Option<&str> {
 /// An installed package may be the program or its library. So this has the innermost function of each, up to the first
 /// function that is in none.
 pub fn place(traceback: &str) -> Option<String> {
-    let frame = pattern!(r#"(?m)^\s*File "(.*)", line [0-9]+,? in ([^\s]+)"#);
+    let frame = pattern!(r#"(?m)^\s*File "(.*)", line ([0-9]+),? in ([^\s]+)"#);
     // `faulthandler` lists every thread, and the main one last.
     let traceback = match traceback.split_once("Current thread 0x") {
         Some((_, current)) => current.split("Thread 0x").next()?,
@@ -117,16 +117,19 @@ pub fn place(traceback: &str) -> Option<String> {
     }
     // Python 3.12 gives a comprehension no frame.
     let innermost = *frames.first()?;
-    frames.retain(|[file, function]| !is_standard(file) && !function.ends_with("comp>"));
-    frames.dedup_by_key(|[file, _]| package(file));
+    frames.retain(|[file, _, function]| !is_standard(file) && !function.ends_with("comp>"));
+    frames.dedup_by_key(|[file, ..]| package(file));
     frames.truncate(
-        frames.iter().position(|[file, _]| package(file).is_none()).map_or(usize::MAX, |own| own + 1),
+        frames.iter().position(|[file, ..]| package(file).is_none()).map_or(usize::MAX, |own| own + 1),
     );
     if frames.len() > 1 {
-        frames.pop_if(|[_, function]| *function == "<module>");
+        frames.pop_if(|[.., function]| *function == "<module>");
     }
     frames.extend(frames.is_empty().then_some(innermost));
-    let name = |[file, function]: [&str; 2]| format!("{}.{function}", module(file));
+    let name = |[file, line, function]: [&str; 3]| match function {
+        "<lambda>" | "<genexpr>" => format!("{}.{function} of line {line}", module(file)),
+        _ => format!("{}.{function}", module(file)),
+    };
     Some(Vec::from_iter(frames.into_iter().map(name)).join(" under "))
 }
 

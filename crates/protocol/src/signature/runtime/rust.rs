@@ -20,8 +20,8 @@ pub fn panic(output: &str) -> Option<Report> {
     Some(Report { text, end: end_in(output, message), ending: Ending::Thread })
 }
 
-/// Those that have returned an error, or should have panicked.
-pub fn tests_without_a_panic(output: &str) -> Option<Report> {
+/// Their names, and the errors of those that have not panicked.
+pub fn failed_tests(output: &str) -> Option<Report> {
     let failed = pattern!(
         r"(?mR)^test ([^ ]+) (?:- should panic )?\.\.\. FAILED$|^failures:((?:\r?\n    [^\s]+$)+)\s+test result"
     );
@@ -32,14 +32,14 @@ pub fn tests_without_a_panic(output: &str) -> Option<Report> {
         BTreeSet::from_iter(output.split("thread '").skip(1).filter_map(|rest| rest.split('\'').next()));
     let tests =
         BTreeSet::from_iter(failed.iter().flat_map(|found| found.extract::<1>().1[0].split_whitespace()));
-    let texts = tests.difference(&threads).filter_map(|test| {
-        let printed = printed.get(test).copied().unwrap_or_default().split("\nfailures:").next()?;
-        let text = [mask(&format!("test {test} failed"))].into_iter().chain(log::last_words(printed));
-        (!printed.contains("panicked at ")).then(|| Vec::from_iter(text).join(": "))
+    let texts = tests.iter().map(|test| {
+        let printed = printed.get(test).and_then(|printed| printed.split("\nfailures:").next());
+        let error = printed.filter(|printed| !printed.contains("panicked at ")).and_then(log::last_words);
+        Vec::from_iter([mask(&format!("test {test} failed"))].into_iter().chain(error)).join(": ")
     });
     // With `--nocapture`, nothing says which test an error is of.
-    let errors =
-        pattern!(r"(?m)(?:^|\.\.\. )(Error: .*)").captures_iter(output).filter(|_| printed.is_empty());
+    let has_loose_errors = printed.is_empty() && !tests.is_subset(&threads);
+    let errors = pattern!(r"(?m)(?:^|\.\.\. )(Error: .*)").captures_iter(output).filter(|_| has_loose_errors);
     let texts = [distinct(texts, "; ")?].into_iter().chain(errors.map(|error| mask(&error[1])));
     Some(Report { text: distinct(texts, "; ")?, end: output.len(), ending: Ending::Fatal })
 }
