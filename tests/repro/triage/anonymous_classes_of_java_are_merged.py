@@ -6,8 +6,6 @@ Cause: `mask_place` in crates/protocol/src/signature/mask.rs keeps a number afte
 Right: the gate fails. In the control they are lambdas.
 """
 
-# Open: Java's anonymous classes lose their numbers
-
 from rig_triage import CONTROL, java, judge
 
 

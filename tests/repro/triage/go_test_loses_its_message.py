@@ -7,8 +7,6 @@ the line `--- FAIL`.
 Right: the gate fails. In the control the message is one line, right below the test's name. The formats are Go's own.
 """
 
-# Open: go test's message counts only if it is one line beside the test's name
-
 from rig_triage import CONTROL, judge
 
 PLAIN = "--- FAIL: TestRaft (0.0{n}s)\n    raft_test.go:14: {message}\nFAIL\n"

@@ -8,8 +8,6 @@ Cause: crates/protocol/src/signature/report.rs. `of_runtimes` takes the child's 
 Right: the gate fails. In the control the harness passes the child's status on, and prints nothing.
 """
 
-# Open: a harness's CalledProcessError displaces its child's crash
-
 import subprocess
 import sys
 

@@ -6,8 +6,6 @@ Cause: `first_own` in crates/protocol/src/signature/runtime/go.rs takes the firs
 Right: the gate fails. In the control nothing recovers the panic. The reports are Go's own.
 """
 
-# Open: a recovered panic of Go is placed in the function that logs it
-
 from rig_triage import CONTROL, judge
 
 HANDLER = """runtime/debug.Stack()

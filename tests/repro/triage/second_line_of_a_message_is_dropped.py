@@ -6,8 +6,6 @@ Cause: `beginning` in crates/protocol/src/signature/message.rs goes on only afte
 Right: the gate fails. In the control the first line ends in a colon.
 """
 
-# Open: a message's second line counts only after a colon
-
 from rig_triage import CONTROL, go, java, judge, rust
 
 FIRST = "the history is not linearizable" + ":" * CONTROL

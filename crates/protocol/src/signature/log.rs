@@ -66,6 +66,12 @@ pub fn closing_words(log: &str, counts: Counts) -> Option<String> {
     (!chosen.is_empty()).then(|| messages_at(&chosen, &lines))
 }
 
+/// The same lines, not yet masked.
+pub fn closing_lines(log: &str, counts: Counts) -> impl Iterator<Item = String> {
+    let lines = worded_lines(log);
+    closing::lines(&lines, "", counts).into_iter().map(move |at| lines[at].trim().to_owned())
+}
+
 pub fn worst_rank(log: &str) -> Option<Rank> {
     log.lines().map(|line| rank(line, "")).max()
 }

@@ -54,8 +54,10 @@ pub fn mask_place(place: &str) -> String {
         let numbers_a_lambda = || {
             pattern!(r"(lambda|anonfun)(\$[^ .]+)?[$-]$|>b__([0-9]+_)?$|\.func[0-9.]+\.$").is_match(before)
         };
+        // Two dollars are in the names of classes that are made while the program runs.
+        let numbers_a_class = || pattern!(r"(^| )([^ $]+\$)+$").is_match(before);
         is_name(before, word, after)
-            || word.parse::<u8>().is_ok() && numbers_a_lambda()
+            || word.parse::<u8>().is_ok() && (numbers_a_lambda() || numbers_a_class())
             || before.ends_with('.') && pattern!("^func[0-9]+$").is_match(word)
             || before.ends_with(" of line ")
     };

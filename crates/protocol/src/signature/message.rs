@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use super::closing::Counts;
 use super::mask::{mask, mask_place};
 use super::{log, pattern};
 
@@ -13,16 +14,27 @@ pub fn located(message: &str, place: Option<impl AsRef<str>>) -> String {
 
 /// The first line of `text`, with the next ones while it only announces them.
 pub fn beginning(text: &str) -> String {
+    split_beginning(text).0
+}
+
+/// Of a message whose end is known: its beginning, and the later lines that are not the program's state.
+pub fn whole(message: &str) -> String {
+    let (beginning, rest) = split_beginning(message);
+    Vec::from_iter([beginning].into_iter().chain(log::closing_lines(rest, Counts::Sentences))).join("; ")
+}
+
+fn split_beginning(text: &str) -> (String, &str) {
     let mut lines = text.trim_start().lines();
-    let mut message = lines.next().unwrap_or_default().trim_end().to_owned();
+    let mut last = lines.next().unwrap_or(text);
+    let mut message = last.trim().to_owned();
     for line in lines.filter(|line| !line.trim().is_empty()).take(2) {
         let may_go_on = line.starts_with([' ', '\t']) || message.contains(' ') && log::is_prose(line);
         if !(message.ends_with(':') || may_go_on && says_nothing(without_class(&message))) {
             break;
         }
-        message = format!("{message} {}", line.trim());
+        (message, last) = (format!("{message} {}", line.trim()), line);
     }
-    message
+    (message, &text[end_in(text, last)..])
 }
 
 fn without_class(message: &str) -> &str {

@@ -13,9 +13,19 @@ pub fn summary(output: &str) -> String {
     let output = &*as_printed(output);
     let text = of_runtimes(output).unwrap_or_else(|| log::summary(output));
     let undefined = BTreeSet::from_iter(runtime::undefined_behaviour(output));
-    let mut texts = Vec::from_iter(undefined.into_iter().filter(|error| !text.contains(error)));
+    let earlier = undefined.into_iter().chain(of_a_child(output));
+    let mut texts = Vec::from_iter(earlier.filter(|error| !text.contains(error)));
     texts.push(text);
     texts.join("; ")
+}
+
+/// Why a program has ended, if the harness that ran it says only that it has failed.
+fn of_a_child(output: &str) -> Option<String> {
+    let end = match output.rfind("subprocess.CalledProcessError: ") {
+        Some(error) => output[..error].rfind("Traceback (most recent call last):")?,
+        None => output.find("Error: Command failed: ")?,
+    };
+    of_runtimes(&output[..end]).or_else(|| log::reason_to_exit(&output[..end]))
 }
 
 /// Without what a collector of logs has put around each line.

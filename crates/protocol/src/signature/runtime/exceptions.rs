@@ -2,7 +2,7 @@
 
 use super::{Ending, Report, callers};
 use crate::signature::mask::mask;
-use crate::signature::message::{beginning, distinct, end_in, located};
+use crate::signature::message::{distinct, end_in, located, whole};
 use crate::signature::pattern;
 
 /// An exception with its causes.
@@ -85,7 +85,7 @@ fn message_of(heading: &str) -> String {
     .is_match(heading)
     {
         true => heading.trim().to_owned(),
-        false => beginning(heading),
+        false => whole(heading),
     }
 }
 

@@ -1,7 +1,7 @@
 //! Go's panics, and the reports of its race detector.
 
 use super::{Ending, Report, callers, goroutines};
-use crate::signature::message::{beginning, distinct, end_in, located};
+use crate::signature::message::{distinct, end_in, located, whole};
 use crate::signature::pattern;
 
 /// `go test` runs a program for each package.
@@ -16,7 +16,8 @@ fn last_panic(output: &str) -> Option<(String, &str)> {
     let last_trace = output.rfind("\ngoroutine ")?;
     let start = pattern!(r"(?m)^(panic|fatal error): ").find_iter(&output[..last_trace]).last()?;
     let (head, trace) = output[start.start()..].split_once("\ngoroutine ")?;
-    let message = beginning(head);
+    // Go indents a message's later lines. A signal or a later panic may follow them.
+    let message = whole(&pattern!(r"\n(\[signal |\tpanic: )").split(head).next()?.replace("\n\t", "\n"));
     let message = message.split(" [recovered").next()?;
     let frames = trace.split("\ngoroutine ").next()?;
     // A deferred function that panics too is listed above the first panic's, and either may have the bug.
@@ -44,8 +45,10 @@ pub fn race(output: &str) -> Option<Report> {
     Some(Report { text, end: end_in(output, report), ending: Ending::Warning })
 }
 
+/// The frames above a panic are those of the function that has recovered it.
 pub fn first_own(trace: &str) -> Option<String> {
-    own_functions(trace).next()
+    let goroutine = trace.split("\ngoroutine ").find(|frames| own_functions(frames).next().is_some())?;
+    goroutine.rsplit("\npanic(").find_map(|frames| own_functions(frames).next())
 }
 
 /// A program's package may be named like a standard one, and then only its file tells them apart.

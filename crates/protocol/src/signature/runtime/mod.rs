@@ -69,7 +69,7 @@ pub fn first_own(trace: &str) -> Option<String> {
 /// Whether the line is a frame, or the heading of frames.
 pub fn begins_trace(line: &str) -> bool {
     let starts = pattern!(
-        r#"^\s*(at [^ ].*[)0-9]$|#[0-9]+ |[0-9]+: +(0x|[^ ]*::)|File "|goroutine [0-9]|[Ss]tack backtrace:|"#
+        r#"^\s*(at [^ ].*[)0-9]$|#[0-9]+ |[0-9]+: +(0x|[^ ]*::)|File "|goroutine [0-9]|[Ss]tack backtrace:|panic\(\{|"#
         r"[A-Za-z][^ (]*\.[^ ]+\([^()]*\)$)"
     );
     starts.is_match(line)

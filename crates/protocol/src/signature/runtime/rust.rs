@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Ending, Report, callers};
 use crate::signature::mask::mask;
-use crate::signature::message::{beginning, distinct, end_in, located};
+use crate::signature::message::{beginning, distinct, end_in, located, whole};
 use crate::signature::{log, pattern};
 
 pub fn panic(output: &str) -> Option<Report> {
@@ -46,6 +46,8 @@ pub fn failed_tests(output: &str) -> Option<Report> {
 
 fn text(panic: &str) -> Option<String> {
     let (head, trace) = panic.split_once("stack backtrace:").unwrap_or((panic, ""));
+    // Without these marks, other output may follow the message.
+    let is_delimited = head.contains("\nnote: ") || !trace.is_empty();
     let head = head.split("\nnote: ").next()?;
     let (place, message) = match head.strip_prefix('\'') {
         // Before Rust 1.73.
@@ -55,10 +57,12 @@ fn text(panic: &str) -> Option<String> {
     let message = match beginning(message) {
         // A value that is printed on many lines.
         line if line.ends_with(['{', '(', '[']) => message.trim().to_owned(),
-        // The causes of an error of `anyhow`.
-        line => {
-            line + pattern!(r"\nCaused by:(\r?\n +.*)+").find(message).map_or("", |causes| causes.as_str())
-        }
+        line => match pattern!(r"\nCaused by:(\r?\n +.*)+").find(message) {
+            // Of an error of `anyhow`.
+            Some(causes) => line + causes.as_str(),
+            None if is_delimited => whole(message),
+            None => line,
+        },
     };
     let file = pattern!(r"(:[0-9]+)*:?(\s(?s:.*))?$").replace(place, "").replace('\\', "/");
     let is_standard = pattern!(
