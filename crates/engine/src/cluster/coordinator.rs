@@ -1,5 +1,6 @@
 //! Decides who serves, from what the [`Detector`] has found. No I/O.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use super::detector::{Detector, Health, Watch, most, peers};
 use super::messages::Plan;
 use super::roster::last_resorts;
 use super::stuck::Rescues;
-use super::timing::{FORGIVEN_AFTER, FORGOTTEN_AFTER, RENEWAL, probation};
+use super::timing::{ABANDONED_AFTER, FORGIVEN_AFTER, FORGOTTEN_AFTER, RENEWAL, SILENT_AFTER, probation};
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 
 /// Of a role's members that answer, at most one in this many is kept from work.
@@ -32,7 +33,13 @@ impl Coordinator {
 
     /// Judges every member anew, and returns those that should lose their work now. Slowness counts only if
     /// `heeds_slowness`, and for one at a time, since the room that the others had for its work is then gone.
-    pub fn find_failed(&mut self, roster: &StoredRoster, heeds_slowness: bool) -> Vec<&Watch> {
+    /// The `announced` have lost theirs, although the roster does not show it yet.
+    pub fn find_failed(
+        &mut self,
+        roster: &StoredRoster,
+        mut announced: BTreeSet<MemberId>,
+        heeds_slowness: bool,
+    ) -> Vec<&Watch> {
         self.detector.judge(roster);
         let serving = roster.serving().map(|member| self.detector.of(member));
         // It only misses the probes that reach another node at its address, and that one is about to stop.
@@ -46,7 +53,28 @@ impl Coordinator {
         });
         // guard slow-members: `heeds_slowness` -> `$ && false`
         let slow = slow.filter(|_| heeds_slowness);
-        serving.filter(|watch| watch.health > Health::Slow).chain(slow).collect()
+        let mut failed = serving.filter(|watch| watch.health > Health::Slow).collect_vec();
+        failed.sort_by_key(|watch| Reverse(watch.pulse.silence()));
+        failed.retain(|watch| {
+            // guard a-third-for-a-stall: `self.is_waited_for(roster, watch, &announced)` -> `$ && false`
+            let is_waited_for = self.is_waited_for(roster, watch, &announced);
+            announced.extend((!is_waited_for).then_some(watch.member.id));
+            !is_waited_for
+        });
+        failed.into_iter().chain(slow).collect()
+    }
+
+    /// A stall that all share begins just as the deaths of a few do. So once a third of a role is out, and more than one,
+    /// a further silence must last longer, above all if most of the role have come back from one.
+    fn is_waited_for(&self, roster: &StoredRoster, watch: &Watch, announced: &BTreeSet<MemberId>) -> bool {
+        let patience =
+            if self.do_all_stall(roster, &watch.member) { ABANDONED_AFTER } else { 2 * SILENT_AFTER };
+        let may_live = |seat: &&Seat| self.of(&seat.member).pulse.silence() <= ABANDONED_AFTER;
+        let peers = peers(roster, &watch.member).filter(may_live).collect_vec();
+        let out = peers.iter().filter(|seat| !seat.is_serving || announced.contains(&seat.member.id)).count();
+        !watch.answers()
+            && watch.pulse.silence() <= patience
+            && out >= (peers.len() + 1).div_ceil(ONE_SUSPENDED_IN).max(2)
     }
 
     /// Then it is probably this node that is cut off.
@@ -116,10 +144,13 @@ impl Coordinator {
         peers.is_empty() || most(&peers, Watch::is_down_or_new)
     }
 
+    fn do_all_stall(&self, roster: &StoredRoster, member: &Member) -> bool {
+        let peers = self.detector.peers(roster, member);
+        peers.len() > 1 && most(&peers, |peer| peer.pulse.was_lately_late())
+    }
+
     fn strikes_after_failure(&self, roster: &StoredRoster, seat: &Seat) -> u8 {
-        let peers = self.detector.peers(roster, &seat.member);
-        let do_all_stall = peers.len() > 1 && most(&peers, |peer| peer.pulse.was_lately_late());
-        let is_excused = (do_all_stall && seat.strikes >= MOST_SHARED_STRIKES)
+        let is_excused = (self.do_all_stall(roster, &seat.member) && seat.strikes >= MOST_SHARED_STRIKES)
             || self.fails_with_its_peers(roster, &seat.member);
         seat.strikes.saturating_add((seat.is_serving && !is_excused).into())
     }

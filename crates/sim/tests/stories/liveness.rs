@@ -622,21 +622,10 @@ fn a_cluster_that_restarts_again_and_again_serves_at_once_with_all_its_nodes() {
     });
 }
 
-/// A known issue, in about one telling of twelve.
-#[test]
-#[should_panic(expected = "of 27")]
-fn members_do_not_melt_away_when_all_keep_stalling() {
-    (0..80).for_each(|seed| all_keep_stalling(seed..seed + 1, 18));
-}
-
-#[test]
-fn all_members_serve_again_after_all_have_kept_stalling() {
-    all_keep_stalling(0..2, 3);
-}
-
 /// As on one machine with too few cores for them all.
-fn all_keep_stalling(seeds: std::ops::Range<u64>, least_serving: usize) {
-    stories(seeds, |world| async move {
+#[test]
+fn members_do_not_melt_away_when_all_keep_stalling() {
+    stories(0..2, |world| async move {
         let mut writers = Writers::start(&world, [9, 9, 9]).await;
         let cluster = writers.cluster.clone();
         let stall = async |node: String| {
@@ -653,10 +642,36 @@ fn all_keep_stalling(seeds: std::ops::Range<u64>, least_serving: usize) {
             _ = join_all(cluster.named(|_| true).into_iter().map(stall)) => unreachable!(),
             fewest = watch => fewest,
         };
-        assert!(fewest >= least_serving, "{fewest} of 27");
+        assert!(fewest >= 18, "{fewest} of 27");
         cluster.named(|_| true).iter().for_each(|node| cluster.resume(node));
         wait(30.0).await;
         assert_eq!(serving(&cluster, "query-0").await.len(), 27);
+    });
+}
+
+/// Until the first of them are back, nothing tells such a stall from so many deaths.
+#[test]
+fn a_short_stall_of_many_members_of_a_role_takes_the_work_of_a_third_at_most() {
+    story(|world| async move {
+        let cluster = Writers::start(&world, [1, 1, 12]).await.cluster;
+        wait(25.0).await;
+        let stalling = &cluster.named(|role| role == Role::Compact)[..5];
+        stalling.iter().for_each(|node| cluster.pause(node));
+        let resume = async {
+            wait(0.95).await;
+            stalling.iter().for_each(|node| cluster.resume(node));
+        };
+        assert_eq!(tokio::join!(biased; fewest_serving(&cluster, 5), resume).0, 10);
+    });
+}
+
+#[test]
+fn appends_resume_within_3_s_of_the_deaths_of_over_a_third_of_the_owners() {
+    story(|world| async move {
+        let victims = ["ingest-1", "ingest-2", "ingest-3", "ingest-4"];
+        let mut writers = Writers::start(&world, [9, 1, 1]).await;
+        victims.iter().for_each(|victim| writers.cluster.kill(victim));
+        assert!(writers.write_for(8.0).await.wait < 3.0);
     });
 }
 

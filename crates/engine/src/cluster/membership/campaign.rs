@@ -58,7 +58,8 @@ impl Membership {
         {
             (last.pulse, last.report) = (state.pulse.clone(), state.report.clone());
         }
-        let failed = candidate.coordinator.find_failed(&state.stored, heeds_slowness);
+        let announced = state.failed.keys().copied().collect();
+        let failed = candidate.coordinator.find_failed(&state.stored, announced, heeds_slowness);
         failed.iter().map(|watch| (watch.member.id, watch.health)).collect()
     }
 

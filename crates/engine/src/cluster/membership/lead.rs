@@ -21,7 +21,8 @@ impl Membership {
 
         // What a minority finds counts only once the store has taken it.
         let is_minority = coordinator.hears_a_minority(&state.stored);
-        let mut failed = coordinator.find_failed(&state.stored, heeds_slowness);
+        let mut failed =
+            coordinator.find_failed(&state.stored, state.failed.keys().copied().collect(), heeds_slowness);
         failed.retain(|watch| !is_minority || watch.pulse.silence() > MINORITY_PATIENCE);
         let failed = failed.iter().map(|watch| (watch.member.id, watch.health)).collect_vec();
         let all_failed = failed.iter().map(|&(id, _)| id).chain(state.failed.keys().copied());
