@@ -10,7 +10,7 @@ use rootline_engine::Settings;
 use rootline_protocol::{Code, Role, SearchQuery};
 use rootline_sim::Tree;
 use rootline_sim::layout::{Object, SlotKey, partition_folder};
-use rootline_sim::workload::{assert_verified, read_back};
+use rootline_sim::workload::{assert_verified, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Verb, World};
 
 use crate::kit::*;
@@ -129,6 +129,38 @@ fn no_lost_manifest_ends_a_node() {
         wait(5.0).await;
         assert!(!exists(&world, &key) || world.inspect(&key).contains("closed: true"));
     });
+}
+
+#[test]
+fn a_manifest_that_is_lost_before_its_dropped_tree_is_collected_stops_nobody() {
+    for is_read_before_it_is_closed in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            Pen::start(&tree, 5).await;
+            tree.describe("query-0").await.unwrap();
+            let collector = hold(&world, "compact-0", |request| request.concerns(Object::Manifest));
+            tree.drop_tree().await;
+            let readers =
+                ["ingest-0", "query-0"].map(|node| hold(&world, node, |it| it.reads(Object::Manifest)));
+            let closing = hold(&world, "compact-0", move |request| {
+                is_read_before_it_is_closed
+                    && request.verb == Verb::Swap
+                    && request.concerns(Object::Manifest)
+            });
+            world.stored(Object::Watermark).iter().for_each(|key| world.lose(key));
+            let key = lose_the_manifest(&world);
+            collector.release();
+            while !exists(&world, &key) {
+                wait(0.05).await;
+            }
+            wait(0.2).await;
+            readers.iter().for_each(|reader| reader.release());
+            wait(3.0).await;
+            closing.release();
+            fall_silent(&cluster).await;
+            assert!(world.inspect(&key).contains("closed: true"));
+        });
+    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use futures::future::try_join;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Result};
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 
 use super::{Partition, Storage, View};
@@ -34,7 +34,10 @@ pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manife
     let seen = partition.known();
     let manifest = load_stored(partition, trace).await?;
     let was_written = seen.manifest.version > 0 || partition.unwritten.has_receipt.load(SeqCst);
-    if manifest.version > 0 || !was_written {
+    // guard collectors-of-lost-manifests: `is_begun_afresh(&manifest, &seen.manifest)` -> `$ && false`
+    if is_begun_afresh(&manifest, &seen.manifest) {
+        return after_a_collector(partition, manifest, &seen.manifest, trace).await;
+    } else if manifest.version > 0 || !was_written {
         return Ok(manifest);
     } else if seen.manifest.closed {
         return Ok(Manifest::clone(&seen.manifest));
@@ -45,6 +48,33 @@ pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manife
         // guard manifests-lost-alone: `if is_lost_alone` -> `$ && false`
         Manifest { version: 0, .. } if is_lost_alone => Err(Fault::Missing(partition.key.manifest().into())),
         manifest => Ok(manifest),
+    }
+}
+
+/// As by the collector of a dropped tree, which counts the versions of a lost one from the start.
+fn is_begun_afresh(manifest: &Manifest, seen: &Manifest) -> bool {
+    (1..=seen.version).contains(&manifest.version) && manifest.log == Epochs::default() && manifest != seen
+}
+
+/// Only under a live tree does such a manifest show that the store has gone back.
+#[boxed]
+async fn after_a_collector(
+    partition: &Partition,
+    manifest: Manifest,
+    seen: &Manifest,
+    trace: &Trace,
+) -> Outcome<Manifest> {
+    let name = partition.tree_name.get().unwrap_or(&seen.log.tree);
+    if !name.is_empty() && partition.is_live_as(name, trace).await? {
+        Ok(manifest)
+    } else if seen.closed {
+        Ok(seen.clone())
+    } else if manifest.closed {
+        Ok(Manifest { version: seen.version + 1, ..manifest })
+    } else if name.is_empty() {
+        Ok(manifest)
+    } else {
+        Err(Error::unavailable(format!("{} is being closed", partition.key.manifest())).into())
     }
 }
 

@@ -1,0 +1,9 @@
+# A manifest that was lost during a drop stopped a node
+
+- **Found by** seed 2000700000601.
+- **Showed as** an ingest node that exited with "the object store has lost a write", although only one object of a dropped tree was gone.
+- **Cause.** The collector of a dropped tree announces and closes each manifest. Where that was lost, its two swaps wrote versions 1 and 2. A node that had seen version 4 took that for a rollback. Only an *absent* manifest was excused.
+- **Fix.** An earlier version that names no log is a rollback only while the descriptor shows the tree as live. Otherwise a closed one is taken, and an open one gives a retryable error.
+- **Rejected.** To number the collector's first write by the clock: that one is still open and lacks the node's pieces, so it stops the node too. To write it closed at once: that write may reach a copy of the store in which the tree is live.
+- **Cost.** One read of the descriptor in that case.
+- **Test.** `a_manifest_that_is_lost_before_its_dropped_tree_is_collected_stops_nobody`, which failed first with the seed's words.
