@@ -152,8 +152,11 @@ impl<'a> Race<'a> {
         let on_the_link = link.delay(bytes);
         // The probe's writes are what shows whether the store limits them.
         let spacing = if request.is_probe() { REWRITE_INTERVAL } else { traffic.pacer.interval() };
+        // Several slow connections in a row happen by chance, so the hedges of a slow body thin out only slowly.
+        // guard hedges-of-slow-bodies (units): `/ 4` -> `/ 1`
+        let thinned = |body: Body| PROMPT.max((schedule.last - body.began) / 4);
         let explained = body
-            .map_or(2 * on_the_link, |body| PROMPT.max(schedule.last - body.began))
+            .map_or(2 * on_the_link, thinned)
             .max(DELAYS.end * lane.quotas.is_throttled(path).into())
             .max(spacing * is_write.into());
         // guard hedging: `schedule.due(explained)` -> `$.max(now + PROMPT)`

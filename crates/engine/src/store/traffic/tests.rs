@@ -453,6 +453,20 @@ async fn a_read_on_a_slow_connection_gets_copies_until_one_is_on_a_sound_one() {
     }
 }
 
+/// The larger one is alone on its link, and so makes that look slow.
+#[tokio::test(start_paused = true)]
+async fn a_read_that_meets_many_slow_connections_in_a_row_ends_within_15_s() {
+    for (bytes, slow_attempts) in [(3 << 10, 9), (100 << 10, 5)] {
+        let (node, sent, began) = (traffic(false), Mutex::new(0), Instant::now());
+        let attempt = || {
+            *sent.lock() += 1;
+            download(bytes, if *sent.lock() <= slow_attempts { 10 } else { 50 << 10 })
+        };
+        node.run(Request { bytes, ..READ }, attempt).await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(15), "{bytes} bytes: {:?}", began.elapsed());
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_link_is_behind_while_replies_need_it_for_seconds_and_not_for_a_slow_store() {
     for (latency_s, pace, is_behind) in [(0, 10 << 10, true), (0, 60 << 10, false), (5, 1 << 20, false)] {
