@@ -7,3 +7,10 @@
 - **Cost.** A node whose log stands still on a fast link uploads up to four copies of the stalled size, rounded up to a power of two, each 0.75 s.
 - **Still open.** Each step takes 0.75 s and grows at most eightfold, so a fault that begins at several MB takes longer than 5 s. One that begins above what a connection carries in a third of a second, or strikes only some keys, still takes 30 s: `appends_resume_within_5_s_if_only_an_owners_slots_hang`.
 - **Test.** `appends_resume_within_5_s_if_only_very_large_uploads_hang`, which was expected to fail.
+
+## An attempt at the slots alone
+
+A probe of a stalled commit's full size counted as failed, if no commit had ended meanwhile. [That small change](../rivals/hanging-slots-fail-the-probe.patch) made `appends_resume_within_5_s_if_only_an_owners_slots_hang` pass, and broke no other story of `unfit_owners`.
+
+It was not kept. When the slots' keys were slow for *every* node, it suspended two of three owners in 20 s, each after a takeover: idle peers pass their probes, and so seem to do better. A throttled prefix or two slow keys would then fence whole logs, which is how storms of takeovers begin. `slots_that_are_slow_for_every_node_suspend_nobody` now shows that.
+Only a peer that writes a slot could tell the two faults apart, and that is the takeover itself.

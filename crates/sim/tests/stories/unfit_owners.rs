@@ -347,6 +347,26 @@ fn appends_resume_within_5_s_if_only_an_owners_slots_hang() {
     hang_very_large(trap_slots, 5.0);
 }
 
+/// For its first seconds, no node can tell this from a fault of the owner's own.
+#[test]
+fn slots_that_are_slow_for_every_node_suspend_nobody() {
+    for_each_victim(1, |world, mut pen, victim| async move {
+        let slow = world.store.trap_all(Mishap::SlowRequest, |request| request.writes(Object::Slot));
+        let watch = async {
+            let mut fewest = 5;
+            for _ in 0..100 {
+                wait(0.2).await;
+                fewest =
+                    fewest.min(world.network.listener("query-0").unwrap().1.cluster_status().members.len());
+            }
+            slow.release();
+            fewest
+        };
+        let fewest = tokio::join!(biased; pen.write(1), watch).1;
+        assert_eq!((fewest, &pen.owner[..]), (5, victim));
+    });
+}
+
 #[test]
 fn appends_resume_within_5_s_if_only_very_large_uploads_hang() {
     hang_very_large(trap_uploads, 5.0);
