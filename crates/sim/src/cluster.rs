@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rootline_engine::{Copied, Environment, Host, Node, Recovered, Settings, Verification, VerifyOptions};
+use rootline_engine::{
+    Copied, Environment, Host, Node, Recovered, Settings, Verification, VerifyOptions, inspect,
+};
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -63,6 +65,16 @@ impl Cluster {
     /// Starts one more node, and returns its name once it serves.
     pub async fn add(&self, role: Role) -> String {
         self.add_advertising(role, &self.next_name(role)).await
+    }
+
+    /// Even the first nodes join a cluster that is out of touch, if a fault keeps them from their seats for so long.
+    pub(crate) async fn note_late_seats(self: Arc<Self>) {
+        sleep(Duration::from_millis(1500)).await;
+        let stored = self.world.store.bucket.lock().get("members/roster").map(|(_, bytes)| inspect(bytes));
+        let roster = stored.ok().and_then(Result::ok).unwrap_or_default();
+        if self.named(|_| true).iter().any(|name| !roster.contains(name)) {
+            *self.last_change.lock() = Some(Instant::now());
+        }
     }
 
     /// Starts one more node, which says that it is at `url`.
