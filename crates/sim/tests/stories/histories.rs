@@ -318,19 +318,37 @@ fn a_job_whose_upload_a_restore_has_lost_is_not_published() {
 }
 
 /// The store then has the same bytes as one that has lost all but a run's file.
+/// All nodes are down.
+async fn empty_copy_with_a_late_upload(world: &Arc<World>) -> Arc<Tree> {
+    let (cluster, tree) = scene(world, [1, 1, 1]).await;
+    let (copy, upload) = (Backup::of(&tree), hold_write(world, Object::Data, 0));
+    Pen::start(&tree, 5).await;
+    let file = upload.sprung().await.key;
+    cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+    wait(1.0).await;
+    copy.restore_unwitnessed(&tree);
+    upload.release();
+    wait(1.0).await;
+    assert!(exists(world, &file));
+    tree
+}
+
+/// A known issue: the file may as well be all that is left of a partition, and a repair gives nothing up.
+#[test]
+#[should_panic(expected = "the repair has left")]
+fn a_repair_mends_a_copy_from_before_the_first_append_in_which_an_upload_has_landed() {
+    story(|world| async move {
+        let cluster = &empty_copy_with_a_late_upload(&world).await.cluster;
+        *cluster.excuses_corrupt.lock() = true;
+        let problems = cluster.repair("main").await.map(|found| found.problems);
+        assert!(problems.as_ref().is_ok_and(Vec::is_empty), "the repair has left {problems:?}");
+    });
+}
+
 #[test]
 fn an_upload_that_lands_in_a_copy_from_before_the_first_append_takes_a_recovery() {
     story(|world| async move {
-        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
-        let (copy, upload) = (Backup::of(&tree), hold_write(&world, Object::Data, 0));
-        Pen::start(&tree, 5).await;
-        let file = upload.sprung().await.key;
-        cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
-        wait(1.0).await;
-        copy.restore_unwitnessed(&tree);
-        upload.release();
-        wait(1.0).await;
-        assert!(exists(&world, &file));
+        let tree = empty_copy_with_a_late_upload(&world).await;
         assert!(recover(&tree).await);
         assert_eq!(tree.describe("query-0").await.unwrap().nodes, 0);
         Pen::start(&tree, 5).await.write_slowly(4).await;

@@ -286,22 +286,34 @@ fn a_descriptor_that_is_lost_under_a_builder_costs_no_streams_name() {
     });
 }
 
+/// A known issue: once its epoch has ended and its log is collected, only a recovery writes another.
+#[test]
+#[should_panic(expected = "the repair has left")]
+fn a_repair_mends_a_lost_old_fence() {
+    stories(0..2, |world| async move {
+        let (tree, mut pen) = merged(&world).await;
+        Lost::first(&world, Object::FolderSlot);
+        wait(6.0).await;
+        pen.write_slowly(12).await;
+        tree.cluster.restart_all().await;
+        fall_silent(&tree.cluster).await;
+        tree.cluster.repair("main").await.unwrap();
+        let problems = tree.cluster.verify("main").await.unwrap().problems;
+        assert!(problems.is_empty(), "the repair has left {problems:?}");
+    });
+}
+
 #[test]
 fn a_lost_roster_witness_levels_manifest_or_old_fence_costs_no_node() {
     for object in [Object::Roster, Object::Witness, Object::LevelsManifest, Object::FolderSlot] {
         stories(0..2, |world| async move {
             let (tree, mut pen) = merged(&world).await;
             let cluster = &tree.cluster;
-            // A node takes the loss of either for a restore, and stops.
-            cluster.excuses_stops.store(matches!(object, Object::Roster | Object::Witness), Relaxed);
             let lost = Lost::first(&world, object);
             for name in cluster.named(|_| true) {
                 let describe = |node: Node| async move { node.describe_tree("main").await };
                 wait(2.0).await;
-                if cluster.call(&name, describe).await.is_err() {
-                    assert!(cluster.has_stopped(&name));
-                    cluster.restart(&name).await;
-                }
+                cluster.call(&name, describe).await.unwrap();
             }
             pen.write_slowly(12).await;
             if object == Object::FolderSlot {

@@ -107,6 +107,23 @@ fn a_recovery_gives_up_merged_orphans() {
 }
 
 #[test]
+fn a_tree_with_a_merged_orphan_stays_corrupt_until_it_is_recovered() {
+    story(|world| async move {
+        let tree = unmerged(&world, 2).await;
+        let (cluster, lost) = (&tree.cluster, merged_children_around_a_loss(&tree, true).await);
+        *cluster.excuses_corrupt.lock() = true;
+        for _lives in 0..2 {
+            assert!(!cluster.repair("main").await.is_ok_and(|found| found.problems.is_empty()));
+            cluster.restart_all().await;
+            wait(45.0).await;
+            assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+        }
+        cluster.kill_all();
+        assert_recovers(&tree, lost).await;
+    });
+}
+
+#[test]
 fn merged_children_of_survivors_stay() {
     story(|world| async move {
         let tree = unmerged(&world, 2).await;

@@ -159,6 +159,15 @@ fn a_search_with_a_slow_index_still_gets_far_with_each_page() {
 
 #[test]
 fn a_trunk_that_was_sent_before_is_not_looked_up_again_and_no_answer_changes() {
+    send_a_trunk_twice(1);
+}
+
+#[test]
+fn nor_is_it_for_a_leaf_that_is_several_nodes_below_the_fork() {
+    send_a_trunk_twice(5);
+}
+
+fn send_a_trunk_twice(own_nodes: usize) {
     story(|world| async move {
         // The cache holds the reply, but not the heads of its 1,500 blocks.
         let settings = Settings { block_nodes: 2, most_cache_bytes: 200_000, ..Settings::tiny() };
@@ -166,8 +175,7 @@ fn a_trunk_that_was_sent_before_is_not_looked_up_again_and_no_answer_changes() {
         let mut pen = Pen::start(&tree, 3004).await;
         let mut branch = Pen::open(&tree, "query-0").await;
         branch.tip = pen.tip;
-        // A node below the fork that happens to be of a high level ends a long segment, which the other leaf cannot share.
-        let leaves = [pen.write(1).await, branch.write(1).await];
+        let leaves = [pen.write(own_nodes).await, branch.write(own_nodes).await];
         let only = |kind: &str| PathQuery {
             filter: EventFilter { kinds: Some([kind.into()].into()), ..EventFilter::default() },
             ..PathQuery::default()

@@ -227,7 +227,7 @@ fn an_owner_of_too_many_small_pieces_has_them_merged_and_meanwhile_refuses_more(
 #[test]
 fn a_tree_that_fills_its_owners_link_keeps_no_light_tree_waiting_for_long() {
     for (comes_late, longest) in [(false, 1.5), (true, 3.0)] {
-        stories(0..2, |world| async move {
+        stories(0..8, |world| async move {
             let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(4 << 30)).await;
             let mut light = Pen::open(&Tree::create(&cluster, "light", 1).await, "ingest-0").await;
             let mut heavy = join_all([(); 60].map(|()| Pen::open(&tree, "ingest-0"))).await;

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use rootline_engine::Settings;
 use rootline_sim::layout::{Object, SlotKey};
-use rootline_sim::world::{Mishap, Request, SlowKeys, World};
+use rootline_sim::world::{Mishap, Request, SlowKeys, Verb, World};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
@@ -49,10 +49,7 @@ fn the_takeovers_of_many_trees_read_each_slot_a_few_times_whatever_the_caches_ho
     stories(0..1, |world| async move {
         let settings = Settings { most_cache_bytes: 64 << 10, ..Settings::for_memory(4 << 30) };
         let (cluster, _) = scene_with(&world, [1, 1, 0], settings).await;
-        let start = async |number| {
-            Pen::start(&Tree::create(&cluster, format!("light-{number}").leak(), 1).await, 1).await
-        };
-        let mut pens = join_all((0..100).map(start)).await;
+        let mut pens = light_trees(&cluster, 100).await;
         let noise = Vec::from_iter((0..3000).map(|_| world.dice.roll(0..=u8::MAX)));
         for _ in 0..40 {
             join_all(pens.iter_mut().map(|pen| pen.write_alike(1, None, &noise))).await;
@@ -218,33 +215,43 @@ fn light_logs_that_began_together_are_not_all_merged_at_once() {
     });
 }
 
+/// A name takes one write a second, and a job has just claimed the pen's partition. Its next two writes of the manifest follow.
+async fn pen_beside_a_claim(world: &Arc<World>) -> Pen {
+    *world.store.last_writes.lock() = Some(Default::default());
+    let settings = Settings { one_write_a_second: true, ..Settings::for_memory(512 << 20) };
+    let (_, tree) = scene_with(world, [3, 1, 1], settings).await;
+    wait(25.0).await;
+    let pen = Pen::start(&tree, 1).await;
+    let claim = hold(world, "compact-0", |request| request.writes(Object::Manifest));
+    claim.sprung().await;
+    claim.release();
+    pen
+}
+
 #[test]
 fn appends_resume_within_3_s_of_a_kill_where_a_name_takes_one_write_a_second() {
     stories(0..8, |world| async move {
-        *world.store.last_writes.lock() = Some(Default::default());
-        let settings = Settings { one_write_a_second: true, ..Settings::for_memory(512 << 20) };
-        let (cluster, tree) = scene_with(&world, [3, 1, 1], settings).await;
-        wait(25.0).await;
-        let mut pen = Pen::start(&tree, 1).await;
-        // Its next two writes of the manifest follow.
-        let claim = hold(&world, "compact-0", |request| request.writes(Object::Manifest));
-        claim.sprung().await;
-        claim.release();
-        cluster.kill(&pen.owner);
+        let mut pen = pen_beside_a_claim(&world).await;
+        pen.tree.cluster.kill(&pen.owner);
         let began = world.now();
         pen.write(1).await;
         assert!(world.now() - began < Duration::from_secs(3), "{:?}", world.now() - began);
     });
 }
 
+/// At the log of this `slot`. One listing stands for many reads of a slot's start.
+fn is_look(request: &Request, slot: &str) -> bool {
+    match request.verb {
+        Verb::List => request.key.as_ref().contains(&SlotKey::parse(slot).unwrap().log),
+        _ => request.concerns_log_of(slot) && request.range.as_ref().is_some_and(|range| range.end < 64),
+    }
+}
+
 #[test]
 fn the_takeovers_of_many_trees_share_their_looks_at_the_last_slots_of_a_slow_store() {
     stories(0..1, |world| async move {
         let (cluster, _) = scene_with(&world, [1, 1, 0], Settings::for_memory(4 << 30)).await;
-        let start = async |number| {
-            Pen::start(&Tree::create(&cluster, format!("light-{number}").leak(), 1).await, 1).await
-        };
-        let mut pens = join_all((0..100).map(start)).await;
+        let mut pens = light_trees(&cluster, 100).await;
         join_all(pens.iter_mut().map(|pen| pen.write(1))).await;
         let slot = world.commits().remove(0);
         cluster.restart("ingest-0").await;
@@ -253,7 +260,7 @@ fn the_takeovers_of_many_trees_share_their_looks_at_the_last_slots_of_a_slow_sto
 
         let resume = async { drop(join_all(pens.iter_mut().map(|pen| pen.write(1))).await) };
         let mut looks = world.store.requests_during(resume).await;
-        looks.retain(|it| it.concerns_log_of(&slot) && it.range.as_ref().is_some_and(|range| range.end < 64));
+        looks.retain(|request| is_look(request, &slot));
         assert!(looks.len() < 150, "{} looks, where each tree needs two or more", looks.len());
     });
 }
@@ -263,16 +270,9 @@ fn the_takeovers_of_many_trees_share_their_looks_at_the_last_slots_of_a_slow_sto
 fn no_job_takes_a_dead_owners_manifest_from_its_successor_where_a_name_takes_one_write_a_second() {
     for delay in [0.1, 0.5, 0.9] {
         stories(0..4, |world| async move {
-            *world.store.last_writes.lock() = Some(Default::default());
-            let settings = Settings { one_write_a_second: true, ..Settings::for_memory(512 << 20) };
-            let (cluster, tree) = scene_with(&world, [3, 1, 1], settings).await;
-            wait(25.0).await;
-            let mut pen = Pen::start(&tree, 1).await;
-            let claim = hold(&world, "compact-0", |request| request.writes(Object::Manifest));
-            claim.sprung().await;
-            claim.release();
+            let mut pen = pen_beside_a_claim(&world).await;
             wait(delay).await;
-            cluster.kill(&pen.owner);
+            pen.tree.cluster.kill(&pen.owner);
             let requests = world.store.requests_during(async { _ = pen.write(1).await }).await;
             assert!(!requests.iter().any(|it| it.is_from("compact-0") && it.writes(Object::Manifest)));
         });
@@ -288,21 +288,37 @@ async fn write_in_a_row(pens: &mut [Pen]) {
     join_all((0..).zip(pens).map(write)).await;
 }
 
+/// Those that the last so many of a hundred `trees` make, whose slots were all in flight together.
+async fn looks_behind_a_slow_log(world: &Arc<World>, trees: usize) -> usize {
+    let settings = Settings { slot_bytes: 2, ..Settings::for_memory(4 << 30) };
+    let (cluster, _) = scene_with(world, [1, 1, 0], settings).await;
+    let mut pens = light_trees(&cluster, 100).await;
+    world.store.faults.lock().slow_keys =
+        Some(SlowKeys { one_in: 1, salt: 0, delay: Duration::from_millis(200) });
+    write_in_a_row(&mut pens).await;
+    let slot = world.commits().remove(0);
+    cluster.restart("ingest-0").await;
+
+    let mut looks = world.store.requests_during(write_in_a_row(&mut pens[100 - trees..])).await;
+    looks.retain(|request| is_look(request, &slot));
+    looks.len()
+}
+
 #[test]
 fn a_takeover_makes_few_looks_however_many_slots_its_log_had_in_flight() {
     stories(0..1, |world| async move {
-        let settings = Settings { slot_bytes: 2, ..Settings::for_memory(4 << 30) };
-        let (cluster, _) = scene_with(&world, [1, 1, 0], settings).await;
-        let mut pens = light_trees(&cluster, 100).await;
-        world.store.faults.lock().slow_keys =
-            Some(SlowKeys { one_in: 1, salt: 0, delay: Duration::from_millis(200) });
-        write_in_a_row(&mut pens).await;
-        let slot = world.commits().remove(0);
-        cluster.restart("ingest-0").await;
+        let looks = looks_behind_a_slow_log(&world, 1).await;
+        assert!(looks < 15, "{looks} looks");
+    });
+}
 
-        let mut looks = world.store.requests_during(write_in_a_row(&mut pens[99..])).await;
-        looks.retain(|it| it.concerns_log_of(&slot) && it.range.as_ref().is_some_and(|range| range.end < 64));
-        assert!(looks.len() < 15, "{} looks", looks.len());
+/// A known issue: only partitions that end in the same slot share one.
+#[test]
+#[should_panic(expected = "looks, where")]
+fn the_takeovers_of_many_trees_share_their_listings_of_a_log_that_had_many_slots_in_flight() {
+    stories(0..1, |world| async move {
+        let looks = looks_behind_a_slow_log(&world, 100).await;
+        assert!(looks < 150, "{looks} looks, where each tree needs two or more");
     });
 }
 
