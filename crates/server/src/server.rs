@@ -125,7 +125,7 @@ impl Server {
         };
         let (tokens, acceptor) = (Live::new(tokens.into()), Live::new(tls.acceptor(&url)?.into()));
         // A node may also trust only the others' authorities, and then cannot judge its own renewals.
-        let trusts_itself = tls.verify_own_chain(&url).is_ok();
+        let trusts_itself = tls.trusts_itself(&url);
 
         let mut registry = Registry::with_prefix("rootline");
         process::register_metrics(role, memory, &mut registry);

@@ -6,7 +6,6 @@ Cause: that certificate is an authority's (CA:TRUE). OpenSSL takes it from a ser
 Right: the call succeeds, or the nodes do not start. The control adds CA:FALSE.
 """
 
-# Open: nodes start with an authority's certificate, which their peers refuse
 # Needs: openssl
 
 import ssl

@@ -10,9 +10,10 @@ use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::{Connect, HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use rootline_protocol::{Code, Result};
+use rootline_trust::Authorities;
+use rustls::RootCertStore;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
-use rustls::{ClientConfig, RootCertStore};
 
 use super::hang_up::Breakable;
 
@@ -38,11 +39,7 @@ pub(super) fn connector(uses_tls: bool, ca_file: Option<&Path>) -> Result<Connec
         None if uses_tls => system_roots(),
         None => RootCertStore::empty(),
     };
-    let tls = ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .expect("the default provider has the default versions")
-        .with_root_certificates(roots)
-        .with_no_client_auth();
+    let tls = Authorities::new(roots).into_client_config();
     let mut tcp = HttpConnector::new();
     tcp.set_nodelay(true);
     // The kernel, too, is to drop what a closed connection has not sent.

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use clap::builder::BoolishValueParser;
 use reqwest::Url;
+use rootline_trust::{Authorities, is_an_authoritys};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::client::danger::ServerCertVerifier;
-use tokio_rustls::rustls::client::{WebPkiServerVerifier, verify_server_name};
+use tokio_rustls::rustls::client::verify_server_name;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
@@ -55,8 +56,7 @@ impl TlsArgs {
     /// Whether a node with the same authorities would take this one's chain.
     pub(crate) fn verify_own_chain(&self, url: &str) -> anyhow::Result<()> {
         let Some(cert) = &self.tls_cert else { return Ok(()) };
-        let (chain, provider) = (certificates(cert)?, Arc::new(aws_lc_rs::default_provider()));
-        let verifier = WebPkiServerVerifier::builder_with_provider(self.roots()?.into(), provider).build()?;
+        let (chain, verifier) = (certificates(cert)?, Authorities::new(self.roots()?));
         let verified =
             verifier.verify_server_cert(&chain[0], &chain[1..], &name_in(url)?, &[], UnixTime::now());
         verified
@@ -64,11 +64,20 @@ impl TlsArgs {
             .with_context(|| format!("the trusted authorities cannot verify {}", cert.display()))
     }
 
+    /// Whether this node's chain can be verified. It is not refused, since a lone node needs no peers to take it.
+    pub(crate) fn trusts_itself(&self, url: &str) -> bool {
+        let Err(error) = self.verify_own_chain(url) else { return true };
+        if error.downcast_ref().is_some_and(is_an_authoritys) {
+            tracing::warn!(
+                "--tls-cert is an authority's certificate, which other nodes refuse unless it is itself in their \
+                 --tls-ca: add it there, or issue it with basicConstraints=CA:FALSE"
+            );
+        }
+        false
+    }
+
     pub(crate) fn for_calling(&self) -> anyhow::Result<ClientConfig> {
-        Ok(ClientConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()))
-            .with_safe_default_protocol_versions()?
-            .with_root_certificates(self.roots()?)
-            .with_no_client_auth())
+        Ok(Authorities::new(self.roots()?).into_client_config())
     }
 
     /// The authorities that vouch for other nodes. A machine may have none, and still run a cluster without TLS.
