@@ -31,4 +31,4 @@ Now the source's records also pair its nodes with the target's, directly or thro
 The test is `a_copys_new_root_is_new_to_its_source_and_to_other_copies`.
 
 **Two leads of a tester,** a model. Files of `path` from two nights were refused, which 0.8.0 gathers below one root; they go by looks again unless their source knows better.
-And a copy's whole export merged its new root with one that the original had gained. Files now use their source's records too, which I wrongly took for the cure. It lets in a part of a copy, but neither of those two roots has a record, so they go by looks. That is open: `roots_that_a_tree_and_its_copy_have_each_gained_stay_apart`.
+And a copy's whole export merged its new root with one that the original had gained. Files now use their source's records too, which I wrongly took for the cure. It lets in a part of a copy, but neither of those two roots has a record, so they go by looks. That was [fixed later](appended-twins-are-merged.md), and so in part were [roots with one key](roots-with-one-key-merge.md).

@@ -9,8 +9,6 @@ nodes of that common source stay `Origin::Elsewhere`, and `pair` in pairing.rs j
 Right: the runs part at the root, as in `night`. In the control the second path is copied from `night` itself.
 """
 
-# Open: a copy of a copy takes a look-alike sibling for the node
-
 from rig_clients import *
 
 c, url = small_cluster()

@@ -69,7 +69,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let write = async {
         let mut draft = if args.is_piped() { Draft::of_stdout() } else { Draft::create(&args.output) }?;
         let nodes = match format {
-            NodeFormat::Parquet => write_parquet(export, &mut draft).await?,
+            NodeFormat::Parquet => write_parquet(export, args.since.as_deref(), &mut draft).await?,
             _ => write_text(export, format, &mut draft).await?,
         };
         draft.commit().map(|()| nodes)
@@ -105,7 +105,7 @@ impl Args {
 }
 
 /// The type of its times depends on all of them. So a file is written again if need be, and a pipe waits for a first pass.
-async fn write_parquet(export: Export, out: &mut Draft) -> Result<u64> {
+async fn write_parquet(export: Export, since: Option<&str>, out: &mut Draft) -> Result<u64> {
     let mut expected = Times::default();
     if out.own_file().is_none() {
         let note = |times: &mut Times, rows: &Rows| {
@@ -121,6 +121,9 @@ async fn write_parquet(export: Export, out: &mut Draft) -> Result<u64> {
     loop {
         let mut file =
             ParquetFile::new(BufWriter::with_capacity(1 << 20, &mut *out), Shape::Forest, expected)?;
+        if let Some(since) = since {
+            file.note_since(since);
+        }
         let columns = file.columns();
         let begin = move || Ok(columns.row_groups());
         let nodes =

@@ -31,6 +31,8 @@ pub struct Plan {
     /// The source's id for each position. An edge list has none.
     pub(super) ids: Vec<NodeId>,
     pub(super) is_a_path_file: bool,
+    /// See [`Rows::is_a_later_export`].
+    pub(super) is_a_later_export: bool,
     /// See [`Rows::has_exponents`].
     pub(super) has_exponents: bool,
     /// From position and parent to payload.
@@ -72,6 +74,7 @@ impl Plan {
         let mut reader = Rows::new(options, memory, &mut add);
         let place = source::read(file, &progress.bar, &mut reader)?;
         let (is_a_path_file, has_exponents) = (reader.are_a_path(), reader.has_exponents);
+        let is_a_later_export = reader.is_a_later_export;
 
         let check_memory = |nodes: &Nodes| {
             let doing = format!("ordering its {}", count(nodes.count.into(), "node"));
@@ -89,6 +92,7 @@ impl Plan {
         match order::positions(&links.parents, limits::PATH_NODES) {
             Ok(positions) => Ok(Plan {
                 is_a_path_file,
+                is_a_later_export,
                 has_exponents,
                 ..Plan::of_nodes(&nodes, links, &positions, progress)?
             }),
@@ -128,6 +132,7 @@ impl Plan {
             events: nodes.events,
             largest_node: nodes.largest,
             is_a_path_file: false,
+            is_a_later_export: false,
             has_exponents: false,
             placed: placed.finish()?,
         })

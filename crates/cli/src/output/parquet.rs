@@ -12,6 +12,7 @@ use parquet::arrow::arrow_writer::{
 };
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::errors::ParquetError;
+use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
@@ -21,6 +22,8 @@ use super::export::{Shape, parts};
 use super::parallel::Threads;
 use super::times::{Times, as_decimals};
 
+/// In the metadata of a file that leaves out what an earlier export had.
+pub const EXPORTED_SINCE: &str = "rootline.exported_since";
 /// Readers share a file out among their threads by row groups.
 const GROUP_NODES: usize = 512 << 10;
 const GROUP_BYTES: usize = 128 << 20;
@@ -77,6 +80,10 @@ impl<Out: Write + Send> ParquetFile<Out> {
             times: Times::default(),
             columns: Columns { factory: factory.into(), layout },
         })
+    }
+
+    pub fn note_since(&mut self, token: &str) {
+        self.file.append_key_value_metadata(KeyValue::new(EXPORTED_SINCE.into(), token.to_owned()));
     }
 
     pub fn columns(&self) -> Columns {

@@ -7,7 +7,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::support::{World, event, node};
+use crate::support::{World, event, ids_of, node};
 
 /// A tree, with each node's id and its parent's number. All nodes have one of two events, and no key.
 struct Source<'a> {
@@ -308,7 +308,6 @@ async fn a_file_of_only_a_copys_new_root_adds_it_to_the_original() {
 }
 
 #[tokio::test]
-#[should_panic = "the roots are merged"]
 async fn roots_that_a_tree_and_its_copy_have_each_gained_stay_apart() {
     let world = &World::start().await;
     let [mut source, mut work] = ["s", "work"].map(|tree| Source::new(world, tree));
@@ -320,6 +319,136 @@ async fn roots_that_a_tree_and_its_copy_have_each_gained_stay_apart() {
         work.import("s", &[]).await;
         assert_eq!(shape(world, "s").await, "true()true()true(false())", "the roots are merged");
     }
+}
+
+#[tokio::test]
+async fn a_tree_and_its_copy_that_both_grow_exchange_each_node_once() {
+    let world = &World::start().await;
+    let run = async |seed: u64| {
+        let (mut all, random) = (Source::new(world, &format!("all{seed}")), &mut StdRng::seed_from_u64(seed));
+        let mut sides = ["s", "work"].map(|tree| Source::new(world, &format!("{tree}{seed}")));
+        let trees = sides.each_ref().map(|side| side.tree.clone());
+        all.add([(None, true)]).await;
+        sides[0].add([(None, true)]).await;
+        sides[0].import(&trees[1], &[]).await;
+        let root = world.http().get(&format!("{}/export", trees[1])).await["nodes"][0]["id"].take();
+        sides[1].nodes.push((root.as_str().unwrap().parse().unwrap(), None, true));
+        // The number in `all` of each side's nodes.
+        let mut numbers = [vec![0], vec![0]];
+        for _ in 0..3 {
+            for (side, numbers) in sides.iter_mut().zip(&mut numbers) {
+                let pick =
+                    |node: usize| (random.random_range(0..=node).checked_sub(1), random.random_bool(0.8));
+                let new = Vec::from_iter((side.nodes.len()..).take(4).map(pick));
+                numbers.extend((all.nodes.len()..).take(new.len()));
+                all.add(new.iter().map(|&(parent, look)| (parent.map(|parent| numbers[parent]), look))).await;
+                side.add(new).await;
+            }
+            let first = random.random_range(0..2);
+            for from in [first, 1 - first] {
+                let (side, target) = (&sides[from], &trees[1 - from]);
+                match random.random_range(0..3) {
+                    0 => side.copy(target, &Vec::from_iter(0..side.nodes.len())).await,
+                    1 => {
+                        side.import(target, &[side.nodes.len() - 1]).await;
+                        side.import(target, &[]).await;
+                    }
+                    _ => side.import(target, &[]).await,
+                }
+                assert_eq!(shape(world, target).await, shape(world, &all.tree).await, "seed {seed}");
+            }
+        }
+    };
+    join_all((0..8).map(run)).await;
+}
+
+#[tokio::test]
+async fn paths_that_come_through_other_copies_keep_their_shape() {
+    let world = &World::start().await;
+    let run = async |seed: u64| {
+        let (mut source, target) = (Source::new(world, &format!("s{seed}")), format!("t{seed}"));
+        let (random, mut named) = (&mut StdRng::seed_from_u64(seed), Vec::new());
+        for _ in 0..8 {
+            source.grow_roots(random).await;
+            let some = Vec::from_iter((0..3).map(|_| random.random_range(0..source.nodes.len())));
+            let (mut from, mut leaves) = (source.tree.clone(), source.ids(&some));
+            let between = ["a", "b", "c"].iter().filter(|_| random.random_bool(0.4));
+            for to in Vec::from_iter(between.map(|name| format!("{name}{seed}")).chain([target.clone()])) {
+                let words =
+                    ["copy-paths", &from, &to, "--ids"].into_iter().chain(leaves.iter().map(String::as_str));
+                let copies = world.program().ok(&Vec::from_iter(words)).await;
+                (from, leaves) = (to, copies.lines().map(String::from).collect());
+            }
+            named.extend(some);
+            assert_eq!(shape(world, &target).await, source.shape(&named), "seed {seed}");
+        }
+    };
+    join_all((0..8).map(run)).await;
+}
+
+/// Imports before 0.8.0 took no turns, so what they sent cannot be told from what a writer has appended.
+#[tokio::test]
+async fn a_copy_that_is_older_than_its_records_is_not_doubled() {
+    let world = &World::start().await;
+    let [mut source, mut target] = ["s", "t"].map(|tree| Source::new(world, tree));
+    target.add(TWINS).await;
+    source.add(TWINS.into_iter().chain([(None, false)])).await;
+    source.copy("t", &[5]).await;
+    source.import("t", &[]).await;
+    assert_eq!(shape(world, "t").await, shape(world, "s").await);
+}
+
+#[tokio::test]
+async fn copies_of_unrelated_trees_share_what_looks_alike_and_each_keeps_its_own_forks() {
+    let world = &World::start().await;
+    let path =
+        async |tree: &str, leaf: &str| ids_of(&world.http().get(&format!("{tree}/nodes/{leaf}/path")).await);
+    let (random, mut nights) =
+        (&mut StdRng::seed_from_u64(0), ["monday", "tuesday"].map(|tree| Source::new(world, tree)));
+    let mut pairs = [BTreeSet::new(), BTreeSet::new()];
+    for _ in 0..6 {
+        for (night, pairs) in nights.iter_mut().zip(&mut pairs) {
+            night.grow_roots(random).await;
+            let leaves = night.ids(&Vec::from_iter(0..night.nodes.len()));
+            let words = ["copy-paths", &night.tree, "t", "--ids"]
+                .into_iter()
+                .chain(leaves.iter().map(String::as_str));
+            for (leaf, copy) in leaves.iter().zip(world.program().ok(&Vec::from_iter(words)).await.lines()) {
+                let (path, copied) = (path(&night.tree, leaf).await, path("t", copy).await);
+                assert_eq!(path.len(), copied.len());
+                pairs.extend(path.into_iter().zip(copied));
+            }
+            let copies = BTreeSet::from_iter(pairs.iter().map(|(_, copy)| copy));
+            assert_eq!((pairs.len(), copies.len()), (night.nodes.len(), night.nodes.len()));
+        }
+    }
+    assert!(world.http().get("t").await["nodes"].as_u64() < Some((pairs[0].len() + pairs[1].len()) as u64));
+}
+
+#[tokio::test]
+async fn a_later_export_from_another_cluster_does_not_merge_roots_with_one_key() {
+    let (here, there) = &tokio::join!(World::start(), World::start());
+    let add_run = async |tree: &str, look: &str| {
+        let (first, events) = (here.http().open(tree).await, [event("fault", None, look)]);
+        let mut root = node(first, None, &[event("fault", None, "boot")]);
+        root["key"] = "boot".into();
+        here.http().append(tree, &[root, node(first + 1, Some(first), &events)]).await.assert_ok();
+        first.to_string()
+    };
+    let mirror = |tree: &str| Mirror { from: (here, tree.into()), to: (there, "t".into()), since: None };
+    let mut nightly = mirror("s");
+    add_run("s", "a").await;
+    nightly.carry_over("parquet", &[]).await;
+    let (root, file) = (add_run("s", "b").await, nightly.export("parquet").await);
+    there.program().fails(&["import", "t", &file], 1, &[&root, "--source same"]).await;
+    there.program().ok(&["import", "t", &file, "--source", "same"]).await;
+    assert_eq!(shape(there, "t").await, "boot(a())boot(b())");
+
+    for (tree, look) in [("monday", "a"), ("tuesday", "b")] {
+        add_run(tree, look).await;
+        there.program().ok(&["import", "archive", &mirror(tree).export("parquet").await]).await;
+    }
+    assert_eq!(shape(there, "archive").await, "boot(a()b())");
 }
 
 #[tokio::test]

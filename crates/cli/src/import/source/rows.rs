@@ -107,6 +107,8 @@ pub struct Rows<'a> {
     path: PathEnd,
     /// Some key is a number of JSON with an exponent, and so is not read as it is written.
     pub has_exponents: bool,
+    /// The file says that `export --since` wrote it, which only Parquet has room for.
+    pub is_a_later_export: bool,
 }
 
 /// How far an exported path has come.
@@ -140,7 +142,14 @@ impl PathEnd {
 
 impl<'a> Rows<'a> {
     pub fn new(options: &'a Options, memory: Memory, sink: &'a mut dyn FnMut(Row<'_>) -> Result<()>) -> Self {
-        Rows { options, memory, sink, path: PathEnd::default(), has_exponents: false }
+        Rows {
+            options,
+            memory,
+            sink,
+            path: PathEnd::default(),
+            has_exponents: false,
+            is_a_later_export: false,
+        }
     }
 
     /// Whether they were what `rootline path` writes.

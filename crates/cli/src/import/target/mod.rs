@@ -10,8 +10,10 @@
 //! So no node is chosen from a view that lacks an earlier turn's nodes, wherever that turn was stopped.
 
 mod ancestors;
+mod appended;
 mod candidates;
 mod fitting;
+mod lineage;
 mod lookup;
 mod origins;
 mod overlap;
@@ -40,7 +42,7 @@ pub use self::lookup::Lookup;
 pub(super) use self::origins::DRAWN_IDS;
 use self::origins::Origins;
 use self::overlap::Overlap;
-use self::records::{Record, Records, file_source, saved_nodes};
+use self::records::{Record, Records, Sequel, file_source, saved_nodes};
 use self::roots::Likeness;
 use super::options::SourceTree;
 use super::{Options, Paths, Plan, Progress};
@@ -149,7 +151,11 @@ impl Target<'_> {
 
     /// Fails with a conflict if another process has taken this turn, or has ended it.
     async fn take_turn(&self, source: Source<'_>, turn: Turn, records: &Records<'_>) -> Result<Added> {
-        let (plan, overlap) = (source.plan(), self.compare(source, &turn, records).await?);
+        let (plan, mut origins) = (source.plan(), Origins::default());
+        if turn.saved.is_some() && !plan.ids.is_empty() {
+            origins = Origins::read(self.client, self.tree, records.read(0..turn.number).await?).await?;
+        }
+        let overlap = self.compare(source, &turn, &mut origins).await?;
         // Unless it writes a record, it must see that no later turn has been sending while it looked.
         let check_turn = async || {
             let taken = Code::Conflict.error("another process has taken this turn");
@@ -166,10 +172,16 @@ impl Target<'_> {
         let first_id = if nodes > 0 { self.client.open_stream(self.tree).await? } else { 0 };
         let ids = number(plan.nodes, overlap.saved, first_id);
         let mut record = Record::new((nodes > 0).then_some((first_id, nodes)));
-        let mut skipped = overlap.skip_record.into_iter().peekable();
-        let pairs = (0..).zip(ids.iter().copied().zip(plan.ids.iter().copied()));
-        let pairs = pairs.filter(|(position, _)| skipped.next_if_eq(position).is_none());
-        record.note_origins(overlap.source.unwrap_or(file_source(turn.number)), pairs.map(|(_, pair)| pair));
+        let pairs = || {
+            let mut skipped = overlap.skip_record.iter().copied().peekable();
+            let pairs = (0..).zip(ids.iter().copied().zip(plan.ids.iter().copied()));
+            pairs.filter(move |(position, _)| skipped.next_if_eq(position).is_none()).map(|(_, pair)| pair)
+        };
+        record.note_origins(overlap.source.unwrap_or(file_source(turn.number)), pairs());
+        let begins_copy = turn.number == 0 && turn.saved.is_none() && !plan.ids.is_empty();
+        let copies_original = origins.source_is_original();
+        record.sequel = Sequel { begins_copy, copies_original, inherited: origins.inherit(pairs()) };
+        drop(origins);
         if !record.is_empty() {
             records.write(turn.number, &record).await?;
         } else if !plan.ids.is_empty() {
@@ -179,19 +191,17 @@ impl Target<'_> {
         Ok(Added { ids, nodes, events, shared_key: overlap.clash.map(|clash| clash.key) })
     }
 
-    async fn compare(&self, source: Source<'_>, turn: &Turn, records: &Records<'_>) -> Result<Overlap> {
+    async fn compare(&self, source: Source<'_>, turn: &Turn, origins: &mut Origins) -> Result<Overlap> {
         let paths = if let Source::Tree(paths) = source { Some(paths) } else { None };
         let (plan, copied) = (source.plan(), paths.map(|paths| paths.source));
-        let Some(tree) = &turn.saved else { return Ok(Overlap { source: copied, ..Overlap::default() }) };
-        let mut origins = Origins::default();
-        if !plan.ids.is_empty() {
-            origins = Origins::read(self.client, self.tree, records.read(0..turn.number).await?).await?;
+        if let Some(paths) = paths {
+            origins.relate_to(self.client, self.tree, paths).await?;
         }
+        let Some(tree) = &turn.saved else { return Ok(Overlap { source: copied, ..Overlap::default() }) };
         match source {
             Source::File(_, options) => self.compare_file(tree, plan, origins, options.source).await,
             Source::Tree(paths) => {
-                origins.relate_to(self.client, self.tree, paths).await?;
-                let mut overlap = self.overlap(tree, plan, &origins, copied).await?;
+                let mut overlap = self.overlap(tree, plan, origins, copied).await?;
                 if overlap.twins.is_none() {
                     overlap.twins = unseen::find(self.client, paths, &overlap.by_look, self.progress).await?;
                 }
@@ -205,26 +215,30 @@ impl Target<'_> {
         &self,
         tree: &Lookup,
         plan: &Plan,
-        mut origins: Origins,
+        origins: &mut Origins,
         stated: Option<SourceTree>,
     ) -> Result<Overlap> {
         if stated == Some(SourceTree::Same) {
             origins.take_all_for_ours();
         }
-        let mut overlap = self.overlap(tree, plan, &origins, None).await?;
+        let mut overlap = self.overlap(tree, plan, origins, None).await?;
         let mut roots_go_by_look = stated == Some(SourceTree::Other);
-        if stated.is_none() && (overlap.roots.is_some() || overlap.twins.is_some() || overlap.clash.is_some())
-        {
+        // A key names a node, unless the file is known to leave out the roots that its tree had before.
+        let mut roots_go_by_key = !plan.is_a_later_export;
+        if stated.is_none() && overlap.is_in_doubt() {
             let sources = sources::find(self.client, plan).await?;
             if !sources.is_empty() && origins.identify(self.client, self.tree, &sources).await? {
                 drop(overlap);
-                overlap = self.overlap(tree, plan, &origins, None).await?;
+                overlap = self.overlap(tree, plan, origins, None).await?;
             }
             roots_go_by_look = sources::are_whole_in(self.client, &sources, plan).await?;
+            roots_go_by_key |= !sources.is_empty();
         }
         // Single paths of many trees are often gathered in one.
         roots_go_by_look |= plan.is_a_path_file;
-        overlap.roots.take_if(|(likeness, _)| roots_go_by_look || *likeness == Likeness::SameKey);
+        overlap
+            .roots
+            .take_if(|(likeness, _)| roots_go_by_look || (roots_go_by_key && *likeness == Likeness::SameKey));
         Ok(overlap)
     }
 

@@ -11,6 +11,7 @@ use rootline_protocol::identity::Incarnation;
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::appended::Appended;
 use super::candidates::{Candidate, Candidates, content_hash, key_hash};
 use super::origins::{Named, Origins};
 use super::pairing::{Doubt, Origin, Pairs, pair};
@@ -38,8 +39,17 @@ pub struct Overlap {
     pub twins: Option<Twins>,
     /// For a file: roots that are paired rightly only if its source has no others like them.
     pub roots: Option<(Likeness, Twins)>,
+    /// For a file: a writer or another source has given the tree nodes that may only look like some of the plan's.
+    pub has_look_alikes: bool,
     /// The first node that the tree lacks, although it has a node with that key which the plan does not have.
     pub clash: Option<Clash>,
+}
+
+impl Overlap {
+    /// Whether a file's source may know better.
+    pub fn is_in_doubt(&self) -> bool {
+        self.roots.is_some() || self.twins.is_some() || self.clash.is_some() || self.has_look_alikes
+    }
 }
 
 /// A pair for which neither a record nor a key speaks.
@@ -130,7 +140,15 @@ pub fn find(
         copied,
         &mut pairs,
     );
+    let our_id = &|node: u32| plan.ids[positions[node as usize] as usize];
+    let appended = Appended { ours: &ours, theirs: &theirs, our_id, their_ids: &ids, has_key: &has_key };
+    let look_alikes =
+        if plan.ids.is_empty() { Vec::new() } else { appended.look_alikes(&origins.received, &pairs) };
+    if let Some(received) = origins.all_received_by_source() {
+        appended.keep_apart(&look_alikes, received, &mut pairs);
+    }
     let recorded = pairs.origins.clone();
+    let is_from_elsewhere = |&other: &u32| recorded[other as usize] == Origin::Elsewhere;
     let name = |doubt: Doubt| Twins {
         positions: doubt.ours.iter().map(|&node| positions[node as usize]).collect(),
         ids: doubt.theirs.iter().map(|&other| ids[other as usize]).collect(),
@@ -141,8 +159,18 @@ pub fn find(
         let clash = first_clash(plan, alike.map(|(_, &position)| position), &strangers, None)?;
         return Ok(Overlap { twins: Some(name(doubt)), clash, ..Overlap::default() });
     }
+    // Among other campaigns' nodes no twin is the right one, so a guess is recorded, and later copies keep to it.
+    let is_free = |other: usize| recorded[other] != Origin::Taken;
+    let mut free = (0..ids.len()).filter(|&other| is_free(other) && theirs.history(other as u32) != STRANGE);
+    if copied.is_some()
+        && origins.source_is_original()
+        && free.all(|other| origins.received.has_from_original(ids[other]))
+    {
+        for (skips, partner) in pairs.skips_record.iter_mut().zip(&pairs.partners) {
+            *skips &= !partner.is_some_and(|other| is_free(other as usize));
+        }
+    }
     let roots = (copied.is_none() && !plan.ids.is_empty()).then(|| {
-        let our_id = &|node: u32| plan.ids[positions[node as usize] as usize];
         let (ours, theirs, recorded, has_key) = (&ours, &theirs, &recorded, &has_key);
         Roots { ours, theirs, our_id, their_ids: &ids, recorded, has_key, is_whole }.in_doubt(&pairs, origins)
     });
@@ -171,6 +199,7 @@ pub fn find(
         skip_record: skipped.map(|(&position, _)| position).collect(),
         source,
         twins: None,
+        has_look_alikes: !look_alikes.is_empty() || pairs.partners.iter().flatten().any(is_from_elsewhere),
         roots: roots.flatten().map(|(likeness, doubt)| (likeness, name(doubt))),
     })
 }

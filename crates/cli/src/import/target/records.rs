@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::exit::has_code;
 use crate::nodes::exists;
 
-/// It names the encoding too: a [`Record`] in postcard, in zstd.
+/// It names the encoding too: a [`Record`] and its [`Sequel`] in postcard, in zstd.
 const KIND: &str = "copy-1";
 /// A longer record begins in its node's ancestors.
 const PIECE_BYTES: usize = 256 << 10;
@@ -30,7 +30,22 @@ pub struct Record {
     pub stream: Option<(NodeId, u32)>,
     /// For the nodes that it sends, and those that it took for the source's by their look.
     runs: Vec<Run>,
+    #[serde(skip)]
+    pub sequel: Sequel,
 }
+
+/// What follows a record. Releases before 0.9.0 neither write nor read it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Sequel {
+    /// The turn was the first, found the target empty, and filled it from another tree.
+    pub begins_copy: bool,
+    /// No turn had sent the source any node, so writers have appended them all.
+    pub copies_original: bool,
+    /// The ids of the same nodes in the trees that the source has them from.
+    pub inherited: Vec<SourceRuns>,
+}
+
+pub type SourceRuns = (Incarnation, Vec<Run>);
 
 /// Consecutive ids of the target that stand for consecutive ids of the source.
 #[derive(Serialize, Deserialize)]
@@ -38,6 +53,22 @@ pub struct Run {
     pub target: NodeId,
     pub source: NodeId,
     pub nodes: u64,
+}
+
+/// `pairs` has ids of the target, each with the source's id that it stands for.
+pub fn runs_of_pairs(pairs: impl Iterator<Item = (NodeId, NodeId)>) -> Vec<Run> {
+    let mut runs = Vec::<Run>::new();
+    for (target, source) in pairs {
+        match runs.last_mut() {
+            Some(run)
+                if (run.target + run.nodes, run.source.checked_add(run.nodes)) == (target, Some(source)) =>
+            {
+                run.nodes += 1
+            }
+            _ => runs.push(Run { target, source, nodes: 1 }),
+        }
+    }
+    runs
 }
 
 /// Stands for the tree whose export this turn was the first to import. No origin is so small.
@@ -51,41 +82,38 @@ pub fn is_file(source: Incarnation) -> bool {
 
 impl Record {
     pub fn new(stream: Option<(NodeId, u32)>) -> Record {
-        Record { source: Incarnation(0), stream, runs: Vec::new() }
+        Record { source: Incarnation(0), stream, runs: Vec::new(), sequel: Sequel::default() }
     }
 
-    /// `pairs` has ids of the target, each with the source's id that it stands for.
+    fn decode(bytes: &[u8]) -> Result<Record> {
+        let (record, rest) = postcard::take_from_bytes(bytes)?;
+        Ok(if rest.is_empty() { record } else { Record { sequel: postcard::from_bytes(rest)?, ..record } })
+    }
+
     pub fn note_origins(&mut self, source: Incarnation, pairs: impl Iterator<Item = (NodeId, NodeId)>) {
-        self.source = source;
-        for (target, source) in pairs {
-            match self.runs.last_mut() {
-                Some(run)
-                    if (run.target + run.nodes, run.source.checked_add(run.nodes))
-                        == (target, Some(source)) =>
-                {
-                    run.nodes += 1
-                }
-                _ => self.runs.push(Run { target, source, nodes: 1 }),
-            }
-        }
+        (self.source, self.runs) = (source, runs_of_pairs(pairs));
     }
 
     pub fn is_empty(&self) -> bool {
         self.stream.is_none() && self.runs.is_empty()
     }
 
-    /// Its source, and its runs without the nodes that the turn did not get to save in `tree`.
-    pub async fn into_saved_runs(mut self, client: &Client, tree: &str) -> Result<(Incarnation, Vec<Run>)> {
-        if let Some((first_id, nodes)) = self.stream.filter(|_| !self.runs.is_empty()) {
+    /// Each source's runs, without the nodes that the turn did not get to save in `tree`.
+    pub async fn into_saved_runs(self, client: &Client, tree: &str) -> Result<Vec<SourceRuns>> {
+        let stream = self.stream.filter(|_| !self.runs.is_empty());
+        let mut sources = Vec::from_iter([(self.source, self.runs)].into_iter().chain(self.sequel.inherited));
+        if let Some((first_id, nodes)) = stream {
             let end = first_id + u64::from(saved_nodes(client, tree, first_id, nodes).await?);
-            for run in &mut self.runs {
-                if (first_id..first_id + u64::from(nodes)).contains(&run.target) {
-                    run.nodes = run.nodes.min(end.saturating_sub(run.target));
+            for (_, runs) in &mut sources {
+                for run in runs.iter_mut() {
+                    if (first_id..first_id + u64::from(nodes)).contains(&run.target) {
+                        run.nodes = run.nodes.min(end.saturating_sub(run.target));
+                    }
                 }
+                runs.retain(|run| run.nodes > 0);
             }
-            self.runs.retain(|run| run.nodes > 0);
         }
-        Ok((self.source, self.runs))
+        Ok(sources)
     }
 }
 
@@ -134,7 +162,7 @@ impl<'a> Records<'a> {
             let pieces = self.client.path(&self.tree, id, &PathQuery::default()).await?.rows.payloads;
             let events = pieces.iter().flat_map(|piece| piece.events()).filter(|event| event.kind == KIND);
             let bytes = Vec::from_iter(events.map(|event| event.body)).concat();
-            let decode = || anyhow::Ok(postcard::from_bytes(&zstd::decode_all(&bytes[..])?)?);
+            let decode = || Record::decode(&zstd::decode_all(&bytes[..])?);
             decode().with_context(|| {
                 format!("node {id} of {} is not the record of an import or a copy", self.tree)
             })
@@ -148,7 +176,7 @@ impl<'a> Records<'a> {
 
     /// Fails with a conflict if the turn has another record.
     pub async fn write(&self, turn: u32, record: &Record) -> Result<()> {
-        let bytes = zstd::encode_all(&postcard::to_stdvec(record)?[..], 0)?;
+        let bytes = zstd::encode_all(&postcard::to_stdvec(&(record, &record.sequel))?[..], 0)?;
         let (ancestors, own) = bytes.split_at(bytes.len().saturating_sub(PIECE_BYTES));
         let mut parent = None;
         for pieces in ancestors.chunks(PIECES_IN_A_BATCH * PIECE_BYTES) {
