@@ -211,7 +211,7 @@ impl Nodes {
     fn refuse_missing(&self, parent: &str, child: u32, place: u64) -> Result<()> {
         let advice = match self.is_export {
             true if DRAWN_IDS.contains(&id_of(parent)) => {
-                ", and the tree lacks a record of it or of another parent; first import the exports that came before".into()
+                ", and the tree lacks a record of it or of another parent; first import the exports that came before, or a whole export".into()
             }
             true => format!("; {}", advice_on_missing(parent)),
             false => format!(", and the tree has no node with that key; {}", advice_on_missing(parent)),

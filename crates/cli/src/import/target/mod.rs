@@ -202,6 +202,9 @@ impl Target<'_> {
             Source::File(_, options) => self.compare_file(tree, plan, origins, options.source).await,
             Source::Tree(paths) => {
                 let mut overlap = self.overlap(tree, plan, origins, copied).await?;
+                if overlap.is_unrelated {
+                    overlap.record_foreign_guesses();
+                }
                 if overlap.twins.is_none() {
                     overlap.twins = unseen::find(self.client, paths, &overlap.by_look, self.progress).await?;
                 }
@@ -232,6 +235,10 @@ impl Target<'_> {
                 overlap = self.overlap(tree, plan, origins, None).await?;
             }
             roots_go_by_look = sources::are_whole_in(self.client, &sources, plan).await?;
+            // What tells the saved twins apart is then not the source's.
+            if roots_go_by_look && origins.source_is_original() {
+                overlap.record_foreign_guesses();
+            }
             roots_go_by_key |= !sources.is_empty();
         }
         // Single paths of many trees are often gathered in one.

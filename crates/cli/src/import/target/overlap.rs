@@ -31,6 +31,10 @@ pub struct Overlap {
     pub saved: Vec<(u32, NodeId)>,
     /// Those of these positions whose ids are not to be recorded.
     pub skip_record: Vec<u32>,
+    /// Those of these again that were guessed among twins, if only other sources' nodes could be chosen.
+    pub foreign_guesses: Vec<u32>,
+    /// The saved nodes that look like the plan's are known not to have come from its source.
+    pub is_unrelated: bool,
     /// Under which the others are recorded, unless it is a new file's.
     pub source: Option<Incarnation>,
     /// For a copy.
@@ -49,6 +53,11 @@ impl Overlap {
     /// Whether a file's source may know better.
     pub fn is_in_doubt(&self) -> bool {
         self.roots.is_some() || self.twins.is_some() || self.clash.is_some() || self.has_look_alikes
+    }
+
+    /// Where no twin is the right one, later turns must keep to the one that was chosen.
+    pub fn record_foreign_guesses(&mut self) {
+        self.skip_record.retain(|position| self.foreign_guesses.binary_search(position).is_err());
     }
 }
 
@@ -159,17 +168,17 @@ pub fn find(
         let clash = first_clash(plan, alike.map(|(_, &position)| position), &strangers, None)?;
         return Ok(Overlap { twins: Some(name(doubt)), clash, ..Overlap::default() });
     }
-    // Among other campaigns' nodes no twin is the right one, so a guess is recorded, and later copies keep to it.
     let is_free = |other: usize| recorded[other] != Origin::Taken;
-    let mut free = (0..ids.len()).filter(|&other| is_free(other) && theirs.history(other as u32) != STRANGE);
-    if copied.is_some()
-        && origins.source_is_original()
-        && free.all(|other| origins.received.has_from_original(ids[other]))
-    {
-        for (skips, partner) in pairs.skips_record.iter_mut().zip(&pairs.partners) {
-            *skips &= !partner.is_some_and(|other| is_free(other as usize));
-        }
+    let free = || (0..ids.len()).filter(|&other| is_free(other) && theirs.history(other as u32) != STRANGE);
+    let mut foreign_guesses = Vec::new();
+    if free().all(|other| recorded[other] == Origin::Elsewhere) {
+        let is_guess = |&node: &usize| {
+            pairs.skips_record[node] && pairs.partners[node].is_some_and(|other| is_free(other as usize))
+        };
+        foreign_guesses.extend((0..positions.len()).filter(is_guess).map(|node| positions[node]));
     }
+    let is_unrelated =
+        origins.source_is_original() && free().all(|other| origins.received.has_from_original(ids[other]));
     let roots = (copied.is_none() && !plan.ids.is_empty()).then(|| {
         let (ours, theirs, recorded, has_key) = (&ours, &theirs, &recorded, &has_key);
         Roots { ours, theirs, our_id, their_ids: &ids, recorded, has_key, is_whole }.in_doubt(&pairs, origins)
@@ -197,6 +206,8 @@ pub fn find(
         clash: first_clash(plan, saved.iter().map(|&(position, _)| position), &strangers, misplaced)?,
         saved,
         skip_record: skipped.map(|(&position, _)| position).collect(),
+        foreign_guesses,
+        is_unrelated,
         source,
         twins: None,
         has_look_alikes: !look_alikes.is_empty() || pairs.partners.iter().flatten().any(is_from_elsewhere),
