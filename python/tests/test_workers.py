@@ -208,3 +208,15 @@ def test_a_worker_saves_and_ends_wherever_sigterm_meets_its_exit(program: Progra
         [worker.start() for worker in workers], [worker.join() for worker in workers]
     """
     assert (program.run(text), tree.describe().nodes) == ((0, ""), 96 * 100)
+
+
+def test_a_child_leaves_its_parents_with_block_with_its_own_status(program: Program, tree: Tree) -> None:
+    text = """
+    with tree.writer(linger=3600) as w:
+        w.append(None)
+        for status in (0, 3):
+            if not os.fork():
+                sys.exit(status)
+            assert os.waitstatus_to_exitcode(os.wait()[1]) == status
+    """
+    assert (program.run(text), tree.describe().nodes) == ((0, ""), 1)

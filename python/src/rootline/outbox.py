@@ -158,7 +158,7 @@ class Outbox:
     def abandon(self) -> None:
         """The writer is collected. This may run on any thread at any point, so it does not wait."""
         self._is_abandoned = True
-        if os.getpid() == self._pid:
+        if not self.is_inherited():
             self._senders.bell.ring()
 
     def hurry(self, end: int) -> None:
@@ -182,11 +182,15 @@ class Outbox:
             self.is_told = True
             self._senders.notes.withdraw_before(math.inf)
 
+    def is_inherited(self) -> bool:
+        """Whether this is a child that was forked after the writer was opened."""
+        return os.getpid() != self._pid
+
     def is_in_callback(self) -> bool:
         return current_thread() is self.callbacks.thread
 
     def callback_failed(self, node: int, error: BaseException, *, is_echo: bool) -> None:
-        if isinstance(error, exits.Stopped) or os.getpid() != self._pid:
+        if isinstance(error, exits.Stopped) or self.is_inherited():
             return
         if is_echo:  # Of its future's error. That the node is not saved is for the writer to tell.
             if isinstance(error, RetryableError):
@@ -208,7 +212,7 @@ class Outbox:
 
     def _hurry_parent(self, node: int) -> None:
         """Another writer's node will wait for it on the server."""
-        if os.getpid() == self._pid and self.durable_until <= node < self._senders.end_of_stream():
+        if not self.is_inherited() and self.durable_until <= node < self._senders.end_of_stream():
             self._senders.hurry(node + 1)
 
     def _make_room(self, full: Batch, end: int) -> None:
@@ -320,7 +324,7 @@ class Outbox:
         return current_thread() in self._senders.threads
 
     def _check_process(self) -> None:
-        if os.getpid() != self._pid:
+        if self.is_inherited():
             raise BadRequest("a writer does not survive a fork; open one in each process")
 
     def _end_of(self, node: int | None) -> int:

@@ -77,6 +77,8 @@ class Writer:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, traceback: TracebackType | None
     ) -> None:
+        if self._outbox.is_inherited():
+            return
         # A search that crashed still wants its last nodes saved.
         try:
             self._outbox.close()
