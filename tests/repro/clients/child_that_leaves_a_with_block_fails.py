@@ -7,8 +7,6 @@ takes the place of `SystemExit`. Every other ending leaves an inherited writer a
 Right: the statuses are 0 and 3. In the control the writer is opened without `with`.
 """
 
-# Open: a forked child fails when it leaves its parent's with block
-
 from rig_clients import *
 
 PROGRAM = f"""

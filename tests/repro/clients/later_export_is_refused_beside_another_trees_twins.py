@@ -8,8 +8,6 @@ recorded as another tree's, and records nothing. So `recorded_paths` cannot find
 Right: the later export is imported. In the control the first campaign has only one such sibling.
 """
 
-# Open: a later export is refused below a node that was taken for another tree's twin
-
 from rig_clients import *
 
 c, url = small_cluster()
