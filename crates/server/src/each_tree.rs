@@ -6,6 +6,9 @@ use futures::{StreamExt, stream};
 use rootline_engine::{Environment, has_tree};
 use rootline_protocol::{Code, Error, copies_tree};
 
+/// Each with its tree.
+pub type Failures<'a> = Vec<(&'a String, anyhow::Error)>;
+
 /// Does the `work` for so many trees `at_once`. One that fails does not stop the others.
 pub async fn with_each<'a, F: Future<Output = anyhow::Result<()>>>(
     trees: &'a [String],
@@ -13,18 +16,36 @@ pub async fn with_each<'a, F: Future<Output = anyhow::Result<()>>>(
     done: &str,
     work: impl Fn(&'a str) -> F,
 ) -> anyhow::Result<()> {
+    sum_up(failures_among(trees, at_once, done, work).await, trees.len(), done)
+}
+
+/// The same, for work that has a further step.
+pub async fn failures_among<'a, F: Future<Output = anyhow::Result<()>>>(
+    trees: &'a [String],
+    at_once: usize,
+    done: &str,
+    work: impl Fn(&'a str) -> F,
+) -> Failures<'a> {
     let mut outcomes = stream::iter(Vec::from_iter(trees.iter().map(|tree| work(tree)))).buffered(at_once);
     let mut failures = Vec::new();
     for tree in trees {
         if let Some(Err(error)) = outcomes.next().await {
             let _unprinted = writeln!(stderr(), "{tree} was not {done}: {:?}", format!("{error:#}"));
-            failures.push(error);
+            failures.push((tree, error));
         }
     }
-    // The exit code says "try again" only if that may cure them all.
-    let summary = format!("{} of {} trees were not {done}", failures.len(), trees.len());
-    let worst = failures.into_iter().min_by_key(|error| code(error).is_some_and(Code::is_retryable));
+    failures
+}
+
+/// The exit code says "try again" only if that may cure them all.
+pub fn sum_up(failures: Failures, trees: usize, done: &str) -> anyhow::Result<()> {
+    let summary = format!("{} of {trees} trees were not {done}", failures.len());
+    let worst = failures.into_iter().map(|(_, error)| error).min_by_key(may_pass);
     worst.map_or(Ok(()), |error| Err(error.context(summary)))
+}
+
+pub fn may_pass(error: &anyhow::Error) -> bool {
+    code(error).is_some_and(Code::is_retryable)
 }
 
 /// For a tree that was listed, and not named. It may have been dropped since.

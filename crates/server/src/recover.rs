@@ -9,7 +9,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, validate_tree_name};
 
 use crate::StoreArgs;
-use crate::each_tree::{records_of, say, unless_gone, with_each};
+use crate::each_tree::{failures_among, may_pass, records_of, say, sum_up, unless_gone};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct RecoverArgs {
@@ -40,13 +40,19 @@ pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs)
     }
     let excuse = |outcome| if are_named { outcome } else { unless_gone(outcome) };
     let recover = |tree| recover(environment.clone(), tree, dry_run).map(excuse);
-    with_each(&trees, RECOVERIES_AT_ONCE, "recovered", recover).await?;
-    // A failover need not wait for this part, which reads every byte.
-    if !dry_run && !trees.is_empty() {
+    let mut failures = failures_among(&trees, RECOVERIES_AT_ONCE, "recovered", recover).await;
+    // A failover need not wait for the next part, which reads every byte. Nor need another attempt.
+    if !failures.is_empty() && failures.iter().all(|(_, error)| may_pass(error)) {
+        say("the merged files were not checked".to_owned());
+        return sum_up(failures, trees.len(), "recovered");
+    } else if failures.is_empty() && !dry_run && !trees.is_empty() {
         say("the nodes can be started; the merged files are checked meanwhile".to_owned());
     }
-    let check = |tree| check_files(environment.clone(), tree).map(excuse);
-    with_each(&trees, RECOVERIES_AT_ONCE, "recovered", check).await
+    let has_failed = |tree: &&String| failures.iter().any(|(failed, _)| failed == tree);
+    let others = Vec::from_iter(trees.iter().filter(|tree| !has_failed(tree)).cloned());
+    let check = |tree| check_files(environment.clone(), tree, dry_run).map(excuse);
+    failures.extend(failures_among(&others, RECOVERIES_AT_ONCE, "recovered", check).await);
+    sum_up(failures, trees.len(), "recovered")
 }
 
 async fn recover(environment: Environment, tree: &str, dry_run: bool) -> anyhow::Result<()> {
@@ -58,8 +64,8 @@ async fn recover(environment: Environment, tree: &str, dry_run: bool) -> anyhow:
     refuse_if_damaged(tree, &done.problems)
 }
 
-async fn check_files(environment: Environment, tree: &str) -> anyhow::Result<()> {
-    refuse_if_damaged(tree, &rootline_engine::check_files(environment, tree).await?)
+async fn check_files(environment: Environment, tree: &str, dry_run: bool) -> anyhow::Result<()> {
+    refuse_if_damaged(tree, &rootline_engine::check_files(environment, tree, dry_run).await?)
 }
 
 fn refuse_if_damaged(tree: &str, problems: &[String]) -> anyhow::Result<()> {

@@ -7,8 +7,6 @@ dry run skips, calls `give_up_lost_findings`, so nothing warns that they will be
 Right: both exit with the same status. The control loses nothing.
 """
 
-# Open: a dry run exits with 1 where the recovery undoes a pruning or gives up lost findings
-
 from rig_recovery import at, do, plant, prune
 from rig_stripes import *
 

@@ -3,10 +3,8 @@
 
 Promises F10 (an append is kept or its loss reported) and X1 (counts are exact).
 Cause: crates/engine/src/catalog/lifecycle.rs grows into the folders that the other store has kept. Only `recover` looks for them.
-Right: adding partitions changes no count. The control takes both stores back.
+Right: adding partitions changes no count, and each tree can grow after `recover`. The control takes both stores back.
 """
-
-# Open: a tree that grows between one store's failover and `recover` meets its lost partitions
 
 from rig_stripes import *
 
@@ -24,4 +22,9 @@ def counts_around_growth(name):
 
 
 changed = [(old, new) for old, new in pool.map(counts_around_growth, names) if old != new]
-verdict(changed, f"growing has changed the counts of {len(changed)} trees: {changed}")
+if changed:
+    verdict(True, f"growing has changed the counts of {len(changed)} trees: {changed}")
+code, said = c.run("recover")
+assert code == 0, said
+list(pool.map(lambda name: Chain(c.url, name, 8).grow(), names))
+verdict(False, "")

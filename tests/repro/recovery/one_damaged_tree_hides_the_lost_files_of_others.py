@@ -3,10 +3,8 @@
 
 Promise, docs/recovery.md: the command "then reads every merged file".
 Cause: crates/server/src/recover.rs returns before `check_files` once the first step has failed for any tree.
-Right: it names the lost file, or says that the files were not checked. The control loses only the file.
+Right: it names the lost file. The control loses only the file.
 """
-
-# Open: beside a tree that it cannot mend, `recover` does not name the lost files of others
 
 from rig_recovery import *
 
@@ -21,4 +19,4 @@ for tree, part in [("a", "manifest"), ("b", "data/")][IS_CONTROL:]:
     assert call(store, "DELETE", "/rootline/" + lost)[0] == 204
 _, said = run("recover", *at(store))
 print(said)
-verdict(lost not in said and "not checked" not in said, "recover passes over the lost file of b")
+verdict(lost not in said, "recover passes over the lost file of b")

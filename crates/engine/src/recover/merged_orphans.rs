@@ -12,13 +12,13 @@ use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, NodeId, Result};
 
-use super::lost_growth::stored_partitions;
 use super::plan::{Ending, cut_before_orphans, keeps_parent, kept_entry_up_to, stranded_behind};
 use super::survivors::{LOOKUPS_IN_FLIGHT, Survivors};
 use crate::base::fault::broken_links;
 use crate::base::limits::COMMAND_DEADLINE;
 use crate::base::{Trace, id};
 use crate::catalog::Tree;
+use crate::catalog::lost_growth::stored_partitions;
 use crate::format::epoch::Epoch;
 use crate::format::stamps::Stamp;
 use crate::lsm::{Region, RegionFile, StampedHead};

@@ -9,7 +9,6 @@
 //! It may run beside a live cluster.
 
 mod later_runs;
-mod lost_growth;
 mod merged_orphans;
 mod plan;
 mod remains;
@@ -32,7 +31,7 @@ use self::rewrite::{Rewriter, Sequel};
 use self::survivors::Survivors;
 use self::thinning::Thinned;
 use crate::base::{Environment, Settings, Trace};
-use crate::catalog::{Catalog, Tree};
+use crate::catalog::{Catalog, Tree, lost_growth};
 use crate::format::descriptor::Descriptor;
 use crate::format::epoch::LoggedEpoch;
 use crate::format::findings::StoredFindings;
@@ -87,7 +86,7 @@ struct Progress {
 #[boxed]
 pub async fn recover(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
     let mut done = recover_logs(environment.clone(), name, dry_run).await?;
-    done.problems.extend(check_files(environment, name).await?);
+    done.problems.extend(check_files(environment, name, dry_run).await?);
     Ok(done)
 }
 
@@ -104,12 +103,18 @@ pub async fn recover_logs(environment: Environment, name: &str, dry_run: bool) -
     }
 }
 
-/// Reads all the tree's merged files, and returns their damage.
+/// Reads all the tree's merged files, and returns their damage. After a `dry_run`, that leaves out what the recovery would mend.
 #[boxed]
-pub async fn check_files(environment: Environment, name: &str) -> Result<Vec<String>> {
+pub async fn check_files(environment: Environment, name: &str, dry_run: bool) -> Result<Vec<String>> {
     loop {
         let tree = open(&environment, name).await?;
-        let problems = remains::of_files(&tree).await?;
+        if dry_run && go_back_to_original(&tree, dry_run).await? {
+            return Ok(Vec::new());
+        }
+        let mut problems = remains::of_files(&tree).await?;
+        if !dry_run || give_up_lost_findings(&tree, dry_run).await?.is_none() {
+            problems.extend(remains::of_findings(&tree).await?);
+        }
         // The files of a tree that has been dropped or pruned are no loss.
         if problems.is_empty() || tree.is_still_live().await? {
             return Ok(problems);
@@ -215,6 +220,9 @@ async fn run_round(
         return Ok(false);
     }
     give_up(tree, &endings, &cuts, dry_run, progress, done).await?;
+    if dry_run {
+        done.replaced.extend(give_up_lost_findings(tree, dry_run).await?);
+    }
     Ok(dry_run)
 }
 
@@ -443,7 +451,7 @@ async fn finish(
         }
         Result::<_>::Ok(replaced)
     };
-    done.replaced.extend(give_up_lost_findings(tree).await?);
+    done.replaced.extend(give_up_lost_findings(tree, false).await?);
     done.replaced.extend(try_join_all((0..tree.partition_count()).map(replace)).await?.into_iter().flatten());
     let views = endings.iter().map(|ending| tree.partition(ending.view.key.number).known()).collect_vec();
     done.problems = remains::problems(tree, &views).await?;
@@ -451,17 +459,20 @@ async fn finish(
 }
 
 /// Their questions then get `removed`, and the tree can be backed up. Any stored bytes stay, since only reads may be bad.
-async fn give_up_lost_findings(tree: &Tree) -> Result<Option<String>> {
+async fn give_up_lost_findings(tree: &Tree, dry_run: bool) -> Result<Option<String>> {
     if !has_findings(tree) {
         return Ok(None);
     }
     let (store, path) = (&tree.storage.store, names::findings(tree.id));
+    // guard only-absent-findings-are-replaced: `Some` -> `|bytes| StoredFindings::decode(&bytes)`
     let found = store.examine(&path, Some).await?;
     if found.content.is_ok() || !tree.is_still_live().await? {
         return Ok(None);
     }
-    let done = format!("{path} is lost, so the bugs and causes from before the pruning have been given up");
-    Ok(store.replace_unless_changed(&path, found, StoredFindings::given_up()).await?.then_some(done))
+    let verb = if dry_run { "would be" } else { "have been" };
+    let done = format!("{path} is lost, so the bugs and causes from before the pruning {verb} given up");
+    let is_done = dry_run || store.replace_unless_changed(&path, found, StoredFindings::given_up()).await?;
+    Ok(is_done.then_some(done))
 }
 
 impl Recovered {

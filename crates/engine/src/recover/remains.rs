@@ -38,11 +38,11 @@ pub async fn of_files(tree: &Tree) -> Result<Vec<String>> {
         problem_of(partition.despite_compaction(trace, || check_files(&partition)).await)
     };
     let checks = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
-    let mut problems = checks.try_concat().await?;
-    if triage::has_findings(tree) {
-        problems.extend(problem_of(tree.stored_findings().await)?);
-    }
-    Ok(problems)
+    checks.try_concat().await
+}
+
+pub async fn of_findings(tree: &Tree) -> Result<Vec<String>> {
+    if triage::has_findings(tree) { problem_of(tree.stored_findings().await) } else { Ok(Vec::new()) }
 }
 
 fn problem_of<T>(outcome: Result<T>) -> Result<Vec<String>> {

@@ -173,3 +173,23 @@ fn a_recovery_gives_up_lost_findings_and_a_backup_keeps_its_copy_of_them() {
         assert_eq!(bugs().await, Ok(vec![20; 3]));
     });
 }
+
+#[test]
+fn a_recovery_and_its_dry_run_name_findings_that_read_as_damaged_and_leave_them() {
+    stories(0..2, |world| async move {
+        let (tree, _) = campaign(&world, Settings::for_memory(1 << 30), "crash", 3).await;
+        tree.run_pruning(&share_of("crash", 0.25), false).await.unwrap();
+        let findings = world.stored(rootline_sim::layout::Object::Findings).remove(0);
+        let flip = || world.store.bucket.lock().damage(&findings, |bytes| *bytes.last_mut().unwrap() ^= 1);
+        let sound = world.inspect(&findings);
+        flip();
+        for dry_run in [true, false] {
+            let recover = |environment| rootline_engine::recover(environment, "main", dry_run);
+            let done = tree.cluster.command("recover", recover).await.unwrap();
+            assert_eq!(done.replaced, [""; 0]);
+            assert!(done.problems.concat().contains(&findings), "{done:?}");
+        }
+        flip();
+        assert_eq!(world.inspect(&findings), sound);
+    });
+}
