@@ -6,7 +6,6 @@ Cause: only `acks/` sets `lacks_acknowledged` in log/partition/stranded.rs, and 
 Right: only the orphan goes.
 --control writes the tree with this release."""
 
-# Open: `recover` takes a gap in a log of 0.8.0 for a failover, and gives up sound nodes
 # Needs: RELEASE_0_8_0
 
 from rig_recovery import *

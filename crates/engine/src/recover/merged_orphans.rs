@@ -166,7 +166,7 @@ impl Search<'_> {
     /// File by file.
     fn needs_in(&self, number: u16, slots: Range<u64>) -> BoxStream<'static, Result<Vec<Need>>> {
         // Of each stream, its last slot so far and its first id in that.
-        let (is_divisible, mut parts) = (self.survivors.trusts_records, BTreeMap::new());
+        let (is_divisible, mut parts) = (self.survivors.divides_merged, BTreeMap::new());
         let needs_of = move |heads: Result<Vec<StampedHead>>| {
             let mut needs = Vec::new();
             for StampedHead { head, nodes, .. } in heads? {

@@ -37,8 +37,8 @@ pub struct Survivors {
     kept: BTreeMap<NodeId, Tie>,
     /// Each is an id, and a parent without which its stream ends before it.
     pub needs: Vec<(NodeId, NodeId)>,
-    /// After a failover, a batch may have been refused although its slot was recorded.
-    pub trusts_records: bool,
+    /// Whether a merged batch may lose only a part of its nodes.
+    pub divides_merged: bool,
 }
 
 fn committed(stranded: &Stranded) -> impl Iterator<Item = &StrandedPiece> + Clone {
@@ -53,11 +53,15 @@ impl Survivors {
         for (ending, stranded) in cut {
             found.follow_streams(tree, ending, stranded).await?;
         }
-        found.trusts_records = cut.iter().any(|(_, stranded)| stranded.lacks_acknowledged);
+        // After a failover, a batch may have been refused although its slot was recorded.
+        let trusts_records = cut.iter().any(|(_, stranded)| stranded.lacks_acknowledged);
+        // A merge looks for the parents first. So any copy of the store that has it had those too, and no failover has lost them.
+        found.divides_merged = trusts_records
+            || cut.iter().any(|(ending, stranded)| ending.lost.is_some() && stranded.lacks_record);
         let pieces = cut.iter().flat_map(|(_, stranded)| committed(stranded));
         let mut needs = Vec::new();
         for piece in pieces.sorted_by_key(|piece| piece.header.written_ms).collect_vec() {
-            let is_divisible = found.trusts_records && piece.standing == Standing::Acknowledged;
+            let is_divisible = trusts_records && piece.standing == Standing::Acknowledged;
             let heads =
                 piece.heads.iter().filter(|head| found.is_in_turn(piece, head.ids().start)).collect_vec();
             for of_stream in heads.chunk_by(|a, b| id::same_stream(a.ids().start, b.ids().start)) {

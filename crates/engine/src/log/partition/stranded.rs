@@ -36,6 +36,8 @@ pub struct Stranded {
     pub pieces: Vec<StrandedPiece>,
     /// The store has lost what it knows to have been acknowledged. In an older copy, that record goes back too.
     pub lacks_acknowledged: bool,
+    /// One of its logs has no such record, as in format 8.
+    pub lacks_record: bool,
     /// No later piece of that log shows whether the loss was the partition's.
     may_lack_last: bool,
 }
@@ -149,7 +151,7 @@ impl Partition {
             read.into_iter().flatten().filter(|piece| piece.header.kind != SlotKind::Void).collect_vec();
         let stored = pieces.iter().filter(|piece| piece.header.number < folder_end).count() as u64;
         let lacks_acknowledged = end + stored < folder_end && folder_end > 1;
-        Ok(Stranded { pieces, lacks_acknowledged, may_lack_last: lacks_acknowledged })
+        Ok(Stranded { pieces, lacks_acknowledged, lacks_record: false, may_lack_last: lacks_acknowledged })
     }
 
     #[boxed]
@@ -165,8 +167,15 @@ impl Partition {
         let anchor = epochs.unmerged.iter().find(|logged| logged.log == log).map(|logged| logged.anchor);
         let last_kept = view.place_before(end).filter(|last| last.log == log).map(|last| last.slot);
         let first = last_kept.or(anchor).map_or(0, |slot| slot + 1);
-        let (needed, acknowledged) =
-            logs.keys.acks(log, trace).await?.map_or((0, 0), |acks| (acks.start, acks.end));
+        let (needed, acknowledged) = match logs.keys.acks(log, trace).await? {
+            Some(acks) => (acks.start, acks.end),
+            // Format 8 has only the witness. That does not say which slots are collected, but those after an anchor are not.
+            None if anchor.is_some() => {
+                found.lacks_record = true;
+                (first, self.storage.witness.end_of(log, trace).await?)
+            }
+            None => (0, 0),
+        };
         let read = async |slot| match logs.reader(log).directory(slot, &Trace::default()).await {
             Ok(directory) => {
                 Ok((slot, Some(directory.entries.iter().copied().filter(is_wanted).collect_vec())))
