@@ -21,6 +21,7 @@ use crate::base::{Environment, Trace};
 use crate::catalog::{Catalog, Tree, unknown_tree};
 use crate::format::backup::BackupRecord;
 use crate::format::file::Prelude;
+use crate::format::life::Pruned;
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey, PartitionKey};
 use crate::format::soundness::if_sound;
@@ -224,10 +225,19 @@ async fn check_history(tree: &Tree, backup: &Arc<Storage>, previous: &Image) -> 
     if previous.descriptor.salt != tree.salt || !tree.has_history(ends, previous.history, trace).await? {
         return Err(another_history());
     }
-    // A pruned tree has other files, and so gets a folder of its own.
+    // A pruned tree has other files, and so gets a folder of its own. So does one whose pruning was undone, or made again.
     let (pruned, pruned_before) = (&tree.life().pruned, &previous.descriptor.life.pruned);
     if pruned != pruned_before {
-        return if pruned.starts_with(pruned_before) { Ok(false) } else { Err(another_history()) };
+        let keep_the_same = |(one, other): (&Pruned, &Pruned)| {
+            (one.replaced, &one.keep, one.sizes.nodes_kept)
+                == (other.replaced, &other.keep, other.sizes.nodes_kept)
+        };
+        return pruned
+            .iter()
+            .zip(pruned_before)
+            .all(keep_the_same)
+            .then_some(false)
+            .ok_or_else(another_history);
     }
     let mut is_known = true;
     // The same slots may have been merged in another way, into other files of the same names.
