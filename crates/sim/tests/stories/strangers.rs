@@ -245,6 +245,30 @@ fn lose_the_merge_of_a_parent(merger_lives: bool) {
     }
 }
 
+/// Open: the runs that it was merged from are still stored, but nothing records their slots.
+#[test]
+#[should_panic(expected = "a merge of runs is not made again")]
+fn a_repair_makes_a_merge_of_runs_again_that_one_store_has_lost() {
+    stories(0..1, |world| async move {
+        *world.store.stripes.lock() = Some(STRIPES);
+        let settings = Settings { collection_grace: std::time::Duration::from_secs(900), ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        wait(10.0).await;
+        pen.write(1).await;
+        wait(10.0).await;
+        cluster.kill_all();
+        let mut files = world.stored(Object::Data);
+        files.sort_by_key(|key| key.rsplit('/').next().map(str::to_owned));
+        let [_, _, merged] = &files[..] else {
+            panic!("two runs and their merge");
+        };
+        world.lose(merged);
+        let found = cluster.repair("main").await.unwrap();
+        assert!(found.problems.is_empty(), "a merge of runs is not made again: {found:?}");
+    });
+}
+
 /// Files are replaced and collected with no grace, while the owner looks for them.
 #[test]
 fn merges_in_several_stores_stop_nobody() {
