@@ -7,10 +7,9 @@ Cause: log/keys.rs `omits` leaves out a slot with one copy that the record of ac
 keys overrules the later slots. But its keys lie in both stores. Either the newest has gone back, or log/acks.rs takes it for late
 since another has.
 
-Right: the backup is whole, or fails. --control takes no store back."""
+The hash of the keys decides whether a run is hit, so the stories in one_store_back.rs try many.
 
-# Open: after one store's failover, a backup leaves out acknowledged appends
-# By hand: the hash of the keys decides whether a run is hit
+Right: the backup is whole, or fails. --control takes no store back."""
 
 from rig_stripes import *
 

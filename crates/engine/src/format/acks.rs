@@ -3,6 +3,7 @@
 //! Each **section** of a log has a record of its own, since a store with versioning slows down on a name that is replaced for ever.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -34,11 +35,14 @@ pub struct Acks {
 }
 
 impl Acks {
-    /// Whether it has landed in an older copy of the store, by all `keys` of its section as they were read after it.
-    pub fn is_late(&self, keys: &[Acks]) -> bool {
-        let is_older =
-            |(&key, &end)| keys.get(usize::from(key)).is_some_and(|now| now.version > 0 && now.end < end);
-        self.follows.iter().any(is_older)
+    /// `None` unless it may have landed in an older copy of the store, by all `keys` of its section as they were read after it.
+    /// Such a copy lacks these slots: from the last whose record is undone, to the last that was recorded before this write.
+    pub fn slots_if_late(&self, keys: &[Acks]) -> Option<Range<u64>> {
+        let is_older = |&(&key, &end): &_| {
+            keys.get(usize::from(key)).is_some_and(|now| now.version > 0 && now.end < end)
+        };
+        let undone = self.follows.iter().filter(is_older).map(|(_, end)| end).max()?;
+        Some(undone - 1..*self.follows.values().max()?)
     }
 }
 

@@ -3,7 +3,7 @@
 //! A section's record has several keys, and the furthest one counts. So no acknowledgement waits
 //! for an earlier write of the record, for one slow key, or for a store that takes one write a second to a name.
 //! Nothing is acknowledged until the records of all earlier sections are full, so a reader needs only that of the slot in doubt.
-//! A write may land in an older copy of the store that has its key unchanged. The other keys and a missing slot show that,
+//! A write may land in an older copy of the store that has its key unchanged. The other keys and missing slots show that,
 //! and it counts as a blank.
 
 use std::ops::Range;
@@ -28,7 +28,8 @@ pub const MOST_ACK_KEYS: u8 = 16;
 pub(super) struct Recorded {
     /// The first slot that they do not vouch for.
     pub end: u64,
-    /// No key is lost, so this copy of the store has acknowledged nothing from there on.
+    /// No key is lost, so this copy of the store has acknowledged nothing from there on. With several stores that never
+    /// follows, since the keys may have gone back without the slots.
     pub is_whole: bool,
 }
 
@@ -66,7 +67,8 @@ impl Keys {
                 // guard records-vouch: `acks.end` -> `$ * 0`
                 end = end.max(furthest.map_or(0, |acks| acks.end));
                 if end < first + SECTION_SLOTS {
-                    return Ok(Recorded { end, is_whole });
+                    // guard records-of-several-stores: `self.witness.stores() == 1` -> `true`
+                    return Ok(Recorded { end, is_whole: is_whole && self.witness.stores() == 1 });
                 }
                 first = section_of(end);
             }
@@ -123,15 +125,15 @@ impl Keys {
         found.extend(self.read_acks(place, USUAL_ACK_KEYS..keys, trace).await?);
         let is_whole = found.iter().all(|acks| acks.version > 0);
         // guard late-records-vouch-for-nothing: if false && $
-        if found.iter().any(|acks| acks.is_late(&found)) {
+        if found.iter().any(|acks| acks.slots_if_late(&found).is_some()) {
             // Or another key was read too early.
             let afterwards = self.read_acks(place, 0..found.len() as u8, trace).await?;
-            for late in found.iter_mut().filter(|acks| acks.is_late(&afterwards)) {
-                // A key can also go back alone. Only the loss of a slot has kept the writer from acknowledging.
-                let confirmed = late.follows.values().max().expect("it follows a later end") - 1;
+            for acks in &mut found {
+                let Some(slots) = acks.slots_if_late(&afterwards) else { continue };
+                // A key can also go back alone. Only the loss of slots has kept the writer from acknowledging.
                 // guard late-records-lack-a-slot: if $ || true
-                if !self.has(place.log.at(confirmed), trace).await? {
-                    (late.start, late.end) = (0, 0);
+                if !self.lists_any(place.log, slots, trace).await? {
+                    (acks.start, acks.end) = (0, 0);
                 }
             }
         }

@@ -37,12 +37,6 @@ impl Keys {
         self.omits_unsaved.store(true, SeqCst);
     }
 
-    /// Whether a slot that has one copy, and that no later one vouches for, is left out.
-    pub(super) async fn omits(&self, place: Place, trace: &Trace) -> Result<bool> {
-        Ok(self.omits_unsaved.load(SeqCst)
-            && self.acks_at(place, trace).await?.is_some_and(|acks| acks.end <= place.slot))
-    }
-
     /// Whether any key holds the slot.
     #[boxed]
     pub async fn has(&self, place: Place, trace: &Trace) -> Result<bool> {

@@ -10,7 +10,8 @@
 //! | nothing | is the end, unless a later slot, a fence or the record of acknowledgements vouches for it |
 //!
 //! A whole record overrules slots and fences. If it ends at a gap, what lies behind that has landed late in an older copy of the
-//! store. Its writer acknowledges none of it, since its look misses the slots of the gap.
+//! store. Its writer acknowledges none of it, since its look misses the slots of the gap. Of several stores one may go back alone,
+//! so there no record counts as whole.
 //!
 //! One lost object cannot undo a slot that was saved, nor bring one to life behind a fence.
 //!
@@ -391,7 +392,7 @@ impl Reader {
                 {
                     return Ok(Verdict::Counts);
                 }
-                Key::Absent if self.keys.omits(self.log.at(slot), trace).await? => return Ok(Verdict::Open),
+                Key::Absent if self.omits(slot, trace).await? => return Ok(Verdict::Open),
                 // guard completing-a-half-slot: `complete(whole, other).await?` -> `Some(true)`
                 Key::Absent => match complete(whole, other).await? {
                     Some(true) => return Ok(Verdict::Counts),
@@ -408,6 +409,18 @@ impl Reader {
                 },
             }
         }
+    }
+
+    /// Whether a backup leaves out a slot that has one copy. It does only if all agrees that nothing of it was acknowledged.
+    #[boxed]
+    async fn omits(self: &Arc<Self>, slot: u64, trace: &Trace) -> Result<bool> {
+        if !self.keys.omits_unsaved.load(SeqCst) {
+            return Ok(false);
+        }
+        let recorded = self.keys.recorded_from(self.log.at(slot), trace).await?;
+        let vouched = self.vouched_by(&self.later_slots(slot + 1).await?, trace).await?;
+        // guard backups-trust-later-slots: `.max(vouched)` -> `.max(0 * vouched)`
+        Ok(recorded.is_whole && recorded.end.max(vouched) <= slot)
     }
 
     /// As [`Reader::copy`]. Whoever fences the log will complete the slot, so it counts also for a reader that cannot write.

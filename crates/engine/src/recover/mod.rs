@@ -341,6 +341,7 @@ async fn tidy_after_cut(tree: &Tree, Ending { view, merged, .. }: &Ending) -> Re
 
 /// The loss of a manifest, of its last versions or of a fence costs no piece that the logs still have.
 async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
+    let lone_pieces = tree.storage.logs.last_lone_pieces(tree.id).await?;
     let mend = async |number| {
         let (partition, verb) = (tree.partition(number), if dry_run { "would be" } else { "has been" });
         let manifest = partition.key.manifest();
@@ -359,6 +360,9 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
             replaced = partition.replace_unmerged_fences(dry_run).await?;
             is_rewritten |= partition.add_lost_epochs(&tree.name, dry_run).await?;
         }
+        let lone_piece = lone_pieces.get(&number).copied();
+        // guard recoveries-search-the-logs: `lone_piece,` -> `lone_piece.filter(|_| false),`
+        is_rewritten |= partition.add_epochs_from_logs(&tree.name, lone_piece, dry_run).await?;
         replaced.extend(is_rewritten.then(|| format!("{manifest} {verb} written again from the logs")));
         Result::<_>::Ok((replaced, None))
     };

@@ -51,6 +51,8 @@ mod merged_orphans;
 mod merging;
 mod named_streams;
 mod older_manifests;
+mod older_records;
+mod one_store_back;
 mod overtaken;
 mod parents;
 mod path_costs;

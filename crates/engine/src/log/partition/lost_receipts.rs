@@ -29,10 +29,7 @@ impl Partition {
     /// From the first on. `None` unless the folder's slots, which have these `numbers`, are all their receipts.
     #[boxed]
     pub(super) async fn epochs_by_logs(&self, numbers: &[u64]) -> Result<Option<Vec<LoggedEpoch>>> {
-        let first = self.epochs_in_logs_from(0, &[]).await?.into_iter().flatten();
-        let first = first.filter(|logged| logged.epoch.start == 0).exactly_one().ok();
-        let Some(first) = first.filter(|first| !is_of_a_recovery(first.epoch.id)) else { return Ok(None) };
-        let epochs = self.with_later_epochs(vec![first], &[]).await?;
+        let epochs = self.epochs_that_follow(0, 0).await?;
         for &number in numbers {
             let id = self.storage.store.slot_nonce(&self.key.slot(number).path(), &Trace::default()).await?;
             if !epochs
@@ -44,6 +41,17 @@ impl Partition {
             }
         }
         Ok(epochs)
+    }
+
+    /// The one that begins at the piece `start` after the epoch with this `id`, and all later ones. `None` if there are several.
+    #[boxed]
+    pub(super) async fn epochs_that_follow(&self, id: u64, start: u64) -> Result<Option<Vec<LoggedEpoch>>> {
+        let first = self.epochs_in_logs_from(start, &[]).await?.into_iter().flatten();
+        let first = first.filter(|logged| (logged.epoch.follows, logged.epoch.start) == (id, start));
+        match first.exactly_one().ok().filter(|first| !is_of_a_recovery(first.epoch.id)) {
+            Some(first) => self.with_later_epochs(vec![first], &[]).await,
+            None => Ok(None),
+        }
     }
 
     /// Adds to the `epochs` all later ones that have a piece, and begin at none of the folder's `numbers`. `None` if such a

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
-use super::Partition;
+use super::{Partition, View};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::wire::unframe;
@@ -99,10 +99,15 @@ impl Partition {
         }
         // guard epochs-without-receipts: `self.with_later_epochs(unmerged, &numbers).await?` -> `Some(unmerged)`
         let Some(unmerged) = self.with_later_epochs(unmerged, &numbers).await? else { return Ok(None) };
-        let (folder_end, rebuilt_in) = (Some(end), unmerged.last().map(|last| last.epoch.id));
+        Ok(Some(self.manifest_with(name, unmerged)))
+    }
+
+    fn manifest_with(&self, name: &str, unmerged: Vec<LoggedEpoch>) -> Manifest {
+        let folder_end = unmerged.first().map(|first| first.epoch.start);
+        let rebuilt_in = unmerged.last().map(|last| last.epoch.id);
         let log = Epochs { folder_end, unmerged, rebuilt_in, tree: name.to_owned(), ..Epochs::default() };
         // Versions rise more slowly than the clock, so nodes that have seen the lost one take this one.
-        Ok(Some(Manifest { version: self.storage.runtime.unix_ms(), log, ..Manifest::default() }))
+        Manifest { version: self.storage.runtime.unix_ms(), log, ..Manifest::default() }
     }
 
     pub async fn has_a_loss(self: &Arc<Self>) -> Result<bool> {
@@ -116,18 +121,58 @@ impl Partition {
     /// commits. Says whether it has.
     #[boxed]
     pub async fn add_lost_epochs(self: &Arc<Self>, name: &str, dry_run: bool) -> Result<bool> {
-        let trace = &Trace::default();
         if !self.has_a_loss().await? {
             return Ok(false);
         }
-        let view = self.prove_up_to_a_hole(trace).await?;
-        let (end, later) = (view.end(), self.epochs_with_commits(view.end()).await?);
+        let view = self.prove_up_to_a_hole(&Trace::default()).await?;
+        let later = self.epochs_with_commits(view.end()).await?;
         if view.manifest.version == 0
             || later.first().is_none_or(|first| first.epoch.follows != view.epoch().id)
         {
             return Ok(false);
         }
-        let seal = self.storage.runtime.random();
+        self.add_epochs(name, &view, later, dry_run).await
+    }
+
+    /// The same for epochs that only the logs show, since their receipts are gone too. Nothing then points to the loss but
+    /// that the manifest is missing, or that it ends before the `lone_piece`, which lies in a slot with one copy.
+    #[boxed]
+    pub async fn add_epochs_from_logs(
+        self: &Arc<Self>,
+        name: &str,
+        lone_piece: Option<u64>,
+        dry_run: bool,
+    ) -> Result<bool> {
+        let trace = &Trace::default();
+        if lone_piece.is_none() && !(self.known().manifest.version == 0 && self.has_a_loss().await?) {
+            return Ok(false);
+        }
+        let view = self.prove_up_to_a_hole(trace).await?;
+        let was_cut_here = view.manifest.log.last_recovery.is_some_and(|cut| cut.first_piece == view.end());
+        if view.manifest.version == 0 {
+            let numbers = self.list_slots_from(0, usize::MAX, trace).await?;
+            let Some(epochs) = self.epochs_by_logs(&numbers).await? else { return Ok(false) };
+            Ok(self.is_live_as(name, trace).await?
+                && self.create_manifest(self.manifest_with(name, epochs), dry_run).await?)
+        } else if lone_piece >= Some(view.end())
+            && !was_cut_here
+            && let Some(later) = self.epochs_that_follow(view.epoch().id, view.end()).await?
+        {
+            self.add_epochs(name, &view, later, dry_run).await
+        } else {
+            Ok(false)
+        }
+    }
+
+    #[boxed]
+    async fn add_epochs(
+        self: &Arc<Self>,
+        name: &str,
+        view: &View,
+        later: Vec<LoggedEpoch>,
+        dry_run: bool,
+    ) -> Result<bool> {
+        let (end, seal, trace) = (view.end(), self.storage.runtime.random(), &Trace::default());
         let add = |manifest: &mut Manifest| {
             if view.has_log_of(manifest) {
                 view.cut(manifest, end, seal);

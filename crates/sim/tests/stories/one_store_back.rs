@@ -1,0 +1,136 @@
+//! One of several stores goes back. The others keep a copy of each slot, but a log's record or a partition's folder may have
+//! lain in that one alone.
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use itertools::iproduct;
+use rootline_engine::{Settings, stripe_of};
+use rootline_protocol::{Code, Role};
+use rootline_sim::layout::SlotKey;
+use rootline_sim::workload::{assert_verified, read_back};
+use rootline_sim::world::{Bucket, World};
+use rootline_sim::{Cluster, Tree, persist};
+
+use crate::kit::*;
+
+/// Nothing is merged.
+async fn scene_on(world: &Arc<World>, stores: usize) -> (Arc<Cluster>, Arc<Tree>) {
+    *world.store.stripes.lock() = Some(stores);
+    scene_with(world, [1, 1, 0], Settings::for_memory(256 << 20)).await
+}
+
+async fn copy_at_rest(world: &World) -> Bucket {
+    wait(1.0).await;
+    world.store.bucket.lock().clone()
+}
+
+/// Every node ends first.
+async fn fail_over(cluster: &Cluster, store: usize, copy: &Bucket) {
+    let world = &cluster.world;
+    cluster.kill_all();
+    wait(1.0).await;
+    let (stores, mut bucket) = (world.store.stripes.lock().unwrap(), world.store.bucket.lock());
+    let keys = Vec::from_iter(bucket.keys().map(String::from));
+    for key in keys.into_iter().filter(|key| stripe_of(&key[..].into(), stores) == store) {
+        match copy.get(&key) {
+            Ok((_, bytes)) => _ = bucket.put(&key.into(), bytes, &Default::default(), world.unix_ms()),
+            Err(_) => bucket.delete(&key),
+        }
+    }
+}
+
+#[test]
+fn a_backup_holds_the_appends_whose_record_has_gone_back() {
+    for ((stores, store), appends) in iproduct!([(2, 0), (2, 1), (3, 0)], [1, 8, 40]) {
+        story(|world| async move {
+            let (cluster, tree) = scene_on(&world, stores).await;
+            let mut pen = Pen::start(&tree, 3).await;
+            let copy = copy_at_rest(&world).await;
+            for _ in 0..appends {
+                pen.write(1).await;
+            }
+            fail_over(&cluster, store, &copy).await;
+            assert_eq!(cluster.back_up("backup", "main").await.unwrap().nodes, 3 + appends);
+            cluster.restart_all().await;
+            read_back(&tree).await;
+        });
+    }
+}
+
+/// Of two stores, one has both a slot's first key and its third.
+#[test]
+fn a_slot_that_lay_in_that_store_alone_does_not_hide_the_later_ones() {
+    stories(0..8, |world| async move {
+        let (cluster, tree) = scene_on(&world, 2).await;
+        let mut pen = Pen::start(&tree, 3).await;
+        let (copy, kept) = (copy_at_rest(&world).await, tree.model.lock().now());
+        pen.write(1).await;
+        let [first, second, _] = SlotKey::parse(&slot_of(&world, 0)).unwrap().keys();
+        for _ in 0..5 {
+            pen.write(1).await;
+        }
+        fail_over(&cluster, stripe_of(&first.into(), 2), &copy).await;
+        world.store.bucket.lock().delete(&second);
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart("query-0").await;
+        let describe = || cluster.call("query-0", |node| async move { node.describe_tree("main").await });
+        assert_eq!(persist(describe).await.unwrap_err().code, Code::Corrupt);
+        cluster.kill_all();
+        assert_eq!(cluster.recover("main").await.unwrap().given_up[0].readable_nodes, 5);
+        tree.model.lock().go_back_to(kept);
+        cluster.add(Role::Compact).await;
+        cluster.restart_all().await;
+        read_back(&tree).await;
+        assert_verified(&tree).await;
+    });
+}
+
+/// Among so many trees, some have all their small objects in one store.
+async fn recover_the_last_epoch_of_many_trees(world: Arc<World>, store: usize, is_their_first: bool) {
+    let (cluster, _) = scene_on(&world, 2).await;
+    let create = |number| Tree::create(&cluster, format!("t{number}").leak(), 1);
+    let trees = join_all((0..24).map(create)).await;
+    let write = async || _ = join_all(trees.iter().map(|tree| Pen::start(tree, 3))).await;
+    if !is_their_first {
+        write().await;
+        wait(1.0).await;
+        cluster.kill("ingest-0");
+    }
+    let copy = copy_at_rest(&world).await;
+    cluster.restart("ingest-0").await;
+    write().await;
+    fail_over(&cluster, store, &copy).await;
+    for tree in &trees {
+        let name = tree.name;
+        let dry_run = cluster.command("recover", |on| rootline_engine::recover(on, name, true));
+        let (planned, done) = (dry_run.await.unwrap(), cluster.recover(name).await.unwrap());
+        assert!(done.given_up.is_empty() && done.problems.is_empty(), "{done:?}");
+        let is_mended = |what: &String| what.ends_with("written again from the logs");
+        assert_eq!(planned.replaced.iter().any(is_mended), done.replaced.iter().any(is_mended));
+        assert_eq!(cluster.verify(name).await.unwrap().nodes, if is_their_first { 3 } else { 6 });
+        assert_eq!(cluster.recover(name).await.unwrap().replaced, [""; 0]);
+    }
+    cluster.add(Role::Compact).await;
+    cluster.restart_all().await;
+    write().await;
+    for tree in &trees {
+        cluster.repair(tree.name).await.unwrap();
+        read_back(tree).await;
+        assert_verified(tree).await;
+    }
+}
+
+#[test]
+fn a_recovery_finds_a_young_tree_that_only_the_logs_still_show() {
+    for store in 0..2 {
+        stories(0..2, |world| recover_the_last_epoch_of_many_trees(world, store, true));
+    }
+}
+
+#[test]
+fn a_recovery_finds_a_takeover_that_only_the_logs_still_show() {
+    for store in 0..2 {
+        stories(0..2, |world| recover_the_last_epoch_of_many_trees(world, store, false));
+    }
+}
