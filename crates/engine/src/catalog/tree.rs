@@ -155,6 +155,9 @@ impl Tree {
     pub fn learn(&self, descriptor: &Descriptor) -> bool {
         let is_live = descriptor.state == State::Live
             && (descriptor.current.id == self.id || descriptor.life.copied() == Some(self.id));
+        if descriptor.written.0 == self.id {
+            self.written.seen.lock().extend(&descriptor.written.1);
+        }
         let mut size = self.size.write();
         if is_live && descriptor.banks.partitions.len() > size.banks.partitions.len() {
             *size = Size::of(descriptor);

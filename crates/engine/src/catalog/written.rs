@@ -23,11 +23,22 @@ use crate::log::Partition;
 #[derive(Default)]
 pub(super) struct Written {
     by_this_node: Mutex<BTreeSet<u16>>,
+    /// In any descriptor that this node has read again.
+    pub seen: Mutex<BTreeSet<u16>>,
     /// How many of those the descriptor has. The lock is held during a swap.
     noted: tokio::sync::Mutex<usize>,
 }
 
 impl Tree {
+    /// For a merged partition, once the descriptor has been read again. Format 8 noted none, and an owner may have been killed first.
+    pub fn ensure_noted(self: &Arc<Self>, partition: u16) {
+        let is_merged = self.partition(partition).known().manifest.floor > 0;
+        // guard keepers-note-written-partitions: if false && $
+        if is_merged && !self.written.seen.lock().contains(&partition) {
+            self.note_written(partition);
+        }
+    }
+
     /// No append waits for that, since all owners contend for the one key.
     pub fn note_written(self: &Arc<Self>, partition: u16) {
         self.written.by_this_node.lock().insert(partition);

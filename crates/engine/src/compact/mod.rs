@@ -306,6 +306,8 @@ impl Compactor {
                 } else if was_keeper && !self.keeps(&tree, *number).await? {
                     // The next keeper may not know that there is work: growth changes no members.
                     self.outbox.nudge(&tree, Some(*number));
+                } else if was_keeper {
+                    tree.ensure_noted(*number);
                 }
                 result
             }

@@ -68,12 +68,16 @@ async fn assert_all_is_tied(cluster: &Cluster) {
     node.counts(TREE, CountsQuery::default()).await.unwrap();
 }
 
-/// Each with an older copy of its second partition. Format 3 went on from the bucket of format 1.
+/// Each with an older copy of its second partition, and of the descriptor, which would show that loss too. Format 3 went on from
+/// the bucket of format 1.
 async fn cases() -> Vec<(Cluster, Objects)> {
     let mut cases =
         vec![(Cluster::from_files("v3").await, second_partition(&Cluster::from_files("v1").await).await)];
     for bucket in ["v1", "v2", "v4", "v5"] {
         cases.push((Cluster::from_files(bucket).await, Objects::new()));
+    }
+    for (cluster, older) in &mut cases {
+        older.extend(cluster.objects().await.into_iter().filter(|(key, _)| key.starts_with("catalog/")));
     }
     cases
 }

@@ -2,8 +2,9 @@
 //!
 //! In each tree, node N has the key `nN` and the parent N - 2, or else the root. Every tenth from the seventh on is a crash.
 
+use object_store::ObjectStoreExt;
 use rootline_engine::{RestoreOptions, VerifyOptions, back_up, inspect, restore_with_records, verify};
-use rootline_protocol::{Event, Role, Rule, SearchQuery, Status, TreeState, Trees};
+use rootline_protocol::{Code, Event, Role, Rule, SearchQuery, Status, TreeState, Trees};
 use tokio::time::sleep;
 
 use crate::cluster::Cluster;
@@ -63,6 +64,25 @@ async fn it_is_whole_before_and_after_its_logs_are_merged() {
     cluster.start(Role::Compact).await;
     sleep(UNTIL_SETTLED).await;
     assert_whole(&cluster).await;
+}
+
+/// That release noted nowhere else that a partition had been written.
+#[tokio::test(start_paused = true)]
+async fn an_idle_tree_whose_folder_vanishes_after_the_upgrade_is_not_empty() {
+    let cluster = Cluster::from_files(BUCKET).await;
+    cluster.start(Role::Compact).await;
+    sleep(UNTIL_SETTLED).await;
+    let cluster = cluster.after_a_crash().await;
+    for key in cluster.keys().await.into_iter().filter(|key| key.starts_with("trees/")) {
+        cluster.environment().store.delete(&key.into()).await.unwrap();
+    }
+    let node = cluster.start(Role::Query).await;
+    for (tree, ..) in TREES {
+        let found = node.search(tree, SearchQuery::default()).await.map(|found| found.rows.len());
+        assert_eq!(found.map_err(|error| error.code), Err(Code::Corrupt), "{tree}");
+        let found = verify(cluster.environment(), tree, VerifyOptions::default()).await.unwrap();
+        assert!(!found.problems.is_empty(), "{tree}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
