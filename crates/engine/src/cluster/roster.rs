@@ -57,6 +57,11 @@ impl Roster {
         &self.members[..self.serving]
     }
 
+    /// The partitions that the coordinator has moved, each with its owner.
+    pub(super) fn pins(&self) -> impl Iterator<Item = (PartitionKey, MemberId)> {
+        self.pins.iter().map(|(&key, &owner)| (key, owner))
+    }
+
     pub(super) fn owners(&self) -> impl Iterator<Item = &Member> {
         self.serving().iter().filter(|member| member.role == Role::Ingest)
     }

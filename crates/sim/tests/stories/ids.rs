@@ -9,9 +9,11 @@ use rootline_engine::Settings;
 use rootline_protocol::{Batch, Code, NodeId, limits};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
+use rootline_sim::world::Mishap;
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
+use crate::restores::Backup;
 
 /// Tiny, but with all of a bank's stream numbers.
 fn whole_banks() -> Settings {
@@ -79,6 +81,26 @@ fn a_names_next_tree_has_other_banks() {
             tree.drop_tree().await;
             tree = tree.create_again(1).await;
         }
+    });
+}
+
+/// The first owner cannot read the partition, so it misses the failover and stays a member. Its partition is moved.
+#[test]
+fn an_owner_that_lives_through_a_failover_gives_no_lost_id_out_again() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [2, 1, 0], Settings::for_memory(256 << 20)).await;
+        let copy = Backup::of(&tree);
+        let _notes = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Descriptor));
+        let lost = Pen::start(&tree, 3).await;
+        let owner = lost.owner.clone();
+        let _failing = world.store.trap_all(Mishap::Error, move |request| {
+            request.is_from(&owner)
+                && ["trees/", "log-"].iter().any(|at| request.key.as_ref().starts_with(at))
+        });
+        copy.restore_unwitnessed(&tree);
+        let next = Pen::start(&tree, 3).await;
+        assert!(next.owner != lost.owner && !cluster.has_stopped(&lost.owner));
+        assert_ne!(next.stream, lost.stream);
     });
 }
 

@@ -180,11 +180,14 @@ impl Membership {
         *self.owners_changed.lock()
     }
 
-    /// A number that the nodes which see the same members share, and that none had before this one started.
+    /// A number that the nodes which see the same members and moves share, and that none had before this one started.
     pub fn digest(&self) -> u64 {
         let roster = self.roster();
         let lives = roster.serving().iter().chain([&self.me]).map(|member| member.id).sorted().dedup();
-        lives.fold(0, |digest, id| mix(digest ^ id))
+        // A failover may have lost what a partition's owner gave out before it moved.
+        // guard moves-change-first-ids: `roster.pins()` -> `$.take(0)`
+        let moves = roster.pins().flat_map(|(key, owner)| [key.tree, key.number.into(), owner]);
+        lives.chain(moves).fold(0, |digest, id| mix(digest ^ id))
     }
 
     pub fn is_me(&self, member: Option<&Member>) -> bool {
