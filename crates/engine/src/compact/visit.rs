@@ -116,11 +116,16 @@ impl Planner<Manifest> for Visit<'_> {
             }
             partition.view(trace).await?
         } else if follows_log && self.has_news {
-            let view = tokio::select! {
+            let mut view = tokio::select! {
                 biased;
                 view = partition.prove_for_merge(trace) => view?,
                 never = self.keep_offering(duty) => match never {},
             };
+            // A claim would begin a lost manifest anew. Only a whole proof shows that loss, and mends it.
+            // guard merges-begin-no-lost-manifest: if false && $
+            if view.manifest.version == 0 && view.end() > 0 {
+                view = partition.prove(trace).await?;
+            }
             // A log that has grown may go on growing, whether or not its owner's nudges get here.
             let seen_end = if self.end.0 == 0 { view.manifest.floor } else { self.end.0 };
             self.has_news = view.end() != seen_end && !is_light(&view.tail, settings);

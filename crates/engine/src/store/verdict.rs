@@ -24,6 +24,8 @@ use crate::format::names::{self, BIRTHS, ROSTER, WITNESSES};
 
 /// An object is suspected once this many reads in a row fail their checksum.
 pub(super) const READS_BEFORE_DAMAGED: usize = 10;
+/// Listings have no checksum, and a garbled one can lack an object that is only denied. So a node stops after so many looks.
+const LOOKS_BEFORE_STOPPING: usize = 3;
 /// So many other objects must read badly too before the way to the store is blamed.
 const CONTROLS: usize = 4;
 const GARBLED: &str = "the object store, or something in front of it, garbles the reads of";
@@ -90,6 +92,17 @@ impl Store {
     /// For a key that a read has found absent.
     pub async fn confirm_absent(&self, key: &Path) -> Result<()> {
         if self.lists(key).await? { Err(denied(key)) } else { Ok(()) }
+    }
+
+    /// For a `look` whose failure stops the node: whether any of a few finds its object.
+    pub async fn ever_finds<F: Future<Output = Result<bool>>>(&self, look: impl Fn() -> F) -> Result<bool> {
+        // guard looks-before-stopping: `LOOKS_BEFORE_STOPPING` -> `$.min(1)`
+        for _ in 0..LOOKS_BEFORE_STOPPING {
+            if look().await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// `None` is only the store's word.

@@ -216,6 +216,8 @@ impl Trip {
         }
         self.travel(&request.caller, Network::STORE, held).await?;
         drop(on_its_way);
+        let corruption =
+            if request.verb == Verb::List { Mishap::CorruptListing } else { Mishap::CorruptRead };
         let outcome = match mishap {
             Some(Mishap::Error) => Err(failure("500 Internal Server Error")),
             Some(Mishap::Throttle) => Err(failure("503 Service Unavailable: SlowDown")),
@@ -227,7 +229,7 @@ impl Trip {
             Some(Mishap::Clash) if matches!(request.verb, Verb::Create | Verb::Swap) => {
                 Err(Error::AlreadyExists { path: request.key.to_string(), source: "409 Conflict".into() })
             }
-            _ => effect(world, *mishap == Some(Mishap::CorruptRead)),
+            _ => effect(world, *mishap == Some(corruption)),
         };
         let is_overtaken = request.verb == Verb::Create && outcome.is_ok() && self.lands_after_its_twin();
         if straggles && outcome.is_ok() && (held || self.caller.strong_count() == 0 || is_overtaken) {

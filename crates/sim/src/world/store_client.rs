@@ -47,13 +47,18 @@ impl StoreClient {
                 (world.clone(), request.clone(), prefix.clone().unwrap_or_default());
             async move {
                 let Some(after) = after else { return Ok(None) };
-                let page = send(world, request, move |world, _| {
+                let page = send(world, request, move |world, corrupt| {
                     let size =
                         world.store.faults.lock().short_pages.map_or(1000, |most| world.dice.roll(1..=most));
                     let bucket = world.store.bucket.lock();
                     let mut objects = bucket.list(&prefix, &after);
-                    let page: Vec<ObjectMeta> = objects.by_ref().take(size).cloned().collect();
+                    let mut page: Vec<ObjectMeta> = objects.by_ref().take(size).cloned().collect();
                     let next = objects.next().and(page.last()).map(|last| last.location.to_string());
+                    if let Some(first) = page.first_mut().filter(|_| corrupt) {
+                        let mut key = first.location.to_string().into_bytes();
+                        *key.last_mut().expect("no key is empty") ^= 0x40;
+                        first.location = String::from_utf8_lossy(&key).as_ref().into();
+                    }
                     Ok(Some((stream::iter(page).map(Ok), next)))
                 });
                 page.await

@@ -27,6 +27,8 @@ pub enum Mishap {
     SlowReply,
     /// A read has one bit flipped.
     CorruptRead,
+    /// A listing has one bit flipped in the last character of its first key.
+    CorruptListing,
     /// A read is told that the object is absent.
     Denial,
 }

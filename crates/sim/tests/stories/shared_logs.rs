@@ -140,6 +140,34 @@ fn a_lost_manifest_stops_no_node() {
 }
 
 #[test]
+fn a_manifest_that_is_lost_with_all_its_receipts_stops_no_node() {
+    for is_merged in [false, true] {
+        story(|world| async move {
+            let settings = Settings { collection_grace: Duration::from_secs(600), ..Settings::tiny() };
+            let settings = if is_merged { settings } else { Settings::for_memory(256 << 20) };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+            let mut pen = Pen::start(&tree, 3).await;
+            pen.write_slowly(3).await;
+            tree.describe("query-0").await.unwrap();
+            *cluster.excuses_corrupt.lock() = true;
+            let folder = [world.stored(Object::Manifest), world.stored(Object::FolderSlot)].concat();
+            folder.iter().for_each(|key| world.lose(key));
+            for _ in 0..10 {
+                for node in ["query-0", "ingest-0"] {
+                    let _whole_or_corrupt = persist(|| tree.describe(node)).await;
+                    assert!(!cluster.has_stopped(node));
+                }
+                wait(1.0).await;
+            }
+            cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
+            assert!(cluster.recover("main").await.unwrap().given_up.is_empty());
+            cluster.restart_all().await;
+            read_back(&tree).await;
+        });
+    }
+}
+
+#[test]
 fn a_young_partition_that_has_lost_its_folder_is_not_empty() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 0]).await;

@@ -1,9 +1,12 @@
 //! The store denies or garbles objects that it has. Calls get a retryable error, and nothing is given up or deleted.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use rootline_sim::layout::Object;
-use rootline_sim::world::{Mishap, World};
+use parking_lot::Mutex;
+use rootline_engine::Settings;
+use rootline_sim::layout::{Object, is_log};
+use rootline_sim::world::{Mishap, Request, Verb, World};
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
@@ -100,6 +103,45 @@ fn an_owner_whose_objects_are_denied_does_not_stop() {
             assert_intact(&tree).await;
         });
     }
+}
+
+/// The slots are denied, and so many listings of each of their folders are garbled for each node.
+fn deny_slots_and_garble_listings(listings: usize) {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        tree.describe("query-0").await.unwrap();
+        let denied = world.stored(Object::Slot);
+        world.store.bucket.lock().denied = denied;
+        let counts = Mutex::new(BTreeMap::new());
+        let is_garbled = move |request: &Request| {
+            let mut counts = counts.lock();
+            let count = counts.entry((request.caller.clone(), request.key.clone())).or_insert(0);
+            *count += 1;
+            request.verb == Verb::List && is_log(request.key.as_ref()) && *count <= listings
+        };
+        let garbling = world.store.trap_all(Mishap::CorruptListing, is_garbled);
+        cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
+        garbling.sprung().await;
+        wait(10.0).await;
+        assert!(!cluster.has_stopped("query-0") && !cluster.has_stopped("ingest-0"), "a node has stopped");
+        garbling.release();
+        world.store.bucket.lock().denied.clear();
+        pen.write(2).await;
+        rootline_sim::workload::read_back(&tree).await;
+    });
+}
+
+#[test]
+fn no_node_stops_for_a_denied_slot_that_a_few_garbled_listings_lack() {
+    deny_slots_and_garble_listings(2);
+}
+
+/// A known issue: listings have no checksum, so these are the replies of a store that has lost the slot.
+#[test]
+#[should_panic(expected = "a node has stopped")]
+fn no_node_stops_for_a_denied_slot_that_every_listing_garbles() {
+    deny_slots_and_garble_listings(usize::MAX);
 }
 
 #[test]

@@ -154,10 +154,10 @@ impl Partition {
     }
 
     async fn confirm_last_commit(self: &Arc<Self>, with_earlier: bool, trace: &Trace) -> Result<()> {
-        let view = self.known();
+        let (view, store) = (self.known(), &self.storage.store);
         match view.tail.iter().rfind(|slot| slot.header.kind == SlotKind::Commit) {
-            Some(last) if !self.still_has(last, with_earlier, trace).await? => {
-                Err(self.storage.store.has_lost(&view.file_of(last).path()))
+            Some(last) if !store.ever_finds(|| self.still_has(last, with_earlier, trace)).await? => {
+                Err(store.has_lost(&view.file_of(last).path()))
             }
             _ => Ok(()),
         }

@@ -78,11 +78,15 @@ async fn after_a_collector(
     }
 }
 
-/// Whether nothing else shows that the store has gone back to before a manifest that was `seen`. Such a copy has no receipt,
-/// or only a late one, and lacks the last piece. The node answers for no tree that is not live.
+/// Whether nothing else shows that the store has gone back to before a manifest that was `seen`. Such a copy has no receipt
+/// and no record of a first commit, or only late ones, and lacks the last piece. The node answers for no tree that is not live.
 async fn is_lost_alone(partition: &Partition, seen: &View, trace: &Trace) -> Result<bool> {
     let name = partition.tree_name.get().unwrap_or(&seen.manifest.log.tree);
-    if seen.manifest.version == 0 || partition.list_slots_from(0, 1, trace).await?.is_empty() {
+    if seen.manifest.version == 0
+        || partition.list_slots_from(0, 1, trace).await?.is_empty()
+            // guard first-commits-stand-in-for-receipts: `!partition.storage.store.lists(&partition.key.log_end()).await?` -> `true`
+            && !partition.storage.store.lists(&partition.key.log_end()).await?
+    {
         return Ok(false);
     }
     let Some(last) = seen.tail.iter().rev().find_map(|piece| piece.file.place()) else { return Ok(true) };

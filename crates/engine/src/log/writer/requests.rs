@@ -129,7 +129,8 @@ impl Writer {
     async fn find(&self, slot: u64, replicas: &[Replica]) -> Result<()> {
         let (keys, place) = (&self.keys, self.id.at(slot));
         keys.store.runtime().unless_stopped()?;
-        let is_found = keys.store.steadily(|| keys.has_any(place, replicas)).await?;
+        let is_found =
+            keys.store.ever_finds(|| keys.store.steadily(|| keys.has_any(place, replicas))).await?;
         // A look before a repeated request may come after that has ended, and this node's collector has moved on.
         if is_found || slot < self.mark().first {
             return Ok(());
