@@ -7,8 +7,6 @@ Cause: crates/engine/src/compact/visit.rs reads with `prove_for_merge`, which ta
 Right: the compact node rebuilds the manifest, as a query does, or leaves the partition alone.
 --control asks the nodes once before the compact node starts, which rebuilds the manifest."""
 
-# Open: a compact node begins a restored partition's lost manifest anew, which ends the other nodes
-
 from rig_recovery import *
 
 c = small_cluster()
