@@ -18,9 +18,10 @@ from cluster import Cluster, append_chain, cluster_up, lone_node
 from proxy import Answer, Call, Proxy, refusal
 
 import rootline
-from rootline import Client, Tree, forks, host
+from rootline import Client, Tree, forks, host, standstill
 from rootline.connections import Pool
 from rootline.transport import Request, Transport
+from rootline.waits import tls_context
 
 
 def with_rows(change: Callable[[pa.Table], pa.Table], *, recount: bool = False) -> Callable[[Answer], None]:
@@ -273,6 +274,36 @@ def test_tls_needs_a_trusted_certificate(cluster: Cluster, tmp_path: Path) -> No
         assert Client([other_name, url], ca_file=tmp_path / "CA").trees() == ["secure"]
         with pytest.raises(rootline.TlsError):
             Client([other_name, url]).trees()
+
+
+def test_a_thread_rests_only_while_it_is_outside_openssl(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """C's `exit` goes on beside a thread that rests, and frees OpenSSL's tables."""
+
+    def watch(name: str) -> None:
+        def watched(*arguments: object) -> object:
+            seen.add((name, threading.get_ident() in standstill._resting))
+            return real(*arguments)
+
+        real = getattr(host.ssl.SSLSocket, name)
+        monkeypatch.setattr(host.ssl.SSLSocket, name, watched)
+
+    authority, tls, seen = trustme.CA(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), set[tuple[str, bool]]()
+    authority.issue_cert("127.0.0.1").configure_cert(tls)
+    authority.cert_pem.write_to_path(tmp_path / "ca")
+    watch("do_handshake")
+    watch("read")
+    with Proxy(cluster.urls("query")[0], tls) as secure:
+        Client(secure.url, ca_file=tmp_path / "ca").trees()
+    assert seen == {("do_handshake", False), ("read", False)}
+
+
+def test_a_handshake_with_a_silent_node_ends_in_time() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        pool = Pool(f"https://127.0.0.1:{silent.getsockname()[1]}", lambda: tls_context(None))
+        with pytest.raises(TimeoutError):
+            pool.exchange("GET", "/", {}, None, 0.2, lambda response: response.read())
 
 
 def test_writers_and_readers_carry_on_while_nodes_are_killed_and_frozen(tmp_path: Path) -> None:

@@ -112,8 +112,9 @@ class Pool:
             else:
                 connection = http.HTTPConnection(address, timeout=silence_s)
             connection.auto_open = False  # Such a connection would not be proven.
+            connection._create_connection = lambda *to: standstill.rest(lambda: socket.create_connection(*to))
             try:
-                standstill.rest(connection.connect)
+                connection.connect()
             except (TimeoutError, ssl.SSLError):
                 raise
             except OSError as cause:

@@ -4,7 +4,7 @@ import io
 from collections.abc import Callable
 from typing import Any
 
-from rootline import standstill
+from rootline import waits
 from rootline.host import http, socket, time
 
 #: A thread gives up Python's lock at every read of a socket, and must win it back from the others.
@@ -29,18 +29,18 @@ class _Watched(io.RawIOBase):
         return True
 
     def readinto(self, buffer: Any) -> int:
-        return 0 if self.has_ended else standstill.rest(self._receive, buffer)
+        return 0 if self.has_ended else self._receive(buffer)
 
     def _receive(self, buffer: Any) -> int:
         if not self._is_frozen:
-            return self._sock.recv_into(buffer)
+            return waits.receive_into(self._sock, buffer)
         give_up_at = time.monotonic() + self._silence_s
         while True:
             now = time.monotonic()
             patience_s = max(BRIEF_S, (now - self._began) / 4)
             self._sock.settimeout(max(0.001, min(patience_s, give_up_at - now)))
             try:
-                return self._sock.recv_into(buffer)
+                return waits.receive_into(self._sock, buffer)
             except TimeoutError:
                 if time.monotonic() >= give_up_at:
                     raise

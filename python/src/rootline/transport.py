@@ -16,6 +16,7 @@ from rootline.hints import Hints
 from rootline.host import http, os, ssl, time
 from rootline.parallel import beside_greenlets
 from rootline.responses import Response
+from rootline.waits import tls_context
 
 T = TypeVar("T")
 
@@ -144,7 +145,7 @@ class Transport:
         self._token = self._headers.pop("Authorization", "").removeprefix("Bearer ")
         self._token_name = token_name or tokens.name_of(self._token)
         self._is_unpickled = bool(token_name)
-        self._tls = cache(partial(ssl.create_default_context, cafile=ca_file))
+        self._tls = cache(partial(tls_context, ca_file))
         self._ca_file = ca_file
         if ca_file:  # A bad file fails here, and not in a retry.
             with forks.held_back():

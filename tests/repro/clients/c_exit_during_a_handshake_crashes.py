@@ -8,7 +8,6 @@ counts as resting while it computes inside OpenSSL, whose own exit hook frees it
 Right: the status 0 in every run. In the control the cluster has no TLS.
 """
 
-# Open: C's exit crashes beside a TLS handshake
 # By hand: it is a race
 # Needs: openssl
 
