@@ -16,3 +16,11 @@ A Rust message with no note or backtrace after it has no known end, and keeps on
 **Cost.** A sentence that varies below a message splits its bug. The 41 bugs of [real_reports.py](../signatures/real_reports.py) have 47 signatures before and after.
 
 **Tests.** Those scripts, and `signature/reports/alike.txt`.
+
+## What a second test found
+
+The same tester attacked these fixes with 29 real programs.
+
+- **A new merge.** A log's line `1) connect` made a handled error pass for a failed test, and Node's fatal one was then left out. An error after which Node names its version now always counts.
+- **New splits, mended.** An ordinary line no longer counts after Node's fatal error or a segmentation fault, nor before a child's. Neither do proptest's input, Go's differences, or a `CalledProcessError` that was handled.
+- **New splits that stay** (`sentence_below_a_failure_splits_its_bug`). Python's uncaught traceback and a handled one at the top level have the same bytes, and so have a history and a reason on a message's second line. I kept the side that hides no bug.

@@ -124,7 +124,7 @@ fn is_state(message: &str) -> bool {
     let state = pattern!(
         r"(?i-u)^((last|recent|current|final|injected|active|enabled|pending) [a-z ]+|"
         r"((cluster|node|fault|network|sim|simulation) )?(seed|state|faults|history|schedule|config)|"
-        r"nodes|peers|left|right|expected|actual|got|want) ?(: |=)"
+        r"minimal failing input|nodes|peers|left|right|expected|actual|got|want) ?(: |=)"
     );
     let names_a_failure = |label| complains(label) || rank(label, label) > Rank::Plain;
     state.find(message).is_some_and(|label| !names_a_failure(label.as_str()))

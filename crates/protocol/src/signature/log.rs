@@ -55,7 +55,8 @@ pub fn around_exception(log: &str, end: usize) -> Option<String> {
         |line: &&str| pattern!(r"(?-u)\b(FATAL|CRITICAL)\b").is_match(line) && !line.starts_with(' ');
     let before = log[..end].lines().rfind(announces).map(|line| text_of(&[line]));
     let (rank, after) = worst_lines(&log[end..]);
-    let after = if rank >= Rank::Error { Some(after) } else { closing_words(&log[end..], Counts::Sentences) };
+    let counts = if runtime::has_ended_node(&log[end..]) { Counts::Complaints } else { Counts::Sentences };
+    let after = if rank >= Rank::Error { Some(after) } else { closing_words(&log[end..], counts) };
     failed_tests(log).or_else(|| distinct(before.into_iter().chain(after), "; "))
 }
 
@@ -121,6 +122,9 @@ fn add_closing_lines(chosen: &mut Vec<usize>, lines: &[&str], ranks: &[Rank]) {
     let counts = match ranks[last] {
         _ if greets(last) => Counts::Any,
         Rank::Fatal if !lines[last].contains(": runtime error: ") => Counts::Nothing,
+        Rank::Hint if pattern!("(?i-u)segmentation fault|core dumped").is_match(lines[last]) => {
+            Counts::Complaints
+        }
         _ if is_a_bare_failure && closing::is_a_dump(&lines[last + 1..], lines[0]) => Counts::Complaints,
         _ => Counts::Sentences,
     };

@@ -13,19 +13,23 @@ pub fn summary(output: &str) -> String {
     let output = &*as_printed(output);
     let text = of_runtimes(output).unwrap_or_else(|| log::summary(output));
     let undefined = BTreeSet::from_iter(runtime::undefined_behaviour(output));
-    let earlier = undefined.into_iter().chain(of_a_child(output));
+    let earlier = undefined.into_iter().chain(of_a_child(output, &text));
     let mut texts = Vec::from_iter(earlier.filter(|error| !text.contains(error)));
     texts.push(text);
     texts.join("; ")
 }
 
 /// Why a program has ended, if the harness that ran it says only that it has failed.
-fn of_a_child(output: &str) -> Option<String> {
-    let end = match output.rfind("subprocess.CalledProcessError: ") {
-        Some(error) => output[..error].rfind("Traceback (most recent call last):")?,
-        None => output.find("Error: Command failed: ")?,
-    };
-    of_runtimes(&output[..end]).or_else(|| log::reason_to_exit(&output[..end]))
+fn of_a_child(output: &str, of_harness: &str) -> Option<String> {
+    let error =
+        pattern!(r"subprocess\.CalledProcessError: |Error: Command failed: ").find(of_harness)?.as_str();
+    let mut before = output.rsplit_once(error)?.0;
+    if error.starts_with("subprocess") {
+        before = before.rsplit_once("Traceback (most recent call last):")?.0;
+    }
+    // A signal leaves a program no time to say why.
+    let reason = if of_harness.contains("Signals.SIGSEGV") { log::fatal_line } else { log::reason_to_exit };
+    of_runtimes(before).or_else(|| reason(before))
 }
 
 /// Without what a collector of logs has put around each line.

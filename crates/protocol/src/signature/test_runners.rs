@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::mask::mask;
 use super::message::{beginning, distinct, located};
 use super::pattern;
-use super::rank::without_origin;
+use super::rank::{Rank, rank, without_origin};
 
 /// All of them, so that a new failure shows beside an old one. Each has its message.
 pub fn failed_tests(log: &str) -> Option<String> {
@@ -53,12 +53,13 @@ fn messages_of_go<'a>(lines: &[&'a str]) -> BTreeMap<&'a str, Vec<String>> {
     let (mut messages, mut test, mut is_announced) = (BTreeMap::<_, Vec<_>>::new(), None, false);
     for line in lines {
         test = test_of_go(line).or(test);
-        let counts =
-            entry.is_match(line) || of_testify.is_match(line) || is_announced && line.starts_with(' ');
+        let counts = entry.is_match(line)
+            || of_testify.is_match(line)
+            || is_announced && pattern!("^ +[A-Za-z]").is_match(line);
         if let Some(test) = test.filter(|_| counts) {
             messages.entry(test).or_default().push(mask(line));
         }
-        is_announced = entry.is_match(line) && pattern!(r"[^0-9]:\s*$").is_match(line);
+        is_announced = entry.is_match(line) && line.ends_with(':') && rank(line, line) > Rank::Plain;
     }
     messages
 }

@@ -28,12 +28,19 @@ pub fn exception(output: &str) -> Option<Report> {
     }
     add_bare_cause(&mut all, &output[read..]);
     let last = all.last()?;
-    let uncaught = all.iter().filter(|thrown| thrown.is_uncaught);
-    let (text, ending) = match distinct(uncaught.flat_map(|thrown| thrown.texts.clone()), "; ") {
-        Some(text) => (text, Ending::Thread),
-        None => (distinct(last.texts.clone(), "; ")?, Ending::PerhapsHandled),
-    };
+    let mut texts =
+        Vec::from_iter(all.iter().filter(|thrown| thrown.is_uncaught).flat_map(|thrown| &thrown.texts));
+    let ending = if texts.is_empty() { Ending::PerhapsHandled } else { Ending::Thread };
+    if texts.is_empty() || has_ended_node(&output[last.end..]) {
+        texts.extend(&last.texts);
+    }
+    let text = distinct(texts.into_iter().cloned(), "; ")?;
     Some(Report { text, end: last.end, ending })
+}
+
+/// Node.js names its version after the error that has ended it.
+pub fn has_ended_node(after: &str) -> bool {
+    after.contains("\nNode.js v")
 }
 
 /// Node.js prints no frames for a value that is no `Error`.

@@ -11,7 +11,7 @@ mod python;
 mod ruby;
 mod rust;
 
-pub use exceptions::without_thread;
+pub use exceptions::{has_ended_node, without_thread};
 pub use native::undefined_behaviour;
 
 use super::pattern;
