@@ -270,6 +270,24 @@ def test_an_error_in_an_exit_hook_tells_nobody(
     assert program.run(text)[0] == status
 
 
+@pytest.mark.parametrize("closer", ["Recorder()", "weakref.finalize(set(), w.close)", "next(steps())"])
+def test_an_error_in_a_destructor_tells_nobody(program: Program, proxy: Proxy, closer: str) -> None:
+    refuse_appends(proxy, 409, "conflict")
+    text = f"""
+    import weakref
+    class Recorder:
+        def __del__(self):
+            w.close()
+    def steps():
+        with w:
+            yield
+    work()
+    {closer}
+    """
+    status, said = program.run(text)
+    assert (status, "may not be saved" in said) == (1, True)
+
+
 @pytest.mark.parametrize("target", ["w", "tree.writer(linger=3600)"])
 def test_what_a_callback_appends_at_exit_goes_in_one_batch(
     program: Program, tree: Tree, proxy: Proxy, target: str

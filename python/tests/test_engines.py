@@ -125,6 +125,22 @@ def test_reading_threads_do_not_abort_the_end_of_python(arguments: list[str]) ->
         assert run(START + dedent(text), *arguments) == (0, "")
 
 
+def test_threads_that_read_exports_do_not_abort_a_slow_end_of_python(arguments: list[str]) -> None:
+    text = """
+    class Slow:
+        def __del__(self, sleep=time.sleep):
+            sleep(1)
+    with tree.writer() as w:
+        [w.append(None) for _ in range(1000)]
+    for _ in range(8):
+        repeat(lambda: tree.export().read_all())
+    sys.slow, rootline.standstill.EXIT_WAIT_S = Slow(), 20
+    time.sleep(0.3)
+    """
+    for _ in range(3):
+        assert run(START + dedent(text), *arguments) == (0, "")
+
+
 def test_an_idle_writer_does_not_hold_the_exit_up(arguments: list[str]) -> None:
     text = "rootline.standstill.EXIT_WAIT_S = 3600; (w := tree.writer()).append(None)\n"
     for ending in (*EXITS.values(), "sys.exit(3)"):

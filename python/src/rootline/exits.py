@@ -19,8 +19,9 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from types import ModuleType
+from types import FrameType, ModuleType
 from typing import Any
+from weakref import finalize
 
 from rootline import c_exit, greenlets, host, lookout, notes, standstill, workers
 from rootline.errors import BadRequest
@@ -57,6 +58,18 @@ def _is_in_callback() -> bool:
 
 def is_in_exit_hook() -> bool:
     return workers.is_main_thread() and not threading.main_thread().is_alive()
+
+
+def is_in_destructor() -> bool:
+    """Python only prints what a destructor raises, or a generator that it closes."""
+    error, seen = sys.exception(), set[int]()
+    while not (error is None or isinstance(error, GeneratorExit) or id(error) in seen):
+        seen.add(id(error))
+        error = error.__context__
+    frame: FrameType | None = sys._getframe()
+    while frame and frame.f_code.co_name != "__del__" and frame.f_code is not finalize.__call__.__code__:
+        frame = frame.f_back
+    return isinstance(error, GeneratorExit) or frame is not None
 
 
 def is_ending() -> bool:

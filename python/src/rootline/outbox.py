@@ -316,8 +316,10 @@ class Outbox:
         return failure and fresh(failure)
 
     def _can_tell(self) -> bool:
-        """What is raised on a writer's thread, or while the process ends, cannot reach the exit status."""
-        return not (exits.is_ending() or exits.is_in_exit_hook() or current_thread())
+        """What is raised on a writer's thread, in a destructor or at the end cannot set the exit status."""
+        return not (
+            exits.is_ending() or exits.is_in_exit_hook() or current_thread() or exits.is_in_destructor()
+        )
 
     def _is_on_sender(self) -> bool:
         """The garbage collector runs destructors on any thread."""

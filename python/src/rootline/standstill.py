@@ -6,7 +6,8 @@ Every call and every thread of the client soon waits, for a socket or a bell. Th
 
 import atexit
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from types import FrameType
 from typing import TypeVar, TypeVarTuple
 
@@ -24,6 +25,10 @@ LOOK_PERIOD_S = 0.005
 _resting: set[int] = set()
 #: The thread that ends the process, and until when the others are kept.
 _ending: tuple[int, float] | None = None
+#: The thread of each generator that Arrow is reading.
+_feeding: dict[object, int] = {}
+#: Such threads, once they sleep through Python's shutdown. `None` until that begins.
+_asleep: set[int] | None = None
 
 
 def rest(wait: Callable[[*A], R], *arguments: *A) -> R:
@@ -33,12 +38,25 @@ def rest(wait: Callable[[*A], R], *arguments: *A) -> R:
         return wait(*arguments)
     finally:
         _resting.discard(this)
+        if _asleep is not None and _ending and _ending[0] != this and this in _feeding.copy().values():
+            _asleep.add(this)
+            time.sleep(max(0.0, _ending[1] - time.monotonic()))
         if _ending and _ending[0] == this and not sys.is_finalizing():  # A later hook uses the client.
             begin()
         while _ending and _ending[0] not in {this, *_resting} and time.monotonic() < _ending[1]:
             _resting.add(this)
             time.sleep(LOOK_PERIOD_S)
             _resting.discard(this)
+
+
+@contextmanager
+def feeding_arrow() -> Iterator[None]:
+    """For a generator that Arrow calls. Its waits are inside Arrow, so none may end during the shutdown."""
+    _feeding[generator := object()] = thread.get_ident()
+    try:
+        yield
+    finally:
+        _feeding.pop(generator, None)
 
 
 def begin() -> None:
@@ -48,8 +66,9 @@ def begin() -> None:
     deadline, users = time.monotonic() + EXIT_WAIT_S, set[int]()
     while time.monotonic() < deadline:
         frames = sys._current_frames()
-        users = {other for other, frame in frames.items() if other in users or _is_in_client(frame)}
-        if users <= {_ending[0], *_resting}:
+        feeding = set(_feeding.copy().values() if _asleep is not None else ())
+        users = {other for other, frame in frames.items() if other in users | feeding or _is_in_client(frame)}
+        if users <= {_ending[0], *(_resting - feeding), *(_asleep or ())}:
             return
         time.sleep(LOOK_PERIOD_S)
 
@@ -69,7 +88,9 @@ class _AfterExitHooks:
         self._has_run = True
 
     def __del__(self) -> None:
+        global _asleep
         if self._has_run:
+            _asleep = set()
             begin()
 
 
@@ -77,6 +98,7 @@ def _forget_parent() -> None:
     global _ending
     _ending = None
     _resting.clear()
+    _feeding.clear()
 
 
 atexit.register(_AfterExitHooks())

@@ -7,8 +7,6 @@ destructors. So `is_told` is set, and the loss is not reported.
 Right: the status is 1. In the control nothing calls `close`.
 """
 
-# Open: a close that fails in a destructor leaves the status 0
-
 from rig_clients import *
 
 PROGRAM = f"""

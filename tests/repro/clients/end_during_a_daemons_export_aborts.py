@@ -7,7 +7,6 @@ counts that as rest, but the wait ends while Python shuts down, which then ends 
 Right: the status 0 in every run. In the control the thread reads the same nodes by `search`.
 """
 
-# Open: a program aborts if it ends while a daemon thread reads an export
 # By hand: it is a race
 
 from rig_clients import *
