@@ -8,7 +8,6 @@ pruned copy, which lacks objects too. `retire` in compact/mod.rs collects every 
 Right: after `recover`, the path to the kept crash answers. The control prunes once.
 """
 
-# Open: after two prunings and one store's failover, the collector deletes the only whole copy
 # By hand: it waits for a collection, which takes over a minute
 
 from rig_stripes import *
@@ -42,10 +41,9 @@ originals = files()
 for kinds in ["crash"] if CONTROL else ["crash,pass", "crash"]:
     prune_all("--keep", kinds, "--yes")
 c.go_back(0)
-print("recover:", *c.run("recover"))
 assert originals <= files()
-if not wait_for(lambda: not failures(), 15):
-    wait_for(lambda: not originals <= files(), 90)
-    time.sleep(15)
+time.sleep(75)  # The collector comes first.
+print("recover:", *c.run("recover"))
+wait_for(lambda: not failures(), 15)
 failed = failures()
 verdict(failed, f"the crashes' paths get {failed}, and {len(originals - files())} original files are deleted")

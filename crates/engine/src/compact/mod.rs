@@ -45,7 +45,7 @@ use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::life::Appends;
 use crate::format::names::{self, LogId, PartitionKey};
-use crate::jobs::pruned_copy::needed_original;
+use crate::jobs::pruned_copy::needed_originals;
 use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect};
 use crate::levels::{Builder, Task};
 use crate::lsm::Storage;
@@ -398,15 +398,16 @@ impl Compactor {
         let (store, path) = (&self.storage.store, names::descriptor(name));
         lifecycle::finish_drop(&self.storage, name, &store.load(&path, &Trace::default()).await?).await?;
         let Descriptor { state, mut retired, life, .. } = store.load(&path, &Trace::default()).await?;
-        let mut needed = None;
+        let mut needed = Vec::new();
         // guard grace-of-pruned-trees: if false && $
         if state == State::Live && life.appends == Appends::Closed && !retired.is_empty() {
             // A pruning has left these. Readers and a replica may not have seen its switch, and its uploads may still land.
             let Settings { descriptor_lifetime, store_deadline, replica_lag, .. } = self.storage.settings;
             sleep(descriptor_lifetime.max(store_deadline).max(replica_lag)).await;
             let now: Descriptor = store.load(&path, &Trace::default()).await?;
-            needed = needed_original(&self.storage, &now).await?.map(|original| original.id);
-            retired.retain(|old| now.retired.contains(old) && Some(old.id) != needed);
+            needed = needed_originals(&self.storage, &now).await?;
+            retired
+                .retain(|old| now.retired.contains(old) && !needed.iter().any(|needed| needed.id == old.id));
         }
         for old in retired {
             let partitions = (0..old.partitions).map(|number| PartitionKey { tree: old.id, number });
@@ -424,7 +425,7 @@ impl Compactor {
             };
             store.swap(&path, forget).await?;
         }
-        needed.map_or(Ok(()), |_| {
+        needed.first().map_or(Ok(()), |_| {
             Err(Error::unavailable(format!(
                 "the pruned copy of {name} lacks objects, so its original stays; run `rootline recover`"
             )))

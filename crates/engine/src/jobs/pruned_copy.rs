@@ -1,8 +1,7 @@
-//! One of several stores may go back to before a pruning, while the descriptor in another names the pruned copy. The original
-//! is then all that has the kept nodes. So it is not collected, and a recovery makes it the tree again.
+//! One of several stores may go back to before some prunings, while the descriptor in another names the last pruned copy. One
+//! of its **originals** is then all that has the kept nodes. So none is collected, and a recovery makes that the tree again.
 
 use futures::future::try_join_all;
-use itertools::izip;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 
@@ -15,26 +14,28 @@ use crate::format::manifest::Manifest;
 use crate::format::names::{self, PartitionKey};
 use crate::lsm::Storage;
 
-/// The incarnation that the tree was last pruned from, if its collection has not begun and the copy lacks objects.
+/// If the tree's pruned copy lacks objects: all that it was pruned from and whose collection has not begun, latest first.
 #[boxed]
-pub async fn needed_original(storage: &Storage, descriptor: &Descriptor) -> Result<Option<Incarnation>> {
+pub async fn needed_originals(storage: &Storage, descriptor: &Descriptor) -> Result<Vec<Incarnation>> {
     let Descriptor { state, current, retired, life, .. } = descriptor;
+    let mut originals = Vec::new();
     if *state != State::Live || storage.witness.stores() == 1 {
-        return Ok(None);
+        return Ok(originals);
     }
-    let last = life.pruned.iter().skip(life.inherited_prunings).next_back();
-    let Some(&original) = last.and_then(|last| retired.iter().find(|old| old.id == last.replaced)) else {
-        return Ok(None);
-    };
-    if manifests(storage, original).await?.iter().any(|manifest| manifest.closed) {
-        return Ok(None);
+    for pruned in life.pruned.iter().skip(life.inherited_prunings).rev() {
+        if let Some(&original) = retired.iter().find(|old| old.id == pruned.replaced)
+            && !manifests(storage, original).await?.iter().any(|manifest| manifest.closed)
+        {
+            originals.push(original);
+        }
     }
-    let is_needed = lacks_objects(storage, descriptor, *current, original).await?
-        || !storage.store.lists(&names::findings(current.id)).await?;
-    Ok(is_needed.then_some(original))
+    let are_needed = !originals.is_empty()
+        && (lacks_objects(storage, descriptor, *current, &originals).await?
+            || !storage.store.lists(&names::findings(current.id)).await?);
+    Ok(if are_needed { originals } else { Vec::new() })
 }
 
-/// Says whether the original is needed and whole, and then makes it the tree, unless it is a `dry_run`.
+/// Says whether an original is needed and whole, and then makes the latest such the tree, unless it is a `dry_run`.
 #[boxed]
 pub async fn go_back_to_original(tree: &Tree, dry_run: bool) -> Result<bool> {
     if tree.life().pruned.is_empty() {
@@ -42,12 +43,12 @@ pub async fn go_back_to_original(tree: &Tree, dry_run: bool) -> Result<bool> {
     }
     let found: Descriptor =
         tree.storage.store.load(&names::descriptor(&tree.name), &Trace::default()).await?;
-    let Some(original) = needed_original(&tree.storage, &found).await? else { return Ok(false) };
-    if lacks_objects(&tree.storage, &found, original, found.current).await? {
-        return Ok(false);
-    }
+    let Some(original) = latest_whole_original(&tree.storage, &found).await? else { return Ok(false) };
     let undo = |descriptor: &mut Descriptor| {
-        let last = descriptor.life.pruned.pop().filter(|_| descriptor.retired.contains(&original));
+        let pruned = &mut descriptor.life.pruned;
+        let first = pruned.iter().rposition(|pruned| pruned.replaced == original.id);
+        let first = first.filter(|_| descriptor.retired.contains(&original));
+        let last = first.and_then(|first| pruned.split_off(first).pop());
         let keep = last.ok_or_else(|| Error::unavailable("the tree has changed; run this again"))?.keep;
         let message = "the store has lost a part of the pruned copy; ask for the pruning again".to_owned();
         let step = Step::Failed { is_damage: false, message };
@@ -69,6 +70,17 @@ pub async fn go_back_to_original(tree: &Tree, dry_run: bool) -> Result<bool> {
     Ok(true)
 }
 
+async fn latest_whole_original(storage: &Storage, descriptor: &Descriptor) -> Result<Option<Incarnation>> {
+    let originals = needed_originals(storage, descriptor).await?;
+    let all = [&originals[..], &[descriptor.current]].concat();
+    for original in originals {
+        if !lacks_objects(storage, descriptor, original, &all).await? {
+            return Ok(Some(original));
+        }
+    }
+    Ok(None)
+}
+
 fn keys(Incarnation { id, partitions }: Incarnation) -> impl Iterator<Item = PartitionKey> {
     (0..partitions).map(move |number| PartitionKey { tree: id, number })
 }
@@ -79,15 +91,19 @@ async fn manifests(storage: &Storage, of: Incarnation) -> Result<Vec<Manifest>> 
     try_join_all(keys(of).map(load)).await
 }
 
-/// Whether the original or the copy does. Both have merged the same slots, so the `other` shows a manifest that has gone back.
+/// Whether an original or the copy does. All have merged the same slots, so the `others` show a manifest that has gone back.
 async fn lacks_objects(
     storage: &Storage,
     descriptor: &Descriptor,
     one: Incarnation,
-    other: Incarnation,
+    others: &[Incarnation],
 ) -> Result<bool> {
-    let (own, others) = (manifests(storage, one).await?, manifests(storage, other).await?);
-    let is_behind = izip!(keys(descriptor.current), own, others)
-        .any(|(key, own, other)| own.floor < other.floor.max(descriptor.is_written(key).into()));
+    let own = manifests(storage, one).await?;
+    let mut is_behind =
+        keys(descriptor.current).zip(&own).any(|(key, own)| own.floor == 0 && descriptor.is_written(key));
+    for &other in others {
+        let other = manifests(storage, other).await?;
+        is_behind |= own.iter().zip(other).any(|(own, other)| own.floor < other.floor);
+    }
     Ok(is_behind || try_join_all(keys(one).map(|key| lacks_files(storage, key))).await?.contains(&true))
 }
