@@ -18,7 +18,7 @@ The first attempt may outlive its client's patience, and end the drop while the 
 | Let the node remember | The repeat may go to another node, or this one may die |
 | Let a withdrawal look for the files | It may look just before the first delete |
 
-**What the fix broke.** At first any retry counted, so a gateway's 504 and a lost file let a drop pass a withdrawal (`retention/lost_file_lets_a_drop_pass_a_withdrawal`, by a tester, a model). An attempt with no reply still counts, since a drop on a full store often outlasts its client's patience.
+**What the fix broke.** At first any retry counted, so a gateway's 504 and a lost file let a drop pass a withdrawal (`retention/lost_file_lets_a_drop_pass_a_withdrawal`, by a tester, a model). An attempt with no reply still counted, which was [wrong too](unanswered-drop-passes-a-withdrawal.md).
 
 **Cost.** A drop that is refused lists the tree's files. A program that speaks HTTP itself must drop the tree again, as the error tells it. If only archived files are gone, and no more than there is garbage, the count does not show it.
 

@@ -115,13 +115,13 @@ impl Client {
     }
 
     async fn drop_as_seen(&self, tree: &str, mut seen: Seen) -> Result<()> {
-        let may_have_begun = |setback: &Error| {
-            ["store is full", "no reply for"].iter().any(|words| setback.message.contains(words))
-        };
+        // Only a node's word shows that: an attempt without a reply may have reached none.
+        let has_begun = |setback: &Error| setback.message.contains("store is full");
         let mut is_repeated = false;
         loop {
             let request = on_tree(Method::DELETE, tree, "")?.with_query(&query_string::format_seen(seen));
-            let Outcome { result, retries, setbacks } = self.bytes(request).await;
+            let Outcome { result, retries, setbacks } =
+                self.bytes(Request { is_quick: false, ..request }).await;
             is_repeated |= retries > 0;
             match result {
                 // An earlier attempt may have dropped it and lost its reply.
@@ -129,7 +129,7 @@ impl Client {
                 // On a full store it may have deleted files, and then no later change can keep the tree.
                 Err(error)
                     if error.code == Code::Corrupt
-                        && setbacks.iter().any(may_have_begun)
+                        && setbacks.iter().any(has_begun)
                         && seen.revision.take().is_some() => {}
                 result => return result.map(drop),
             }

@@ -217,20 +217,26 @@ impl Node {
     pub async fn drop_tree(&self, tree: &str, mut seen: Option<Seen>) -> Result<()> {
         validate_tree_name(tree)?;
         loop {
-            match self.try_to_drop(tree, seen).await {
-                Err(error)
-                    if is_full(&error)
-                        && collect::make_room_to_drop(&self.0.storage, tree, &mut seen).await? => {}
+            let mut outcome = self.try_to_drop(tree, seen).await;
+            if outcome.as_ref().is_err_and(is_full) {
+                // Clients take the error of a full store to mean that the drop was admitted, and may have begun.
+                match collect::make_room_to_drop(&self.0.storage, tree, &mut seen).await {
+                    Ok(true) => continue,
+                    Ok(false) => {}
+                    Err(error) => outcome = Err(error),
+                }
+            }
+            return match outcome {
                 Err(error)
                     if error.code == Code::Conflict
                         && collect::may_have_made_room(&self.0.storage, tree).await? =>
                 {
-                    return Err(Code::Corrupt.error(format!(
-                        "another change has come first, but {tree} lacks files, as after a drop that began on a full store; drop it again"
-                    )));
+                    Err(Code::Corrupt.error(format!(
+                        "another change has come first, so {tree} stays, but it lacks files; if a drop began on a full store, drop it again"
+                    )))
                 }
-                outcome => return outcome,
-            }
+                outcome => outcome,
+            };
         }
     }
 

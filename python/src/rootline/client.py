@@ -82,8 +82,8 @@ class Client:
                     raise
             except Corrupt:
                 # On a full store it may have deleted files, and then no later change can keep the tree.
-                may_have_begun = any(words in str(setbacks) for words in ("store is full", "no whole reply"))
-                if may_have_begun and seen.pop("revision", None):
+                # Only a node's word shows that: an attempt without a reply may have reached none.
+                if "store is full" in str(setbacks) and seen.pop("revision", None):
                     continue
                 raise
             return

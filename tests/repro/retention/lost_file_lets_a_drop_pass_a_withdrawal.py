@@ -8,26 +8,16 @@ then leave out the revision after any retry, although no attempt has met a full 
 Right: the drop is refused, and the tree stays. The control loses no file.
 """
 
-from rig_retention import *
+from rig_drops import *
 
-c = small_cluster()
-url, store = c.url("ingest0"), c.url("store0")
-campaign(url)
-do("close", "t", "--url", url)
-files = lambda: [key for key in objects(store) if "/0/data/" in key]
-assert wait_for(lambda: files() and not described(url)["merge_lag_s"], 60, 0.1)
+t = Doomed()
 if not CONTROL:
-    assert call(store, "DELETE", "/rootline/" + files()[0])[0] == 204
-
-withdrawals = []
+    t.lose_a_file()
 
 
 def withdraw_instead(method, *_):
-    if method == "DELETE" and not withdrawals:
-        withdrawals.append(do("retain", "t", "--forever", "--url", url))
-        return 504, b"the gateway has timed out"
-    return None
+    return (504, b"the gateway has timed out") if method == "DELETE" and t.withdraw_once() else None
 
 
-print(run("drop", "t", "--yes", "--url", Proxy(url, withdraw_instead).url), withdrawals)
-verdict(ask(url, "GET", "/v1/trees/t/incarnation")[0] == 404, "the tree is gone after a confirmed withdrawal")
+print(run("drop", "t", "--yes", "--url", Proxy(t.url, withdraw_instead).url))
+t.must_stay()

@@ -7,30 +7,19 @@ leave out the revision after an attempt without a reply. For Python, any broken 
 Right: the drop is refused, and the tree stays. The control loses no file.
 """
 
-# Open: in a tree that has lost a file, a drop that got no reply overrides a later withdrawal
-
 import rootline
-from rig_retention import *
+from rig_drops import *
 
-c = small_cluster()
-url, store = c.url("ingest0"), c.url("store0")
-campaign(url)
-do("close", "t", "--url", url)
-files = lambda: [key for key in objects(store) if "/0/data/" in key]
-assert wait_for(lambda: files() and not described(url)["merge_lag_s"], 60, 0.1)
+t = Doomed()
 if not CONTROL:
-    assert call(store, "DELETE", "/rootline/" + files()[0])[0] == 204
-
-withdrawals = []
+    t.lose_a_file()
 
 
 def withdraw_and_hang_up(method, *_):
-    if method == "DELETE" and not withdrawals:
-        withdrawals.append(do("retain", "t", "--forever", "--url", url))
+    if method == "DELETE" and t.withdraw_once():
         raise ConnectionAbortedError
 
 
 with suppress(rootline.Conflict, rootline.Corrupt):
-    rootline.Client(Proxy(url, withdraw_and_hang_up).url).drop_tree("t")
-assert withdrawals
-verdict(ask(url, "GET", "/v1/trees/t/incarnation")[0] == 404, "the tree is gone after a confirmed withdrawal")
+    rootline.Client(Proxy(t.url, withdraw_and_hang_up).url).drop_tree("t")
+t.must_stay()

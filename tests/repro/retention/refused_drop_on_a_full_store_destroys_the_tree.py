@@ -11,42 +11,27 @@ Right result: the drop is refused and the tree is whole, or the drop succeeds. W
 only slow.
 """
 
-from rig_log import counted, reroute, restart
-from rig_retention import *
+from rig_drops import *
 
-c = small_cluster()
-proxy, url, store = Proxy(c.url("store0")), c.url("ingest0"), c.url("store0")
-reroute(c, "query0", proxy.url)
-restart(c, "query0")
-ids = campaign(url)
-do("close", "t", "--url", url)
-files = lambda: [key for key in objects(store) if "/0/data/" in key]
-assert wait_for(lambda: files() and not described(url)["merge_lag_s"], 60, 0.1)
-
-is_writing, is_kept = threading.Event(), threading.Event()
+t, is_writing, is_kept = Doomed(), threading.Event(), threading.Event()
 
 
 def answer(method, path, _):
     if is_descriptor_write(method, path):
-        if files() and not CONTROL:
-            return s3_error(507, "XMinioStorageFull", "full")
+        if t.files() and not CONTROL:
+            return FULL
         is_writing.set()
         is_kept.wait()
     return None
 
 
-proxy.answer = answer
+t.proxy.answer = answer
 drop = "/v1/trees/t?incarnation={incarnation}&revision={revision}"
-drop = drop.format(**must(url, "GET", "/v1/trees/t/incarnation"))
-dropping = ThreadPoolExecutor().submit(ask, c.url("query0"), "DELETE", drop)
+drop = drop.format(**must(t.url, "GET", "/v1/trees/t/incarnation"))
+dropping = ThreadPoolExecutor().submit(ask, t.door, "DELETE", drop)
 assert is_writing.wait(90)
-print(do("retain", "t", "--forever", "--url", url))
+t.withdraw_once()
 is_kept.set()
 status, reply = dropping.result()
 print(status, reply)
-restart(c, "query0")
-count = counted(c.url("query0"), "t")
-verdict(
-    status != 200 and count != len(ids),
-    f"the drop got {status}, the tree has {len(files())} files left, and a count of its {len(ids)} events gives {count}",
-)
+t.must_be_whole_unless(status == 200)

@@ -52,6 +52,8 @@ pub(crate) struct Request {
     pub body: Bytes,
     /// A node may think long about it.
     pub is_query: bool,
+    /// If it is no query, its first attempt may be given up early.
+    pub is_quick: bool,
     /// Goes to the stream's owner, if one is known.
     pub follows_hint: bool,
     /// Unset by a caller that will know better than a timer when a `sequence_gap` has closed.
@@ -71,6 +73,7 @@ impl Request {
             format: Format::Json,
             accepted: Format::Json,
             body: Bytes::new(),
+            is_quick: true,
             follows_hint: false,
             retries_gaps: true,
             ids: None,
@@ -314,7 +317,11 @@ impl Transport {
         let rival = self.may_ask_twice(request).then(|| self.router.next_after(node)).flatten();
         let rival = rival.map(|node| Rival { node, since: began });
         // A firewall may have forgotten the connection, which no probe on another one shows.
-        let is_hasty = !request.is_query && age.is_none() && timeout < self.deadline && node.is_quick();
+        let is_hasty = request.is_quick
+            && !request.is_query
+            && age.is_none()
+            && timeout < self.deadline
+            && node.is_quick();
         let silence = if is_hasty { timeout / HASTE } else { timeout };
         let response = reply::wait(node, rival.as_ref(), silence.saturating_add(upload), response).await;
         // Then it has probably forgotten the idle ones too.

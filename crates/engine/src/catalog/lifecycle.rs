@@ -171,12 +171,13 @@ fn admit_drop(life: &mut Life, request: Change) -> Result<bool> {
     life.changes.admit(request, Subject::Drop, |later| later != Some(&Subject::Expiry))
 }
 
-/// Whether step 1 would be taken on this descriptor.
-pub fn admits_drop(live: &Descriptor, seen: Option<Seen>) -> bool {
-    seen.is_none_or(|seen| {
-        live.is_or_was(seen.incarnation.0)
-            && admit_drop(&mut live.life.clone(), Change::new(seen.revision, &Subject::Drop, 0)).is_ok()
-    })
+/// Gives the error that step 1 would meet on this descriptor.
+pub fn check_drop(live: &Descriptor, name: &str, seen: Option<Seen>) -> Result<()> {
+    let Some(Seen { incarnation, revision }) = seen else { return Ok(()) };
+    if !live.is_or_was(incarnation.0) {
+        return Err(unknown_tree(name));
+    }
+    admit_drop(&mut live.life.clone(), Change::new(revision, &Subject::Drop, 0)).map(drop)
 }
 
 /// Steps 2 and 3, if the descriptor is in the middle of a drop.

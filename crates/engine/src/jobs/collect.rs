@@ -15,10 +15,11 @@ use object_store::ObjectMeta;
 use object_store::path::Path;
 use rootline_macros::boxed;
 use rootline_protocol::identity::Seen;
-use rootline_protocol::{Error, Result};
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::sleep;
 
 use super::gate::Gate;
+use super::pruned_copy::needed_originals;
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::{lifecycle, unknown_tree};
@@ -69,14 +70,15 @@ pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionK
 /// For a drop that a full store keeps from writing. Deletes a page of the files of the name's tree, or of an earlier
 /// one that is not collected yet, and says whether any were left.
 ///
-/// A live tree is left alone unless the drop would be admitted now. Its first delete decides the drop, which from then on
-/// names no revision, so that no later change refuses it.
+/// A live tree is left alone if the drop would be refused now, and that is the error. Its first delete decides
+/// the drop, which from then on names no revision, so that no later change refuses it.
 #[boxed]
 pub async fn make_room_to_drop(storage: &Storage, name: &str, seen: &mut Option<Seen>) -> Result<bool> {
     if make_room_to_collect(storage, name).await? {
         return Ok(true);
     }
-    let has_deleted = make_room(storage, name, |live| lifecycle::admits_drop(live, *seen)).await?;
+    let is_doomed = |live: &Descriptor| lifecycle::check_drop(live, name, *seen).map(|()| true);
+    let has_deleted = make_room(storage, name, is_doomed).await?;
     seen.iter_mut().for_each(|seen| _ = seen.revision.take_if(|_| has_deleted));
     Ok(has_deleted)
 }
@@ -84,7 +86,7 @@ pub async fn make_room_to_drop(storage: &Storage, name: &str, seen: &mut Option<
 /// The same for trees whose drop is written.
 #[boxed]
 pub async fn make_room_to_collect(storage: &Storage, name: &str) -> Result<bool> {
-    make_room(storage, name, |_| false).await
+    make_room(storage, name, |_| Ok(false)).await
 }
 
 /// Whether the live tree lacks files. A full store takes no record of a drop that has begun, so that is its only trace.
@@ -120,12 +122,22 @@ pub(super) async fn lacks_files(storage: &Storage, key: PartitionKey) -> Result<
 
 /// The levels go first, since they are derived. A tree without some of its runs gives `corrupt` and no wrong answer,
 /// which a tree without its last slots might. So those stay until the drop is written.
-async fn make_room(storage: &Storage, name: &str, is_doomed: impl Fn(&Descriptor) -> bool) -> Result<bool> {
+async fn make_room(
+    storage: &Storage,
+    name: &str,
+    is_doomed: impl Fn(&Descriptor) -> Result<bool>,
+) -> Result<bool> {
     storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
     let found: Descriptor = storage.store.load(&names::descriptor(name), &Trace::default()).await?;
     let Descriptor { state, current, mut retired, .. } = found.clone();
-    if state == State::Dropping || state == State::Live && is_doomed(&found) {
+    if state == State::Dropping || state == State::Live && is_doomed(&found)? {
         retired.push(current);
+    } else {
+        let needed = match needed_originals(storage, &found).await {
+            Err(error) if error.code == Code::Corrupt => return Ok(false),
+            needed => needed?,
+        };
+        retired.retain(|old| !needed.iter().any(|needed| needed.id == old.id));
     }
     for &Incarnation { id: tree, partitions } in &retired {
         let partitions = (0..partitions).map(|number| PartitionKey { tree, number }.folder());
