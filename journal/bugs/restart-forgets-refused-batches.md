@@ -12,6 +12,7 @@ It writes a new start to the descriptor at once, since it may be the next to res
 Starting the time anew whenever a node ends would need no messages, but with daily restarts a policy of a week would never act. Telling the keeper before each refusal would add load under overload.
 
 **Not curable.** A batch that reaches a node in its last half second is forgotten. Had it come that much later, no node would have seen it.
+`retention/policy_forgets_the_last_batch_of_a_killed_node` shows it, and is expected to fail: a policy of 45 s acted 15 s after the batch. The knowledge dies with the node, so a fix must either hold each refusal until the keeper has heard, which an overloaded or cut-off node cannot do, or start the time anew at each death.
 
 **Cost.** Two small messages a second from each such compact node to each member.
 
