@@ -13,7 +13,7 @@ A removed rule is gone for good, but the mark has the time of its last crash. If
 
 **Cost.** A guess can be a false return, until that bug is marked. In a project that had rules under 0.8.0, a question also reads the trees of its old `fixed` marks.
 
-**What is left.** A mark by a removed rule stays without effect, as it was in 0.8.0, if its tree is dropped or lacks the bug, or if the removal has joined it with later crashes. Of a bug that the removal has split, only the last part is found. Nothing stored tells a mark without crashes from one whose fix has held.
+**What was left,** until [the gate learned to doubt](gate-passes-in-doubt.md). A mark by a removed rule stays without effect, as it was in 0.8.0, if its tree is dropped or lacks the bug, or if the removal has joined it with later crashes. Of a bug that the removal has split, only the last part is found. Nothing stored tells a mark without crashes from one whose fix has held.
 
 **Test.** The script `mark_of_0_8_0_misses_its_other_rules`.
 

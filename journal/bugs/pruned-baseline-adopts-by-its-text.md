@@ -10,7 +10,7 @@
 
 **Cost.** Such bugs are new until the baseline is a later tree, even if they are the old ones.
 
-**What is left.** The bodies are gone, so the first two rules go by signs and not by proof. A rule that matched only a line outside the text looks like an unrelated one (`pruned_baseline_adopts_a_part_by_a_later_line`, expected to fail).
+**What was left,** until [the gate learned to doubt](gate-passes-in-doubt.md). The bodies are gone, so the first two rules go by signs and not by proof. A rule that matched only a line outside the text looks like an unrelated one (`pruned_baseline_adopts_a_part_by_a_later_line`).
 And a text that a release has only made longer, as by a function, is taken for the same bug. The exact answer to both is to call every pruned bug new after any `keep` rule or upgrade, which `upgrade_renames_marked_bugs` forbids for the second.
 
 **The fix caused a bug,** which a tester, a model, found: `unrelated_keep_rule_makes_pruned_bugs_new`. A rule without words counted for every bug, and `rc` was found in `src`. Now only whole words count, so a rule without any belongs to what is left.

@@ -34,7 +34,7 @@ pub struct Bugs {
     pub total: u64,
     /// Its bugs, in the same way.
     pub total_bugs: u64,
-    /// Those of them that have returned, or that have no status and are not in the tree `against`.
+    /// Those of them that have returned, or that have no status and are not surely in the tree `against`.
     pub new_bugs: u64,
     /// Largest first; then by text.
     pub bugs: Vec<Bug>,
@@ -80,12 +80,17 @@ pub struct Bug {
     pub link: Option<String>,
     /// It is marked as fixed, and has crashed again since.
     pub returned: bool,
+    /// Why it may be new or have returned, although it is `ongoing`. A status ends that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub doubt: Option<String>,
 }
 
 impl Bug {
     /// Whether it needs someone's attention.
     pub fn is_new(&self) -> bool {
-        self.returned || self.status == Status::None && matches!(self.trend, None | Some(Trend::New))
+        self.returned
+            || self.doubt.is_some()
+            || self.status == Status::None && matches!(self.trend, None | Some(Trend::New))
     }
 }
 

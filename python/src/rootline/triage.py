@@ -35,6 +35,8 @@ class Bug:
     link: str | None
     #: It is marked as fixed, and has crashed again since.
     returned: bool
+    #: Why it may be new or have returned, although it is ongoing. It then counts in `new_bugs`.
+    doubt: str | None = None
 
 
 @dataclass(frozen=True)
@@ -42,7 +44,7 @@ class Bugs:
     #: All the tree's crashes and bugs, whatever `hide` and `limit` leave out.
     total: int
     total_bugs: int
-    #: The bugs that have returned, or that have no status and are not in the tree `against`.
+    #: The bugs that have returned, or that have no status and are not surely in the tree `against`.
     new_bugs: int
     #: Largest first.
     bugs: list[Bug]

@@ -4,10 +4,9 @@ tree is dropped. The bug returns, and the gate passes.
 Promises T3, T7 and T8: a mark follows its crashes, and outlives drops.
 Cause: 0.8.0 stored no removed rule, so `heirs_by_time` in crates/engine/src/triage/old_marks.rs needs the marked tree. What it
 finds there is not stored.
-Right: the gate fails, as it did before the drop. The control keeps the tree.
+Right: the gate fails, as it did before the drop, and names the mark until that is withdrawn. The control keeps the tree.
 """
 
-# Open: a `fixed` mark by a rule that 0.8.0 removed is not followed once its tree is dropped
 # Needs: RELEASE_0_8_0
 
 import os
@@ -21,7 +20,8 @@ site = Site()
 site.night("raft-1", CRASH)
 site.night("raft-2", CRASH)
 site.do("rules", "raft-2", "--mask", r"user \w+")
-site.do("mark", "raft-2", site.signature("raft-2", "lost"), "--status", "fixed")
+marked = site.signature("raft-2", "lost")
+site.do("mark", "raft-2", marked, "--status", "fixed")
 site.do("rules", "raft-2", "--remove", "1")
 
 site.upgrade(NEW)
@@ -31,4 +31,8 @@ if not CONTROL:
     site.do("drop", "raft-2", "--yes")
 code, said = site.gate("raft-3", "--against", "raft-1")
 print(said)
+if code and not CONTROL:
+    assert marked in said
+    site.do("mark", "raft-3", marked, "--status", "none")
+    assert site.gate("raft-3", "--against", "raft-1")[0] == 0
 rig.verdict(code == 0, "the gate passes a fixed bug that has returned")

@@ -6,8 +6,6 @@ Cause: only the text is left, so this rule looks like one that has nothing to do
 Right: the gate fails. The control's pruning keeps the crashes.
 """
 
-# Open: a pruned baseline adopts a new bug if a later rule tells them apart by a line outside their text
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

@@ -64,6 +64,9 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
         let kinds = Vec::from_iter(&bugs.removed_kinds);
         note(format!("warning: the kinds {kinds:?} are left out, since a pruning has not kept their bugs"));
     }
+    for Bug { signature, doubt, .. } in &bugs.bugs {
+        doubt.iter().for_each(|doubt| note(format!("warning: {signature} counts as new, since {doubt}")));
+    }
     let printed = if args.format == ReportFormat::Json { print_json(&bugs) } else { print_bugs(&bugs) };
     // Before the error of a closed pipe, which would end the command with 0.
     if args.fail_on.is_some() {

@@ -17,6 +17,8 @@ use super::record::{Record, Versioned};
 use crate::base::wire::unframe;
 
 const REMEMBERED_CHANGES_OF_RULES: usize = 64;
+/// Among the `old_scopes`, it stands for lists that later ones may have replaced.
+pub const SCOPE_OF_LOST_RULES: Trees = Trees::Only(Vec::new());
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ProjectRecord {

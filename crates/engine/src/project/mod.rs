@@ -15,7 +15,7 @@ pub use stored::{load, name_of, names_of, swap};
 
 use crate::base::Runtime;
 use crate::catalog::Tree;
-use crate::format::project::{ProjectRecord, StoredMark};
+use crate::format::project::{ProjectRecord, SCOPE_OF_LOST_RULES, StoredMark};
 
 /// What a project's record says about one of its trees, as of now.
 pub struct Project {
@@ -26,6 +26,8 @@ pub struct Project {
     pub revision: Revision,
     /// Under format 8, which kept no trace of those that were removed.
     pub had_old_rules: bool,
+    /// Whether its record shows that one of those lists may have been replaced.
+    pub lacks_old_rules: bool,
     rule_history: Vec<(u64, Vec<Rule>)>,
 }
 
@@ -37,7 +39,16 @@ impl Project {
         let rule_history = record.rule_history_of(&tree.name);
         let marks = record.marks.into_iter().filter(|mark| mark.scope.includes(&tree.name)).collect();
         let had_old_rules = !record.old_scopes.is_empty();
-        Ok(Project { rules, marks, namings: record.namings, revision, had_old_rules, rule_history })
+        let lacks_old_rules = record.old_scopes.contains(&SCOPE_OF_LOST_RULES);
+        Ok(Project {
+            rules,
+            marks,
+            namings: record.namings,
+            revision,
+            had_old_rules,
+            lacks_old_rules,
+            rule_history,
+        })
     }
 
     pub fn naming(&self) -> Naming {

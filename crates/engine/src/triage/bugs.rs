@@ -11,9 +11,10 @@ use rootline_protocol::{
     Bug, Bugs, BugsQuery, Code, Naming, NodeId, Result, Signature, Status, Trees, Trend,
 };
 
-use super::marks::MarksByBug;
-use super::regrouping::{follow_stored, may_be_a_part, may_be_kept_apart, was_misread};
-use super::verdict::verdict;
+use super::marks::Marks;
+use super::old_marks::doubt_by_mark;
+use super::regrouping::{doubt_of, follow_stored, may_be_a_part, may_be_kept_apart, was_misread};
+use super::verdict::{has_returned, verdict};
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::catalog::{Catalog, Tree};
 use crate::format::bug_table::Group;
@@ -27,6 +28,8 @@ pub struct Comparison {
     pub grouping: Grouping,
     pub found: Findings,
     pub earlier: Option<Findings>,
+    /// Why the earlier tree may not have had a bug, although it lists that.
+    doubts: BTreeMap<Signature, &'static str>,
 }
 
 impl Comparison {
@@ -52,6 +55,9 @@ impl Comparison {
                 continue;
             }
             let Some(Group { text, .. }) = summary.groups.get(&former) else { continue };
+            for &heir in heirs.iter().filter(|heir| !remaining.groups.contains_key(heir)) {
+                self.doubts.extend(doubt_of(heir != former, made_by, rules).map(|doubt| (heir, doubt)));
+            }
             let is_renamed = |&heir: &Signature| {
                 let heir = &self.found.summary.groups[&heir].text;
                 !may_be_a_part(heir, text, made_by, rules)
@@ -105,7 +111,8 @@ impl Triage {
         let (found, earlier) =
             try_join(self.findings(&tree, &grouping), async { earlier.await.transpose() }).await?;
 
-        let (mut compared, mut marks) = (Comparison { grouping, found, earlier }, Vec::new());
+        let (mut compared, mut marks) =
+            (Comparison { grouping, found, earlier, doubts: BTreeMap::new() }, Vec::new());
         compared.match_names(made_by.as_ref(), &projects);
         for project in &projects {
             marks.push(self.marks_by_bug(catalog, project, readable, &compared).await?);
@@ -115,7 +122,7 @@ impl Triage {
     }
 }
 
-fn list(Comparison { found, earlier, .. }: Comparison, marks: &[MarksByBug], query: &BugsQuery) -> Bugs {
+fn list(Comparison { found, earlier, doubts, .. }: Comparison, marks: &[Marks], query: &BugsQuery) -> Bugs {
     let (groups, earlier) = (&found.summary.groups, earlier.as_ref());
     let all = groups.iter().chain(earlier.into_iter().flat_map(|earlier| &earlier.summary.groups));
     let bug = |(signature, text): (Signature, &String)| {
@@ -123,7 +130,8 @@ fn list(Comparison { found, earlier, .. }: Comparison, marks: &[MarksByBug], que
         let count_against =
             earlier.map(|earlier| earlier.summary.groups.get(&signature).map_or(0, |group| group.count));
         // No project's mark hides a return in the other, and no withdrawal reaches into it.
-        let verdicts = marks.iter().filter_map(|marks| verdict(signature, group, marks.get(&signature)?));
+        let verdicts =
+            marks.iter().filter_map(|marks| verdict(signature, group, marks.by_bug.get(&signature)?));
         let (mark, returned) = verdicts
             .max_by_key(|(mark, returned)| (*returned, mark.status != Status::None, mark.marked_ms))
             .unwrap_or_default();
@@ -136,6 +144,13 @@ fn list(Comparison { found, earlier, .. }: Comparison, marks: &[MarksByBug], que
                 None => Trend::Unseen,
             }
         });
+        let doubt = group.filter(|_| trend == Some(Trend::Ongoing) && mark.status == Status::None).and_then(
+            |group| {
+                let mut unfollowed = marks.iter().flat_map(|marks| &marks.unfollowed);
+                let by_mark = unfollowed.find(|mark| has_returned(group, mark)).map(doubt_by_mark);
+                by_mark.or(doubts.get(&signature).map(ToString::to_string))
+            },
+        );
         let remaining = match &found.remaining {
             None => Vec::from_iter(group),
             Some(left) if found.of_other_rules.contains(&signature) => {
@@ -162,6 +177,7 @@ fn list(Comparison { found, earlier, .. }: Comparison, marks: &[MarksByBug], que
             status: mark.status,
             link: mark.link,
             returned,
+            doubt,
         }
     };
     let texts = BTreeMap::from_iter(all.map(|(signature, group)| (*signature, &group.text)));

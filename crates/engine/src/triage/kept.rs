@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Error, Result, Signature};
@@ -90,9 +90,11 @@ impl Triage {
     ) -> Result<StoredFindings> {
         let grouping = Grouping::of(tree, &BTreeSet::new()).await?;
         let naming = grouping.rules.naming();
-        let (kinds, causes) = match has_findings(tree) {
-            true => tree.stored_findings().await.map(|earlier| (earlier.kinds, earlier.causes))?,
-            false => (persist(tree, || all_kinds(&self.queries, tree)).await?, BTreeMap::new()),
+        let earlier =
+            OptionFuture::from(has_findings(tree).then(|| tree.stored_findings())).await.transpose()?;
+        let (kinds, causes) = match &earlier {
+            Some(earlier) => (earlier.kinds.clone(), earlier.causes.clone()),
+            None => (persist(tree, || all_kinds(&self.queries, tree)).await?, BTreeMap::new()),
         };
         let mut kept = StoredFindings {
             rules: naming.fingerprint(),
@@ -104,6 +106,7 @@ impl Triage {
         };
         let (life, crashes) = (tree.life(), BugsQuery::default().kinds);
         let named = life.pruned.first().map_or(keep, |first| &first.keep).0.keys();
+        let mut has_old_names = false;
         for kind in BTreeSet::from_iter(named.chain(&crashes)) {
             let grouping = Grouping { kinds: [kind.clone()].into(), ..grouping.clone() };
             match self.add_findings(tree, kind, &grouping, keep, &mut kept).await {
@@ -113,12 +116,16 @@ impl Triage {
                 {
                     tracing::warn!(tree = tree.name, kind, %error, "a pruning keeps no bugs or no causes of a kind");
                 }
-                added => added?,
+                added => has_old_names |= added?,
             }
         }
-        Ok(kept)
+        // Those names must not pass for ones that today's rules have made.
+        let can_stay =
+            |earlier: &StoredFindings| kept.bugs.keys().all(|kind| earlier.bugs.contains_key(kind));
+        Ok(earlier.filter(|earlier| has_old_names && can_stay(earlier)).unwrap_or(kept))
     }
 
+    /// Says whether some of the kind's bugs have only the names that an earlier pruning has stored.
     async fn add_findings(
         self: &Arc<Self>,
         tree: &Arc<Tree>,
@@ -126,15 +133,15 @@ impl Triage {
         grouping: &Grouping,
         keep: &KeptKinds,
         kept: &mut StoredFindings,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let query = CausesQuery { kinds: grouping.kinds.clone(), ..CausesQuery::default() };
         let (needs_bugs, needs_causes) =
             (!keep.has_all(kind), !has_findings(tree) && !query.of.contains(kind));
         if !needs_bugs && !needs_causes {
-            return Ok(());
+            return Ok(false);
         }
-        let Summary { groups, renamings, .. } =
-            persist(tree, || self.findings(tree, grouping)).await?.summary;
+        let Findings { summary: Summary { groups, renamings, .. }, of_other_rules, .. } =
+            persist(tree, || self.findings(tree, grouping)).await?;
         kept.renamings.extend(renamings);
         let large = groups.iter().filter(|(_, group)| group.count >= LEAST_CRASHES);
         let large = large.map(|(&signature, group)| (Reverse(group.count), signature));
@@ -149,7 +156,7 @@ impl Triage {
         if needs_causes {
             kept.causes.insert(kind.to_owned(), self.causes_to_keep(tree, &query, largest).await?);
         }
-        Ok(())
+        Ok(!of_other_rules.is_empty())
     }
 
     /// Each attempt gets the time of one query. The first bug finds the controls, which the others then share side by side.

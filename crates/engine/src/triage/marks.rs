@@ -11,7 +11,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, Mark, MarkQuery, Naming, Result, Rule, Signature, Status, Trees};
 
 use super::bugs::Comparison;
-use super::old_marks::{is_old, lacks_a_keep_rule, may_have_lost_its_rules};
+use super::old_marks::{heirs_by_time, is_old, is_unexplained, lacks_a_keep_rule, may_have_lost_its_rules};
 use super::regrouping::is_part_of;
 use super::verdict::Inherited;
 use super::{Findings, Grouping, Triage, has_findings};
@@ -23,8 +23,13 @@ use crate::format::project::StoredMark;
 use crate::lsm::View;
 use crate::project::{self, Author, Project};
 
-/// For each bug, latest last.
-pub type MarksByBug = BTreeMap<Signature, Vec<Inherited>>;
+/// Those of one project.
+pub struct Marks {
+    /// Latest last.
+    pub by_bug: BTreeMap<Signature, Vec<Inherited>>,
+    /// The `fixed` ones whose bug is unknown.
+    pub unfollowed: Vec<StoredMark>,
+}
 
 impl Triage {
     /// `readable` is where the author may read.
@@ -163,8 +168,9 @@ impl Triage {
         project: &Project,
         readable: &Trees,
         compared: &Comparison,
-    ) -> Result<MarksByBug> {
-        let (mut by_bug, mut marked_trees) = (MarksByBug::new(), BTreeMap::new());
+    ) -> Result<Marks> {
+        let (mut by_bug, mut marked_trees) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let mut unfollowed = Vec::new();
         for mark in project.marks_for(readable).collect_vec() {
             let mut heirs = BTreeSet::from_iter(
                 compared.both().flat_map(|found| heirs_in(&found.summary, mark)).chain([mark.signature]),
@@ -200,10 +206,15 @@ impl Triage {
                     .chain(earlier.map(|summary| heirs_in(summary, mark)));
                 heirs = seen.find(|heirs| !heirs.is_empty()).unwrap_or(heirs);
             }
-            let summaries = compared.both().map(|found| &found.summary).chain(marked_trees.get(&mark.tree));
+            let marked = marked_trees.get(&mark.tree);
+            let summaries = compared.both().map(|found| &found.summary).chain(marked);
             let mut in_doubt = heirs_in_doubt(mark, &namings, summaries);
-            if may_be_lost && let Some(marked) = marked_trees.get(&mark.tree) {
-                let timely = self.heirs_by_time(catalog, mark, marked, &compared.grouping).await?;
+            let timely =
+                marked.filter(|_| may_be_lost).map(|marked| heirs_by_time(mark, marked)).unwrap_or_default();
+            if (!timely.is_empty() || is_old(&namings) && is_unexplained(mark, project, compared))
+                && !self.is_followed(catalog, mark, marked, &compared.grouping).await?
+            {
+                unfollowed.extend(timely.is_empty().then(|| mark.clone()));
                 in_doubt.extend(&timely - &heirs);
                 heirs.extend(timely);
             }
@@ -224,7 +235,7 @@ impl Triage {
                 marks.retain(|other| !other.is_guess);
             }
         }
-        Ok(by_bug)
+        Ok(Marks { by_bug, unfollowed })
     }
 
     /// Of the crashes that the tree still has, if it exists.
@@ -305,7 +316,7 @@ fn may_be_joined(mark: &StoredMark, grouping: &Grouping) -> bool {
 
 /// A later `keep` rule may have renamed the marked crashes, and left their signature to others.
 fn may_mean_another_bug(mark: &StoredMark, compared: &Comparison) -> bool {
-    let Comparison { grouping, found, earlier } = compared;
+    let Comparison { grouping, found, earlier, .. } = compared;
     let is_later = |rule: &Rule| {
         let lacks_it = |naming| {
             grouping.followed.get(naming).is_some_and(|(rules, _)| !rules.naming().rules.contains(rule))

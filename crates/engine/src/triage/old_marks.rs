@@ -1,11 +1,12 @@
 //! Format 8 stored neither the rules of a mark, nor the rules that were removed. So some heirs of its `fixed` marks are
-//! **guesses**, which show a return but give no status.
+//! **guesses**, which show a return but give no status. Where there is not even a guess, any bug may be the marked one.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use rootline_protocol::{ALL_CRASHES, Code, Naming, Result, Rule, Signature, Status, Steps};
+use rootline_protocol::{ALL_CRASHES, Code, Error, Naming, Result, Rule, Signature, Status, Steps};
 
+use super::bugs::Comparison;
 use super::marks::heirs_in;
 use super::{Grouping, Triage, has_findings};
 use crate::base::Trace;
@@ -34,19 +35,40 @@ pub fn may_have_lost_its_rules(mark: &StoredMark, project: &Project) -> bool {
     project.had_old_rules && mark.status == Status::Fixed && mark.fixed_after_ms != mark.marked_ms
 }
 
+/// Whether only its own tree can show what this old mark means, and no later mark has settled that.
+pub fn is_unexplained(mark: &StoredMark, project: &Project, compared: &Comparison) -> bool {
+    project.lacks_old_rules
+        && mark.status == Status::Fixed
+        && project.marks.iter().rfind(|last| last.signature == mark.signature) == Some(mark)
+        && compared.earlier.is_some()
+        && compared.both().all(|found| heirs_in(&found.summary, mark).is_empty())
+}
+
+pub fn doubt_by_mark(StoredMark { signature, tree, .. }: &StoredMark) -> String {
+    format!(
+        "it may be the fixed bug {signature} of {tree}, whose crashes are not found and whose rules 0.8.0 did not store; \
+         mark this bug, or give that one the status none"
+    )
+}
+
+/// The bugs of the `marked` tree whose last crash has the mark's time.
+pub fn heirs_by_time(mark: &StoredMark, marked: &Summary) -> BTreeSet<Signature> {
+    let timely = marked.groups.iter().filter(|(_, bug)| bug.newest.ms == mark.fixed_after_ms);
+    timely.map(|(&signature, _)| signature).collect()
+}
+
 impl Triage {
-    /// If no known rules give the mark a crash in its own tree: the `marked` bugs whose last crash has its time.
-    pub(super) async fn heirs_by_time(
+    /// Whether any known rules give the mark a crash in its own tree, which has the `marked` bugs if it could be read.
+    pub(super) async fn is_followed(
         self: &Arc<Self>,
         catalog: &Arc<Catalog>,
         mark: &StoredMark,
-        marked: &Summary,
+        marked: Option<&Summary>,
         grouping: &Grouping,
-    ) -> Result<BTreeSet<Signature>> {
-        let timely = marked.groups.iter().filter(|(_, bug)| bug.newest.ms == mark.fixed_after_ms);
-        let timely = BTreeSet::from_iter(timely.map(|(&signature, _)| signature));
-        if timely.is_empty() || !heirs_in(marked, mark).is_empty() {
-            return Ok(BTreeSet::new());
+    ) -> Result<bool> {
+        let Some(marked) = marked else { return Ok(false) };
+        if !heirs_in(marked, mark).is_empty() {
+            return Ok(true);
         }
         // Its crashes may be pruned, or of another kind.
         let is_followed = |tree: Arc<Tree>| async move {
@@ -59,11 +81,10 @@ impl Triage {
             Ok(!heirs_in(&self.findings(&tree, &all).await?.summary, mark).is_empty())
         };
         match catalog.with_tree(&mark.tree, Freshness::All, &Trace::default(), is_followed).await {
-            Ok(true) => Ok(BTreeSet::new()),
-            Err(error) if !matches!(error.code, Code::UnknownTree | Code::Removed | Code::TooLarge) => {
-                Err(error)
-            }
-            _ => Ok(timely),
+            Err(Error {
+                code: Code::UnknownTree | Code::Removed | Code::TooLarge | Code::Corrupt, ..
+            }) => Ok(false),
+            found => found,
         }
     }
 }

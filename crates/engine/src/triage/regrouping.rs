@@ -92,6 +92,20 @@ pub fn may_be_a_part(heir: &str, former: &str, made_by: Option<&Naming>, rules: 
     are_finer && heir != rules.regroup(former, then)
 }
 
+/// Why a crash of today may be of another bug than those which had its former text, if none of them is left.
+pub fn doubt_of(is_renamed: bool, made_by: Option<&Naming>, rules: &Rules) -> Option<&'static str> {
+    match made_by.filter(|then| !rules.naming().may_be_joined_by(then)) {
+        None => Some(
+            "the earlier tree's crashes were pruned, and the rules may now tell them from these; \
+             mark this bug, or compare with another tree",
+        ),
+        Some(then) => (is_renamed && then.steps != rules.naming().steps).then_some(
+            "the earlier tree's crashes were pruned by a release that read less of them; \
+             mark this bug, or compare with another tree",
+        ),
+    }
+}
+
 /// Whether the texts differ only by what `keep` rules have added to the first.
 pub fn is_part_of(part: &str, whole: &str) -> bool {
     part.strip_prefix(whole).is_some_and(|kept| kept.starts_with(" ["))

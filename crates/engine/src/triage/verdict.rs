@@ -61,7 +61,7 @@ pub fn verdict(bug: Signature, crashes: Option<&Group>, all: &[Inherited]) -> Op
     Some((project::shown(&until_then)?, false))
 }
 
-fn has_returned(crashes: &Group, mark: &StoredMark) -> bool {
+pub fn has_returned(crashes: &Group, mark: &StoredMark) -> bool {
     // The marked tree ran by a clock that was ahead, so any crash but its own may have come later.
     let is_uncertain = mark.fixed_after_ms > mark.marked_ms + MOST_SKEW.as_millis() as u64;
     let newest_ms = crashes.newest.ms;

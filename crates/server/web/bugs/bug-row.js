@@ -37,7 +37,7 @@ export class BugRow {
     this.#amount.href = treeLink(this.tree, { kinds: crashKinds, signature: bug.signature });
     this.#text.href = causesLink(tree, bug.signature, { kinds, against: isHere ? against : null });
     Object.assign(this.#share, { value: bug.count / total || 0, title: percent(bug.count / total || 0) });
-    const shown = JSON.stringify([bug.trend, bug.status, bug.returned, bug.link]);
+    const shown = JSON.stringify([bug.trend, bug.status, bug.returned, bug.link, bug.doubt]);
     if (this.#badges.dataset.shown !== shown) put(this.#badges, badges(bug)).dataset.shown = shown;
     if (!isHere) return;
     this.#shallowest.textContent = bug.shallowest ? `depth ${number(bug.shallowest_depth)}` : "removed";
@@ -55,10 +55,11 @@ function linkToPath(link, tree, node, crash) {
 
 export const bugText = ({ text }) => (text ? visible(text) : h("i", { class: "muted" }, "no message"));
 
-export function badges({ trend, status = "none", returned, link }) {
+export function badges({ trend, status = "none", returned, link, doubt }) {
   const names = [trend, returned ? "returned" : status !== "none" && status].filter(Boolean);
   return [
     names.map((name) => h("span", { class: `badge ${name}` }, name)),
+    Boolean(doubt) && h("span", { class: "badge new", title: doubt }, "may be new"),
     /^https?:\/\//.test(link) && h("a", { class: "ticket", href: link, rel: "noreferrer" }, visible(link)),
   ];
 }

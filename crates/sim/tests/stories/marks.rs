@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rootline_engine::{Author, Node};
 use rootline_protocol::identity::Revision;
-use rootline_protocol::{Code, MarkQuery, Result, Rule, Signature, Status, Trees};
+use rootline_protocol::{Code, MarkQuery, Result, Rule, Signature, Status, Trees, Trend};
 use rootline_sim::workload::fall_silent;
 use rootline_sim::{Cluster, Tree, persist};
 
@@ -277,9 +277,16 @@ fn a_pruned_bug_that_a_later_rule_may_have_renamed_adopts_no_other_part() {
         let cluster = &with_tables(&world, 1).await.0.cluster;
         let monday = pruned_night(cluster, "web-1", &["HTTP 503", "lost write"]).await;
         set_rules(&monday, &[Rule::Keep(r"(?i)\bhttp 5[0-9]\d".into())], None).await.unwrap();
-        for (name, message, new_bugs) in [("web-2", "lost write", 0), ("web-3", "HTTP 404", 1)] {
+        for (name, message, trend) in
+            [("web-2", "lost write", Trend::Ongoing), ("web-3", "HTTP 404", Trend::New)]
+        {
             let later = night(cluster, name, &[message]).await;
-            assert_eq!(against(&later, Some("web-1")).await.new_bugs, new_bugs, "{message}");
+            let found = against(&later, Some("web-1")).await;
+            let bug = found.bugs.iter().find(|bug| bug.count > 0).unwrap();
+            assert_eq!(
+                (found.new_bugs, bug.trend, bug.doubt.is_some()),
+                (1, Some(trend), trend == Trend::Ongoing)
+            );
         }
     });
 }

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use rootline_protocol::{Naming, Rule, Signature, Status, Steps, Trees};
 use serde::{Deserialize, Serialize};
 
-use crate::format::project::{ProjectRecord, StoredMark, StoredRule};
+use crate::format::project::{ProjectRecord, SCOPE_OF_LOST_RULES, StoredMark, StoredRule};
 use crate::format::record::Record;
 
 #[derive(Serialize, Deserialize)]
@@ -46,6 +46,10 @@ impl From<OldProject> for ProjectRecord {
                 scope: scope.clone(),
                 order: 0,
             }));
+        }
+        // Each write made one list or one mark, so nothing was replaced if all of them are there.
+        if !old.rules.is_empty() && old.version != (old.rules.len() + old.marks.len()) as u64 {
+            record.old_scopes.push(SCOPE_OF_LOST_RULES);
         }
         for OldMark { signature, status, link, tree, scope, marked_ms, fixed_after_ms } in old.marks {
             let rules =
