@@ -13,7 +13,7 @@
 
 **Fix.** Such a bug stays `ongoing`, but gets a `doubt` that says why, and counts in `new_bugs`. So every client's gate fails without having to learn the field. A status ends the doubt.
 
-A second pruning that cannot rename a bug keeps the first one's findings as they are.
+A second pruning that cannot rename a bug groups all kinds by the first one's rules. Keeping the first findings as they are was not enough, since a second pruning most often thins a further kind.
 
 Most projects never removed a rule. A record of 0.8.0 proves that if its version equals the number of its lists and marks, since each write made one. Its marks then raise no doubt.
 
@@ -24,5 +24,4 @@ It now wants the trend `ongoing`, the reason, and a pass once the bugs are marke
 
 **Cost.** False alarms, for unmarked bugs only: against a baseline without their crashes, after a `keep` rule or the upgrade; and in a project that changed its rules or a mark under 0.8.0, for each old `fixed` whose tree is gone, until that is withdrawn.
 
-**What is left.** A text that both releases give to tonight's crash raises no doubt, although the pruned crashes might have got another (`triage/baseline_pruned_by_0_8_0_adopts_its_former_text`, expected to fail). To doubt that too is one condition less, but then no unmarked bug of such a tree would survive the upgrade.
-A second pruning that also thins a further kind still stores the old texts under the new rules. A bug that is marked `known` still adopts a longer text, since the upgrade must make no marked bug new.
+**What is left.** A text that both releases give to tonight's crash raises no doubt, although the pruned crashes might have got another (`triage/baseline_pruned_by_0_8_0_adopts_its_former_text`, expected to fail). To doubt that too is one condition less, but then no unmarked bug of such a tree would survive the upgrade. A bug that is marked `known` still adopts a longer text, since the upgrade must make no marked bug new.

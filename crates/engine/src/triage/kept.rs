@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{OptionFuture, join_all};
+use futures::future::join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Error, Result, Signature};
@@ -25,6 +25,7 @@ use crate::format::findings::{StoredBug, StoredFindings};
 use crate::format::life::KeptKinds;
 use crate::format::names;
 use crate::format::record::Record;
+use crate::project::{self, Project};
 use crate::query::kinds::all_kinds;
 
 /// Causes are stored for so many of a kind's largest bugs. Each takes about a second to find.
@@ -88,13 +89,34 @@ impl Triage {
         tree: &Arc<Tree>,
         keep: &KeptKinds,
     ) -> Result<StoredFindings> {
-        let grouping = Grouping::of(tree, &BTreeSet::new()).await?;
+        let (project, runtime) = (Project::of(tree).await?, &tree.storage.runtime);
+        let mut grouping = Grouping::by(&project, &BTreeSet::new(), runtime).await?;
+        let (kept, has_old_names) = self.findings_by(tree, keep, &grouping).await?;
+        if !has_old_names {
+            return Ok(kept);
+        }
+        // Those must not pass for names that today's rules have made, so the earlier pruning's rules stay.
+        let earlier = tree.stored_findings().await?;
+        let Some(made_by) = follow_stored(&mut grouping, tree, &earlier).await? else {
+            return Ok(StoredFindings { rules: earlier.rules, rule_list: earlier.rule_list, ..kept });
+        };
+        let mut grouping =
+            Grouping { rules: project::compile(runtime, made_by).await?, ..Grouping::default() };
+        grouping.follow_marks(&project, runtime).await?;
+        Ok(self.findings_by(tree, keep, &grouping).await?.0)
+    }
+
+    /// Also says whether some bugs have only the names that other rules gave them at an earlier pruning.
+    async fn findings_by(
+        self: &Arc<Self>,
+        tree: &Arc<Tree>,
+        keep: &KeptKinds,
+        grouping: &Grouping,
+    ) -> Result<(StoredFindings, bool)> {
         let naming = grouping.rules.naming();
-        let earlier =
-            OptionFuture::from(has_findings(tree).then(|| tree.stored_findings())).await.transpose()?;
-        let (kinds, causes) = match &earlier {
-            Some(earlier) => (earlier.kinds.clone(), earlier.causes.clone()),
-            None => (persist(tree, || all_kinds(&self.queries, tree)).await?, BTreeMap::new()),
+        let (kinds, causes) = match has_findings(tree) {
+            true => tree.stored_findings().await.map(|earlier| (earlier.kinds, earlier.causes))?,
+            false => (persist(tree, || all_kinds(&self.queries, tree)).await?, BTreeMap::new()),
         };
         let mut kept = StoredFindings {
             rules: naming.fingerprint(),
@@ -119,13 +141,9 @@ impl Triage {
                 added => has_old_names |= added?,
             }
         }
-        // Those names must not pass for ones that today's rules have made.
-        let can_stay =
-            |earlier: &StoredFindings| kept.bugs.keys().all(|kind| earlier.bugs.contains_key(kind));
-        Ok(earlier.filter(|earlier| has_old_names && can_stay(earlier)).unwrap_or(kept))
+        Ok((kept, has_old_names))
     }
 
-    /// Says whether some of the kind's bugs have only the names that an earlier pruning has stored.
     async fn add_findings(
         self: &Arc<Self>,
         tree: &Arc<Tree>,
