@@ -8,8 +8,6 @@ opening changes nothing. A node that ends hands its batches to nobody, and its s
 Right: the time starts anew. A node could do that itself when no keeper has asked, or the count could include streams.
 --control restarts no node but the compact node."""
 
-# Open: a policy forgets an opened stream if its nodes restart while no compact node runs
-
 from rig_retention import *
 
 AFTER_S = 30

@@ -120,7 +120,7 @@ impl Retention {
         }
         for tree in opened.iter().filter(|tree| tree.life().has_work(up_since_ms)) {
             let keeper = roster.tree_keeper(&tree.name);
-            if self.membership.is_me(keeper) {
+            if self.membership.is_me(keeper) || self.policy_that_misses_a_batch(tree).is_some() {
                 let retention = self.clone();
                 self.chores.request((tree.name.clone(), tree.id), move |(name, id), _| {
                     let (retention, runtime) = (retention.clone(), &retention.storage.runtime);
@@ -143,8 +143,11 @@ impl Retention {
     async fn take_step(self: &Arc<Self>, name: &str, id: u64) -> Result<()> {
         let tree = self.catalog.reopen(name, &Trace::default()).await?;
         let (life, up_since_ms) = (tree.life(), self.membership.up_since_ms());
-        if tree.id != id || !self.keeps(&tree) {
+        if tree.id != id {
             Ok(())
+        } else if !self.keeps(&tree) {
+            let Some(policy) = self.policy_that_misses_a_batch(&tree) else { return Ok(()) };
+            self.start_anew(&tree, &policy).await
         } else if life.appends == Appends::Closing {
             tree.finish_close().await
         } else if let Some(pruning) = life.running() {

@@ -1,14 +1,17 @@
 //! A node forgets its `batches` when it ends. So the keeper of any policy keeps asking every member for them.
+//! While there is no keeper, each node starts the time anew by itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rootline_protocol::Role;
 
 use super::{LastBatches, Retention};
 use crate::catalog::Tree;
 use crate::cluster::{Reply, Request};
+use crate::format::life::Policy;
 use crate::format::roster::MemberId;
 
 pub(super) struct Reports {
@@ -40,6 +43,16 @@ impl Retention {
                 }
             });
         }
+    }
+
+    /// The tree's, if it has counted more time than has passed since a batch came, and no compact node will ask for that.
+    pub(super) fn policy_that_misses_a_batch(&self, tree: &Tree) -> Option<Policy> {
+        if self.membership.roster().count(Role::Compact) > 0 {
+            return None;
+        }
+        let since = self.time_since_a_reported_batch(tree)?;
+        let policy = tree.life().active_policy(self.membership.up_since_ms()).cloned();
+        policy.filter(|policy| since < Duration::from_millis(policy.idle.ms))
     }
 
     /// A closed tree waits for no writer.
