@@ -545,3 +545,8 @@ Each verdict is by a model that wrote none of the change.
 It is now expected to fail, over up to 80 timings. The test that must pass keeps the two old timings and the return of all members, but demands only three meanwhile. That is weaker, and the cause is not traced.
 
 A last tester, a model, would have the light tree's 1.5 s tried with eight timings and not two, and doubts that the story of shared looks counts the new listings.
+
+## Changed when the gate learned to doubt
+
+`unrelated_keep_rule_makes_pruned_bugs_new` and one row of `a_pruned_bug_that_a_later_rule_may_have_renamed_adopts_no_other_part` wanted the gate to pass where it [cannot know](bugs/gate-passes-in-doubt.md). They now want the trend `ongoing` and a doubt.
+`collector_deletes_the_original_of_two_lost_prunings` lets the collector run before `recover`, and not after it.
