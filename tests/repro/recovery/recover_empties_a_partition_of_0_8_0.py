@@ -8,7 +8,6 @@ Cause: crates/engine/src/log/partition/lost_manifest.rs, `give_up_stray_files`, 
 Right: exit code 1, as for a tree of this release.
 --control has this release write the tree."""
 
-# Open: `recover` empties a partition of 0.8.0 that has lost its manifest and its watermark
 # Needs: RELEASE_0_8_0
 
 from rig_recovery import *

@@ -35,6 +35,7 @@ use crate::catalog::{Catalog, Tree, lost_growth};
 use crate::format::descriptor::Descriptor;
 use crate::format::epoch::LoggedEpoch;
 use crate::format::findings::StoredFindings;
+use crate::format::life::Appends;
 use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::jobs::pruned_copy::go_back_to_original;
@@ -346,9 +347,9 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
         let (partition, verb) = (tree.partition(number), if dry_run { "would be" } else { "has been" });
         let manifest = partition.key.manifest();
         let mut is_rewritten = partition.rebuild_or_assume_manifest(&tree.name, dry_run).await?;
-        // The files of a pruning or a restore are no late uploads.
-        let is_copy = !tree.life().pruned.is_empty() || tree.past_restores(number) > 0;
-        if !is_rewritten && !is_copy && partition.give_up_stray_files(dry_run).await? {
+        // The files of a restore are no late uploads. Nor are those of a closed tree, which had all its manifests by then.
+        let may_be_late = tree.life().appends != Appends::Closed && tree.past_restores(number) == 0;
+        if !is_rewritten && may_be_late && partition.give_up_stray_files(dry_run).await? {
             let cause = format!("{manifest} is missing, and only files of its merges are left");
             return Ok((
                 Vec::new(),

@@ -12,11 +12,13 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::try_join;
+use itertools::Itertools;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Partition, Storage, View};
 use crate::base::Trace;
@@ -252,8 +254,14 @@ impl Partition {
             || storage.store.load::<Watermark>(&key.watermark(), trace).await?.least > 0
             || storage.store.lists(&key.log_end()).await?
             || has_first_commit(self, trace).await?
+            || self.lacks_manifest(&self.known(), trace).await?
         {
             return Ok(false);
+        }
+        // The collector will take them for orphans.
+        for upload in uploads.into_iter().filter(|_| !dry_run).collect_vec() {
+            let bytes = storage.store.examine(upload, Some).await?.content?;
+            storage.store.upload(&key.set_aside(xxh3_64(&bytes)), bytes).await?;
         }
         let last_recovery = Some(self.known().recovery_from(0, storage.runtime.unix_ms(), 0));
         let log = Epochs { folder_end: Some(0), last_recovery, ..Epochs::default() };
