@@ -8,8 +8,6 @@ Cause: crates/engine/src/verify/records.rs, `flaws`, looks at that record only `
 Right: `--repair` writes it again.
 --control damages the record in place of deleting it."""
 
-# Open: `verify --repair` does not write a lost second record again
-
 from rig_recovery import *
 
 c = small_cluster()

@@ -194,7 +194,7 @@ async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()> {
     {
         found.problems.push(as_problem(error)?);
     }
-    for flaw in records::flaws(tree).await? {
+    for flaw in records::flaws(tree, false).await? {
         found.mendable.extend(flaw.is_mendable().then(|| flaw.problem.clone()));
         found.problems.push(flaw.problem);
     }

@@ -49,16 +49,17 @@ impl Flaw {
     }
 }
 
-pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
+/// An absent second record may never have been written. It is no damage, and counts only `with_absent`.
+pub async fn flaws(tree: &Tree, with_absent: bool) -> Result<Vec<Flaw>> {
     let store = &tree.storage.store;
     let check = async |number| of_partition(&tree.partition(number)).await;
     let of_partitions = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
     let mut flaws = of_partitions.try_concat().await?;
     flaws.extend(copies::flaws(tree).await?);
-    flaws.extend(of_stream_names(tree).await?);
+    flaws.extend(of_stream_names(tree, with_absent).await?);
     for name in project::names_of(&tree.name) {
         flaws.extend(
-            of_twins::<ProjectRecord>(store, names::project(name), names::project_copy(name))
+            of_twins::<ProjectRecord>(store, names::project(name), names::project_copy(name), with_absent)
                 .await?
                 .unwrap_or_default(),
         );
@@ -66,7 +67,7 @@ pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
     let claim = Found::read::<RestoreClaim>(store, names::restore_claim(tree.id)).await?;
     flaws.extend(claim.if_damaged().and_then(|claim| claim.flaw(Some(RestoreClaim::ENDED.encode()))));
     let note = Found::read::<Count>(store, names::used_name(&tree.name)).await?;
-    let flaw = note.if_damaged().and_then(|note| note.flaw(None));
+    let flaw = note.if_damaged_or(with_absent).and_then(|note| note.flaw(None));
     flaws.extend(flaw.map(|flaw| Flaw { remedy: Some(Remedy::NoteName), ..flaw }));
     Ok(flaws)
 }
@@ -75,7 +76,7 @@ pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
 pub async fn repair(tree: &Tree) -> Result<Vec<String>> {
     let (store, mut done) = (&tree.storage.store, Vec::new());
     for _ in 0..2 {
-        for Flaw { problem, remedy } in flaws(tree).await? {
+        for Flaw { problem, remedy } in flaws(tree, true).await? {
             match remedy {
                 Some(Remedy::Write(path, found, sound)) => {
                     let is_lost = matches!(found.content, Err(Fault::Missing(_)));
@@ -108,7 +109,11 @@ impl Found {
     }
 
     fn if_damaged(self) -> Option<Found> {
-        matches!(self.examined.content, Err(Fault::Damaged(_))).then_some(self)
+        self.if_damaged_or(false)
+    }
+
+    fn if_damaged_or(self, with_absent: bool) -> Option<Found> {
+        (with_absent || matches!(self.examined.content, Err(Fault::Damaged(_)))).then_some(self)
     }
 
     fn flaw(self, sound: Option<Bytes>) -> Option<Flaw> {
@@ -117,19 +122,24 @@ impl Found {
 }
 
 /// A record and its copy stand in for each other. `None` if neither is there.
-async fn of_twins<T: Record>(store: &Store, original: Path, copy: Path) -> Result<Option<Vec<Flaw>>> {
+async fn of_twins<T: Record>(
+    store: &Store,
+    original: Path,
+    copy: Path,
+    with_absent: bool,
+) -> Result<Option<Vec<Flaw>>> {
     // The copy is written last, so it is read first.
     let (copy, original) = (Found::read::<T>(store, copy).await?, Found::read::<T>(store, original).await?);
     if [&copy, &original].iter().all(|found| matches!(found.examined.content, Err(Fault::Missing(_)))) {
         return Ok(None);
     }
     let sound = original.examined.content.clone().or(copy.examined.content.clone()).ok();
-    let of_copy = copy.if_damaged().and_then(|copy| copy.flaw(sound.clone()));
+    let of_copy = copy.if_damaged_or(with_absent).and_then(|copy| copy.flaw(sound.clone()));
     Ok(Some(Vec::from_iter(original.flaw(sound).into_iter().chain(of_copy))))
 }
 
 /// Format 4 kept no copies.
-async fn of_stream_names(tree: &Tree) -> Result<Vec<Flaw>> {
+async fn of_stream_names(tree: &Tree, with_absent: bool) -> Result<Vec<Flaw>> {
     let (store, copies) = (&tree.storage.store, names::stream_name_copies(tree.id));
     let mut listed = BTreeSet::new();
     for folder in [copies.clone(), names::stream_names(tree.id)] {
@@ -139,7 +149,8 @@ async fn of_stream_names(tree: &Tree) -> Result<Vec<Flaw>> {
     let check = async |name: String| {
         let path = names::stream_name(tree.id, &name);
         let lost = Flaw { problem: Fault::Missing(path.clone().into()).to_string(), remedy: None };
-        let flaws = of_twins::<StreamName>(store, path, copies.clone().join(name.as_str())).await?;
+        let flaws =
+            of_twins::<StreamName>(store, path, copies.clone().join(name.as_str()), with_absent).await?;
         Result::<_>::Ok(flaws.unwrap_or(vec![lost]))
     };
     stream::iter(listed).map(check).buffered(READS_IN_FLIGHT).try_concat().await

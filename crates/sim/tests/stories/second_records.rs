@@ -45,6 +45,23 @@ fn verify_names_each_damaged_second_record_and_a_repair_writes_it_again() {
     });
 }
 
+#[test]
+fn a_repair_writes_lost_second_records_of_names_again() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        open_named(&tree, "job").await;
+        fall_silent(&cluster).await;
+        for sort in [Object::UsedName, Object::StreamNameCopy] {
+            let key = world.stored(sort).remove(0);
+            world.store.bucket.lock().delete(&key);
+            let found = cluster.repair("main").await.unwrap();
+            assert!(found.problems.is_empty() && found.repairs.concat().contains(&key), "{found:?}");
+            assert!(exists(&world, key));
+        }
+        assert_eq!(cluster.repair("main").await.unwrap().repairs, [""; 0]);
+    });
+}
+
 /// Only a restored tree, or one of an earlier format, has such a record.
 async fn restored_log(world: &Arc<World>) -> Arc<Tree> {
     let (cluster, tree) = scene(world, [1, 1, 0]).await;
