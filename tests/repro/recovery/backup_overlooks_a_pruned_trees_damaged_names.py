@@ -8,8 +8,6 @@ either. But every restore copies all the names under the salt.
 Right: the run mends a name from its twin, or names the object and exits with 1.
 --control does not prune."""
 
-# Open: after a pruning, backups neither check nor mend the streams' names, which every restore needs
-
 from rig_recovery import *
 
 c = small_cluster()
@@ -28,4 +26,8 @@ for key in names:
     assert call(store, "PUT", "/backups/" + key, b"x" * 30)[0] == 200
     saved, _ = show(*backup(store, "t"))
 restored, _ = show(*restore(store, "t"))
-verdict(restored and not saved, "the backup exits with 0, and cannot be restored")
+unpruned, _ = show(*restore(store, "t", "s3://unpruned"), "--before-pruning")
+verdict(
+    restored or unpruned != saved,
+    f"the backup exits with {saved}, and its restores with {restored} and {unpruned}",
+)

@@ -1,6 +1,6 @@
 //! Copies the files of a snapshot that the other side lacks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -41,6 +41,28 @@ pub struct Origin {
 impl Origin {
     pub fn locate(&self, path: Path) -> Path {
         self.displaced.get(path.as_ref()).map_or(path, |aside| aside.as_str().into())
+    }
+
+    pub async fn stream_names(&self, tree: u64) -> Result<BTreeSet<String>> {
+        let mut listed = BTreeSet::new();
+        for folder in [names::stream_name_copies(tree), names::stream_names(tree)] {
+            let objects = self.storage.store.list(&folder).await?;
+            listed.extend(objects.iter().filter_map(|object| object.location.filename().map(String::from)));
+        }
+        Ok(listed)
+    }
+
+    /// One that is lost or damaged is taken from its copy.
+    pub async fn stream_name(&self, tree: u64, name: &str) -> Outcome<Bytes> {
+        let decode = |bytes: Bytes| StreamName::decode(&bytes).map(|_| bytes);
+        let (store, first) = (&self.storage.store, self.locate(names::stream_name(tree, name)));
+        match store.examine(&first, decode).await?.content {
+            Ok(sound) => Ok(sound),
+            Err(fault) => {
+                let second = self.locate(names::stream_name_copies(tree).join(name));
+                store.examine(&second, decode).await?.content.map_err(|_| fault)
+            }
+        }
     }
 }
 
@@ -177,25 +199,12 @@ impl Copier {
 
     /// Copies the streams' names from one tree's folder to another's. A name whose stream is absent counts as unused.
     pub async fn copy_names(&self, (from_tree, to_tree): (u64, u64)) -> Result<()> {
-        let store = &self.from.storage.store;
-        let decode = |bytes: Bytes| StreamName::decode(&bytes).map(|_| bytes);
-        let copy = async |(name, location): (String, Path)| {
-            let bytes = match store.examine(&self.from.locate(location), decode).await?.content {
-                Ok(sound) => sound,
-                Err(fault) => {
-                    let second = names::stream_name_copies(from_tree).join(name.as_str());
-                    store.examine(&self.from.locate(second), decode).await?.content.map_err(|_| fault)?
-                }
-            };
+        let copy = async |name: String| {
+            let bytes = self.from.stream_name(from_tree, &name).await?;
             self.to.write(&names::stream_name(to_tree, &name), bytes.clone()).await?;
             self.to.write(&names::stream_name_copies(to_tree).join(name), bytes).await.map(drop)
         };
-        // A name that is lost or damaged is taken from its copy.
-        let mut listed = BTreeMap::new();
-        for folder in [names::stream_name_copies(from_tree), names::stream_names(from_tree)] {
-            let paths = store.list(&folder).await?.into_iter().map(|object| object.location);
-            listed.extend(paths.map(|path| (path.filename().unwrap_or_default().to_owned(), path)));
-        }
+        let listed = self.from.stream_names(from_tree).await?;
         stream::iter(listed).map(copy).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
     }
 

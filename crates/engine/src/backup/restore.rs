@@ -214,7 +214,11 @@ impl Restore {
         let writes = parts.map(|(part, view)| write_second_records(target, part, view)).collect_vec();
         stream::iter(writes).buffered(PARTITIONS_IN_FLIGHT).try_collect::<()>().await?;
         copier.copy_findings(tree, super::generations::folder(tree.salt, image.generation)).await?;
-        copier.copy_names((tree.salt, tree.id)).await
+        // A pruned tree has none.
+        if image.prunings() == 0 {
+            copier.copy_names((tree.salt, tree.id)).await?;
+        }
+        Ok(())
     }
 
     /// Another restore may have done so, and its tree may have been dropped again.

@@ -49,5 +49,9 @@ async fn read_back(backup: &Arc<Storage>, name: &str, image: &Image) -> Outcome<
     }
     let origin = &Origin { storage: backup.clone(), displaced: image.displaced.clone() };
     let read = async |path| backup.store.examine(&origin.locate(path), if_sound).await?.content.map(drop);
-    stream::iter(paths).map(read).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
+    stream::iter(paths).map(read).buffer_unordered(COPIES_IN_FLIGHT).try_collect::<()>().await?;
+    let salt = image.descriptor.salt;
+    let names = if image.prunings() == 0 { origin.stream_names(salt).await? } else { Default::default() };
+    let read = async |name: String| origin.stream_name(salt, &name).await.map(drop);
+    stream::iter(names).map(read).buffer_unordered(COPIES_IN_FLIGHT).try_collect().await
 }
