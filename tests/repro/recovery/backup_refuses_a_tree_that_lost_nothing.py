@@ -6,8 +6,6 @@ Cause: crates/engine/src/recover/rewrite.rs gives the nodes a new epoch, and a b
 Right: the backup goes on. The control loses only the manifest, which is written again with its epochs.
 """
 
-# Open: `backup` refuses its prefix after a recovery that has written nodes again and lost none
-
 from rig_recovery import *
 
 c = small_cluster()

@@ -6,7 +6,6 @@ Cause: a partition that has lost all its objects passes for an empty one, so `re
 Right: after the steps of docs/recovery.md, every tree is sound and has all its nodes. The control takes no store back.
 """
 
-# Open: a partition that one store's failover leaves no object of passes for an empty one
 # By hand: it waits for merges, and the hash of the keys decides which trees are hit
 
 from rig_stripes import *

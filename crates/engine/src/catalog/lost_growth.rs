@@ -58,9 +58,11 @@ pub async fn regrow(tree: &Tree, dry_run: bool) -> Result<Option<Arc<Tree>>> {
     Ok(Some(Tree::new(tree.storage.clone(), &tree.name, &descriptor)))
 }
 
-/// How many the tree needs to have each that has a folder or a record of its end.
+/// How many the tree needs to have each that has a folder, a record of its end, or a piece in a slot that has lost a copy.
 pub async fn stored_partitions(tree: &Tree) -> Result<u16> {
-    stored_below(&tree.storage, &tree.descriptor(), limits::PARTITIONS).await
+    let with_objects = stored_below(&tree.storage, &tree.descriptor(), limits::PARTITIONS).await?;
+    let in_logs = tree.storage.logs.last_lone_pieces(tree.id).await?;
+    Ok(in_logs.into_keys().map(|number| number + 1).fold(with_objects, u16::max))
 }
 
 async fn stored_below(storage: &Storage, descriptor: &Descriptor, most: u16) -> Result<u16> {
