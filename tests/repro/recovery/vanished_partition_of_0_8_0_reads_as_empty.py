@@ -7,7 +7,6 @@ Cause: only a first commit, a pruning or a restore notes a partition in `Descrip
 Right: the first visit of a compact node, or `--repair`, writes those records. Or the changelog excepts older trees.
 --control has this release write the tree."""
 
-# Open: a vanished partition of a tree that 0.8.0 wrote reads as empty
 # Needs: RELEASE_0_8_0
 
 from rig_recovery import *
