@@ -5,7 +5,6 @@ Promise, R1: the commands may run beside a busy cluster. CHANGELOG.md: `recover`
 Cause, by reading: each call to a tree that is `Closing` runs `Tree::end_epochs`, whose `break_seal` also breaks a living recovery's seal.
 Right: it recovers the tree. --control does not ask for the close."""
 
-# Open: calls to a tree whose close has failed keep `recover` from ending
 # By hand: it is a race, and takes over a minute
 
 from rig_log import *

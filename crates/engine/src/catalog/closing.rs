@@ -85,7 +85,10 @@ impl Tree {
             if partition.known().manifest.version == 0 {
                 partition.prove(&Trace::default()).await?;
             }
-            let log = &partition.known().manifest.log.clone();
+            let view = partition.known();
+            // guard closes-wait-for-recoveries: drop
+            partition.refuse_if_frozen(&view).await?;
+            let log = &view.manifest.log;
             // Ending an epoch replaces the seal too.
             // guard seals-of-closed-trees: if $ && false
             if log.open().is_none() && is_ending() {

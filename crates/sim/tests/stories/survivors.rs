@@ -295,3 +295,33 @@ fn a_long_recovery_ends_beside_a_writer() {
         assert_serves(&tree).await;
     });
 }
+
+#[test]
+fn a_close_leaves_the_seals_of_a_living_recovery() {
+    story(|world| async move {
+        let tree = unmerged(&world, 3).await;
+        let (cluster, (lost, slot)) = (&tree.cluster, children_around_a_slot(&tree, true).await);
+        cluster.kill_all();
+        wait(1.0).await;
+        world.lose(&slot);
+        let orphans = forget(&tree, lost..lost + 1);
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart_all().await;
+        let close = |node: rootline_engine::Node| async move { node.close_tree("main", None).await };
+        let manifests =
+            || Vec::from_iter(world.stored(Object::Manifest).iter().map(|key| world.inspect(key)));
+        let write = hold(&world, "recover", |request| request.writes(Object::SetAside));
+        let meanwhile = async {
+            write.sprung().await;
+            let frozen = manifests();
+            let closing = cluster.call("query-0", close);
+            let closed = tokio::time::timeout(Duration::from_secs(2), closing).await;
+            assert!(!matches!(closed, Ok(Ok(_))));
+            assert_eq!(manifests(), frozen);
+            write.release();
+        };
+        let (done, ()) = tokio::join!(biased; cluster.recover("main"), meanwhile);
+        assert_eq!(readable(&done.unwrap()), orphans);
+        persist(|| cluster.call("query-0", close)).await.unwrap();
+    });
+}

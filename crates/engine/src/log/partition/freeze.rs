@@ -101,7 +101,7 @@ impl Partition {
         self.thaw(view).await
     }
 
-    pub(super) async fn refuse_if_frozen(self: &Arc<Self>, view: &View) -> Result<()> {
+    pub async fn refuse_if_frozen(self: &Arc<Self>, view: &View) -> Result<()> {
         if !view.manifest.is_frozen() {
             return Ok(());
         }
