@@ -13,7 +13,7 @@ from rootline.decoding import END_MARKER, ReadInto, decode
 from rootline.errors import BadRequest, IncompleteReply, RetryableError
 from rootline.filters import Parameters
 from rootline.parallel import as_finished
-from rootline.standstill import feeding_arrow
+from rootline.standstill import feed_arrow
 from rootline.tables import FOREST_SCHEMA, schema_with_since
 from rootline.transport import ARROW, Reply, Request, Transport
 
@@ -109,13 +109,12 @@ def export(
     def batches() -> Iterator[pa.RecordBatch]:
         nonlocal is_whole
         count, tops = 0, 0
-        with feeding_arrow():
-            for nodes in chain.from_iterable(as_finished(read_part, plan["parts"], PARTS_IN_FLIGHT)):
-                if top is not None:
-                    nodes = _as_root(nodes, top)
-                    tops += nodes["parent"].null_count
-                count += nodes.num_rows
-                yield nodes
+        for nodes in chain.from_iterable(as_finished(read_part, plan["parts"], PARTS_IN_FLIGHT)):
+            if top is not None:
+                nodes = _as_root(nodes, top)
+                tops += nodes["parent"].null_count
+            count += nodes.num_rows
+            yield nodes
         if (plan["nodes"] not in (count, None)) if top is None else (tops > 1 or not (tops or may_lack_top)):
             raise IncompleteReply(f"the export's {count:,} nodes do not fit its plan")
         is_whole = True
@@ -125,7 +124,7 @@ def export(
         if not is_whole:
             raise BadRequest("this export has failed or was interrupted; call Tree.export again")
 
-    nodes: Iterator[Any] = chain(batches(), iter(end, None))
+    nodes: Iterator[Any] = chain(feed_arrow(batches()), iter(end, None))
     return pa.RecordBatchReader.from_batches(schema_with_since(plan["since"]), nodes)
 
 

@@ -7,10 +7,10 @@ Every call and every thread of the client soon waits, for a socket or a bell. Th
 import atexit
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
 from types import FrameType
 from typing import TypeVar, TypeVarTuple
 
+from rootline.errors import BadRequest
 from rootline.host import os, thread, time
 
 A = TypeVarTuple("A")
@@ -25,9 +25,9 @@ LOOK_PERIOD_S = 0.005
 _resting: set[int] = set()
 #: The thread that ends the process, and until when the others are kept.
 _ending: tuple[int, float] | None = None
-#: The thread of each generator that Arrow is reading.
-_feeding: dict[object, int] = {}
-#: Such threads, once they sleep through Python's shutdown. `None` until that begins.
+#: For each generator that Arrow is reading, its last thread, and whether that is one of Arrow's own.
+_feeding: dict[object, tuple[int, bool]] = {}
+#: The program's threads among those, once they sleep through Python's shutdown. `None` until that begins.
 _asleep: set[int] | None = None
 
 
@@ -38,9 +38,12 @@ def rest(wait: Callable[[*A], R], *arguments: *A) -> R:
         return wait(*arguments)
     finally:
         _resting.discard(this)
-        if _asleep is not None and _ending and _ending[0] != this and this in _feeding.copy().values():
-            _asleep.add(this)
-            time.sleep(max(0.0, _ending[1] - time.monotonic()))
+        if _asleep is not None and _ending and _ending[0] != this:
+            if this in _feeders(of_arrow=True):  # C's `exit` joins it, so it has to leave.
+                raise BadRequest("the process is ending")
+            if this in _feeders(of_arrow=False):
+                _asleep.add(this)
+                time.sleep(max(0.0, _ending[1] - time.monotonic()))
         if _ending and _ending[0] == this and not sys.is_finalizing():  # A later hook uses the client.
             begin()
         while _ending and _ending[0] not in {this, *_resting} and time.monotonic() < _ending[1]:
@@ -49,14 +52,23 @@ def rest(wait: Callable[[*A], R], *arguments: *A) -> R:
             _resting.discard(this)
 
 
-@contextmanager
-def feeding_arrow() -> Iterator[None]:
-    """For a generator that Arrow calls. Its waits are inside Arrow, so none may end during the shutdown."""
-    _feeding[generator := object()] = thread.get_ident()
+def feed_arrow(batches: Iterator[R]) -> Iterator[R]:
+    """For what Arrow reads. Its waits are inside Arrow, so none may end during the shutdown."""
+    generator = object()
     try:
-        yield
+        while True:
+            _feeding[generator] = thread.get_ident(), sys._getframe().f_back is None
+            if _asleep is not None:
+                rest(lambda: None)
+            if (batch := next(batches, None)) is None:
+                return
+            yield batch
     finally:
         _feeding.pop(generator, None)
+
+
+def _feeders(*, of_arrow: bool) -> set[int]:
+    return {feeder for feeder, is_arrows in _feeding.copy().values() if is_arrows == of_arrow}
 
 
 def begin() -> None:
@@ -64,9 +76,12 @@ def begin() -> None:
     global _ending
     _ending = thread.get_ident(), time.monotonic() + LONGEST_S
     deadline, users = time.monotonic() + EXIT_WAIT_S, set[int]()
+    if _asleep is not None and _feeders(of_arrow=True):  # Nothing shows when it is done with Python.
+        time.sleep(EXIT_WAIT_S)
+        deadline += EXIT_WAIT_S
     while time.monotonic() < deadline:
         frames = sys._current_frames()
-        feeding = set(_feeding.copy().values() if _asleep is not None else ())
+        feeding = set() if _asleep is None else _feeders(of_arrow=False)
         users = {other for other, frame in frames.items() if other in users | feeding or _is_in_client(frame)}
         if users <= {_ending[0], *(_resting - feeding), *(_asleep or ())}:
             return

@@ -7,7 +7,6 @@ the generator, C's `exit` waits for Arrow's threads, and after `LONGEST_S` it wa
 Right: the status 0 in every run, at once. The control reads the whole export first.
 """
 
-# Open: a thread of Arrow's that reads an export ahead aborts the end
 # By hand: it is a race
 
 from rig_clients import *
