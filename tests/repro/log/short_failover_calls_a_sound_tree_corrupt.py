@@ -6,7 +6,6 @@ Cause: the owner has told the node how far its log is saved, and `Reader::counte
 The node has no piece from the lost slot, so `confirm_view` passes, and `prove_end` reports a loss that the store does not show.
 Right: the count, or a retryable error. --control lets the node ask nothing between the copy and the failover."""
 
-# Open: a node that lives through a failover calls a sound tree corrupt
 # By hand: the node may notice the failover by its witness or the roster
 
 from rig_gateway import *

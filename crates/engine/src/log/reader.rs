@@ -61,6 +61,8 @@ pub struct Reader {
     directories: Arc<Cache<Place>>,
     /// All slots before this one count.
     counted: AtomicU64,
+    /// Its writer has said that it had saved all before this one.
+    told: AtomicU64,
     read_bytes: AtomicU32,
     ends: Refresher<End>,
     fences: Refresher<End>,
@@ -118,6 +120,7 @@ impl Reader {
             keys,
             directories,
             counted,
+            told: 0.into(),
             read_bytes,
             ends: Refresher::default(),
             fences: Refresher::default(),
@@ -128,6 +131,21 @@ impl Reader {
     /// For slots that a manifest, a record or their writer shows to have been saved.
     pub fn note_counted(&self, end: u64) {
         self.counted.fetch_max(end, SeqCst);
+    }
+
+    /// For slots that their writer says it has saved.
+    pub fn note_told(&self, end: u64) {
+        self.told.fetch_max(end, SeqCst);
+    }
+
+    /// For a slot that is missing. If only its writer's word vouches for it, the store has gone back, and this node stops.
+    #[boxed]
+    pub async fn stop_if_undone(self: &Arc<Self>, slot: u64) -> Result<()> {
+        // guard slots-that-were-only-told-of: if false && $
+        if slot < self.told.load(SeqCst) && !self.was_saved(slot).await? {
+            return Err(self.keys.store.has_lost(&self.log.at(slot).path(0)));
+        }
+        Ok(())
     }
 
     /// For slots that only a later slot or a fence vouches for.

@@ -114,6 +114,37 @@ fn a_damaged_tree_keeps_no_later_slots_from_being_collected() {
     });
 }
 
+/// The survivor has no piece of the lost slot, but the owner has told it how far the log had come.
+#[test]
+fn a_node_that_lives_through_a_failover_calls_no_sound_tree_corrupt() {
+    story(|world| async move {
+        let (cluster, shortened) = scene_with(&world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
+        let (sound, asked) =
+            (Tree::create(&cluster, "sound", 1).await, Tree::create(&cluster, "asked", 1).await);
+        let mut pen = Pen::start(&shortened, 1).await;
+        for tree in [&sound, &asked] {
+            Pen::start(tree, 1).await;
+        }
+        wait(1.0).await;
+        sound.describe("query-0").await.unwrap();
+        let copy = crate::restores::Backup::of(&shortened);
+        pen.via = "ingest-0".into();
+        pen.write(1).await;
+        asked.describe("query-0").await.unwrap();
+        cluster.kill("ingest-0");
+        copy.restore_unwitnessed(&shortened);
+        let answer = sound.describe("query-0").await;
+        assert!(
+            answer.as_ref().map_or_else(|error| error.is_retryable(), |tree| tree.nodes == 1),
+            "{answer:?}"
+        );
+        cluster.restart_all().await;
+        for tree in [&sound, &asked, &shortened] {
+            read_back(tree).await;
+        }
+    });
+}
+
 #[test]
 fn a_lost_manifest_stops_no_node() {
     for is_collected in [false, true] {

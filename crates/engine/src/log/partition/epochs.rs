@@ -259,7 +259,8 @@ impl Partition {
                     None => Some(self.fence(open).await?),
                     Some(_) => None,
                 };
-                self.cursor(open, |cursor| (cursor.released, cursor.fence) = (released, fence));
+                let cursor = self.cursor(open, |cursor| (cursor.released, cursor.fence) = (released, fence));
+                cursor.reader.note_told(released.unwrap_or(0));
             }
             let ((view, reached), manifest) =
                 try_join(self.prove_end(trace), self.storage.store.hold(&self.key.manifest())).await?;

@@ -164,6 +164,11 @@ impl Partition {
                     {
                         continue;
                     }
+                    if let (Home::Log(logged), Stop::Fault(Some(slot), Fault::Missing(_))) =
+                        (reached.home, &reached.why)
+                    {
+                        self.storage.logs.reader(logged.log).stop_if_undone(*slot).await?;
+                    }
                     self.tree_name.get().inspect(|name| self.storage.logs.note_loss(name));
                     return self.confirm_view(trace).await.and(Err(loss));
                 }

@@ -135,7 +135,7 @@ impl Partition {
             (view.manifest.log.home_of(view.end()), view.end())
         };
         let Home::Log(open) = home else { return Ok(NO_REPLY) };
-        let Cursor { released, is_being_ended, .. } = self.cursor(&open, |_| {});
+        let Cursor { reader, released, is_being_ended, .. } = self.cursor(&open, |_| {});
         let (is_over, wants_heads) = (open.end.is_some() || released.is_some(), !wanted.is_empty());
         if is_being_ended && !is_over {
             return Ok(NO_REPLY);
@@ -147,10 +147,11 @@ impl Partition {
         else {
             return Ok(NO_REPLY);
         };
+        reader.note_told(cursor);
         let is_current = self.take_starts(&open, slots, cursor, trace).await? && self.known().end() >= end;
         match is_current {
             true => drop(self.cursor(&open, |known| known.slot = known.slot.max(cursor))),
-            false => self.cursor(&open, |_| {}).reader.note_counted(cursor),
+            false => reader.note_counted(cursor),
         }
         let view = self.known();
         let is_in_view = |head: &RecentHead| {
