@@ -5,8 +5,6 @@ Promise, F7: one lost copy of a slot costs nothing. CHANGELOG.md: "A lost slot c
 Cause: `Reader::judge` counts a place with one damaged key and two absent ones, although a whole record of acknowledgements ends before it.
 Right: the log ends there. --control deletes the copy instead."""
 
-# Open: one damaged copy of an unacknowledged slot makes its log's trees corrupt
-
 from rig_log import *
 
 c = small_cluster()

@@ -7,8 +7,6 @@ Cause: a node must write the slot's second copy before it can find the log's end
 A command skips that write in `Reader::complete`, so it sees no damage in this tree, and leaves its epoch open.
 Right: the tree answers, at the latest after the recovery. --control flips nothing."""
 
-# Open: a damaged half slot leaves another tree corrupt, which `verify` and `recover` call sound
-
 from rig_log import *
 
 c = small_cluster()

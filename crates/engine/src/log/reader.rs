@@ -7,6 +7,7 @@
 //! | the slot and nothing | counts. A reader waits briefly for the other copy, and a node then writes that if the store has room |
 //! | the slot and a fence | is decided by the third key, which is offered the slot |
 //! | a fence, and no slot | is decided by the third key. Whoever ends the log offers that a fence once it has seen two |
+//! | a damaged copy, and no other | is the end if nothing of it was acknowledged. Whoever ends the log fences the other two keys |
 //! | nothing | is the end, unless a later slot, a fence or the record of acknowledgements vouches for it |
 //!
 //! A whole record overrules slots and fences. If it ends at a gap, what lies behind that has landed late in an older copy of the
@@ -392,8 +393,9 @@ impl Reader {
                     Key::Fence => Verdict::Fenced,
                     Key::Damaged if matches!(keys, [Key::Fence, Key::Fence]) => Verdict::Fenced,
                     Key::Absent if !is_damaged => Verdict::Open,
+                    Key::Absent => break,
                     // What is damaged may have been a slot, which its readers will miss.
-                    Key::Slot(_) | Key::Damaged | Key::Absent => Verdict::Counts,
+                    Key::Slot(_) | Key::Damaged => Verdict::Counts,
                 });
             };
             let other = 1 - whole;
@@ -410,31 +412,65 @@ impl Reader {
                 {
                     return Ok(Verdict::Counts);
                 }
-                Key::Absent if self.omits(slot, trace).await? => return Ok(Verdict::Open),
-                // guard completing-a-half-slot: `complete(whole, other).await?` -> `Some(true)`
-                Key::Absent => match complete(whole, other).await? {
-                    Some(true) => return Ok(Verdict::Counts),
-                    Some(false) => keys[other] = Key::Fence,
-                    None => keys[whole] = Key::Absent,
+                Key::Absent
+                    if self.keys.omits_unsaved.load(SeqCst)
+                        && self.is_unacknowledged(slot, trace).await? =>
+                {
+                    return Ok(Verdict::Open);
+                }
+                // guard completing-a-half-slot: `complete(whole, other).await` -> `Outcome::Ok(Some(true))`
+                Key::Absent => match complete(whole, other).await {
+                    Ok(Some(true)) => return Ok(Verdict::Counts),
+                    Ok(Some(false)) => keys[other] = Key::Fence,
+                    Ok(None) => keys[whole] = Key::Absent,
+                    Err(Fault::Damaged(_)) => break,
+                    Err(fault) => return Err(fault),
                 },
                 Key::Fence | Key::Damaged => match self.read(slot, KEYS - 1, trace).await? {
                     Key::Slot(_) | Key::Damaged => return Ok(Verdict::Counts),
                     Key::Fence => return Ok(Verdict::Fenced),
-                    Key::Absent => match complete(whole, KEYS - 1).await? {
-                        Some(counts) => return Ok(if counts { Verdict::Counts } else { Verdict::Fenced }),
-                        None => keys[whole] = Key::Absent,
+                    Key::Absent => match complete(whole, KEYS - 1).await {
+                        Ok(Some(counts)) => {
+                            return Ok(if counts { Verdict::Counts } else { Verdict::Fenced });
+                        }
+                        Ok(None) => keys[whole] = Key::Absent,
+                        Err(Fault::Damaged(_)) => break,
+                        Err(fault) => return Err(fault),
                     },
                 },
             }
         }
+        let free = keys.iter().position(|key| matches!(key, Key::Absent | Key::Fence));
+        Ok(self.judge_damaged(slot, free, is_fencing, trace).await?)
     }
 
-    /// Whether a backup leaves out a slot that has one copy. It does only if all agrees that nothing of it was acknowledged.
+    /// For a slot with no sound copy. It is not copied, since its writer would take that for its own second copy.
     #[boxed]
-    async fn omits(self: &Arc<Self>, slot: u64, trace: &Trace) -> Result<bool> {
-        if !self.keys.omits_unsaved.load(SeqCst) {
-            return Ok(false);
+    async fn judge_damaged(
+        self: &Arc<Self>,
+        slot: u64,
+        free_key: Option<usize>,
+        is_fencing: bool,
+        trace: &Trace,
+    ) -> Result<Verdict> {
+        let Some(free_key) = free_key else { return Ok(Verdict::Counts) };
+        // guard damaged-half-slots-end-the-log: if true || $
+        if !self.is_unacknowledged(slot, trace).await? {
+            return Ok(Verdict::Counts);
+        } else if !is_fencing {
+            return Ok(Verdict::Open);
         }
+        for copy in [free_key, KEYS - 1] {
+            if self.clone().offer_fence(slot, copy).await? != Prelude::Fence {
+                return Ok(Verdict::Counts);
+            }
+        }
+        Ok(Verdict::Fenced)
+    }
+
+    /// Whether a whole record ends before the slot, and no later one vouches for it.
+    #[boxed]
+    async fn is_unacknowledged(self: &Arc<Self>, slot: u64, trace: &Trace) -> Result<bool> {
         let recorded = self.keys.recorded_from(self.log.at(slot), trace).await?;
         let vouched = self.vouched_by(&self.later_slots(slot + 1).await?, trace).await?;
         // guard backups-trust-later-slots: `.max(vouched)` -> `.max(0 * vouched)`

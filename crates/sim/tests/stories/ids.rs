@@ -104,6 +104,34 @@ fn an_owner_that_lives_through_a_failover_gives_no_lost_id_out_again() {
     });
 }
 
+/// A known issue. The growth moves the partition in about half of the seeds.
+#[test]
+#[should_panic(expected = "a lost id is given out again")]
+fn a_tree_that_grows_just_after_a_failover_gives_no_lost_id_out_again() {
+    stories(0..24, |world| async move {
+        let (cluster, tree) = scene_with(&world, [2, 1, 0], Settings::for_memory(256 << 20)).await;
+        tree.grow_to(2).await;
+        let (copy, lost) = loop {
+            wait(1.0).await;
+            let (copy, pen) = (Backup::of(&tree), Pen::open(&tree, "query-0").await);
+            if world.partition_of("main", pen.stream) == 1 {
+                break (copy, pen.stream);
+            }
+        };
+        wait(0.5).await;
+        copy.restore_unwitnessed(&tree);
+        let last_writer =
+            world.store.history.lock().iter().rfind(|request| request.writes(Object::Slot)).cloned();
+        let owner = last_writer.unwrap().caller;
+        let _stalled = hold(&world, &owner, |request| request.key.as_ref().starts_with("trees/"));
+        tree.grow_to(4).await;
+        let open = || cluster.call("query-0", |node| async move { node.open_stream("main").await });
+        let opened = join_all((0..8).map(|_| tokio::time::timeout(Duration::from_secs(2), open()))).await;
+        let mut streams = opened.into_iter().flatten().flatten();
+        assert!(streams.all(|stream| stream.value != lost), "a lost id is given out again");
+    });
+}
+
 #[test]
 fn a_stream_has_exactly_its_own_ids_for_its_first_owner_and_the_next() {
     story(|world| async move {

@@ -8,7 +8,7 @@ use rootline_engine::Settings;
 use rootline_protocol::{Code, Role};
 use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::{assert_verified, read_back};
-use rootline_sim::world::World;
+use rootline_sim::world::{Request, World};
 use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
@@ -135,6 +135,72 @@ fn a_half_slot_that_a_reader_has_shown_outlasts_the_loss_of_its_first_copy() {
                 assert_eq!(found.await.unwrap().nodes, 6);
                 world.store.bucket.lock().delete(&key);
             }
+        });
+    }
+}
+
+/// In its prelude, its directory or its events.
+#[test]
+fn a_half_slot_that_is_damaged_costs_nothing() {
+    for (copy, byte) in (0..2).cartesian_product([7, 30, -9]) {
+        stories(0..2, |world| async move {
+            let (tree, key) = tree_with_a_lone_copy(&world, 1, copy).await;
+            world.store.bucket.lock().damage(&key, |bytes| {
+                let at = i64::rem_euclid(byte, bytes.len() as i64);
+                bytes[at as usize] ^= 1;
+            });
+            tree.cluster.restart("query-0").await;
+            assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
+            tree.cluster.add(Role::Compact).await;
+            tree.cluster.restart_all().await;
+            Pen::start(&tree, 3).await;
+            wait(30.0).await;
+            tree.cluster.restart_all().await;
+            read_back(&tree).await;
+            assert_verified(&tree).await;
+        });
+    }
+}
+
+/// Its writer has only stalled, and its second copy races the fences.
+#[test]
+fn a_half_slot_that_is_damaged_under_its_writer_is_kept_if_it_is_acknowledged() {
+    for (fences, byte) in (0..3).cartesian_product([30, -9]) {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [2, 1, 0]).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            let (owner, rival) = (pen.owner.clone(), rival_of(&pen.owner));
+            let [first, others @ ..] = SlotKey::parse(&slot_of(&world, 0)).unwrap().next().keys();
+            let is_for = |keys: &[String]| {
+                let keys = keys.to_vec();
+                move |request: &Request| {
+                    request.is_write() && keys.iter().any(|key| key == request.key.as_ref())
+                }
+            };
+            let copies = hold(&world, &owner, is_for(&others));
+            let late_fences = hold(&world, &rival, is_for(&others[fences..]));
+            let ids = pen.number(2);
+            let (appending, via, batch) = (tree.clone(), owner.clone(), ids.clone());
+            let append = world.spawn(async move { appending.append(&via, batch).await });
+            copies.sprung().await;
+            wait(0.2).await;
+            world.store.bucket.lock().damage(&first, |bytes| {
+                let at = i64::rem_euclid(byte, bytes.len() as i64);
+                bytes[at as usize] ^= 1;
+            });
+            cluster.pause(&owner);
+            wait_until_presumed_dead().await;
+            let opening = tree.clone();
+            world.spawn(async move { opening.open_stream("query-0").await });
+            wait(2.0).await;
+            copies.release();
+            wait(0.5).await;
+            late_fences.release();
+            cluster.resume(&owner);
+            let _either_way = append.await;
+            pen.send(ids).await;
+            cluster.restart_all().await;
+            read_back(&tree).await;
         });
     }
 }
