@@ -44,6 +44,10 @@ async fn compact(cluster: &Cluster) {
 }
 
 async fn assert_a_parent_is_missed(cluster: &Cluster, settings: Settings) {
+    assert_corrupt(cluster, settings, "is lost").await;
+}
+
+async fn assert_corrupt(cluster: &Cluster, settings: Settings, cause: &str) {
     let node = cluster.start_with(Role::Query, settings).await;
     let errors = [
         node.counts(TREE, CountsQuery::default()).await.err(),
@@ -53,7 +57,7 @@ async fn assert_a_parent_is_missed(cluster: &Cluster, settings: Settings) {
     ];
     for error in errors {
         let error = error.expect("a child counts without its parent");
-        assert!(error.code == Code::Corrupt && error.message.contains("is lost"), "{error}");
+        assert!(error.code == Code::Corrupt && error.message.contains(cause), "{error}");
     }
 }
 
@@ -88,6 +92,15 @@ async fn a_job_rebuilds_the_ties_that_show_a_later_loss() {
         compact(&cluster).await;
         assert_all_is_tied(&cluster).await;
         assert_a_parent_is_missed(&with_second_partition(&cluster, &older).await, as_if_large()).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_loss_also_shows_if_the_descriptor_stays() {
+    for (cluster, mut older) in cases().await {
+        older.retain(|key, _| !key.starts_with("catalog/"));
+        compact(&cluster).await;
+        assert_corrupt(&with_second_partition(&cluster, &older).await, as_if_large(), "").await;
     }
 }
 

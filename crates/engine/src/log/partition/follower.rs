@@ -147,8 +147,11 @@ impl Partition {
         else {
             return Ok(NO_REPLY);
         };
+        let Some(are_taken) = self.take_starts(&open, slots, cursor, trace).await? else {
+            return Ok(NO_REPLY);
+        };
+        let is_current = are_taken && self.known().end() >= end;
         reader.note_told(cursor);
-        let is_current = self.take_starts(&open, slots, cursor, trace).await? && self.known().end() >= end;
         match is_current {
             true => drop(self.cursor(&open, |known| known.slot = known.slot.max(cursor))),
             false => reader.note_counted(cursor),
@@ -177,23 +180,23 @@ impl Partition {
         Ok(Taken { word: (is_current && !is_over).then_some(word), is_whole })
     }
 
-    /// The owner has saved the slots before `cursor`, in which these pieces lie.
+    /// The owner has saved the slots before `cursor`, in which these pieces lie. `None` if the store lacks them.
     async fn take_starts(
         self: &Arc<Self>,
         open: &LoggedEpoch,
         starts: Vec<SlotStart>,
         cursor: u64,
         trace: &Trace,
-    ) -> Result<bool> {
+    ) -> Result<Option<bool>> {
         let decode =
             |start: &SlotStart| self.decode_piece(&start.index, open.log.at(start.slot), start.extent);
         let pieces: Vec<_> = starts.iter().map_while(decode).collect();
-        let Some(last) = pieces.last() else { return Ok(true) };
+        let Some(last) = pieces.last() else { return Ok(Some(true)) };
         // The owner may not have noticed yet that the store was restored.
         let is_stored = self.storage.has_kept_up_to(open.log.at(cursor.saturating_sub(1)), trace).await?
             || self.still_has(last, false, trace).await?;
         // guard tail-is-stored: `is_stored` -> `($ || true)`
-        Ok(is_stored && pieces.into_iter().all(|piece| self.install_slot(&Arc::new(piece))))
+        Ok(is_stored.then(|| pieces.into_iter().all(|piece| self.install_slot(&Arc::new(piece)))))
     }
 
     async fn call_owners(
