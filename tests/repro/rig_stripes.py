@@ -4,6 +4,8 @@ from rig_log import *
 
 
 class TwoStores:
+    count = 2
+
     def __init__(self, env=KEYS):
         self.dir, self.env = tempfile.mkdtemp(prefix="data-", dir=os.environ.get("WORK")), env
         atexit.register(shutil.rmtree, self.dir, True)
@@ -18,7 +20,7 @@ class TwoStores:
                 stderr=subprocess.DEVNULL,
                 text=True,
             )
-            for index in range(2)
+            for index in range(self.count)
         ]
         for store in self.processes:
             atexit.register(store.kill)
@@ -32,7 +34,7 @@ class TwoStores:
         for process in self.processes:
             process.send_signal(signal.SIGSTOP)
         assert wait_for(lambda: all(is_stopped(process.pid) for process in self.processes), 10, pause=0.002)
-        for index in range(2):
+        for index in range(self.count):
             shutil.copytree(f"{self.dir}/{index}", f"{self.dir}/copy{index}")
         for process in self.processes:
             process.send_signal(signal.SIGCONT)
