@@ -469,7 +469,7 @@ async fn give_up_lost_findings(tree: &Tree, dry_run: bool) -> Result<Option<Stri
         return Ok(None);
     }
     let (store, path) = (&tree.storage.store, names::findings(tree.id));
-    // guard only-absent-findings-are-replaced: `Some` -> `|bytes| StoredFindings::decode(&bytes)`
+    // guard only-absent-findings-are-replaced: `Some` -> `|bytes| crate::base::wire::unframe(&bytes).map(drop)`
     let found = store.examine(&path, Some).await?;
     if found.content.is_ok() || !tree.is_still_live().await? {
         return Ok(None);
