@@ -1,6 +1,6 @@
 # A manifest that was lost during a drop stopped a node
 
-- **Found by** seed 2000700000601.
+- **Found by** seeds 2000700000601 and 2500700007821.
 - **Showed as** an ingest node that exited with "the object store has lost a write", although only one object of a dropped tree was gone.
 - **Cause.** The collector of a dropped tree announces and closes each manifest. Where that was lost, its two swaps wrote versions 1 and 2. A node that had seen version 4 took that for a rollback. Only an *absent* manifest was excused.
 - **Fix.** An earlier version that names no log is a rollback only while the descriptor shows the tree as live. Otherwise a closed one is taken, and an open one gives a retryable error.

@@ -78,7 +78,9 @@ impl Collector {
         let (jobs, start) = (root.jobs(), self.deleted());
         let positions = jobs.garbage_positions();
         let start = positions.start.max(start);
-        self.seen.retain(|seen| seen.end > start);
+        // A root that was lost and written again counts its garbage from the start.
+        // guard garbage-of-a-rebuilt-root: `seen.end <= positions.end` -> `($ || true)`
+        self.seen.retain(|seen| seen.end > start && seen.end <= positions.end);
         if self.seen.back().map_or(start, |seen| seen.end) < positions.end {
             let version = *root.clone().version();
             self.seen.push_back(Sighting { at: Instant::now(), end: positions.end, version });

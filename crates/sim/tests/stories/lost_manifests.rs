@@ -78,6 +78,25 @@ fn a_manifest_that_is_lost_before_anything_is_collected_is_written_again_by_node
     }
 }
 
+/// It counts its garbage from the start again.
+#[test]
+fn the_garbage_of_a_manifest_that_was_written_again_is_collected() {
+    for later_batches in [4, 6, 9] {
+        story(|world| async move {
+            let settings = Settings { collection_grace: Duration::from_secs(30), ..Settings::tiny() };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+            let mut pen = Pen::start(&tree, 5).await;
+            pen.write_slowly(30).await;
+            wait(2.0).await;
+            lose_the_manifest(&world);
+            pen.write_slowly(later_batches).await;
+            wait(200.0).await;
+            fall_silent(&cluster).await;
+            assert_intact(&tree).await;
+        });
+    }
+}
+
 #[test]
 fn a_manifest_that_is_put_back_while_a_node_sets_out_to_write_it_again_stops_nobody() {
     story(|world| async move {
