@@ -550,3 +550,29 @@ A last tester, a model, would have the light tree's 1.5 s tried with eight timin
 
 `unrelated_keep_rule_makes_pruned_bugs_new` and one row of `a_pruned_bug_that_a_later_rule_may_have_renamed_adopts_no_other_part` wanted the gate to pass where it [cannot know](bugs/gate-passes-in-doubt.md). They now want the trend `ongoing` and a doubt.
 `collector_deletes_the_original_of_two_lost_prunings` lets the collector run before `recover`, and not after it.
+
+## The last demands are put back
+
+By a model that had made none of the changes above. It ran each of these.
+
+| test | now |
+|---|---|
+| `members_do_not_melt_away_…` | As it first was, with 18 members, after [a fix](bugs/members-melt-away-in-a-shared-stall.md). Its weak twin is gone |
+| `a_tree_that_fills_its_owners_link_…` | Eight timings, which pass |
+| The two stories of a takeover's looks | They had not counted listings. With them they make 30 and 14 requests, within their old bounds |
+| The same, for 100 trees that each end in another slot | New, and **expected to fail**: 247 requests, of which 103 are listings |
+| `a_trunk_that_was_sent_before_…` | A twin has the five nodes below the fork again, and passes |
+| `a_lost_roster_witness_…` | No node may stop for a lost roster or witness. It passes |
+| A lost old fence; a late upload in an empty copy | That a repair is enough is **expected to fail**, in the two stories `a_repair_mends_a_…` |
+| A tree with a merged orphan | A story demands again that it stays `corrupt` until it is recovered, and passes |
+
+The demo's path, the fault above a turning point, the bound on slots in flight, Python's two causes and four guards' marks were back already.
+
+These are still weaker:
+
+- `a_few_slow_keys_hold_few_appends_up` fails even with its looser bound. Its median's old bound is an expected failure of its own.
+- No story has a drop that a lagging replica misses. The manual says that such a tree may be `corrupt`.
+- `chaos` still stretches its deadlines, and gives a node 20 s to serve at the end.
+- The two conditions of `a_path_reads_the_keys_…`, the deleted unit test of stalled streams, the door's small append, and the scripts that run only by hand.
+
+One change loosens the seeds. A policy may be held if a first node had no seat after 1.5 s, as it already might after any later node joined. In seed 4250700002157 the roster was unreadable until second 5.8, and the coordinator then seated five nodes while it was in doubt, which holds policies by design.
