@@ -37,3 +37,5 @@ A proxy's record of twelve kills showed the compact node writing the manifest 0.
 **Not traced.** In the same record, some seals came 0.7 to 1.5 s after a refused fence. The machine had a load of 70, and the proxy is slow.
 
 **Test.** `takeovers::no_job_takes_a_dead_owners_manifest_…`. It failed while only the swaps were mended, and not the seal.
+
+**Rerun.** With a release build the script passed six runs of six, at loads of 65 to 130, and no wait was over 2.7 s. So it is no longer marked open. With a debug build at a load of 70 it passed two of three. In the other, appends waited 3.5 s after the coordinator's kill, which was not traced.
