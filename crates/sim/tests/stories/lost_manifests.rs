@@ -11,7 +11,7 @@ use rootline_protocol::{Code, Role, SearchQuery};
 use rootline_sim::Tree;
 use rootline_sim::layout::{Object, SlotKey, partition_folder};
 use rootline_sim::workload::{assert_verified, fall_silent, read_back};
-use rootline_sim::world::{Mishap, Verb, World};
+use rootline_sim::world::{Mishap, Request, Verb, World};
 
 use crate::kit::*;
 use crate::shared_logs::lose;
@@ -180,6 +180,36 @@ fn a_manifest_that_is_lost_before_its_dropped_tree_is_collected_stops_nobody() {
             assert!(world.inspect(&key).contains("closed: true"));
         });
     }
+}
+
+/// While it has slots to delete, it reads the manifests of all its epochs at each pass.
+#[test]
+fn nor_does_it_stop_the_collector_of_its_owners_log() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let _deletes = world.store.trap_all(Mishap::Error, |request| {
+            request.concerns(Object::Slot) && request.is_write() && !request.writes(Object::Slot)
+        });
+        Pen::start(&tree, 5).await.write_slowly(8).await;
+        let key = world.stored(Object::Manifest).remove(0);
+        let is_it = {
+            let key = key.clone();
+            move |request: &Request| request.key.as_ref() == key
+        };
+        let mut other = Pen::start(&Tree::create(&cluster, "other", 1).await, 1).await;
+        let collector = hold(&world, "compact-0", is_it.clone());
+        tree.drop_tree().await;
+        other.write_slowly(4).await;
+        let look = hold(&world, "ingest-0", is_it);
+        look.sprung().await;
+        world.lose(&key);
+        collector.release();
+        while !exists(&world, &key) || !world.inspect(&key).contains("closed: true") {
+            wait(0.05).await;
+        }
+        look.release();
+        other.write_slowly(4).await;
+    });
 }
 
 #[test]

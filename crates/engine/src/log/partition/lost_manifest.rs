@@ -36,10 +36,7 @@ pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manife
     let seen = partition.known();
     let manifest = load_stored(partition, trace).await?;
     let was_written = seen.manifest.version > 0 || partition.unwritten.has_receipt.load(SeqCst);
-    // guard collectors-of-lost-manifests: `is_begun_afresh(&manifest, &seen.manifest)` -> `$ && false`
-    if is_begun_afresh(&manifest, &seen.manifest) {
-        return after_a_collector(partition, manifest, &seen.manifest, trace).await;
-    } else if manifest.version > 0 || !was_written {
+    if manifest.version > 0 || !was_written {
         return Ok(manifest);
     } else if seen.manifest.closed {
         return Ok(Manifest::clone(&seen.manifest));
@@ -54,13 +51,13 @@ pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manife
 }
 
 /// As by the collector of a dropped tree, which counts the versions of a lost one from the start.
-fn is_begun_afresh(manifest: &Manifest, seen: &Manifest) -> bool {
+pub(super) fn is_begun_afresh(manifest: &Manifest, seen: &Manifest) -> bool {
     (1..=seen.version).contains(&manifest.version) && manifest.log == Epochs::default() && manifest != seen
 }
 
 /// Only under a live tree does such a manifest show that the store has gone back.
 #[boxed]
-async fn after_a_collector(
+pub(super) async fn after_a_collector(
     partition: &Partition,
     manifest: Manifest,
     seen: &Manifest,

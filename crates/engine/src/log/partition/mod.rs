@@ -263,6 +263,10 @@ impl Partition {
         seen: &View,
         trace: &Trace,
     ) -> Outcome<()> {
+        // guard collectors-of-lost-manifests: if $ && false
+        if lost_manifest::is_begun_afresh(&manifest, &seen.manifest) {
+            manifest = lost_manifest::after_a_collector(self, manifest, &seen.manifest, trace).await?;
+        }
         if lost_manifest::is_rebuilt_since(&manifest, seen) {
             return self.adopt_rebuilt(manifest, seen, trace).await;
         } else if !self.continues(&manifest, seen, trace).await? {
