@@ -56,7 +56,7 @@ impl Tree {
     /// Steps 2 and 3. Every writer of the tree may ask for this at once, so a node's callers take turns.
     #[boxed]
     pub async fn finish_close(&self) -> Result<()> {
-        let _turn = self.closing.lock().await;
+        let (_turn, began) = (self.closing.lock().await, Instant::now());
         match self.life().appends {
             Appends::Open => {
                 return Err(Error::unavailable("the store has gone back to before the tree was closed"));
@@ -64,14 +64,15 @@ impl Tree {
             Appends::Closing => self.end_epochs().await?,
             Appends::Closed => return Ok(()),
         }
-        self.change(|descriptor| {
+        let close = |descriptor: &mut Descriptor| {
             if descriptor.life.appends == Appends::Open {
                 return Err(self.has_gone_back());
             }
             descriptor.life.appends = Appends::Closed;
             Ok(())
-        })
-        .await
+        };
+        while self.has_lost_a_race(self.change(close).await, began).await? {}
+        Ok(())
     }
 
     /// Step 2. It stops early if the policy that was due no longer is.
@@ -92,17 +93,10 @@ impl Tree {
             // Ending an epoch replaces the seal too.
             // guard seals-of-closed-trees: if $ && false
             if log.open().is_none() && is_ending() {
-                partition.break_seal(log.seal).await?;
+                while self.has_lost_a_race(partition.break_seal(log.seal).await, began).await? {}
             }
             while let Some(open) = partition.known().manifest.log.open().copied().filter(|_| is_ending()) {
-                match partition.end_epoch(open.epoch.id).await {
-                    // Another node finishes the close too. It gets the time for its swap, which a new seal would void.
-                    Err(race) if race == has_moved_on() && began.elapsed() < COMMAND_DEADLINE => {
-                        sleep(2 * self.storage.store.rewrite_interval() + self.storage.runtime.jitter(PROMPT))
-                            .await
-                    }
-                    ended => ended?,
-                }
+                self.has_lost_a_race(partition.end_epoch(open.epoch.id).await, began).await?;
             }
             if is_ending() && self.life().appends != Appends::Closed {
                 partition.end_old_log().await?;
@@ -110,6 +104,21 @@ impl Tree {
             Ok(())
         };
         try_join_all((0..self.partition_count()).map(end).collect_vec()).await.map(drop)
+    }
+
+    /// Other nodes finish the close too. The winner gets the time for its swap, which a new seal would void. Where a name takes
+    /// one write a second, they may take each of this node's turns until its request is given up.
+    async fn has_lost_a_race(&self, swapped: Result<()>, began: Instant) -> Result<bool> {
+        let (Err(error), interval) = (swapped, self.storage.store.rewrite_interval()) else {
+            return Ok(false);
+        };
+        // guard closes-outlast-refusals: `!interval.is_zero()` -> `false`
+        let is_race = error == has_moved_on() || error.code == Code::Unavailable && !interval.is_zero();
+        if !is_race || began.elapsed() >= COMMAND_DEADLINE || self.storage.runtime.unless_stopped().is_err() {
+            return Err(error);
+        }
+        sleep(2 * interval + self.storage.runtime.jitter(PROMPT)).await;
+        Ok(true)
     }
 }
 

@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use rootline_engine::Settings;
 use rootline_protocol::{Code, TreeState};
 use rootline_sim::layout::Object;
 use rootline_sim::persist;
@@ -176,4 +177,29 @@ fn a_close_waits_for_a_hanging_upload_only_until_its_owner_gives_that_up() {
         let took = world.now() - began;
         assert!(took.as_secs() < cluster.settings.lock().store_deadline.as_secs() + 3, "{took:?}");
     });
+}
+
+/// As when other closers and a merge take each of its turns.
+#[test]
+fn a_close_outlasts_refused_writes_where_a_name_takes_one_write_a_second() {
+    for (object, passing) in [(Object::Manifest, 0), (Object::Descriptor, 1)] {
+        story(|world| async move {
+            let settings = Settings { one_write_a_second: true, ..Settings::for_memory(512 << 20) };
+            let (cluster, tree) = scene_with(&world, [1, 1, 0], settings.clone()).await;
+            Pen::start(&tree, 5).await;
+            wait(2.0).await;
+            let writes = AtomicUsize::new(0);
+            let refusals = world.store.trap_all(Mishap::Throttle, move |request| {
+                request.writes(object) && writes.fetch_add(1, Relaxed) >= passing
+            });
+            let relent = async {
+                refusals.sprung().await;
+                wait(settings.store_deadline.as_secs_f64() + 1.0).await;
+                refusals.release();
+            };
+            let close = cluster.call("query-0", |node| async move { node.close_tree("main", None).await });
+            tokio::join!(biased; close, relent).0.unwrap();
+            assert_eq!(tree.describe("query-0").await.unwrap().state, TreeState::Closed);
+        });
+    }
 }
