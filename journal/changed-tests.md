@@ -575,4 +575,5 @@ These are still weaker:
 - `chaos` still stretches its deadlines, and gives a node 20 s to serve at the end.
 - The two conditions of `a_path_reads_the_keys_…`, the deleted unit test of stalled streams, the door's small append, and the scripts that run only by hand.
 
-One change loosens the seeds. A policy may be held if a first node had no seat after 1.5 s, as it already might after any later node joined. In seed 4250700002157 the roster was unreadable until second 5.8, and the coordinator then seated five nodes while it was in doubt, which holds policies by design.
+One change loosens the seeds. A policy may be held if an incident began in the first 1.5 s and a first node had no seat by then, as it already might after any later node joined. In seed 4250700002157 the roster was unreadable until second 5.8, and the coordinator then seated five nodes while it was in doubt, which holds policies by design.
+A tester, a model, judged its first form weaker, since that needed no incident. The manual now names a join as a reason too.

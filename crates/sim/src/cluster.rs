@@ -7,18 +7,19 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use rootline_engine::{
-    Copied, Environment, Host, Node, Recovered, Settings, Verification, VerifyOptions, inspect,
-};
+use rootline_engine::{Copied, Environment, Host, Node, Recovered, Settings, Verification, VerifyOptions};
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::layout::Object;
 use crate::world::{Bucket, Process, World};
 
 /// How long one call may take, with all its retries. A seed's faults last 18 s at most.
 pub const PATIENCE: Duration = Duration::from_secs(90);
 /// A reply that takes longer counts as lost, unless the settings starve queries of cache and lookups alike.
 const ONE_REPLY: Duration = Duration::from_secs(30);
+/// With no incident, the first nodes have their seats by then.
+const SEATED_BY: Duration = Duration::from_millis(1500);
 
 pub struct Cluster {
     pub world: Arc<World>,
@@ -67,14 +68,17 @@ impl Cluster {
         self.add_advertising(role, &self.next_name(role)).await
     }
 
-    /// Even the first nodes join a cluster that is out of touch, if a fault keeps them from their seats for so long.
-    pub(crate) async fn note_late_seats(self: Arc<Self>) {
-        sleep(Duration::from_millis(1500)).await;
-        let stored = self.world.store.bucket.lock().get("members/roster").map(|(_, bytes)| inspect(bytes));
-        let roster = stored.ok().and_then(Result::ok).unwrap_or_default();
-        if self.named(|_| true).iter().any(|name| !roster.contains(name)) {
-            *self.last_change.lock() = Some(Instant::now());
-        }
+    /// Even the first nodes join a cluster that is out of touch, if an early incident keeps them from their seats.
+    pub(crate) fn note_incident(self: &Arc<Self>) {
+        let Some(left) = SEATED_BY.checked_sub(self.world.now()) else { return };
+        let cluster = self.clone();
+        self.world.spawn(sleep(left).map(move |()| {
+            let Some(roster) = cluster.world.stored(Object::Roster).pop() else { return };
+            let roster = cluster.world.inspect(&roster);
+            if cluster.named(|_| true).iter().any(|name| !roster.contains(name)) {
+                *cluster.last_change.lock() = Some(Instant::now());
+            }
+        }));
     }
 
     /// Starts one more node, which says that it is at `url`.

@@ -135,6 +135,7 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
     let length = Duration::from_millis(dice.roll(0..LONGEST_INCIDENT_MS) >> dice.pick(&[0, 1, 2, 5]));
     let over = sleep_until(stage.curtain.min(Instant::now() + length));
     world.note(format_args!("== {incident:?} at {victim} for {length:?}"));
+    cluster.note_incident();
     match incident {
         Incident::Crash | Incident::Drain => {
             if matches!(incident, Incident::Drain) {

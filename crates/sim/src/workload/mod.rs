@@ -164,7 +164,6 @@ async fn story(world: Arc<World>, seed: u64, added_ms: u64) -> Tally {
     };
     world.note(format_args!("{plan:?} {settings:?}"));
     let cluster = Cluster::start(&world, settings, plan.node_counts).await;
-    world.spawn(cluster.clone().note_late_seats());
     let closed =
         OptionFuture::from((has_pruning && goes_back).then(|| Campaign::closed(&cluster, &plan))).await;
     let stage_for = |tree| Stage::new(&cluster, plan.clone(), vec![tree], Instant::now() + plan.length);
