@@ -56,7 +56,7 @@ impl Tree {
     /// Steps 2 and 3. Every writer of the tree may ask for this at once, so a node's callers take turns.
     #[boxed]
     pub async fn finish_close(&self) -> Result<()> {
-        let (_turn, began) = (self.closing.lock().await, Instant::now());
+        let _turn = self.closing.lock().await;
         match self.life().appends {
             Appends::Open => {
                 return Err(Error::unavailable("the store has gone back to before the tree was closed"));
@@ -71,7 +71,13 @@ impl Tree {
             descriptor.life.appends = Appends::Closed;
             Ok(())
         };
-        while self.has_lost_a_race(self.change(close).await, began).await? {}
+        self.change_despite_races(&close).await
+    }
+
+    /// Step 1 or 3. The owners of a young tree write its descriptor too.
+    pub async fn change_despite_races(&self, change: &impl Fn(&mut Descriptor) -> Result<()>) -> Result<()> {
+        let began = Instant::now();
+        while self.has_lost_a_race(self.change(change).await, began).await? {}
         Ok(())
     }
 

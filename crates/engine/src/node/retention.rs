@@ -36,7 +36,7 @@ impl Node {
             Ok(())
         };
         let close = |tree: Arc<Tree>| async move {
-            tree.change(begin).await?;
+            tree.change_despite_races(begin).await?;
             tree.finish_close().await?;
             (0..tree.partition_count()).for_each(|number| self.0.outbox.nudge(&tree, Some(number)));
             Ok(())

@@ -182,7 +182,7 @@ fn a_close_waits_for_a_hanging_upload_only_until_its_owner_gives_that_up() {
 /// As when other closers and a merge take each of its turns.
 #[test]
 fn a_close_outlasts_refused_writes_where_a_name_takes_one_write_a_second() {
-    for (object, passing) in [(Object::Manifest, 0), (Object::Descriptor, 1)] {
+    for (object, passing) in [(Object::Manifest, 0), (Object::Descriptor, 0), (Object::Descriptor, 1)] {
         story(|world| async move {
             let settings = Settings { one_write_a_second: true, ..Settings::for_memory(512 << 20) };
             let (cluster, tree) = scene_with(&world, [1, 1, 0], settings.clone()).await;
