@@ -12,7 +12,9 @@ use super::detector::{Detector, Health, Watch, most, peers};
 use super::messages::Plan;
 use super::roster::last_resorts;
 use super::stuck::Rescues;
-use super::timing::{ABANDONED_AFTER, FORGIVEN_AFTER, FORGOTTEN_AFTER, RENEWAL, SILENT_AFTER, probation};
+use super::timing::{
+    ABANDONED_AFTER, FORGIVEN_AFTER, FORGOTTEN_AFTER, LATE_AFTER, RENEWAL, SILENT_AFTER, probation,
+};
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 
 /// Of a role's members that answer, at most one in this many is kept from work.
@@ -65,10 +67,11 @@ impl Coordinator {
     }
 
     /// A stall that all share begins just as the deaths of a few do. So once a third of a role is out, and more than one,
-    /// a further silence must last longer, above all if most of the role have come back from one.
+    /// a further silence must last longer, above all if several members have just come back from one.
     fn is_waited_for(&self, roster: &StoredRoster, watch: &Watch, announced: &BTreeSet<MemberId>) -> bool {
-        let patience =
-            if self.do_all_stall(roster, &watch.member) { ABANDONED_AFTER } else { 2 * SILENT_AFTER };
+        // A pause of this node alone makes all seem late, but leaves them no gap.
+        let stalled = self.detector.all().filter(|other| other.pulse.longest_gap() > LATE_AFTER).count();
+        let patience = if stalled > 2 { ABANDONED_AFTER } else { 2 * SILENT_AFTER };
         let may_live = |seat: &&Seat| self.of(&seat.member).pulse.silence() <= ABANDONED_AFTER;
         let peers = peers(roster, &watch.member).filter(may_live).collect_vec();
         let out = peers.iter().filter(|seat| !seat.is_serving || announced.contains(&seat.member.id)).count();
@@ -144,13 +147,10 @@ impl Coordinator {
         peers.is_empty() || most(&peers, Watch::is_down_or_new)
     }
 
-    fn do_all_stall(&self, roster: &StoredRoster, member: &Member) -> bool {
-        let peers = self.detector.peers(roster, member);
-        peers.len() > 1 && most(&peers, |peer| peer.pulse.was_lately_late())
-    }
-
     fn strikes_after_failure(&self, roster: &StoredRoster, seat: &Seat) -> u8 {
-        let is_excused = (self.do_all_stall(roster, &seat.member) && seat.strikes >= MOST_SHARED_STRIKES)
+        let peers = self.detector.peers(roster, &seat.member);
+        let do_all_stall = peers.len() > 1 && most(&peers, |peer| peer.pulse.was_lately_late());
+        let is_excused = (do_all_stall && seat.strikes >= MOST_SHARED_STRIKES)
             || self.fails_with_its_peers(roster, &seat.member);
         seat.strikes.saturating_add((seat.is_serving && !is_excused).into())
     }

@@ -676,6 +676,19 @@ fn appends_resume_within_3_s_of_the_deaths_of_over_a_third_of_the_owners() {
 }
 
 #[test]
+fn a_pause_of_the_coordinator_alone_delays_no_later_takeover_from_half_of_the_owners() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [6, 1, 1]).await;
+        writers.cluster.pause("ingest-0");
+        wait(0.45).await;
+        writers.cluster.resume("ingest-0");
+        writers.write_for(10.0).await;
+        ["ingest-1", "ingest-2", "ingest-3"].iter().for_each(|victim| writers.cluster.kill(victim));
+        assert!(writers.write_for(8.0).await.wait < 3.0);
+    });
+}
+
+#[test]
 fn a_node_that_is_slow_from_its_load_keeps_it_unless_the_others_have_room() {
     for (others_busy_ms, is_kept) in [(140, true), (20, false)] {
         for_each_victim(|world, mut writers, victim| async move {
