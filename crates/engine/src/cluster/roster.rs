@@ -112,6 +112,11 @@ impl Roster {
         Some(&self.members[*placement.get(usize::from(part))?])
     }
 
+    /// The owner that a partition has unless loads are in the way, however many partitions its tree has.
+    pub(super) fn first_choice(&self, PartitionKey { tree, number }: PartitionKey) -> Option<&Member> {
+        self.owners().max_by_key(|owner| weight(tree, xxh3_64(owner.url.as_bytes()), number.into()))
+    }
+
     /// Rendezvous hashing with bounded loads: no node gets two parts more than another, and a change of
     /// members moves few parts.
     fn place(&self, role: Role, seed: u64, parts: u16) -> Placement {
@@ -122,12 +127,17 @@ impl Roster {
         let place_one = |part: usize| {
             let room = parts / nodes + usize::from(part >= parts / nodes * nodes);
             let open = loads.iter_mut().filter(|(_, _, load)| *load < room);
-            let (index, _, load) = open.max_by_key(|(_, hash, _)| mix(mix(seed ^ hash) ^ part as u64))?;
+            let (index, _, load) = open.max_by_key(|(_, hash, _)| weight(seed, *hash, part as u64))?;
             *load += 1;
             Some(*index)
         };
         (0..parts).map_while(place_one).collect()
     }
+}
+
+/// How well a part suits the member whose address has this `hash`.
+fn weight(seed: u64, hash: u64, part: u64) -> u64 {
+    mix(mix(seed ^ hash) ^ part)
 }
 
 /// The last member of each role in which none serves.

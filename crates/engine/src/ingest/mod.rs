@@ -187,8 +187,9 @@ impl Ingest {
         }
         let (ingest, id) = (self.clone(), tree.id);
         let open = async move {
+            let key = tree.key(partition);
             let owner = ingest.owner(tree, partition).await?;
-            let first_id = owner.prove(owner.open_stream(ingest.membership.digest()).await).await?;
+            let first_id = owner.prove(owner.open_stream(ingest.membership.digest(key)).await).await?;
             Ok((Arc::downgrade(&owner), first_id))
         };
         Ok(self.slow_openings.run(&self.storage.runtime, id, open.boxed()).await?.1)

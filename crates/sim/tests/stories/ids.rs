@@ -104,9 +104,8 @@ fn an_owner_that_lives_through_a_failover_gives_no_lost_id_out_again() {
     });
 }
 
-/// A known issue. The growth moves the partition in about half of the seeds.
+/// The growth moves the partition in about half of the seeds.
 #[test]
-#[should_panic(expected = "a lost id is given out again")]
 fn a_tree_that_grows_just_after_a_failover_gives_no_lost_id_out_again() {
     stories(0..24, |world| async move {
         let (cluster, tree) = scene_with(&world, [2, 1, 0], Settings::for_memory(256 << 20)).await;

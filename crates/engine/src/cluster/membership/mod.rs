@@ -181,13 +181,16 @@ impl Membership {
     }
 
     /// A number that the nodes which see the same members and moves share, and that none had before this one started.
-    pub fn digest(&self) -> u64 {
+    /// Growth changes a `partition`'s owner unseen, so only one of its possible owners has the shared number.
+    pub fn digest(&self, partition: PartitionKey) -> u64 {
         let roster = self.roster();
         let lives = roster.serving().iter().chain([&self.me]).map(|member| member.id).sorted().dedup();
         // A failover may have lost what a partition's owner gave out before it moved.
         // guard moves-change-first-ids: `roster.pins()` -> `$.take(0)`
         let moves = roster.pins().flat_map(|(key, owner)| [key.tree, key.number.into(), owner]);
-        lives.chain(moves).fold(0, |digest, id| mix(digest ^ id))
+        // guard growth-changes-first-ids: `!self.is_me(roster.first_choice(partition))` -> `$ && false`
+        let own = Some(self.me.id).filter(|_| !self.is_me(roster.first_choice(partition)));
+        lives.chain(moves).chain(own).fold(0, |digest, id| mix(digest ^ id))
     }
 
     pub fn is_me(&self, member: Option<&Member>) -> bool {
