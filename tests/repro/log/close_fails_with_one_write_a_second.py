@@ -4,8 +4,7 @@ Promise B7: only overload and outages are refused.
 Cause: other nodes finish the close too, and merge, so several contend for each manifest.
 Right: each close succeeds at the first attempt. --control uses S3's profile."""
 
-# Open: under load the store's 429s can still outlast the deadline of a close
-# By hand: it is a race, which about one close in six still loses
+# By hand: it is a race, and takes over a minute
 
 from rig_owners import *
 

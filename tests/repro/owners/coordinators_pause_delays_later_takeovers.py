@@ -7,7 +7,6 @@ Cause: `Pulse::excuse` notes every member as late when their observer has stood 
 Right: all resume within 3 s. The control pauses nobody.
 """
 
-# Open: after a pause of the coordinator alone, the third of three dead owners keeps its partitions for over 3 s
 # By hand: it is timed
 
 from rig_owners import *

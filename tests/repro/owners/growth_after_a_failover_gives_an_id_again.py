@@ -8,7 +8,6 @@ changes a partition's owner, and neither of those.
 Right: the lost stream's next node is refused. In the control no tree grows.
 """
 
-# Open: a partition that changes owners by growth, just after a short failover, gives a lost id out again
 # By hand: it must be quicker than the nodes notice the failover
 
 from rig_gateway import *
