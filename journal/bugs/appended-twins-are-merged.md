@@ -21,6 +21,9 @@ By the second, a guess among other campaigns' twins is recorded, since none of t
 **Cost.** An import that meets such a look-alike asks each tree of the cluster for its file's first node.
 The new fields follow the old record, where 0.8.0 does not read.
 
-**What is left.** Looks still decide between unrelated trees, across clusters, and for copies that were begun before 0.9.0.
+**A hole in that fix.** A tester found that any record of a third tree sent a node back to its look, and that two copies' writers still met in the original (`third_copy_lets_appended_twins_merge`).
+Now only a record of the source itself counts against a node, and a turn records which of its nodes a copy's writers appended.
+
+**What is left.** Looks still decide between unrelated trees, across clusters, for copies that were begun before 0.9.0, and for a saved node that came from the original, or by a file whose tree was not sought.
 
 **Tests.** `roots_that_a_tree_and_its_copy_have_each_gained_stay_apart`, `a_tree_and_its_copy_that_both_grow_exchange_each_node_once`, `copies_of_unrelated_trees_share_what_looks_alike_and_each_keeps_its_own_forks` and `a_copy_that_is_older_than_its_records_is_not_doubled`.

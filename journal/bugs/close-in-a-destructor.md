@@ -10,6 +10,9 @@
 
 **Not taken.** `sys.unraisablehook` would know exactly, but programs and test runners replace it.
 
+**What is left.** The same tester found places that no frame gives away: `__del__ = close`, a collected file object's `close`, a weak reference's callback, and a task that `asyncio.run` cancels.
+Their frames are those of an ordinary call, whose caller may handle the error, and a file object's error does not even reach `sys.unraisablehook`. `close_in_other_destructors_hides_the_loss` is expected to fail.
+
 **Cost.** The status is 1 even if the destructor catches the error, or the caller of a generator's `close` does.
 
 **Tests.** `test_an_error_in_a_destructor_tells_nobody`; the script `close_in_a_destructor_hides_the_loss`.

@@ -15,5 +15,6 @@ So did a copy from `night`, after the first twin had come through `mine`.
 
 **What is left.** An import inherits only if a doubt has made it look for the file's tree. Looking always would make every import wait for every tree of the cluster.
 So if a copy's file came first, a twin from the original is still taken for its node: `twin_after_a_copys_file_is_merged`, which is expected to fail.
+So is `guessed_twin_is_copied_again`, where the original's export then pairs the wrong twin, and a later copy adds a third.
 
 **Tests.** The script `copy_of_a_copy_hangs_from_the_wrong_twin`, and `paths_that_come_through_other_copies_keep_their_shape`.

@@ -7,8 +7,6 @@ tree records the nodes that it finds or sends, and those go by their looks again
 Right: two children of the root. In the control the other copy is not used.
 """
 
-# Open: a record of a third tree lets appended twins merge
-
 from rig_clients import *
 
 c, url = small_cluster()

@@ -18,6 +18,8 @@ use super::side::Side;
 pub struct Received {
     /// In order, each with whether it [copied an original](super::records::Sequel::copies_original).
     streams: Vec<(Range<NodeId>, bool)>,
+    /// In order, those that [writers of copies appended](super::records::Sequel::appended).
+    appended: Vec<Range<NodeId>>,
     pub began_as_copy: bool,
 }
 
@@ -28,14 +30,27 @@ impl Received {
             Some((first..first + u64::from(nodes), record.sequel.copies_original))
         }));
         streams.sort_unstable_by_key(|(ids, _)| ids.start);
-        Received { streams, began_as_copy: records.first().is_some_and(|record| record.sequel.begins_copy) }
+        let appended = records.iter().flat_map(|record| &record.sequel.appended);
+        let mut appended = Vec::from_iter(appended.map(|run| run.target..run.target + run.nodes));
+        appended.sort_unstable_by_key(|ids| ids.start);
+        Received {
+            streams,
+            appended,
+            began_as_copy: records.first().is_some_and(|record| record.sequel.begins_copy),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
         self.streams.is_empty()
     }
 
-    fn has(&self, id: NodeId) -> bool {
+    /// To this tree, or to the copy that it came from.
+    fn was_appended(&self, id: NodeId) -> bool {
+        let run = self.appended.get(self.appended.partition_point(|ids| ids.end <= id));
+        !self.has(id) || run.is_some_and(|ids| ids.contains(&id))
+    }
+
+    pub fn has(&self, id: NodeId) -> bool {
         self.stream_of(id).is_some()
     }
 
@@ -58,7 +73,7 @@ pub struct Appended<'a> {
 }
 
 impl Appended<'_> {
-    /// Those of theirs that came by no turn, and that only their look could pair with one of ours.
+    /// Those of theirs that a writer has appended, and that only their look could pair with one of ours.
     pub fn look_alikes(&self, target: &Received, pairs: &Pairs) -> Vec<u32> {
         let Appended { ours, theirs, our_id, their_ids, has_key } = *self;
         let leads_to_key = LazyCell::new(|| {
@@ -69,8 +84,8 @@ impl Appended<'_> {
         let our_ids = LazyCell::new(|| FxHashSet::from_iter((0..ours.count()).map(our_id)));
         Vec::from_iter((0..theirs.count()).filter(|&other| {
             let at = other as usize;
-            pairs.origins[at] == Origin::Unknown
-                && !target.has(their_ids[at])
+            pairs.origins[at] != Origin::Taken
+                && target.was_appended(their_ids[at])
                 && unpaired.contains(&theirs.history(other))
                 && !leads_to_key[at]
                 && !our_ids.contains(&their_ids[at])

@@ -42,7 +42,7 @@ pub use self::lookup::Lookup;
 pub(super) use self::origins::DRAWN_IDS;
 use self::origins::Origins;
 use self::overlap::Overlap;
-use self::records::{Record, Records, Sequel, file_source, saved_nodes};
+use self::records::{Record, Records, Sequel, file_source, runs_of_pairs, saved_nodes};
 use self::roots::Likeness;
 use super::options::SourceTree;
 use super::{Options, Paths, Plan, Progress};
@@ -180,14 +180,19 @@ impl Target<'_> {
         record.note_origins(overlap.source.unwrap_or(file_source(turn.number)), pairs());
         let begins_copy = turn.number == 0 && turn.saved.is_none() && !plan.ids.is_empty();
         let copies_original = origins.source_is_original();
-        record.sequel = Sequel { begins_copy, copies_original, inherited: origins.inherit(pairs()) };
+        let sent = first_id..first_id + u64::from(nodes);
+        let appended = runs_of_pairs(
+            pairs().filter(|(id, own)| sent.contains(id) && origins.was_appended_to_copy(*own)),
+        );
+        record.sequel =
+            Sequel { begins_copy, copies_original, appended, inherited: origins.inherit(pairs()) };
         drop(origins);
         if !record.is_empty() {
             records.write(turn.number, &record).await?;
         } else if !plan.ids.is_empty() {
             check_turn().await?;
         }
-        let events = self.send(plan, &ids, first_id..first_id + u64::from(nodes)).await?;
+        let events = self.send(plan, &ids, sent).await?;
         Ok(Added { ids, nodes, events, shared_key: overlap.clash.map(|clash| clash.key) })
     }
 

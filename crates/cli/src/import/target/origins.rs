@@ -137,6 +137,11 @@ impl Origins {
         (source.began_as_copy || self.received.began_as_copy).then_some(source)
     }
 
+    /// Whether it is known that the source began as a copy, and that no turn has sent it this node.
+    pub fn was_appended_to_copy(&self, id: NodeId) -> bool {
+        self.received_by_source.as_ref().is_some_and(|source| source.began_as_copy && !source.has(id))
+    }
+
     /// Whether it is known that no turn has sent the source any node.
     pub fn source_is_original(&self) -> bool {
         self.received_by_source.as_ref().is_some_and(Received::is_empty)

@@ -41,6 +41,8 @@ pub struct Sequel {
     pub begins_copy: bool,
     /// No turn had sent the source any node, so writers have appended them all.
     pub copies_original: bool,
+    /// The nodes that it sends and that writers have appended to the source, if that began as a copy.
+    pub appended: Vec<Run>,
     /// The ids of the same nodes in the trees that the source has them from.
     pub inherited: Vec<SourceRuns>,
 }
