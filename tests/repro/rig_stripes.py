@@ -39,6 +39,10 @@ class TwoStores:
         for process in self.processes:
             process.send_signal(signal.SIGCONT)
 
+    def stop_merging(self):
+        """Until the next start. A failover that loses a merged file takes more than `recover`."""
+        self.processes[1].kill()
+
     def go_back(self, *indexes):
         """These stores fail over to their copies, and all processes start again."""
         for process in self.processes:

@@ -11,6 +11,7 @@ from rig_stripes import *
 c, names, pool = TwoStores(), [f"t{n}" for n in range(24)], ThreadPoolExecutor(16)
 list(pool.map(lambda name: Chain(c.url, name).grow(), names))
 c.copy()
+c.stop_merging()
 list(pool.map(lambda name: [Chain(c.url, name, 4).grow() for _ in range(4)], names))
 c.go_back(*([0, 1] if CONTROL else [0]))
 
