@@ -24,6 +24,13 @@ from playwright.sync_api import Page, expect
 
 import rootline
 
+#: It ends two frames later, when the page has seen the new size.
+SHRINK_THE_LIST = """async pane => {
+    pane.insertAdjacentHTML("afterbegin", "<div></div>")
+    Object.assign(pane.firstChild.style, { height: "100px", flex: "none" })
+    for (const _ of [1, 2]) await new Promise(requestAnimationFrame)
+}"""
+
 
 def test_page_up_after_the_scrollbar_goes_one_screen_towards_the_root(visit: Visit, deep: Campaign) -> None:
     page = visit(f"deep/path/{deep.crash}")
@@ -47,7 +54,21 @@ def test_the_mark_outlasts_its_filter_and_a_smaller_window(visit: Visit, deep: C
     expect(marked(other, 399_900)).to_be_in_viewport()
 
     page = visit(f"deep/path/{deep.crash}?kinds=fault&top=200000")
+    wait_for_strip(page)
     row(page, 200_900).locator(".body").click()
+    page.get_by_role("button", name="Clear").click()
+    expect(row(page, 200_899)).to_be_in_viewport()
+    expect(marked(page, 200_900)).to_be_in_viewport()
+
+
+def test_a_mark_at_the_bottom_stays_the_place_when_the_list_shrinks(visit: Visit, deep: Campaign) -> None:
+    """As it does when the strip comes late."""
+    page = visit(f"deep/path/{deep.crash}?kinds=fault&top=200000")
+    wait_for_strip(page)
+    row(page, 200_900).evaluate("row => { row.scrollIntoView({ block: 'end' }); row.click() }")
+    expect(marked(page, 200_900)).to_be_in_viewport()
+    page.locator(".pane").evaluate(SHRINK_THE_LIST)
+    expect(marked(page, 200_900)).to_be_in_viewport()
     page.get_by_role("button", name="Clear").click()
     expect(row(page, 200_899)).to_be_in_viewport()
     expect(marked(page, 200_900)).to_be_in_viewport()

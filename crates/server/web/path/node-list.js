@@ -34,6 +34,7 @@ export class NodeList {
   /** The last jump's target, and where on the screen it was put. */
   #pin = null;
   #jumps = 0;
+  #height = 0;
   #scrollbar = new Scrollbar(
     (depth) => this.jumpTo(depth),
     () => this.scroller.focus(),
@@ -59,9 +60,8 @@ export class NodeList {
     );
     this.element = h("div", { class: "node-list" }, this.scroller, this.#scrollbar.element, this.#notice);
 
-    // The list shrinks when the strip arrives. Unless the user has moved on, what was jumped to stays in view.
     const resizes = new ResizeObserver(() => {
-      if (this.#pin?.isHeld) this.#align(this.#pin);
+      this.#fit();
       this.#moved();
     });
     resizes.observe(this.scroller);
@@ -118,6 +118,17 @@ export class NodeList {
       atStart: this.#from <= this.#source.firstDepth && scrollTop < 1,
       atEnd: this.#to >= this.#source.lastDepth && this.#pixelsBelow() < 1,
     };
+  }
+
+  /** The list shrinks when the strip arrives. The mark stays in view, and so does a jump's target if it was held. */
+  #fit() {
+    const [before, height] = [this.#height, this.scroller.clientHeight];
+    const mark = this.#rows.querySelector(".marked");
+    const wasInView = mark && this.#offsetOf(mark) >= 0 && this.#offsetOf(mark) < before;
+    this.#height = height;
+    if (this.#pin?.isHeld) this.#align(this.#pin);
+    if (wasInView && this.#offsetOf(mark) > height - 1)
+      this.scroller.scrollTop += this.#offsetOf(mark) + Math.min(mark.offsetHeight, height) - height;
   }
 
   #moved() {
