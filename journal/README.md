@@ -140,6 +140,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [An independent check of the shared log](checking-the-shared-log.md)
 - [The last check of 0.8.0](the-last-check.md)
 - [Changed tests, and whether they are as strict](changed-tests.md)
+- [Second readings of 0.9.0](second-readings-of-0.9.0.md)
 - [Loosened tests, made strict again](restored-tests.md)
 - [Tests that failed now and then](chance-failures.md)
 - [100,000 new seeds on 0.7.0](seeds-of-0.7.0.md)
