@@ -548,8 +548,8 @@ A last tester, a model, would have the light tree's 1.5 s tried with eight timin
 
 ## Changed when the gate learned to doubt
 
-`unrelated_keep_rule_makes_pruned_bugs_new` and one row of `a_pruned_bug_that_a_later_rule_may_have_renamed_adopts_no_other_part` wanted the gate to pass where it [cannot know](bugs/gate-passes-in-doubt.md). They now want the trend `ongoing` and a doubt.
-`collector_deletes_the_original_of_two_lost_prunings` lets the collector run before `recover`, and not after it.
+`unrelated_keep_rule_makes_pruned_bugs_new` and one row of `a_pruned_bug_that_a_later_rule_may_have_renamed_adopts_no_other_part` wanted the gate to pass where it [cannot know](bugs/gate-passes-in-doubt.md). They now want the trend `ongoing` and a doubt. A second reader, a model, found that weaker, so the old demand lives on in `unrelated_keep_rule_fails_the_gate`, which is expected to fail.
+`collector_deletes_the_original_of_two_lost_prunings` recovers half of its trees before a collection that it waits for, and half after it.
 
 ## The last demands are put back
 

@@ -13,7 +13,8 @@
 
 **Fix.** Such a bug stays `ongoing`, but gets a `doubt` that says why, and counts in `new_bugs`. So every client's gate fails without having to learn the field. A status ends the doubt.
 
-A second pruning that cannot rename a bug groups all kinds by the first one's rules. Keeping the first findings as they are was not enough, since a second pruning most often thins a further kind.
+A second pruning stores the doubt with the renamings, as heirs of one reserved signature.
+At first it grouped all kinds by the first pruning's rules instead. A tester, a model, showed that this joined for good the bugs of a kind whose bodies were all there (`triage/second_pruning_joins_bugs`).
 
 Most projects never removed a rule. A record of 0.8.0 proves that if its version equals the number of its lists and marks, since each write made one. Its marks then raise no doubt.
 

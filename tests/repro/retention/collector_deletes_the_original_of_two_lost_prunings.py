@@ -13,7 +13,7 @@ Right: after `recover`, the path to the kept crash answers. The control prunes o
 from rig_stripes import *
 
 c = TwoStores({**KEYS, "ROOTLINE_REPLICA_LAG": "50"})
-names, pool = [f"t{n}" for n in range(20)], ThreadPoolExecutor(20)
+names, pool = [f"t{n}" for n in range(32)], ThreadPoolExecutor(32)
 
 
 def fill(name):
@@ -42,8 +42,12 @@ for kinds in ["crash"] if CONTROL else ["crash,pass", "crash"]:
     prune_all("--keep", kinds, "--yes")
 c.go_back(0)
 assert originals <= files()
-time.sleep(75)  # The collector comes first.
-print("recover:", *c.run("recover"))
+# Half of the trees are recovered before the collector comes, and the others after it.
+print("recover:", *c.run("recover", *names[::2]))
+uncollected = files()
+assert wait_for(lambda: not uncollected <= files(), 150)
+time.sleep(20)
+print("recover:", *c.run("recover", *names[1::2]))
 wait_for(lambda: not failures(), 15)
 failed = failures()
 verdict(failed, f"the crashes' paths get {failed}, and {len(originals - files())} original files are deleted")

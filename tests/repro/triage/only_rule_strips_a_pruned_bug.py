@@ -7,8 +7,6 @@ Cause: `Rules::regroup` in crates/protocol/src/signature/rules.rs applies the la
 Right: the gate passes the same crashes, and fails the others. The control does not prune.
 """
 
-# Open: a later rule takes the kind and the kept parts from a pruned bug
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

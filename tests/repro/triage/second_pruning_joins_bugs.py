@@ -7,8 +7,6 @@ the first pruning's rules, even those whose bodies are all still there.
 Right: the same bugs as before that pruning, and the gate passes. In the control the rule comes before the first pruning.
 """
 
-# Open: a second pruning groups by the first one's rules
-
 from rig import verdict
 from rig_triage import CONTROL, Site
 

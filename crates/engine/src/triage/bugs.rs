@@ -13,11 +13,13 @@ use rootline_protocol::{
 
 use super::marks::Marks;
 use super::old_marks::doubt_by_mark;
-use super::regrouping::{doubt_of, follow_stored, may_be_a_part, may_be_kept_apart, was_misread};
+use super::regrouping::{
+    DOUBT_BY_RULES, doubt_of, follow_stored, may_be_a_part, may_be_kept_apart, was_misread,
+};
 use super::verdict::{has_returned, verdict};
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::catalog::{Catalog, Tree};
-use crate::format::bug_table::Group;
+use crate::format::bug_table::{Group, UNSPLIT};
 use crate::project::Project;
 
 /// With so many crashes expected, a bug that is still there shows none in one tree of twenty.
@@ -46,6 +48,8 @@ impl Comparison {
         else {
             return;
         };
+        let unsplit = summary.heirs(UNSPLIT).into_iter().filter(|bug| !remaining.groups.contains_key(bug));
+        self.doubts.extend(unsplit.map(|bug| (bug, DOUBT_BY_RULES)));
         for &former in of_other_rules.iter() {
             let (heirs, proven) = (self.found.summary.heirs(former), remaining.heirs(former));
             if !proven.is_empty() {

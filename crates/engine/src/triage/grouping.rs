@@ -72,6 +72,13 @@ impl Grouping {
         former
     }
 
+    /// Today's text of a crash whose body is gone. Its kind was no part of that, so no rule changes it.
+    pub fn regroup(&self, text: &str, made_by: &Naming) -> String {
+        let mut named = self.kinds.iter().filter(|kind| *kind != "crash");
+        let of_body = named.find_map(|kind| text.strip_suffix(&format!(" ({kind})"))).unwrap_or(text);
+        self.rules.regroup(of_body, &made_by.rules) + &text[of_body.len()..]
+    }
+
     pub fn filter(&self) -> EventFilter {
         EventFilter::of_kinds(&self.kinds)
     }

@@ -25,7 +25,6 @@ use crate::format::findings::{StoredBug, StoredFindings};
 use crate::format::life::KeptKinds;
 use crate::format::names;
 use crate::format::record::Record;
-use crate::project::{self, Project};
 use crate::query::kinds::all_kinds;
 
 /// Causes are stored for so many of a kind's largest bugs. Each takes about a second to find.
@@ -89,30 +88,7 @@ impl Triage {
         tree: &Arc<Tree>,
         keep: &KeptKinds,
     ) -> Result<StoredFindings> {
-        let (project, runtime) = (Project::of(tree).await?, &tree.storage.runtime);
-        let mut grouping = Grouping::by(&project, &BTreeSet::new(), runtime).await?;
-        let (kept, has_old_names) = self.findings_by(tree, keep, &grouping).await?;
-        if !has_old_names {
-            return Ok(kept);
-        }
-        // Those must not pass for names that today's rules have made, so the earlier pruning's rules stay.
-        let earlier = tree.stored_findings().await?;
-        let Some(made_by) = follow_stored(&mut grouping, tree, &earlier).await? else {
-            return Ok(StoredFindings { rules: earlier.rules, rule_list: earlier.rule_list, ..kept });
-        };
-        let mut grouping =
-            Grouping { rules: project::compile(runtime, made_by).await?, ..Grouping::default() };
-        grouping.follow_marks(&project, runtime).await?;
-        Ok(self.findings_by(tree, keep, &grouping).await?.0)
-    }
-
-    /// Also says whether some bugs have only the names that other rules gave them at an earlier pruning.
-    async fn findings_by(
-        self: &Arc<Self>,
-        tree: &Arc<Tree>,
-        keep: &KeptKinds,
-        grouping: &Grouping,
-    ) -> Result<(StoredFindings, bool)> {
+        let grouping = Grouping::of(tree, &BTreeSet::new()).await?;
         let naming = grouping.rules.naming();
         let (kinds, causes) = match has_findings(tree) {
             true => tree.stored_findings().await.map(|earlier| (earlier.kinds, earlier.causes))?,
@@ -128,7 +104,6 @@ impl Triage {
         };
         let (life, crashes) = (tree.life(), BugsQuery::default().kinds);
         let named = life.pruned.first().map_or(keep, |first| &first.keep).0.keys();
-        let mut has_old_names = false;
         for kind in BTreeSet::from_iter(named.chain(&crashes)) {
             let grouping = Grouping { kinds: [kind.clone()].into(), ..grouping.clone() };
             match self.add_findings(tree, kind, &grouping, keep, &mut kept).await {
@@ -138,10 +113,10 @@ impl Triage {
                 {
                     tracing::warn!(tree = tree.name, kind, %error, "a pruning keeps no bugs or no causes of a kind");
                 }
-                added => has_old_names |= added?,
+                added => added?,
             }
         }
-        Ok((kept, has_old_names))
+        Ok(kept)
     }
 
     async fn add_findings(
@@ -151,15 +126,15 @@ impl Triage {
         grouping: &Grouping,
         keep: &KeptKinds,
         kept: &mut StoredFindings,
-    ) -> Result<bool> {
+    ) -> Result<()> {
         let query = CausesQuery { kinds: grouping.kinds.clone(), ..CausesQuery::default() };
         let (needs_bugs, needs_causes) =
             (!keep.has_all(kind), !has_findings(tree) && !query.of.contains(kind));
         if !needs_bugs && !needs_causes {
-            return Ok(false);
+            return Ok(());
         }
-        let Findings { summary: Summary { groups, renamings, .. }, of_other_rules, .. } =
-            persist(tree, || self.findings(tree, grouping)).await?;
+        let Summary { groups, renamings, .. } =
+            persist(tree, || self.findings(tree, grouping)).await?.summary;
         kept.renamings.extend(renamings);
         let large = groups.iter().filter(|(_, group)| group.count >= LEAST_CRASHES);
         let large = large.map(|(&signature, group)| (Reverse(group.count), signature));
@@ -174,7 +149,7 @@ impl Triage {
         if needs_causes {
             kept.causes.insert(kind.to_owned(), self.causes_to_keep(tree, &query, largest).await?);
         }
-        Ok(!of_other_rules.is_empty())
+        Ok(())
     }
 
     /// Each attempt gets the time of one query. The first bug finds the controls, which the others then share side by side.

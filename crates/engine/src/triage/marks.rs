@@ -341,8 +341,7 @@ async fn last_commit_ms(tree: &Tree) -> Result<u64> {
 fn heirs_by_text(mark: &StoredMark, compared: &Comparison) -> Vec<Signature> {
     let (Some(text), Comparison { grouping, found, .. }) = (&mark.text, compared) else { return Vec::new() };
     let made_by = mark.namings.iter().filter_map(|naming| grouping.followed.get(naming));
-    let regrouped =
-        made_by.map(|(rules, _)| Signature::of(&grouping.rules.regroup(text, &rules.naming().rules)));
+    let regrouped = made_by.map(|(rules, _)| Signature::of(&grouping.regroup(text, rules.naming())));
     let is_alike = |bug: &Signature| {
         let other = &found.summary.groups[bug].text;
         is_part_of(other, text) || is_part_of(text, other)

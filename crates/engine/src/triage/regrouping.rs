@@ -8,9 +8,14 @@ use rootline_protocol::{Naming, Result, Rule, Rules, Signature, Steps};
 
 use super::{Findings, Grouping};
 use crate::catalog::Tree;
-use crate::format::bug_table::{Commit, Group, Sample, Summary, under};
+use crate::format::bug_table::{Commit, Group, Sample, Summary, UNSPLIT, under};
 use crate::format::findings::{StoredBug, StoredFindings};
 use crate::project::Project;
+
+pub const DOUBT_BY_RULES: &str = "the earlier tree's crashes were pruned, and the rules may now tell them from these; \
+     mark this bug, or compare with another tree";
+const DOUBT_BY_RELEASE: &str = "the earlier tree's crashes were pruned by a release that read less of them; \
+     mark this bug, or compare with another tree";
 
 /// Lets the grouping follow the stored bugs, and returns the rules that have made their texts, if those are known.
 pub async fn follow_stored(
@@ -60,11 +65,14 @@ impl Regrouping<'_> {
         });
         let text = match (whole, &self.made_by) {
             (Some(heir), _) if has_other_rules => heir.text.clone(),
-            (None, Some(made_by)) if heirs.is_empty() => rules.regroup(&bug.text, &made_by.rules),
+            (None, Some(made_by)) if heirs.is_empty() => self.grouping.regroup(&bug.text, made_by),
             _ => bug.text.clone(),
         };
         let now = Signature::of(&text);
-        found.of_other_rules.extend((has_other_rules && whole.is_none()).then_some(now));
+        if has_other_rules && whole.is_none() {
+            found.of_other_rules.insert(now);
+            found.summary.renamings.extend(may_split(rules, self.made_by.as_ref()).then_some((UNSPLIT, now)));
+        }
 
         let present = heirs.iter().flat_map(|&heir| [heir, under(rules.naming().fingerprint(), heir)]);
         let stored = self.made_by.iter().map(|naming| under(naming.fingerprint(), former));
@@ -92,18 +100,16 @@ pub fn may_be_a_part(heir: &str, former: &str, made_by: Option<&Naming>, rules: 
     are_finer && heir != rules.regroup(former, then)
 }
 
+fn may_split(rules: &Rules, made_by: Option<&Naming>) -> bool {
+    made_by.is_none_or(|then| rules.naming().may_be_joined_by(then))
+}
+
 /// Why a crash of today may be of another bug than those which had its former text, if none of them is left.
 pub fn doubt_of(is_renamed: bool, made_by: Option<&Naming>, rules: &Rules) -> Option<&'static str> {
-    match made_by.filter(|then| !rules.naming().may_be_joined_by(then)) {
-        None => Some(
-            "the earlier tree's crashes were pruned, and the rules may now tell them from these; \
-             mark this bug, or compare with another tree",
-        ),
-        Some(then) => (is_renamed && then.steps != rules.naming().steps).then_some(
-            "the earlier tree's crashes were pruned by a release that read less of them; \
-             mark this bug, or compare with another tree",
-        ),
+    if may_split(rules, made_by) {
+        return Some(DOUBT_BY_RULES);
     }
+    (is_renamed && made_by?.steps != rules.naming().steps).then_some(DOUBT_BY_RELEASE)
 }
 
 /// Whether the texts differ only by what `keep` rules have added to the first.

@@ -134,9 +134,22 @@ impl Rules {
 
     /// For a crash whose body is gone: applies those rules to its text that the text was not `made_by`.
     pub fn regroup(&self, text: &str, made_by: &[Rule]) -> String {
-        let (text, kept) =
-            apply(self.in_order().filter(|(rule, _)| !made_by.contains(rule)), text.into(), "N");
-        text.into_owned() + &kept
+        let later = || self.in_order().filter(|(rule, _)| !made_by.contains(rule));
+        let (of_body, kept_before) = text.split_at(self.start_of_kept(text, made_by));
+        let kept = apply(later(), text.into(), "N").1;
+        apply(later(), of_body.into(), "N").0.into_owned() + kept_before + &kept
+    }
+
+    /// Where that begins which these rules had added to the text when it was `made_by` them.
+    fn start_of_kept(&self, text: &str, made_by: &[Rule]) -> usize {
+        let keeps =
+            self.in_order().filter(|(rule, _)| matches!(rule, Rule::Keep(_)) && made_by.contains(rule));
+        Vec::from_iter(keeps).into_iter().rfold(text.len(), |end, (_, regex)| {
+            let Some(open) = text[..end].strip_suffix(']') else { return end };
+            let is_match = |kept: &str| regex.find(kept).is_some_and(|found| found.len() == kept.len());
+            let found = open.rmatch_indices(" [").find(|(at, sign)| is_match(&open[at + sign.len()..]));
+            found.map_or(end, |(at, _)| at)
+        })
     }
 
     /// No rule may hide what another looks for, whichever was added first.
