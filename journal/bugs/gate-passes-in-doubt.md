@@ -23,6 +23,7 @@ It now wants the trend `ongoing`, the reason, and a pass once the bugs are marke
 
 **Not taken.** Storing one body for each pruned bug would prove most of them old. It needs a new format, keeps data that its owner has asked to remove, and does nothing for trees of 0.8.0.
 
-**Cost.** False alarms, for unmarked bugs only: against a baseline without their crashes, after a `keep` rule or the upgrade; and in a project that changed its rules or a mark under 0.8.0, for each old `fixed` whose tree is gone, until that is withdrawn.
+**Cost.** False alarms, for unmarked bugs only: against a baseline without their crashes, after a `keep` rule or the upgrade; and in a project that changed its rules or a mark under 0.8.0, for each old `fixed` whose tree is gone, until that is marked again.
+A tester, a model, showed how plain the second is (`triage/upgrade_fails_every_nightly_gate`, expected to fail): a second mark leaves the same bytes as a rule that was added and removed. The advice was to withdraw the mark, which forgot the fix.
 
 **What is left.** A text that both releases give to tonight's crash raises no doubt, although the pruned crashes might have got another (`triage/baseline_pruned_by_0_8_0_adopts_its_former_text`, expected to fail). To doubt that too is one condition less, but then no unmarked bug of such a tree would survive the upgrade. A bug that is marked `known` still adopts a longer text, since the upgrade must make no marked bug new.

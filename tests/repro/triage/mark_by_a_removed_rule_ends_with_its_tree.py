@@ -4,7 +4,7 @@ tree is dropped. The bug returns, and the gate passes.
 Promises T3, T7 and T8: a mark follows its crashes, and outlives drops.
 Cause: 0.8.0 stored no removed rule, so `heirs_by_time` in crates/engine/src/triage/old_marks.rs needs the marked tree. What it
 finds there is not stored.
-Right: the gate fails, as it did before the drop, and names the mark until that is withdrawn. The control keeps the tree.
+Right: the gate fails, as it did before the drop, and names the mark until that is made again. The control keeps the tree.
 """
 
 # Needs: RELEASE_0_8_0
@@ -33,6 +33,6 @@ code, said = site.gate("raft-3", "--against", "raft-1")
 print(said)
 if code and not CONTROL:
     assert marked in said
-    site.do("mark", "raft-3", marked, "--status", "none")
+    site.do("mark", "raft-3", marked, "--status", "fixed")
     assert site.gate("raft-3", "--against", "raft-1")[0] == 0
 rig.verdict(code == 0, "the gate passes a fixed bug that has returned")

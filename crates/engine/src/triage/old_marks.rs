@@ -47,7 +47,7 @@ pub fn is_unexplained(mark: &StoredMark, project: &Project, compared: &Compariso
 pub fn doubt_by_mark(StoredMark { signature, tree, .. }: &StoredMark) -> String {
     format!(
         "it may be the fixed bug {signature} of {tree}, whose crashes are not found and whose rules 0.8.0 did not store; \
-         mark this bug, or give that one the status none"
+         mark this bug, or mark that one as fixed again"
     )
 }
 
