@@ -8,6 +8,7 @@
 | 0.8.0 had pruned a failure in `wal.load` as one in `load`, and one in `snapshot.load` was taken for it | `triage/baseline_pruned_by_0_8_0_adopts_a_longer_text` |
 | A `fixed` of 0.8.0 was made under a rule that was then removed, and its tree was dropped | `triage/mark_by_a_removed_rule_ends_with_its_tree` |
 | A second pruning stored the old texts as if a later rule had made them | `triage/second_pruning_hides_a_doubt` |
+| A later `only` rule found words that the pruned text lacks | `triage/only_rule_lets_a_pruned_bug_adopt_another` |
 
 **Cause.** What would decide is gone: the bodies, or the rule. [Earlier](pruned-baseline-adopts-by-its-text.md) [fixes](old-mark-misses-other-rules.md) went by signs, and passed the bug where there was none.
 

@@ -7,8 +7,6 @@ never split one. It is sought in the whole body, as a `keep` rule is.
 Right: the gate fails. The control does not prune.
 """
 
-# Open: a later `only` rule raises no doubt
-
 from rig import verdict
 from rig_triage import CONTROL, Site, python
 

@@ -106,7 +106,10 @@ fn may_split(rules: &Rules, made_by: Option<&Naming>) -> bool {
 
 /// Why a crash of today may be of another bug than those which had its former text, if none of them is left.
 pub fn doubt_of(is_renamed: bool, made_by: Option<&Naming>, rules: &Rules) -> Option<&'static str> {
-    if may_split(rules, made_by) {
+    // An `only` rule is sought in the whole body, so it may find what the former text lacks.
+    let is_later_only =
+        |rule| matches!(rule, &Rule::Only(_)) && made_by.is_none_or(|then| !then.rules.contains(rule));
+    if may_split(rules, made_by) || is_renamed && rules.naming().rules.iter().any(is_later_only) {
         return Some(DOUBT_BY_RULES);
     }
     (is_renamed && made_by?.steps != rules.naming().steps).then_some(DOUBT_BY_RELEASE)
