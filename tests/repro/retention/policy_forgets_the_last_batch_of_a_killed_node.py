@@ -7,6 +7,7 @@ Right: the tree stays for the policy's time after the batch. The control kills t
 """
 
 # Open: a batch that a node refuses just before it is killed does not count for a policy
+# By hand: a busy machine delays the policy, and then the bug does not show
 
 from rig_retention import *
 
