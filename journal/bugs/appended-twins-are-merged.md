@@ -26,4 +26,7 @@ Now only a record of the source itself counts against a node, and a turn records
 
 **What is left.** Looks still decide between unrelated trees, across clusters, for copies that were begun before 0.9.0, and for a saved node that came from the original, or by a file whose tree was not sought.
 
+The tester's random chains then showed that a node which has passed through a third tree goes by its look again. The records would have to carry each node's birthplace along the chain, which was found too late to build.
+`appended_twin_merges_through_a_third_tree` is expected to fail.
+
 **Tests.** `roots_that_a_tree_and_its_copy_have_each_gained_stay_apart`, `a_tree_and_its_copy_that_both_grow_exchange_each_node_once`, `copies_of_unrelated_trees_share_what_looks_alike_and_each_keeps_its_own_forks` and `a_copy_that_is_older_than_its_records_is_not_doubled`.
