@@ -6,8 +6,6 @@ Cause: with several stores `Recorded::is_whole` never holds, so `omits` in crate
 Right: the second backup succeeds. The control loses nothing.
 """
 
-# Open: on several stores a backup holds an unacknowledged slot that has one copy
-
 from rig_stripes import *
 
 c = TwoStores()

@@ -32,7 +32,7 @@ use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::keys::{KEYS, Keys};
 use super::listing::Listed;
@@ -485,6 +485,12 @@ impl Reader {
         to: usize,
         is_fencing: bool,
     ) -> Outcome<Option<bool>> {
+        // With several stores a backup cannot leave the slot out, so it makes it last if it may write.
+        // guard backups-complete-half-slots: if false && $
+        if !is_fencing && self.keys.omits_unsaved.load(SeqCst) && self.keys.witness.stores() > 1 {
+            let copied = timeout(FENCE_PATIENCE, self.copy(place, from, to)).await;
+            return Ok(copied.ok().and_then(Outcome::ok).unwrap_or(Some(true)));
+        }
         // guard commands-only-read: if $ && false
         if !is_fencing && !self.keys.witness.is_of_a_node() {
             return Ok(Some(true));

@@ -7,9 +7,9 @@ use futures::future::join_all;
 use itertools::iproduct;
 use rootline_engine::{Settings, stripe_of};
 use rootline_protocol::{Code, Role};
-use rootline_sim::layout::SlotKey;
+use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::{assert_verified, read_back};
-use rootline_sim::world::{Bucket, World};
+use rootline_sim::world::{Bucket, Mishap, World};
 use rootline_sim::{Cluster, Tree, persist};
 
 use crate::kit::*;
@@ -54,6 +54,35 @@ fn a_backup_holds_the_appends_whose_record_has_gone_back() {
             assert_eq!(cluster.back_up("backup", "main").await.unwrap().nodes, 3 + appends);
             cluster.restart_all().await;
             read_back(&tree).await;
+        });
+    }
+}
+
+/// Such a slot looks like one whose other copy has gone back with its record.
+#[test]
+fn a_backup_makes_a_half_written_slot_last_if_it_may_write() {
+    for may_write in [false, true] {
+        story(|world| async move {
+            let (cluster, tree) = scene_on(&world, 2).await;
+            let mut pen = Pen::start(&tree, 3).await;
+            let copy = copy_at_rest(&world).await;
+            pen.write(1).await;
+            cluster.kill_all();
+            wait(1.0).await;
+            let half = slot_of(&world, 0);
+            let (_, bytes) = std::mem::replace(&mut *world.store.bucket.lock(), copy).get(&half).unwrap();
+            world.store.bucket.lock().put(&half[..].into(), bytes, &Default::default(), 0).unwrap();
+            let refusal = world
+                .store
+                .trap_all(Mishap::Error, move |request| !may_write && request.writes(Object::Slot));
+            assert_eq!(cluster.back_up("backup", "main").await.unwrap().nodes, 4);
+            refusal.release();
+            if may_write {
+                world.store.bucket.lock().delete(&half);
+            }
+            cluster.restart_all().await;
+            Pen::start(&tree, 3).await;
+            assert_eq!(cluster.back_up("backup", "main").await.unwrap().nodes, 7);
         });
     }
 }
