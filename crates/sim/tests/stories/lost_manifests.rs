@@ -182,6 +182,29 @@ fn a_manifest_that_is_lost_before_its_dropped_tree_is_collected_stops_nobody() {
     }
 }
 
+#[test]
+fn a_manifest_that_is_lost_at_any_step_of_a_drop_stops_nobody() {
+    for step in 0..8 {
+        story(|world| async move {
+            let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+            Pen::start(&tree, 5).await;
+            tree.describe("query-0").await.unwrap();
+            *cluster.excuses_corrupt.lock() = true;
+            let requests = AtomicUsize::new(0);
+            let held = world.store.trap_all(Mishap::SlowRequest, move |request| {
+                request.concerns(Object::Manifest) && requests.fetch_add(1, Relaxed) >= step
+            });
+            let lose = async {
+                held.sprung().await;
+                lose_the_manifest(&world);
+                held.release();
+            };
+            tokio::join!(biased; tree.drop_tree(), lose);
+            fall_silent(&cluster).await;
+        });
+    }
+}
+
 /// While it has slots to delete, it reads the manifests of all its epochs at each pass.
 #[test]
 fn nor_does_it_stop_the_collector_of_its_owners_log() {

@@ -205,7 +205,11 @@ impl Partition {
             // Another node's seal may have reached an older copy of the store, so each read is followed by a look.
             // guard second-look-of-a-drop: `is_dropped()` -> `{ let _ = &is_dropped; ready(Ok(())) }`
             let closed = store.swap_if(&path, close, |_, _| is_dropped()).await?;
-            self.adopt_manifest(closed, &seen, trace).await?;
+            match closed.version {
+                // It was lost meanwhile, which alone is no rollback.
+                0 => self.reload_manifest(trace).await?,
+                _ => self.adopt_manifest(closed, &seen, trace).await?,
+            }
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use itertools::Itertools;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, Result};
+use rootline_protocol::{Code, Result};
 use tokio::time::Instant;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -50,9 +50,10 @@ pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manife
     }
 }
 
-/// As by the collector of a dropped tree, which counts the versions of a lost one from the start.
+/// As by a drop or its collector, which count the versions of a lost one from the start.
 pub(super) fn is_begun_afresh(manifest: &Manifest, seen: &Manifest) -> bool {
-    (1..=seen.version).contains(&manifest.version) && manifest.log == Epochs::default() && manifest != seen
+    let no_log = Epochs { seal: manifest.log.seal, ..Epochs::default() };
+    (1..=seen.version).contains(&manifest.version) && manifest.log == no_log && manifest != seen
 }
 
 /// Only under a live tree does such a manifest show that the store has gone back.
@@ -73,7 +74,7 @@ pub(super) async fn after_a_collector(
     } else if name.is_empty() {
         Ok(manifest)
     } else {
-        Err(Error::unavailable(format!("{} is being closed", partition.key.manifest())).into())
+        Err(Fault::Missing(partition.key.manifest().into()))
     }
 }
 
