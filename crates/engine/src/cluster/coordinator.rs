@@ -71,7 +71,12 @@ impl Coordinator {
     fn is_waited_for(&self, roster: &StoredRoster, watch: &Watch, announced: &BTreeSet<MemberId>) -> bool {
         // A pause of this node alone makes all seem late, but leaves them no gap.
         let stalled = self.detector.all().filter(|other| other.pulse.longest_gap() > LATE_AFTER).count();
-        let patience = if stalled > 2 { ABANDONED_AFTER } else { 2 * SILENT_AFTER };
+        let patience = match watch.member.role {
+            _ if stalled > 2 => ABANDONED_AFTER,
+            // Appends wait for it, so a mere chance of a stall is not enough.
+            Role::Ingest => return false,
+            _ => 2 * SILENT_AFTER,
+        };
         let may_live = |seat: &&Seat| self.of(&seat.member).pulse.silence() <= ABANDONED_AFTER;
         let peers = peers(roster, &watch.member).filter(may_live).collect_vec();
         let out = peers.iter().filter(|seat| !seat.is_serving || announced.contains(&seat.member.id)).count();
