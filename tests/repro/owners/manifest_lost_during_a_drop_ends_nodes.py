@@ -7,7 +7,6 @@ and adopts the result without `lost_manifest::load`. What it or the collector wr
 Right: every node goes on. The control loses nothing.
 """
 
-
 from rig_log import *
 
 c = small_cluster()
