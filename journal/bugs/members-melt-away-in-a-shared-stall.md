@@ -9,4 +9,4 @@
 - **Wrong guess.** That suspensions pile up over the two minutes. They do not: the lowest count came at the start.
 - **Seen, and left.** A member that is suspended and reinstated in one version of the roster is still announced as failed, so the next version suspends it again. That costs it a strike and 1.5 s.
 - **Cost.** If over a third of a role die together, and more than two, while other members stall, the work of the rest moves up to 2.5 s later. Without such stalls that is 0.7 s, and nothing for owners.
-- **Tests.** That story, and `a_short_stall_of_many_members_of_a_role_takes_the_work_of_a_third_at_most`. Both failed first. With the fix, 42 timings of the former kept 22 or more, but for the one that had failed, which keeps 18. `appends_resume_within_3_s_of_the_deaths_of_over_a_third_of_the_owners` bounds the cost.
+- **Tests.** That story, and `a_short_stall_of_many_members_of_a_role_takes_the_work_of_a_third_at_most`. Both failed first. With the final fix, all 80 timings of the former pass: one keeps 18 members, five keep 19 to 21, and the others more. The two that CI runs include the one that had failed. The bound is still a matter of chance for owners. `appends_resume_within_3_s_of_the_deaths_of_over_a_third_of_the_owners` bounds the cost.

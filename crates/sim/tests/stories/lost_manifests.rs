@@ -78,6 +78,41 @@ fn a_manifest_that_is_lost_before_anything_is_collected_is_written_again_by_node
     }
 }
 
+/// A known issue: the pieces that it reads again have been merged and collected anew by then, and it takes them for lost.
+#[test]
+#[should_panic(expected = "has lost a write")]
+fn a_node_that_is_slow_to_follow_a_manifest_that_was_written_again_does_not_stop() {
+    story(|world| async move {
+        let [collection_grace, store_deadline] = [5, 60].map(Duration::from_secs);
+        let settings = Settings { collection_grace, store_deadline, ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 2, 1], settings).await;
+        let mut pen = Pen::start(&tree, 5).await;
+        pen.write_slowly(4).await;
+        tree.describe("query-1").await.unwrap();
+        let first = world.stored(Object::Slot).remove(0);
+        let reads = hold(&world, "query-1", |request| {
+            SlotKey::parse(request.key.as_ref()).is_some_and(|slot| slot.number < 3)
+        });
+        // So that nobody merges yet, and no owner has the pieces in memory.
+        ["ingest-0", "compact-0"].iter().for_each(|node| cluster.kill(node));
+        lose_the_manifest(&world);
+        tree.describe("query-0").await.unwrap();
+        let asked = cluster.clone();
+        world.spawn(async move {
+            asked.call("query-1", |node| async move { node.describe_tree("main").await }).await
+        });
+        reads.sprung().await;
+        for node in ["ingest-0", "compact-0"] {
+            cluster.restart(node).await;
+        }
+        while !world.copies_of(&first).is_empty() {
+            pen.write_slowly(1).await;
+        }
+        reads.release();
+        wait(5.0).await;
+    });
+}
+
 /// It counts its garbage from the start again.
 #[test]
 fn the_garbage_of_a_manifest_that_was_written_again_is_collected() {
