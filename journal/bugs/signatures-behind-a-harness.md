@@ -9,6 +9,7 @@
 | `recovered_panic_is_placed_in_its_handler` | The first frame was the function that logged the stack | The frames below `panic(` come first |
 | `second_line_of_a_message_is_dropped` | A message went on only after a colon | Where its end is known, its later lines are judged as a log's closing lines are |
 | `anonymous_classes_of_java_are_merged` | A number after `$` was kept only for a lambda | It is kept unless the class was made at run time |
+| `messages_after_a_difference_are_merged` | `unittest`'s `msg` comes after the difference, and a leak was placed in `xmalloc` | That message counts, and an allocator comes with its caller |
 
 **What failed.** Go's second panic, which is indented like a message's second line, became a part of the text. The corpus showed it. Of testify's lines only `Error` and `Messages` count, since its differences vary.
 A Rust message with no note or backtrace after it has no known end, and keeps only its beginning.

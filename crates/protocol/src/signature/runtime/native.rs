@@ -34,9 +34,18 @@ pub fn warnings(output: &str) -> Option<Report> {
 /// An indirect leak follows from a direct one, unless they form a cycle.
 pub fn leaks(output: &str) -> Option<Report> {
     let (before, report) = output.split_once(LEAKS)?;
-    let places = |sort| distinct(report.split(sort).skip(1).filter_map(first_own), " and ");
+    let places = |sort| distinct(report.split(sort).skip(1).filter_map(leaker), " and ");
     let text = located(LEAKS, places("Direct leak").or_else(|| places("Indirect leak")));
     Some(Report { text, end: before.rfind('\n').unwrap_or(0), ending: Ending::Afterwards })
+}
+
+/// A function that allocates for its caller comes with that caller.
+fn leaker(leak: &str) -> Option<String> {
+    let allocates = |name: &String| pattern!(r"^[^ ]*(?i-u:alloc|strn?dup)").is_match(name);
+    let mut frames = leak.lines().filter_map(own_function);
+    let innermost = frames.next()?;
+    let caller = allocates(&innermost).then(|| frames.find(|name| !allocates(name))).flatten();
+    Some(caller.map_or(innermost.clone(), |caller| format!("{innermost} under {caller}")))
 }
 
 /// Masked. UndefinedBehaviorSanitizer goes on after each error, and prints frames only if it is asked to.

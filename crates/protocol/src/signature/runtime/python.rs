@@ -81,10 +81,17 @@ fn one(traceback: &str) -> Option<String> {
     let (frames, message) = traceback.split_at(end_in(traceback, line) - line.len());
     let message = match (line == "AssertionError").then(|| assertion(frames)).flatten() {
         Some(statement) => format!("{line}: {statement}"),
-        None => beginning(message),
+        None => beginning(message) + after_difference(message).unwrap_or_default(),
     };
     let own = frames.lines().rev().filter(|line| !is_standard(line)).filter_map(place);
     Some(located(&message, callers::place(&message, own).or_else(|| place(frames))))
+}
+
+/// `unittest` puts an assertion's own message after the difference of its values.
+fn after_difference(message: &str) -> Option<&str> {
+    let own = pattern!(r"(?mR)(?:^|maxDiff to None to see it\.)( : .*)");
+    let (_, later) = message.strip_prefix("AssertionError: ")?.split_once('\n')?;
+    Some(own.captures(later)?.get(1)?.as_str())
 }
 
 /// Of a statement on several lines, Python shows only the condition, and before 3.13 only its first line.
