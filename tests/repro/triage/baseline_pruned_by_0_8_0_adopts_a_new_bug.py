@@ -17,14 +17,7 @@ NEW, rig.BIN = rig.BIN, os.environ["RELEASE_0_8_0"]
 site = Site()
 site.night("raft-1", libfuzzer("deadly signal", "CrashCallback", ["wal::replay()"], 1))
 site.prune("raft-1", "--keep", "crash" if CONTROL else "start")
-
-rig.BIN, nodes = NEW, ("ingest0", "query0", "compact0")
-for name in nodes:
-    site.cluster.stop(name, 15)
-for name in nodes:
-    site.cluster.procs[name]["command"][0] = NEW
-    site.cluster.start(name)
-
+site.upgrade(NEW)
 site.night("raft-2", libfuzzer("deadly signal", "CrashCallback", ["lease::renew()"], 1))
 code, said = site.gate("raft-2", "--against", "raft-1")
 print(said)

@@ -1,0 +1,16 @@
+"""Two nodes have the certificate that `openssl req -x509 -CA` makes by default, and trust its issuer. They start with a
+warning, but a call that one forwards to the other gets 503.
+
+Promise, docs/deploying.md#tls: "Nodes check each other against `--tls-ca`".
+Cause: that certificate is an authority's too (CA:TRUE), and crates/trust takes only a trusted authority's own.
+Right: the call succeeds, or the nodes do not start. The control adds CA:FALSE, as the manual says.
+"""
+
+# Open: nodes refuse an authority's certificate that another authority has issued
+# Needs: openssl
+
+from rig_tls import CONTROL, forward_with, issue
+
+issue("root", is_an_authority=True)
+issue("cert", "-CA", "root", "-CAkey", "root.key", is_an_authority=not CONTROL)
+forward_with(trusted="root")
