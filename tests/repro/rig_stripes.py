@@ -39,9 +39,13 @@ class TwoStores:
         for process in self.processes:
             process.send_signal(signal.SIGCONT)
 
-    def stop_merging(self):
-        """Until the next start. A failover that loses a merged file takes more than `recover`."""
-        self.processes[1].kill()
+    def recovered(self, names):
+        """Runs `recover`, and gives the trees that are sound. It may fail only for a merged file that the failover has lost."""
+        code, said = self.run("recover")
+        damaged = set(re.findall(r"(?m)^(\S+): damaged: the stored object \S+/data/\S+ is missing$", said))
+        assert set(re.findall(r"(?m)^(\S+) was not recovered", said)) == damaged, said
+        assert code == bool(damaged), said
+        return [name for name in names if name not in damaged]
 
     def go_back(self, *indexes):
         """These stores fail over to their copies, and all processes start again."""

@@ -11,7 +11,6 @@ from rig_stripes import *
 c, names, pool = TwoStores(), [f"t{n}" for n in range(24)], ThreadPoolExecutor(16)
 list(pool.map(lambda name: Chain(c.url, name).grow(), names))
 c.copy()
-c.stop_merging()
 list(pool.map(lambda name: [Chain(c.url, name, 4).grow() for _ in range(4)], names))
 c.go_back(*([0, 1] if CONTROL else [0]))
 
@@ -25,7 +24,5 @@ def counts_around_growth(name):
 changed = [(old, new) for old, new in pool.map(counts_around_growth, names) if old != new]
 if changed:
     verdict(True, f"growing has changed the counts of {len(changed)} trees: {changed}")
-code, said = c.run("recover")
-assert code == 0, said
-list(pool.map(lambda name: Chain(c.url, name, 8).grow(), names))
+list(pool.map(lambda name: Chain(c.url, name, 8).grow(), c.recovered(names)))
 verdict(False, "")

@@ -14,11 +14,9 @@ from rig_stripes import *
 c, names, pool = TwoStores(), [f"t{n}" for n in range(16)], ThreadPoolExecutor(16)
 list(pool.map(lambda name: Chain(c.url, name).grow(), names))
 c.copy()
-c.stop_merging()
 list(pool.map(lambda name: [Chain(c.url, name, 4).grow() for _ in range(4)], names))
 c.go_back(*([0, 1] if CONTROL else [0]))
-code, said = c.run("recover")
-assert code == 0, said
+names = c.recovered(names)
 
 
 def counts_around_growth(name):
