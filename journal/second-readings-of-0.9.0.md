@@ -18,3 +18,9 @@ A tester, a model, read every change to an existing test or checker from 7ea7cc3
 | `test_the_mark_outlasts_its_filter_…` | It waits for the strip. A new test forces the shrinking that a late strip causes | As strict, with that test |
 | The simulated store | It can garble a listing | As strict |
 | Scripts and tests that lost `# Open:` or `should_panic` | They must pass now | Stricter |
+
+## What became of the weaker ones
+
+- `members_do_not_melt_away_…` has passed all 80 timings with the final coordinator. The fewest members were 18. CI runs two.
+- The two scripts of growth have their merges again. `recover` may fail there only for a lost merged file, and that tree is then left out. Nobody else has judged that.
+- Both drafts have landed.

@@ -18,3 +18,5 @@ The name and the dates are still checked. Whoever has that key could issue any c
 Taking it would need a check of chains of our own.
 
 **Tests.** The script `self_signed_authority_cuts_nodes_off`, `nodes_and_the_client_take_a_trusted_authoritys_own_certificate`, and the crate's test of what it still refuses.
+
+**Open.** An authority's certificate that another has issued is still refused by peers (`door/issued_authority_cuts_nodes_off`). The library stops at that flag before it checks the chain, so taking it would need a check of our own. A refusal at the start would end a lone node that works.

@@ -28,3 +28,5 @@ It now wants the trend `ongoing`, the reason, and a pass once the bugs are marke
 A tester, a model, showed how plain the second is (`triage/upgrade_fails_every_nightly_gate`, expected to fail): a second mark leaves the same bytes as a rule that was added and removed. The advice was to withdraw the mark, which forgot the fix.
 
 **What is left.** A text that both releases give to tonight's crash raises no doubt, although the pruned crashes might have got another (`triage/baseline_pruned_by_0_8_0_adopts_its_former_text`, expected to fail). To doubt that too is one condition less, but then no unmarked bug of such a tree would survive the upgrade. A bug that is marked `known` still adopts a longer text, since the upgrade must make no marked bug new.
+
+**Open too.** A bug that is marked `known` gets no doubt, so it still adopts a longer text (`known_bug_pruned_by_0_8_0_adopts_a_longer_text`). A doubt there would fail the gate for every known bug whose text the upgrade has changed. No fix was tried.
