@@ -11,3 +11,9 @@
 **Fix.** In the test. The operator overwrites, unless any node has sent a write to that name since the loss. So a node that begins a lost object again fails a seed as before.
 
 **Test.** `a_first_manifest_that_lands_in_a_lost_ones_place_gives_corrupt_and_costs_no_file` and `a_commit_that_lands_in_a_lost_fences_place_adds_no_node_and_verify_asks_for_the_fence`. They pass on the unchanged engine. So does the second seed, with only the operator changed.
+
+## Where the nodes still run
+
+**Open.** In seed 2000720000121 a slow twin of a manifest's first write landed 47 ms after that manifest was lost. Other nodes answered `corrupt`, and the owner, which had seen version 2, exited. No answer was wrong.
+The manifest really has gone back, and a node stops for any that has. To excuse the first version would also excuse a real rollback to it, so that was not tried.
+`a_late_first_write_in_a_lost_manifests_place_stops_nobody` is expected to fail.

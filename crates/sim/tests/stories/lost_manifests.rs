@@ -113,6 +113,23 @@ fn a_node_that_is_slow_to_follow_a_manifest_that_was_written_again_does_not_stop
     });
 }
 
+/// A known issue: the manifest has then gone back to its first version, as in an older copy of the store.
+#[test]
+#[should_panic(expected = "has lost a write")]
+fn a_late_first_write_in_a_lost_manifests_place_stops_nobody() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        let late = world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::Manifest));
+        Pen::start(&tree, 5).await;
+        *cluster.excuses_corrupt.lock() = true;
+        lose_the_manifest(&world);
+        late.release();
+        wait(0.1).await;
+        let _right_or_corrupt = tree.describe("ingest-0").await;
+        wait(5.0).await;
+    });
+}
+
 /// It counts its garbage from the start again.
 #[test]
 fn the_garbage_of_a_manifest_that_was_written_again_is_collected() {
