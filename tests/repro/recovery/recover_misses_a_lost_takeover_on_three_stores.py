@@ -2,11 +2,10 @@
 finds no loss. Some trees then lack acknowledged nodes, which the log has twice.
 
 Promise, docs/limits.md: `recover` takes such a takeover's appends from the logs.
-Cause: `last_lone_pieces` in crates/engine/src/log/listing.rs looks only at slots with one copy. A log lies in two of the stores.
+Cause: the search of the logs looked only at slots with one copy. A log lies in two of the stores.
 Right: each tree has all its nodes. The control takes back a store that held a copy.
 """
 
-# Open: with three or more stores, `recover` misses a lost takeover whose log is whole
 # By hand: the hash of the keys decides which trees are hit
 
 from rig_stripes import *

@@ -3,12 +3,11 @@ first for `corrupt`, and then `recover`, before any node starts. Some trees lack
 says so.
 
 Promise, docs/limits.md: `recover` takes such a takeover's appends from the logs.
-Cause: `last_lone_pieces` in crates/engine/src/log/listing.rs looks only at slots with one copy, and the repair of any tree in the
-same log has written their second.
+Cause: the search of the logs looked only at slots with one copy, and the repair of any tree in the
+same log had written their second.
 Right: each tree has all its nodes. The control recovers first.
 """
 
-# Open: a repair before `recover` hides a takeover that only the logs show
 # By hand: the hash of the keys decides which trees are hit
 
 from rig_stripes import *

@@ -58,10 +58,10 @@ pub async fn regrow(tree: &Tree, dry_run: bool) -> Result<Option<Arc<Tree>>> {
     Ok(Some(Tree::new(tree.storage.clone(), &tree.name, &descriptor)))
 }
 
-/// How many the tree needs to have each that has a folder, a record of its end, or a piece in a slot that has lost a copy.
+/// How many the tree needs to have each that has a folder, a record of its end, or a piece in a log.
 pub async fn stored_partitions(tree: &Tree) -> Result<u16> {
     let with_objects = stored_below(&tree.storage, &tree.descriptor(), limits::PARTITIONS).await?;
-    let in_logs = tree.storage.logs.last_lone_pieces(tree.id).await?;
+    let in_logs = tree.storage.logs.starts_of_written_epochs(tree.id).await?;
     Ok(in_logs.into_keys().map(|number| number + 1).fold(with_objects, u16::max))
 }
 

@@ -1,19 +1,18 @@
 //! What listings say of logs. A key's size tells a slot from a fence.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::StreamExt;
 use futures::future::{ready, try_join_all};
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
-use itertools::Itertools;
 use object_store::ObjectMeta;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
 
+use super::Reader;
 use super::keys::{KEYS, Keys};
-use super::{Logs, Reader};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::names::{self, LogId, Place};
@@ -79,15 +78,6 @@ impl Keys {
         Ok(listed.iter().flatten().any(|key| !key.is_fence && slots.contains(&key.slot)))
     }
 
-    /// The places of a log in which only one key holds a slot.
-    async fn lone_slots_of(&self, log: LogId) -> Result<Vec<u64>> {
-        let trace = &Trace::default();
-        let listed = try_join_all((0..KEYS).map(|copy| self.list(log, copy, 0, usize::MAX, trace))).await?;
-        let slots = listed.iter().flatten().filter(|key| !key.is_fence).map(|key| key.slot);
-        let copies = slots.sorted_unstable().dedup_with_count();
-        Ok(copies.filter(|&(copies, _)| copies == 1).map(|(_, slot)| slot).collect())
-    }
-
     /// The logs of which any key holds a slot, of one `writer` or of all. It lists one page of each, however long it is.
     #[boxed]
     pub async fn logs_with_slots(&self, writer: Option<u64>) -> Result<BTreeSet<LogId>> {
@@ -122,30 +112,6 @@ impl Keys {
         };
         let logs = keys.iter().filter_map(|key| Some(Place::of_acks(&key.location)?.log));
         Ok(logs.filter(|log| writer.is_none_or(|writer| writer == log.writer)).collect())
-    }
-}
-
-impl Logs {
-    /// For a tree's partitions, the number of the last piece or opening in any slot that has only one copy. If one of several
-    /// stores has gone back, such slots hold what was committed since.
-    #[boxed]
-    pub async fn last_lone_pieces(&self, tree: u64) -> Result<BTreeMap<u16, u64>> {
-        if self.keys.witness.stores() == 1 {
-            return Ok(BTreeMap::new());
-        }
-        let pieces = |directory: Arc<Directory>| {
-            let own = directory.entries.iter().filter(|entry| entry.epoch.partition.tree == tree);
-            Vec::from_iter(own.map(|entry| (entry.epoch.partition.number, entry.number)))
-        };
-        let in_log = async |log| {
-            self.reader(log)
-                .directories(self.keys.lone_slots_of(log).await?)
-                .map_ok(pieces)
-                .try_concat()
-                .await
-        };
-        let logs = self.keys.logs_with_slots(None).await?.into_iter().map(in_log).collect_vec();
-        Ok(try_join_all(logs).await?.into_iter().flatten().sorted_unstable().collect())
     }
 }
 

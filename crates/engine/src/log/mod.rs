@@ -22,12 +22,13 @@ mod pace;
 mod partition;
 mod pieces;
 mod reader;
+mod search;
 mod steady;
 mod storage;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 pub use acks::USUAL_ACK_KEYS;
 use futures::lock::OwnedMutexLockFuture;
@@ -38,6 +39,7 @@ pub use partition::{
     has_moved_on, last_entry_up_to,
 };
 pub use reader::{End, Reader};
+pub use search::LogSearch;
 use steady::Steadiness;
 pub use storage::Storage;
 pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
@@ -64,6 +66,7 @@ pub struct Logs {
     long_looks: Refreshers<Place, Vec<listing::Listed>>,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
     steadiness: Steadiness,
+    search: OnceLock<LogSearch>,
     /// The trees in which this node has found appends to be lost.
     losses: Mutex<BTreeSet<String>>,
 }
@@ -95,6 +98,7 @@ impl Logs {
             readers: Mutex::default(),
             turns: Mutex::default(),
             steadiness: Steadiness::default(),
+            search: OnceLock::new(),
             losses: Mutex::default(),
         }
     }

@@ -40,7 +40,7 @@ use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::jobs::pruned_copy::go_back_to_original;
 use crate::jobs::{note_manifest, nudge_from_outside};
-use crate::log::Pulse;
+use crate::log::{LogSearch, Pulse};
 use crate::lsm::Storage;
 use crate::triage::has_findings;
 use crate::verify::{as_problem, fences};
@@ -86,16 +86,22 @@ struct Progress {
 /// [`recover_logs`], and then [`check_files`].
 #[boxed]
 pub async fn recover(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
-    let mut done = recover_logs(environment.clone(), name, dry_run).await?;
+    let mut done = recover_logs(environment.clone(), &LogSearch::default(), name, dry_run).await?;
     done.problems.extend(check_files(environment, name, dry_run).await?);
     Ok(done)
 }
 
 /// Afterwards the tree serves, unless a merged file is damaged. With `dry_run`, it only says what it would give up.
+/// Trees that are recovered together should share the `search`.
 #[boxed]
-pub async fn recover_logs(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
+pub async fn recover_logs(
+    environment: Environment,
+    search: &LogSearch,
+    name: &str,
+    dry_run: bool,
+) -> Result<Recovered> {
     let mut done = Recovered::default();
-    match run_rounds(environment, name, dry_run, &mut done).await {
+    match run_rounds(environment, search, name, dry_run, &mut done).await {
         Err(error) if !dry_run && !done.given_up.is_empty() => Err(error.code.error(format!(
             "{}. Some appends were given up before that, which `rootline status` shows",
             error.message
@@ -130,6 +136,7 @@ async fn open(environment: &Environment, name: &str) -> Result<Arc<Tree>> {
 
 async fn run_rounds(
     mut environment: Environment,
+    search: &LogSearch,
     name: &str,
     dry_run: bool,
     done: &mut Recovered,
@@ -140,6 +147,7 @@ async fn run_rounds(
     for round in 0..MOST_ROUNDS {
         // Afresh, since a node that remembers what it has given up takes that for a loss.
         let mut tree = open(&environment, name).await?;
+        tree.storage.logs.join_search(search);
         // guard recoveries-regrow: `round == 0 || dry_run` -> `round == MOST_ROUNDS`
         if (round == 0 || dry_run)
             && let Some(grown) = lost_growth::regrow(&tree, dry_run).await?
@@ -342,7 +350,7 @@ async fn tidy_after_cut(tree: &Tree, Ending { view, merged, .. }: &Ending) -> Re
 
 /// The loss of a manifest, of its last versions or of a fence costs no piece that the logs still have.
 async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
-    let lone_pieces = tree.storage.logs.last_lone_pieces(tree.id).await?;
+    let in_logs = tree.storage.logs.starts_of_written_epochs(tree.id).await?;
     let mend = async |number| {
         let (partition, verb) = (tree.partition(number), if dry_run { "would be" } else { "has been" });
         let manifest = partition.key.manifest();
@@ -361,9 +369,9 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
             replaced = partition.replace_unmerged_fences(dry_run).await?;
             is_rewritten |= partition.add_lost_epochs(&tree.name, dry_run).await?;
         }
-        let lone_piece = lone_pieces.get(&number).copied();
-        // guard recoveries-search-the-logs: `lone_piece,` -> `lone_piece.filter(|_| false),`
-        is_rewritten |= partition.add_epochs_from_logs(&tree.name, lone_piece, dry_run).await?;
+        // guard recoveries-search-the-logs: `.cloned()` -> `.filter(|_| false).cloned()`
+        let starts = in_logs.get(&number).cloned().unwrap_or_default();
+        is_rewritten |= partition.add_epochs_from_logs(&tree.name, &starts, dry_run).await?;
         replaced.extend(is_rewritten.then(|| format!("{manifest} {verb} written again from the logs")));
         Result::<_>::Ok((replaced, None))
     };
@@ -394,9 +402,10 @@ pub async fn keep_recovering(
     at_work: Arc<tokio::sync::Mutex<()>>,
 ) {
     while storage.runtime.unless_stopped().is_ok() {
+        let search = LogSearch::default();
         let recover_one = async |tree: String| {
             let environment = Environment { seed: storage.runtime.random(), ..environment.clone() };
-            match recover_logs(environment, &tree, false).await {
+            match recover_logs(environment, &search, &tree, false).await {
                 Ok(Recovered { given_up, problems, .. }) => {
                     tracing::warn!(tree, ?given_up, ?problems, "ran a recovery")
                 }

@@ -4,12 +4,12 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use itertools::iproduct;
-use rootline_engine::{Settings, stripe_of};
+use itertools::{Itertools, iproduct};
+use rootline_engine::{LogSearch, Settings, recover_logs, stripe_of};
 use rootline_protocol::{Code, Role};
 use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::{assert_verified, read_back};
-use rootline_sim::world::{Bucket, Mishap, World};
+use rootline_sim::world::{Bucket, Mishap, Verb, World};
 use rootline_sim::{Cluster, Tree, persist};
 
 use crate::kit::*;
@@ -115,9 +115,22 @@ fn a_slot_that_lay_in_that_store_alone_does_not_hide_the_later_ones() {
     });
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Lost {
+    FirstEpoch,
+    Takeover,
+    /// Its slots have two copies again before the recovery.
+    TakeoverBeforeARepair,
+}
+
 /// Among so many trees, some have all their small objects in one store.
-async fn recover_the_last_epoch_of_many_trees(world: Arc<World>, store: usize, is_their_first: bool) {
-    let (cluster, _) = scene_on(&world, 2).await;
+async fn recover_the_last_epoch_of_many_trees(
+    world: Arc<World>,
+    (stores, store): (usize, usize),
+    lost: Lost,
+) {
+    let (cluster, _) = scene_on(&world, stores).await;
+    let is_their_first = lost == Lost::FirstEpoch;
     let create = |number| Tree::create(&cluster, format!("t{number}").leak(), 1);
     let trees = join_all((0..24).map(create)).await;
     let write = async || _ = join_all(trees.iter().map(|tree| Pen::start(tree, 3))).await;
@@ -130,6 +143,9 @@ async fn recover_the_last_epoch_of_many_trees(world: Arc<World>, store: usize, i
     cluster.restart("ingest-0").await;
     write().await;
     fail_over(&cluster, store, &copy).await;
+    for tree in trees.iter().filter(|_| lost == Lost::TakeoverBeforeARepair) {
+        let _may_be_damaged = cluster.repair(tree.name).await;
+    }
     for tree in &trees {
         let name = tree.name;
         let dry_run = cluster.command("recover", |on| rootline_engine::recover(on, name, true));
@@ -153,13 +169,133 @@ async fn recover_the_last_epoch_of_many_trees(world: Arc<World>, store: usize, i
 #[test]
 fn a_recovery_finds_a_young_tree_that_only_the_logs_still_show() {
     for store in 0..2 {
-        stories(0..2, |world| recover_the_last_epoch_of_many_trees(world, store, true));
+        stories(0..2, |world| recover_the_last_epoch_of_many_trees(world, (2, store), Lost::FirstEpoch));
     }
 }
 
 #[test]
 fn a_recovery_finds_a_takeover_that_only_the_logs_still_show() {
     for store in 0..2 {
-        stories(0..2, |world| recover_the_last_epoch_of_many_trees(world, store, false));
+        stories(0..2, |world| recover_the_last_epoch_of_many_trees(world, (2, store), Lost::Takeover));
     }
+}
+
+/// One of the three has held no copy of the log.
+#[test]
+fn a_recovery_finds_a_lost_epoch_whose_log_is_whole() {
+    for (store, lost) in iproduct!(0..3, [Lost::FirstEpoch, Lost::Takeover]) {
+        stories(0..2, |world| recover_the_last_epoch_of_many_trees(world, (3, store), lost));
+    }
+}
+
+#[test]
+fn a_repair_hides_no_lost_takeover_from_a_recovery() {
+    for store in 0..2 {
+        stories(0..2, |world| {
+            recover_the_last_epoch_of_many_trees(world, (2, store), Lost::TakeoverBeforeARepair)
+        });
+    }
+}
+
+#[test]
+fn the_trees_of_one_recovery_share_their_search_of_the_logs() {
+    story(|world| async move {
+        let (cluster, tree) = scene_on(&world, 2).await;
+        let create = |number| Tree::create(&cluster, format!("t{number}").leak(), 1);
+        let trees = join_all((0..24).map(create)).await;
+        let copy = copy_at_rest(&world).await;
+        let mut pen = Pen::start(&tree, 3).await;
+        pen.write_slowly(5).await;
+        let slot_of_another_tree = slot_of(&world, 0);
+        // More than a tree reads ahead when it goes back through its own slots.
+        for _ in 0..100 {
+            pen.write(1).await;
+        }
+        join_all(trees.iter().map(|tree| Pen::start(tree, 3))).await;
+        fail_over(&cluster, 0, &copy).await;
+        let search = LogSearch::default();
+        let recoveries = trees.iter().map(|tree| {
+            let (name, search) = (tree.name, search.clone());
+            cluster.command(name, move |on| async move { recover_logs(on, &search, name, false).await })
+        });
+        let recover = async { join_all(recoveries).await.into_iter().for_each(|done| _ = done.unwrap()) };
+        let requests = world.store.requests_during(recover).await;
+        let keys = SlotKey::parse(&slot_of_another_tree).unwrap().keys();
+        let reads = requests.iter().filter(|it| it.verb == Verb::Get && keys.contains(&it.key.to_string()));
+        assert_eq!(reads.map(|read| &read.caller).dedup().count(), 1);
+        for tree in &trees {
+            assert_eq!(cluster.verify(tree.name).await.unwrap().nodes, 3);
+        }
+    });
+}
+
+/// The slot that is lost lies before the takeover, or is the first with a piece after it.
+#[test]
+fn the_search_revives_no_takeover_that_a_recovery_has_given_up() {
+    for lost in 0..2 {
+        story(|world| async move {
+            let (cluster, tree) = scene_on(&world, 3).await;
+            let (mut pen, mut losses) = (Pen::start(&tree, 3).await, Vec::new());
+            for _ in 0..2 {
+                let kept = tree.model.lock().now();
+                pen.write(1).await;
+                losses.push((kept, slot_of(&world, 0)));
+                pen.write_slowly(2).await;
+                cluster.kill("ingest-0");
+                cluster.restart("ingest-0").await;
+            }
+            cluster.kill_all();
+            wait(1.0).await;
+            let (kept, slot) = losses.swap_remove(lost);
+            SlotKey::parse(&slot)
+                .unwrap()
+                .keys()
+                .iter()
+                .for_each(|key| world.store.bucket.lock().delete(key));
+            assert_eq!(cluster.recover("main").await.unwrap().given_up.len(), 1);
+            tree.model.lock().go_back_to(kept);
+            let again = cluster.recover("main").await.unwrap();
+            assert!(again.given_up.is_empty() && again.replaced.is_empty(), "{again:?}");
+            assert_eq!(cluster.verify("main").await.unwrap().nodes, kept.0 as u64);
+        });
+    }
+}
+
+#[test]
+fn the_search_adds_no_later_takeover_to_a_restored_tree() {
+    story(|world| async move {
+        let (cluster, tree) = scene_on(&world, 3).await;
+        let mut pen = Pen::start(&tree, 3).await;
+        cluster.back_up("backup", "main").await.unwrap();
+        cluster.kill("ingest-0");
+        cluster.restart("ingest-0").await;
+        pen.write(3).await;
+        tree.drop_tree().await;
+        cluster.restore("main").await.unwrap();
+        assert_eq!(cluster.recover("main").await.unwrap().replaced, [""; 0]);
+        assert_eq!(cluster.verify("main").await.unwrap().nodes, 3);
+    });
+}
+
+#[test]
+fn the_search_changes_nothing_beside_writers_and_takeovers() {
+    story(|world| async move {
+        let (cluster, tree) = scene_on(&world, 3).await;
+        let mut pen = Pen::start(&tree, 3).await;
+        let write = async {
+            for _ in 0..6 {
+                pen.write_slowly(3).await;
+                cluster.kill("ingest-0");
+                cluster.restart("ingest-0").await;
+            }
+        };
+        let recover = async {
+            loop {
+                let done = persist(|| cluster.recover("main")).await.unwrap();
+                assert!(done.given_up.is_empty() && done.replaced.is_empty(), "{done:?}");
+            }
+        };
+        futures::future::select(Box::pin(write), Box::pin(recover)).await;
+        read_back(&tree).await;
+    });
 }

@@ -110,12 +110,12 @@ impl Partition {
         Ok(Some(epochs.into_iter().sorted_by_key(|logged| logged.epoch.start).collect()))
     }
 
-    /// By the epochs' ids. It reads the directory of every slot in the store.
+    /// By the epochs' ids. It reads the directory of every slot in the store that no search has ruled out.
     async fn beginnings(&self) -> Result<BTreeMap<u64, Beginning>> {
         let (logs, mut found) = (&self.storage.logs, BTreeMap::<_, Beginning>::new());
         for log in logs.keys.logs_with_slots(None).await? {
             let mut directories =
-                logs.reader(log).directories(Vec::from_iter(logs.keys.slots_of(log).await?));
+                logs.reader(log).directories(logs.slots_that_may_begin(self.key, log).await?);
             while let Some(directory) = directories.try_next().await? {
                 for &entry in directory.entries.iter().filter(|entry| entry.epoch.partition == self.key) {
                     let beginning = found.entry(entry.epoch.id).or_default();

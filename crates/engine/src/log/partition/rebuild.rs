@@ -2,7 +2,7 @@
 //!
 //! Until then the logs hold every piece, and the receipts say which logs. A watermark is written before the first delete.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -135,16 +135,16 @@ impl Partition {
     }
 
     /// The same for epochs that only the logs show, since their receipts are gone too. Nothing then points to the loss but
-    /// that the manifest is missing, or that it ends before the `lone_piece`, which lies in a slot with one copy.
+    /// that the manifest is missing, or that it ends at one of the `starts` of epochs that have written pieces.
     #[boxed]
     pub async fn add_epochs_from_logs(
         self: &Arc<Self>,
         name: &str,
-        lone_piece: Option<u64>,
+        starts: &BTreeSet<u64>,
         dry_run: bool,
     ) -> Result<bool> {
         let trace = &Trace::default();
-        if lone_piece.is_none() && !(self.known().manifest.version == 0 && self.has_a_loss().await?) {
+        if starts.is_empty() && !(self.known().manifest.version == 0 && self.has_a_loss().await?) {
             return Ok(false);
         }
         let view = self.prove_up_to_a_hole(trace).await?;
@@ -154,7 +154,7 @@ impl Partition {
             let Some(epochs) = self.epochs_by_logs(&numbers).await? else { return Ok(false) };
             Ok(self.is_live_as(name, trace).await?
                 && self.create_manifest(self.manifest_with(name, epochs), dry_run).await?)
-        } else if lone_piece >= Some(view.end())
+        } else if starts.contains(&view.end())
             && !was_cut_here
             && let Some(later) = self.epochs_that_follow(view.epoch().id, view.end()).await?
         {
