@@ -1,6 +1,6 @@
 """A partition moves to a second owner, whose log is merged and collected. The first owner still has its log. Then the manifest, the
-watermark and the last receipt are lost, or the whole folder. The tree answers with the first owner's nodes alone, at once or after
-`recover`, which reports no loss. `verify` calls it sound, although a merged file with the other nodes may still be there.
+watermark and the last receipt are lost. The tree answers with the first owner's nodes alone, and `recover` reports no loss.
+`verify` calls it sound, although a merged file with the other nodes is still there.
 
 Promise, docs/recovery.md: a manifest is written again from the logs if they have all that it needs. Otherwise `recover` names it.
 Cause: `manifest_by_receipts` and `add_epochs_from_logs` in crates/engine/src/log/partition/rebuild.rs take the epochs that are
@@ -8,7 +8,6 @@ left for all. `later_runs::rule_out` looks at the merged files only before a cut
 Right: each tree has its nodes or is `corrupt`, or its status shows the loss. The control keeps the receipts and files.
 """
 
-# Open: a manifest that is written again from the first log alone hides the later appends
 # By hand: it waits for a collection
 
 from rig_log import *
@@ -46,10 +45,10 @@ assert wait_for(lambda: logs() <= first, 120)
 
 for name in "ingest0", "query0", "compact0":
     c.stop(name)
-for index, folder in enumerate(folders):
+for folder in folders:
     keys, lost = list(objects(store, folder)), [folder + "manifest", folder + "watermark"]
     if not CONTROL:
-        lost += keys if index % 2 else folder_slots_among(keys)[-1:]
+        lost += keys if "--whole-folder" in sys.argv else folder_slots_among(keys)[-1:]
     for key in lost:
         assert call(store, "DELETE", "/rootline/" + key)[0] == 204
 for name in "ingest0", "query0", "compact0":

@@ -287,6 +287,10 @@ impl FileName {
         if let FileName::Slot(number) | FileName::Piece(number, _) = self { Some(number) } else { None }
     }
 
+    pub fn data(self) -> Option<u64> {
+        if let FileName::Data(name) = self { Some(name) } else { None }
+    }
+
     pub fn place(self) -> Option<Place> {
         if let FileName::Piece(_, place) = self { Some(place) } else { None }
     }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use rootline_protocol::{Code, Role};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
-use rootline_sim::workload::fall_silent;
+use rootline_sim::workload::{fall_silent, read_back};
 use rootline_sim::world::World;
 
 use crate::kit::*;
@@ -103,4 +103,63 @@ fn a_young_manifest_that_is_lost_with_an_empty_slot_or_a_receipt_costs_no_node()
             });
         }
     }
+}
+
+/// A stopped cluster in which a second owner's slots are merged and collected, while the first owner's are still there.
+/// With its descriptor from before the first append.
+async fn merged_past_the_first_log(world: &Arc<World>) -> (Arc<Tree>, Bytes) {
+    let (cluster, tree) = scene(world, [1, 1, 0]).await;
+    let descriptor = get(world, &world.stored(Object::Descriptor)[0]);
+    let mut pen = Pen::start(&tree, 5).await;
+    let first_log = [world.stored(Object::Slot), world.stored(Object::FolderSlot)].concat();
+    let first_log = Vec::from_iter(first_log.into_iter().map(|key| (get(world, &key), key)));
+    cluster.restart("ingest-0").await;
+    pen.write(5).await;
+    cluster.add(Role::Compact).await;
+    wait_until_slots_are_collected(&cluster).await;
+    fall_silent(&cluster).await;
+    cluster.kill_all();
+    wait(1.0).await;
+    world.stored(Object::FolderSlot).iter().for_each(|receipt| world.lose(receipt));
+    first_log.into_iter().for_each(|(bytes, key)| put(world, &key, bytes));
+    world.lose(&world.stored(Object::Watermark)[0]);
+    (tree, descriptor)
+}
+
+#[test]
+fn no_manifest_is_written_again_from_logs_that_lack_merged_nodes() {
+    for (has_receipt, is_dropped) in [(true, false), (false, false), (true, true)] {
+        stories(0..2, |world| async move {
+            let (tree, _) = merged_past_the_first_log(&world).await;
+            let key = world.stored(Object::Manifest).remove(0);
+            let newest = get(&world, &key);
+            world.lose(&key);
+            if !has_receipt {
+                world.lose(&world.stored(Object::FolderSlot)[0]);
+            }
+            assert_refuses_for(&tree, &key).await;
+            *tree.cluster.excuses_corrupt.lock() = true;
+            tree.cluster.restart_all().await;
+            assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+            if is_dropped {
+                tree.drop_tree().await;
+                fall_silent(&tree.cluster).await;
+                assert_eq!(world.stored(Object::Data), [""; 0]);
+            } else {
+                put(&world, &key, newest);
+                read_back(&tree).await;
+            }
+        });
+    }
+}
+
+#[test]
+fn late_uploads_in_a_copy_from_before_the_first_append_hold_no_recovery_up() {
+    story(|world| async move {
+        let (tree, descriptor) = merged_past_the_first_log(&world).await;
+        put(&world, &world.stored(Object::Descriptor)[0], descriptor);
+        world.lose(&world.stored(Object::Manifest)[0]);
+        world.lose(&world.stored(Object::LogEnd)[0]);
+        assert_eq!(tree.cluster.recover("main").await.unwrap().problems, [""; 0]);
+    });
 }

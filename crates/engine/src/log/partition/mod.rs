@@ -10,6 +10,7 @@ mod give_up;
 mod lost_fence;
 mod lost_manifest;
 mod lost_receipts;
+mod merged_files;
 mod old_log;
 mod passes;
 #[cfg(test)]

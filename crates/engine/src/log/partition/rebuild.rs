@@ -82,6 +82,7 @@ impl Partition {
         let files = listed.iter().map(|object| Some(key.folder().file_at(&object.location)?.name));
         let Some(files) = Option::<Vec<_>>::from_iter(files) else { return Ok(None) };
         let numbers = Vec::from_iter(files.iter().filter_map(|file| file.piece()));
+        let merged = Vec::from_iter(files.iter().filter_map(|file| file.data()));
         let unmerged = match self.epochs_by_receipts(0, &numbers).await? {
             // With no data files, a recovery takes the pieces from the logs.
             None if numbers.len() < files.len() => self.epochs_by_logs(&numbers).await?.unwrap_or_default(),
@@ -99,7 +100,24 @@ impl Partition {
         }
         // guard epochs-without-receipts: `self.with_later_epochs(unmerged, &numbers).await?` -> `Some(unmerged)`
         let Some(unmerged) = self.with_later_epochs(unmerged, &numbers).await? else { return Ok(None) };
+        self.rule_out_collected_epochs(&unmerged, merged).await?;
         Ok(Some(self.manifest_with(name, unmerged)))
+    }
+
+    /// The watermark may be lost too. Fails if a file has pieces past those of the `epochs`.
+    ///
+    /// The `merged` files were listed before the logs were read, since appends and merges may go on.
+    async fn rule_out_collected_epochs(&self, epochs: &[LoggedEpoch], merged: Vec<u64>) -> Result<()> {
+        let Some(last) = epochs.last().filter(|_| !merged.is_empty()) else { return Ok(()) };
+        // With no record of a commit, they are uploads that have landed in a copy of the store from before the first.
+        if !self.storage.store.lists(&self.key.log_end()).await?
+            && !self.lacks_manifest(&self.known(), &Trace::default()).await?
+        {
+            return Ok(());
+        }
+        let last_piece = self.slots_of(last.epoch, last.log).await?.into_keys().max();
+        // guard rebuilds-ask-merged-files: `merged` -> `Vec::new()`
+        self.rule_out_merges_from(last_piece.unwrap_or(last.epoch.start) + 1, merged).await
     }
 
     fn manifest_with(&self, name: &str, unmerged: Vec<LoggedEpoch>) -> Manifest {
@@ -151,7 +169,9 @@ impl Partition {
         let was_cut_here = view.manifest.log.last_recovery.is_some_and(|cut| cut.first_piece == view.end());
         if view.manifest.version == 0 {
             let numbers = self.list_slots_from(0, usize::MAX, trace).await?;
+            let merged = self.list_data_files().await?;
             let Some(epochs) = self.epochs_by_logs(&numbers).await? else { return Ok(false) };
+            self.rule_out_collected_epochs(&epochs, merged).await?;
             Ok(self.is_live_as(name, trace).await?
                 && self.create_manifest(self.manifest_with(name, epochs), dry_run).await?)
         } else if starts.contains(&view.end())
