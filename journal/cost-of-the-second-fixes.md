@@ -32,3 +32,32 @@ Three of six runs had a p99 of acknowledgements over 0.8 s, against one of six o
 | the same in the cold burst | 1.6, 1.5, 0 | 0.28, 1.5, 0.98 |
 
 The three highest warm p99s are of the runs that waited longest for their host's CPUs, 31 to 72 s.
+
+## The release
+
+Only fixes for lost manifests, recoveries and signatures came after this commit.
+
+| | 0.8.0 | 00458773 |
+|---|---|---|
+| warm p99 | 399, 385, 408 | 440, 354, 463 |
+| cold p99 | 541, 494, 520 | **675**, 497, 560 |
+| acknowledgements' median | 160, 157, 156 | 234, 234, 242 |
+| their p99 | 315, 305, 282 | 384, **779**, 391 |
+| their p99 in the cold burst | 483, 331, 540 | 507, 453, **917** |
+| million nodes/s | 1.5, 1.5, 1.5 | 1.5, 1.5, 1.5 |
+| the same in the cold burst | 1.1, 1.5, 0.58 | 1.5, 1.4, **0.25** |
+
+The first and third runs of the fixes waited 34 and 38 s for their host's CPUs, and the others at most 15. So these runs cannot tell slower paths from noise.
+Again one run of three had a slow p99 of acknowledgements, and it was the one that waited least. That is still untraced.
+
+Requests that the last fixes add:
+
+| where | what |
+|---|---|
+| the upgrade | about three writes for each older tree |
+| a manifest that is written again | three reads for each merged file |
+| the backup of a pruned tree | a read for each stream's name |
+| a growth, with several stores | two or more listings of each store |
+| `recover`, with several stores | a listing of each log for each tree, and a read of every slot's directory |
+
+In a tree of several partitions, some links between partitions are about 4 bytes longer. The stored bytes were not measured.
