@@ -6,3 +6,5 @@
 - **Not tried.** To read the manifest again before that verdict, and to give a retryable error if it has changed.
 - **How likely.** Slots are collected only after `--replica-lag`, which is 15 minutes by default. A node would have to be paused for that long in the middle of this read.
 - **Test.** `a_node_that_is_slow_to_follow_a_manifest_that_was_written_again_does_not_stop`, which is expected to fail.
+
+Seed 2000720011360 has the same cause: its node read the rebuilt manifest at 3.2 s, and the collected slots at 5.5 s.

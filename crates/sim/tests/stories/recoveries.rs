@@ -158,6 +158,49 @@ fn a_child_that_lands_during_a_failover_is_not_merged_without_its_parent() {
     }
 }
 
+/// A known issue. The lost slots hold only another tree's pieces, and the parent lands behind them, past the log's end.
+#[test]
+#[should_panic(expected = "the acknowledged child is given up")]
+fn a_child_of_a_parent_that_lands_behind_a_failovers_gap_is_refused_or_lasts() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [2, 1, 0], Settings::for_memory(1 << 30)).await;
+        tree.grow_to(2).await;
+        wait(7.0).await;
+        let (mut parents, mut children) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+        children.write(1).await;
+        parents.write(1).await;
+        let mut other = None;
+        for number in 0.. {
+            let pen = Pen::start(&Tree::create(&cluster, format!("other-{number}").leak(), 1).await, 1).await;
+            if other.insert(pen).owner == parents.owner {
+                break;
+            }
+        }
+        parents.write(1).await;
+        let (copy, mut other) = (Backup::of(&tree), other.unwrap());
+        other.write(1).await;
+        *cluster.excuses_corrupt.lock() = true;
+        let unaware = hold(&world, &parents.owner, |it| it.reads(Object::Slot) || it.concerns(Object::Acks));
+        copy.restore_unwitnessed(&tree);
+        let append = |pen: &mut Pen| {
+            let ids = pen.number(1);
+            let (batch, cluster, via) = (tree.model.lock().batch(ids), cluster.clone(), pen.owner.clone());
+            let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+            world.spawn(async move { cluster.call(&via, append).await })
+        };
+        append(&mut parents);
+        wait(0.3).await;
+        children.tip = parents.tip;
+        let is_acknowledged = append(&mut children).await.unwrap().is_ok();
+        cluster.kill_all();
+        unaware.release();
+        wait(1.0).await;
+        let given_up = cluster.recover("main").await.unwrap().given_up;
+        let is_lost = given_up.iter().any(|end| end.partition == 1 && end.readable_nodes > 0);
+        assert!(!(is_acknowledged && is_lost), "the acknowledged child is given up");
+    });
+}
+
 /// No node is left that has seen the loss. The append goes to an owner that has kept its partition, or to the orphan's next one.
 #[test]
 fn no_owner_that_lives_through_a_rollback_acknowledges_the_child_of_an_orphan() {
