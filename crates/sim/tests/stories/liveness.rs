@@ -324,6 +324,31 @@ fn a_lost_roster_is_written_again_and_stops_nobody() {
     }
 }
 
+/// A known issue: the member numbers it from an earlier version than the coordinator did, which takes that for a rollback.
+#[test]
+#[should_panic(expected = "has lost a write to members/roster")]
+fn a_roster_that_is_lost_twice_and_then_written_by_a_member_that_was_cut_off_stops_nobody() {
+    story(|world| async move {
+        let (cluster, _) = scene(&world, [1, 1, 1]).await;
+        let reads = hold(&world, "compact-0", |request| request.concerns(Object::Roster));
+        for node in ["ingest-0", "query-0"] {
+            world.network.cut("compact-0", node);
+            world.network.cut(node, "compact-0");
+        }
+        world.lose("members/roster");
+        wait(5.0).await;
+        let others = ["ingest-0", "query-0"].map(|node| hold(&world, node, |it| it.concerns(Object::Roster)));
+        world.lose("members/roster");
+        reads.release();
+        while !exists(&world, "members/roster") {
+            wait(0.05).await;
+        }
+        others.iter().for_each(|trap| trap.release());
+        wait(5.0).await;
+        assert!(!cluster.has_stopped("ingest-0"));
+    });
+}
+
 #[test]
 fn a_coordinator_that_alone_cannot_read_the_roster_is_replaced_and_learns_of_it() {
     for mishap in [Mishap::CorruptRead, Mishap::Error] {
