@@ -158,9 +158,8 @@ fn a_child_that_lands_during_a_failover_is_not_merged_without_its_parent() {
     }
 }
 
-/// A known issue. The lost slots hold only another tree's pieces, and the parent lands behind them, past the log's end.
+/// The lost slots hold only another tree's pieces, and the parent lands behind them, past the log's end.
 #[test]
-#[should_panic(expected = "the acknowledged child is given up")]
 fn a_child_of_a_parent_that_lands_behind_a_failovers_gap_is_refused_or_lasts() {
     story(|world| async move {
         let (cluster, tree) = scene_with(&world, [2, 1, 0], Settings::for_memory(1 << 30)).await;

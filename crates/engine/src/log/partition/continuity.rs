@@ -92,7 +92,7 @@ impl Partition {
                 // That may have held only other partitions' pieces.
                 (true, Some(false)) => match self.last_lacking(&view, trace).await? {
                     Some(number) => lacking = number,
-                    None => return Ok(true),
+                    None => return self.refuse_if_past_the_end(piece, last, trace).await.map(|()| true),
                 },
             }
         } else if self.storage.store.slot_nonce(&view.file_of(piece).path(), trace).await?
@@ -103,6 +103,22 @@ impl Partition {
         self.reload_manifest(trace).await?;
         let manifest = &self.known().manifest;
         Ok(manifest.floor > lacking || manifest.closed)
+    }
+
+    /// A gap at which a whole record ends is the log's end, whatever it held. A slot behind it has landed in an older copy.
+    #[boxed]
+    async fn refuse_if_past_the_end(&self, piece: &Slot, place: Place, trace: &Trace) -> Result<()> {
+        // Earlier slots may have been collected.
+        let anchor =
+            self.known().manifest.log.find(piece.header.epoch.id).map_or(u64::MAX, |logged| logged.anchor);
+        let keys = &self.storage.logs.keys;
+        let recorded = keys.recorded_from(place, trace).await?;
+        let is_behind = recorded.is_whole && anchor < recorded.end && recorded.end < place.slot;
+        // guard parents-past-a-logs-end: `is_behind` -> `$ && false`
+        if is_behind && !keys.has(place.log.at(recorded.end), trace).await? {
+            return Err(Code::Unavailable.error(format!("{} lies past the end of its log", place.path(0))));
+        }
+        Ok(())
     }
 
     /// Whether the store has the slots that stand for all before this place.
