@@ -7,3 +7,4 @@
 - **Not chosen.** To copy the damaged bytes. A stalled writer would take them for its own second copy, and acknowledge.
 - **Left.** With several stores [no record is whole](record-goes-back-without-its-slots.md). A damaged directory there still makes the log's trees `corrupt` until `recover`. `a_half_slot_that_is_damaged_costs_nothing_on_several_stores` is expected to fail.
 - **Tests.** `last_slots::a_half_slot_that_is_damaged_costs_nothing`, `a_half_slot_that_is_damaged_under_its_writer_is_kept_if_it_is_acknowledged`; the scripts `log/damaged_half_slot_corrupts_its_neighbours` and `log/damaged_half_slot_leaves_a_tree_with_no_remedy`.
+- **Open too.** On several stores the same holds for a fence of which two keys were written (`log/damaged_copy_of_an_unfinished_fence`). The last tester, a model, met it under load.

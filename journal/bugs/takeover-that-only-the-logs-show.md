@@ -11,3 +11,4 @@
 - **Open.** A tree that is closed between the failover and `recover` gains those nodes afterwards (`recovery/recover_adds_nodes_to_a_closed_tree`). They were acknowledged before the close, so to leave them out would lose data, and a tree that was closed before the failover looks the same. A close that refuses would have to list every log. That was not tried.
 - **Cost.** With several stores, each round of `recover` lists every log for each tree, and the command makes one small read for each stored slot, even for one tree. So does each batch of recoveries that a node runs by itself. A slot whose reads are garbled now delays the recovery of every tree. The time that this takes with busy logs was not measured. With one store nothing is searched.
 - **Tests.** `one_store_back::a_recovery_finds_a_young_tree_that_only_the_logs_still_show`, `a_recovery_finds_a_takeover_that_only_the_logs_still_show`, `a_recovery_finds_a_lost_epoch_whose_log_is_whole`, `a_repair_hides_no_lost_takeover_from_a_recovery`, `the_trees_of_one_recovery_share_their_search_of_the_logs`, and the three stories `the_search_…` of what must not change. The scripts `recovery/recover_misses_a_lost_takeover_on_three_stores` and `recovery/repair_before_recover_hides_a_lost_takeover`, by hand.
+- **Open, from the last tester,** a model. The search skips an epoch with no piece, so it loses the next one if an owner was killed before its first commit (`recovery/recover_misses_appends_after_an_idle_takeover`). It also skips one that begins at the last recovery's cut (`recovery/recover_misses_the_first_takeover_after_a_cut`). Both rules keep given-up appends from coming back. No fix was tried: the chain of `follows` should tell the cases apart.
