@@ -22,5 +22,5 @@ A tester, a model, read every change to an existing test or checker from 7ea7cc3
 ## What became of the weaker ones
 
 - `members_do_not_melt_away_…` has passed all 80 timings with the final coordinator. The fewest members were 18. CI runs two.
-- The two scripts of growth have their merges again. `recover` may fail there only for a lost merged file, and that tree is then left out. Nobody else has judged that.
+- The two scripts of growth have their merges again. `recover` may fail there only for a lost merged file, and that tree is then left out. The last tester judged `growth_revives…` weaker than at 7ea7cc30, since it could leave out every tree. It now demands that some remain, and all in its control. It is still weaker by those that it leaves out.
 - Both drafts have landed.

@@ -44,7 +44,7 @@ class TwoStores:
         code, said = self.run("recover")
         damaged = set(re.findall(r"(?m)^(\S+): damaged: the stored object \S+/data/\S+ is missing$", said))
         assert set(re.findall(r"(?m)^(\S+) was not recovered", said)) == damaged, said
-        assert code == bool(damaged), said
+        assert code == bool(damaged) and len(damaged) < (1 if CONTROL else len(names)), said
         return [name for name in names if name not in damaged]
 
     def go_back(self, *indexes):
