@@ -130,6 +130,26 @@ fn a_late_first_write_in_a_lost_manifests_place_stops_nobody() {
     });
 }
 
+#[test]
+fn no_child_is_missed_while_a_lost_manifest_is_written_again() {
+    story(|world| async move {
+        let settings = Settings { collection_grace: Duration::from_secs(600), ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        let root = pen.leaf();
+        for _ in 0..30 {
+            pen.tip = Some(root);
+            pen.write(1).await;
+        }
+        wait(3.0).await;
+        ["ingest-0", "compact-0"].iter().for_each(|node| cluster.kill(node));
+        tree.describe("query-0").await.unwrap();
+        lose_the_manifest(&world);
+        let filter = &Default::default();
+        rootline_sim::persist(|| tree.children(root, filter, 100)).await.unwrap();
+    });
+}
+
 /// It counts its garbage from the start again.
 #[test]
 fn the_garbage_of_a_manifest_that_was_written_again_is_collected() {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{ChildrenQuery, NodeId, Result, SearchPage};
+use rootline_protocol::{ChildrenQuery, Error, NodeId, Result, SearchPage};
 use serde::{Deserialize, Serialize};
 
 use super::page::{Least, fill};
@@ -124,6 +124,15 @@ pub async fn children(
         Ok(())
     };
     let (.., up_to) = tokio::try_join!(biased; exists, without_rows, in_runs, up_to.clone())?;
+    // A lost manifest is written again without its runs, and only those have rows and joined blocks.
+    let is_rebuilt = |seen: &Arc<View>| {
+        let now = &tree.partition(seen.key.number).known().manifest;
+        now.floor < seen.manifest.floor || now.log.rebuilt_in != seen.manifest.log.rebuilt_in
+    };
+    // guard children-across-a-rebuild: if $ && false
+    if views.iter().any(is_rebuilt) {
+        return Err(Error::unavailable("a manifest of the tree has just been written again"));
+    }
 
     let (next_id, mut page) = (least.end(), SearchPage::default());
     page.thinned = tree.is_thinned(None).await?;
