@@ -8,7 +8,7 @@ from functools import cache
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-ENGINE = Path("crates/engine/src")
+ENGINE = Path("crates/engine")
 MARK = re.compile(
     r"^ *// guard (?P<name>[a-z0-9-]+)(?: \((?P<suite>\w+)\))?: (?P<edit>.*(?:\n *//   .*)*)\n", re.MULTILINE
 )
@@ -85,7 +85,7 @@ def parse_edit(edit: str, code: str, at: int) -> Edit:
 
 def marked_guards() -> dict[str, Guard]:
     guards: dict[str, Guard] = defaultdict(Guard)
-    for file in sorted((ROOT / ENGINE).rglob("*.rs")):
+    for file in sorted((ROOT / ENGINE).glob("*/src/**/*.rs")):
         path = file.relative_to(ROOT)
         text = source(path)
         code = COMMENT.sub(lambda comment: " " * len(comment[0]), text)

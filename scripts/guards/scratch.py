@@ -8,13 +8,16 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
-from .marks import ROOT, source
+from .marks import ENGINE, ROOT, source
 
+# The libraries that have unit tests.
+LIBRARIES = sorted(f"rootline_engine_{crate.parent.name}" for crate in (ROOT / ENGINE).glob("*/src"))
+LIBRARIES.remove("rootline_engine_node")
 # Each suite's test programs, and the part that its tests' names have.
 SUITES = {
     "simulation": (["stories", "seeds"], ""),
-    "races": (["rootline_engine"], "races::"),
-    "units": (["rootline_engine"], ""),
+    "races": (LIBRARIES, "races::"),
+    "units": (LIBRARIES, ""),
     "formats": (["formats"], ""),
 }
 # A test that takes this long, or this much more CPU time than with every guard in place, is stuck.
@@ -69,8 +72,8 @@ class Scratch:
             "--no-run",
             "--message-format=json-render-diagnostics,json-diagnostic-short",
         ]
-        command += ["--package=rootline-sim", "--package=rootline-engine"]
-        command += ["--lib" if name == "rootline_engine" else f"--test={name}" for name in names]
+        command += ["--package=rootline-sim", "--package=rootline-engine*"]
+        command += {"--lib" if name in LIBRARIES else f"--test={name}" for name in names}
         build = subprocess.run(command, cwd=self.folder, capture_output=True, text=True, check=False)
         if build.returncode != 0:
             raise BuildError(build.stderr)

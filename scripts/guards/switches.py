@@ -9,7 +9,7 @@ import re
 from collections import defaultdict
 from pathlib import Path
 
-from .marks import COMMENT, ENGINE, Edit, Guard, edited, find_outside_brackets, source
+from .marks import COMMENT, ENGINE, ROOT, Edit, Guard, edited, find_outside_brackets, source
 from .scratch import BuildError, Scratch
 
 MACRO = """
@@ -43,8 +43,10 @@ def body_around(path: Path, edit: Edit) -> range | None:
 
 
 def with_switches(guards: dict[str, Guard]) -> tuple[dict[Path, str], Blame]:
-    library = ENGINE / "lib.rs"
-    bodies: dict[Path, dict[range, dict[str, list[Edit]]]] = defaultdict(dict, {library: {}})
+    libraries = [path.relative_to(ROOT) for path in (ROOT / ENGINE).glob("*/src/lib.rs")]
+    bodies: dict[Path, dict[range, dict[str, list[Edit]]]] = defaultdict(
+        dict, {path: {} for path in libraries}
+    )
     for name, guard in guards.items():
         for path, edits in guard.edits.items():
             for edit in edits:
@@ -68,7 +70,8 @@ def with_switches(guards: dict[str, Guard]) -> tuple[dict[Path, str], Blame]:
                 blame += [(path, range(first, first + arm.count("\n")), name) for name in names]
                 text += arm
         files[path] = text + sound[done:]
-    files[library] = files[library].replace("\nmod ", f"{MACRO}\nmod ", 1)
+    for library in libraries:
+        files[library] = re.sub(r"\n(pub )?mod ", lambda first: MACRO + first[0], files[library], count=1)
     return files, blame
 
 

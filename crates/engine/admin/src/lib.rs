@@ -1,0 +1,22 @@
+//! What operators ask for: checks, backups, pruning and recovery.
+//!
+//! Each folder uses only those before it.
+//!
+//! | folder | job |
+//! |---|---|
+//! | `verify` | checking a whole tree |
+//! | `backup` | copying a snapshot of a tree to another bucket, and back |
+//! | `retention` | pruning closed trees, and expiring idle ones |
+//! | `recover` | giving up appends that the store has lost |
+
+pub mod backup;
+pub mod recover;
+pub mod retention;
+pub mod verify;
+
+use rootline_engine_base::{admission, base, format, skiptree};
+use rootline_engine_cluster::{cluster, store};
+use rootline_engine_ingest::compact;
+use rootline_engine_levels::levels;
+use rootline_engine_query::{query, triage};
+use rootline_engine_storage::{catalog, jobs, log, lsm, project};

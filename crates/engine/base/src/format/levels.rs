@@ -1,0 +1,177 @@
+//! A tree's stored levels: their manifest, and the lists of nodes that wait for a span.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::after_header;
+use super::jobs::{HasJobs, Jobs};
+use super::record::{Record, Versioned, framed};
+use super::span_row::SpanRow;
+use super::table::{Merge, Table};
+use crate::base::wire::unframe;
+use crate::skiptree::{Link, STORED_LEVELS};
+
+/// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LevelsManifest {
+    pub version: u64,
+    /// 0 until [`Self::begin`]. Files of earlier jobs belonged to a manifest that was lost.
+    pub first_job: u64,
+    pub levels: [Level; STORED_LEVELS],
+    /// For each partition, the slots whose marks are in the lowest level or in one of its lists.
+    pub taken: Vec<RangeSet<u64>>,
+    pub jobs: Jobs<Work>,
+    /// The key in the folder after which the search for orphans goes on.
+    pub searched_to: String,
+}
+
+impl LevelsManifest {
+    /// Caches are keyed by file name, so no number may come back when a lost manifest is begun again. Each
+    /// starts at the store's time in milliseconds, which runs faster than jobs and swaps are counted.
+    ///
+    /// An absent one is first only created, since a copy of that write may land after it has been lost again.
+    pub fn begin(&mut self, unix_ms: u64) {
+        // guard late-first-manifest: if false
+        if self.version == 0 {
+            self.version = 1;
+        } else if !self.has_begun() {
+            // guard level-job-numbers: `.max(1)` -> `.min(1)`
+            let first = unix_ms.max(1);
+            (self.version, self.first_job, self.jobs.next, self.jobs.collected) =
+                (first, first, first, first);
+        }
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.first_job > 0
+    }
+
+    /// The first slot of a partition whose marks are not taken.
+    pub fn cursor(&self, partition: u16) -> u64 {
+        let first = self.taken.get(usize::from(partition)).and_then(|slots| slots.get(&0));
+        first.map_or(0, |slots| slots.end)
+    }
+
+    /// Records that the marks of these slots of each partition need no more work.
+    pub fn take(&mut self, window: &[Range<u64>]) {
+        self.taken.resize(self.taken.len().max(window.len()), Default::default());
+        let taken = self.taken.iter_mut().zip(window).filter(|(_, slots)| !slots.is_empty());
+        taken.for_each(|(taken, slots)| taken.insert(slots.clone()));
+    }
+
+    pub fn files(&self) -> u64 {
+        self.levels.iter().map(Level::files).sum()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.levels.iter().map(Level::bytes).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Level {
+    pub table: Table<SpanRow>,
+    /// Oldest first.
+    pub waiting: Vec<Waiting>,
+    pub span_files: u64,
+    pub span_bytes: u64,
+}
+
+impl Level {
+    pub fn files(&self) -> u64 {
+        self.table.file_count() + self.span_files
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.table.bytes() + self.span_bytes
+    }
+}
+
+/// A [`NodeList`] in a file.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub file: u64,
+    pub bytes: u32,
+    pub nodes: u32,
+    /// How far the fastest path went during the job that wrote it, in nodes.
+    pub gain: u32,
+    /// When the first slot was written of the window that it stems from.
+    pub since_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Work {
+    /// Takes the marks in these slots of each partition.
+    Window(Vec<Range<u64>>),
+    /// Builds the spans that these lists wait for.
+    Lists {
+        level: usize,
+        files: Vec<u64>,
+    },
+    Merge {
+        level: usize,
+        merge: Merge,
+    },
+}
+
+impl Work {
+    pub fn level(&self) -> usize {
+        match self {
+            Work::Window(_) => 0,
+            Work::Lists { level, .. } | Work::Merge { level, .. } => *level,
+        }
+    }
+
+    /// `None` for a merge, which builds no span.
+    pub fn built_level(&self) -> Option<usize> {
+        (!matches!(self, Work::Merge { .. })).then(|| self.level())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NodeList {
+    pub nodes: Vec<Link>,
+    /// Their rows in the level below, which save looking those up. Formats 1 to 7 end before them.
+    #[serde(skip)]
+    pub rows: Vec<SpanRow>,
+}
+
+impl Record for LevelsManifest {
+    const MAGIC: [u8; 4] = *b"RLLM";
+    const VERSION: u16 = 4;
+}
+
+impl Versioned for LevelsManifest {
+    fn version(&mut self) -> &mut u64 {
+        &mut self.version
+    }
+}
+
+impl Record for NodeList {
+    const MAGIC: [u8; 4] = *b"RLNL";
+
+    fn encode(&self) -> Bytes {
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.rows))
+    }
+
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        let fields = after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?;
+        let (nodes, rest) = postcard::take_from_bytes(fields).ok()?;
+        Some(NodeList { nodes, rows: postcard::from_bytes(rest).unwrap_or_default() })
+    }
+}
+
+impl HasJobs for LevelsManifest {
+    type Work = Work;
+
+    fn jobs(&self) -> &Jobs<Work> {
+        &self.jobs
+    }
+
+    fn jobs_mut(&mut self) -> &mut Jobs<Work> {
+        &mut self.jobs
+    }
+}

@@ -1,0 +1,87 @@
+//! Queries.
+//!
+//! A `path` is sent whole. It and most other questions first `resolve` paths into `piece`s through the skiptree, and
+//! then `select` from each `block` or `span`.
+//!
+//! The questions `across` a tree scan a snapshot of it.
+//!
+//! Queries of every sort get their memory from [`crate::admission`].
+
+pub mod across;
+mod allowance;
+pub mod ancestor;
+mod block;
+pub mod describe;
+pub mod keys;
+pub mod kinds;
+mod matcher;
+pub mod meanings;
+pub mod path;
+mod piece;
+mod recall;
+mod resolve;
+mod select;
+mod span;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+pub use path::{Fold, PathReply};
+use rootline_protocol::{Code, Error, EventFilter, Result};
+pub use select::Selector;
+
+use self::path::homes;
+use self::path::part::{Encoded, PartKey};
+use crate::admission::{Admission, Class, Limits, in_time};
+use crate::base::{Flights, Overdue, Runtime, Shares};
+use crate::lsm::Storage;
+use crate::store::Cache;
+
+type Spans = crate::levels::Spans<PartKey>;
+
+/// What a node's queries share.
+pub struct Queries {
+    runtime: Runtime,
+    spans: Spans,
+    /// What replies are made of, as it is stored or as it was encoded.
+    parts: Arc<Cache<PartKey>>,
+    encodings: Flights<PartKey, Encoded>,
+    limits: Limits,
+    pub homes: homes::Homes,
+    /// How much of one reply may be in segments, which it holds without a permit.
+    segment_bytes: usize,
+    deadline: Duration,
+}
+
+impl Queries {
+    pub fn new(storage: &Storage, shares: &Shares) -> Arc<Self> {
+        let parts = Arc::new(Cache::new(shares.parts, storage.runtime.clone()));
+        Arc::new(Queries {
+            runtime: storage.runtime.clone(),
+            spans: Spans::new(shares.spans, parts.clone(), &storage.runtime),
+            parts,
+            encodings: Flights::default(),
+            homes: homes::Homes::default(),
+            limits: Limits::new(shares.queries, storage.runtime.cores()),
+            segment_bytes: shares.queries as usize / 300,
+            deadline: storage.settings.query_deadline,
+        })
+    }
+
+    /// Every query runs through this, which refuses it if there is no room or no more time for it.
+    pub async fn run<'a, T>(&self, query: impl Fn() -> BoxFuture<'a, Result<T>>) -> Result<T> {
+        let answer = in_time(query);
+        self.runtime.within(self.deadline, answer).await.map_err(|overdue| match overdue {
+            Overdue::HeldUp => Error::overloaded("the query is taking too long"),
+            Overdue::ByItself => Code::TooLarge.error(format!(
+                "the query has had this node to itself for {} s, and needs longer; narrow it, simplify its regular expression, or ask a node with more cores",
+                self.deadline.as_secs()
+            )),
+        })?
+    }
+
+    fn admission(&self, class: Class, filter: &EventFilter) -> Admission {
+        self.limits.admission(if filter.regex.is_some() { Class::Pattern } else { class })
+    }
+}

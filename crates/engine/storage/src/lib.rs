@@ -1,0 +1,22 @@
+//! A tree as it is stored: its logs, its files and its place in the catalog.
+//!
+//! Each folder uses only those before it.
+//!
+//! | folder | job |
+//! |---|---|
+//! | `block_cache` | blocks in memory, by the ids that they hold |
+//! | `log` | the commit protocol: append, take over and read |
+//! | `lsm` | a partition's runs, and lookups by id or row |
+//! | `catalog` | trees, their lives, and snapshots |
+//! | `project` | the rules and marks that a project's trees share |
+//! | `jobs` | background work: requests for it, claims and collection |
+
+pub mod block_cache;
+pub mod catalog;
+pub mod jobs;
+pub mod log;
+pub mod lsm;
+pub mod project;
+
+use rootline_engine_base::{base, format, skiptree};
+use rootline_engine_cluster::{cluster, store};
