@@ -94,7 +94,7 @@ impl Descent {
         }
     }
 
-    pub fn next(&mut self) -> Option<Lookup> {
+    pub fn next_lookup(&mut self) -> Option<Lookup> {
         let last = self.coverage.wanted.end.checked_sub(1).filter(|_| !self.is_done())?;
         if let Some((&depth, _)) = self.spans.range(..=last).next_back() {
             return self.ask_span(depth);

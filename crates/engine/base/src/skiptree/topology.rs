@@ -55,6 +55,10 @@ impl IdRuns {
         self.0.iter().map(|run| (run.end - run.start) as u32).sum()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = NodeId> {
         self.0.iter().flat_map(Range::clone)
     }
@@ -96,6 +100,10 @@ impl Topology {
 
     pub fn len(&self) -> usize {
         (self.ids.end - self.ids.start) as usize
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
     }
 
     /// Without its gaps.

@@ -51,7 +51,7 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
         let is_full = topology.len() >= settings.block_nodes
             || packer.byte_len() >= THINNING * settings.block_topology_bytes
             || batch.payloads.bytes_of(position - topology.len()..position + 1).len() > settings.block_bytes;
-        if is_full && topology.len() > 0 {
+        if is_full && !topology.is_empty() {
             blocks.push(packer.finish(&topology));
             draft.topologies.push(topology);
             ((topology, is_thin), entered_from) = (begin(id), None);

@@ -171,7 +171,7 @@ impl<'a> Resolver<'a> {
                 return self.finish(found_in).await;
             }
             while lookups.len() < path.tree.storage.settings.lookups_in_flight
-                && let Some(lookup) = self.descent.next()
+                && let Some(lookup) = self.descent.next_lookup()
             {
                 let trace = self.trace.fork_at(rounds);
                 self.spans_asked += usize::from(matches!(lookup, Lookup::Span(_)));

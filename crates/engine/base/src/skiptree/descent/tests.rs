@@ -112,7 +112,7 @@ impl Path {
             };
             known[depths.start as usize..depths.end as usize].fill(true);
             while pending.len() < in_flight
-                && let Some(lookup) = descent.next()
+                && let Some(lookup) = descent.next_lookup()
             {
                 let (is_span, node) = match lookup {
                     Lookup::Span(key) => (true, key.node),
