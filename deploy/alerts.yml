@@ -1,4 +1,4 @@
-# Prometheus alert rules for nodes scraped as the job "rootline". docs/operating.md says what to do about each.
+# Prometheus alert rules for nodes scraped as the job "rootline". docs/operating/operating.md says what to do about each.
 groups:
   - name: rootline
     rules:

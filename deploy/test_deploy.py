@@ -221,7 +221,9 @@ def test_the_manuals_scrape_config_reaches_a_node_that_has_tls(
     start: Start, store: dict[str, str], secrets: Path
 ) -> None:
     (text,) = re.findall(
-        r"```yaml\n(scrape_configs.*?)```", (HERE.parent / "docs/operating.md").read_text(), re.DOTALL
+        r"```yaml\n(scrape_configs.*?)```",
+        (HERE.parent / "docs/operating/operating.md").read_text(),
+        re.DOTALL,
     )
     text = text.replace("/etc/prometheus/rootline-read-token", str(secrets / "read"))
     (secrets / "prometheus.yml").write_text(text.replace("/etc/prometheus/rootline-", f"{secrets}/"))

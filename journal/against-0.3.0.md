@@ -1,6 +1,6 @@
 # The new write path against 0.3.0, run by run
 
-The aim was that no shape's query p99 be worse than with 0.3.0. [docs/performance.md](../docs/performance.md) has the method, and the medians of the last comparison. No run failed, and none was repeated.
+The aim was that no shape's query p99 be worse than with 0.3.0. [docs/performance.md](../docs/reference/performance.md) has the method, and the medians of the last comparison. No run failed, and none was repeated.
 
 ## The first comparison: 801829c
 

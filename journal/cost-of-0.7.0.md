@@ -1,6 +1,6 @@
 # What 0.7.0 costs, run by run
 
-0.7.0 is `5a2cb3e7`. [docs/performance.md](../docs/performance.md) has the method and the medians. No run failed, had a retry or was repeated, and none is left out.
+0.7.0 is `5a2cb3e7`. [docs/performance.md](../docs/reference/performance.md) has the method and the medians. No run failed, had a retry or was repeated, and none is left out.
 
 - **Queries: under 5 s.** The worst p99 was 0.45 s warm, 1.05 s cold, and 1.5 s cold for all events.
 - **The rate: missed** in `relay` (1.06 to 1.10M) and `hops` (1.10 to 1.16M, as with 0.6.0), and narrowly in two runs of `shuffle` (1.47M, 1.49M).

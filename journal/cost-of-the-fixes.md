@@ -1,6 +1,6 @@
 # What the fixes since 0.4.0 cost, run by run
 
-The question was whether every shape keeps 1.5M nodes/s, and a query p99 under 5 s warm and cold. [docs/performance.md](../docs/performance.md) has the method and the medians.
+The question was whether every shape keeps 1.5M nodes/s, and a query p99 under 5 s warm and cold. [docs/performance.md](../docs/reference/performance.md) has the method and the medians.
 No run failed, had a retry or was repeated, and none is left out.
 
 - **Queries: met** in all fifteen shapes. The worst p99 for rare kinds was 0.42 s warm (`relay`) and 0.84 s cold (`shuffle`), and for all events 1.4 s cold (`sleepers`).

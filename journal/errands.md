@@ -39,7 +39,7 @@ first id in the files that it takes in, and forgets those no later than it forge
 
 ## What happened
 
-On 12 cores of a machine whose other 20 were busy, so these show causes and not speeds. [docs/performance.md](../docs/performance.md) has the figures that stand.
+On 12 cores of a machine whose other 20 were busy, so these show causes and not speeds. [docs/performance.md](../docs/reference/performance.md) has the figures that stand.
 
 | seen | cause | change |
 |---|---|---|

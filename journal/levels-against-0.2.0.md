@@ -1,7 +1,7 @@
 # The levels against 0.2.0, run by run
 
 The aim was that no shape's p99 be worse than with 0.2.0. We suspected that appends and cold bursts had slowed in *scatter*, *shuffle* and
-*rerun*. The guess was wrong for appends at the ordinary rate, and for *rerun*. [docs/performance.md](../docs/performance.md) has the method.
+*rerun*. The guess was wrong for appends at the ordinary rate, and for *rerun*. [docs/performance.md](../docs/reference/performance.md) has the method.
 
 ## Comparison 1: main at 3be695a against 0.2.0 (idle 32-core EPYC, alternating, seeds 7301-7303)
 

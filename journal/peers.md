@@ -1,7 +1,7 @@
 # Rootline beside ClickHouse and LMDB
 
 The target: in a burst of 200 path queries, a p99 that is 5 times better than the better peer's for faults, and 2.5 times
-for all events. It was measured twice, and every timed answer was right. [docs/performance.md](../docs/performance.md) has the second
+for all events. It was measured twice, and every timed answer was right. [docs/performance.md](../docs/reference/performance.md) has the second
 comparison, at `a8ed9ad`, through the Python client and with three whole rounds. That one ran on 12 cores of a machine whose other 20 were
 busy, which slowed both sides: LMDB took 5.9 to 8.4 s for all events, against 3.5 to 4.6 s in the first. Held against the peers' best bursts of the
 *first* comparison, its 200 connections would be 4.7 to 6.8 times better for faults, and 2.4 to 2.6 for all events.

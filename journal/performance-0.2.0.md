@@ -3,7 +3,7 @@
 The performance page of 0.2.0, whose index was packs. [levels-against-0.2.0.md](levels-against-0.2.0.md) compares its successor.
 
 Figures from one machine, which also runs the store and the load. [Scale](scale-to-0.7.0.md) has those from many, and
-[Benchmark](../docs/benchmark.md) explains the shapes and phases. Misses are in bold. Every answer was checked in full, and none was wrong.
+[Benchmark](../docs/internals/benchmark.md) explains the shapes and phases. Misses are in bold. Every answer was checked in full, and none was wrong.
 
 The machines are otherwise idle virtual ones with 32 AMD EPYC cores and 125 GiB, and each figure is from one run, unless its section says otherwise.
 The load is 4,000 writers at 1.5M nodes/s and 200 queriers, on paths of 320,000 to 400,000 nodes. The store is the
@@ -35,7 +35,7 @@ Appends kept their rate in every phase, and no querier waited for its answers to
 | queries a second |  | 631 | 1,127 | 296 | 282 | 958 | 673 | 907 |
 | acknowledgement p99, s | 0.3 | **0.31** | 0.23 | 0.28 | 0.25 | 0.24 | 0.22 | 0.23 |
 
-The acknowledgements rely on Linux's scheduling of sessions: see [Sharing a machine](../docs/deploying.md#sharing-a-machine).
+The acknowledgements rely on Linux's scheduling of sessions: see [Sharing a machine](../docs/operating/deploying.md#sharing-a-machine).
 
 ### Cold
 

@@ -2,8 +2,8 @@
 
 This was the manual's page until the shared log came. Its first table is of the last build before that.
 
-Figures from one machine, which also runs the store and the load. [Scale](../docs/scale.md) has those from many, and
-[Benchmark](../docs/benchmark.md) explains the shapes and phases. Misses are in bold. Every answer was checked in full, and none was wrong.
+Figures from one machine, which also runs the store and the load. [Scale](../docs/operating/scale.md) has those from many, and
+[Benchmark](../docs/internals/benchmark.md) explains the shapes and phases. Misses are in bold. Every answer was checked in full, and none was wrong.
 
 ## Method
 
@@ -21,7 +21,7 @@ The journal has every run, [of 0.7.0](cost-of-0.7.0.md) and [of the older build]
 
 ## The main job
 
-Every node has a key, and queriers ask in standard Arrow for [a mix of filters](../docs/benchmark.md). A reply has 11 MB on average. The load is as above, with 5 s of warm-up and 15 s of
+Every node has a key, and queriers ask in standard Arrow for [a mix of filters](../docs/internals/benchmark.md). A reply has 11 MB on average. The load is as above, with 5 s of warm-up and 15 s of
 measurement. The figures for `search` are medians of three seeds, with their range, in runs that alternated with 0.7.0's. The others are single runs, and
 0.7.0's were on another machine of the same kind.
 
@@ -84,7 +84,7 @@ A client's first path takes **2 to 6 times** the socket's time if it has spare c
 **`relay` and `hops` do not keep 1.5M nodes/s.** Their writers wait for one another's acknowledgements, which take longer than with 0.4.0: a commit also records
 its log's end, and a parent in another partition is confirmed in the store. If that parent is new, its child also waits for a slot of its own log. `shuffle` fell just short in two runs of three. A batch's time counts from when it was due, so where the rate is missed it grows with the length of the run.
 
-No run had a retry. Acknowledgements rely on Linux's scheduling: see [Sharing a machine](../docs/deploying.md).
+No run had a retry. Acknowledgements rely on Linux's scheduling: see [Sharing a machine](../docs/operating/deploying.md).
 
 | | target | search | shuffle | relay |
 |---|---|---|---|---|
@@ -111,7 +111,7 @@ No run had a retry. Acknowledgements rely on Linux's scheduling: see [Sharing a 
 | Largest node's peak memory, GB | 4 GiB | 1.5 | 2.5 | 2.4 |
 | with 0.4.0 |  | 1.2 | 2.8 | 2.3 |
 
-These runs are too short to show a steady lag. In most of them it was **still rising** at their end, so the compact nodes' cores leave out work not yet done. [Scale](../docs/scale.md) has longer runs, of 0.4.0.
+These runs are too short to show a steady lag. In most of them it was **still rising** at their end, so the compact nodes' cores leave out work not yet done. [Scale](../docs/operating/scale.md) has longer runs, of 0.4.0.
 
 ## The other shapes
 
@@ -135,8 +135,8 @@ These runs are too short to show a steady lag. In most of them it was **still ri
 
 ## The write path
 
-**This table is of 0.4.0**, and was not measured again. It gives what each stage costs for an appended node, from the [runs on separate machines](../docs/scale.md): bytes read / bytes written / µs of CPU. `bench` prints these as
-its `per_node` rows, from the [stages' metrics](../docs/operating.md). The CPU of commits is not counted.
+**This table is of 0.4.0**, and was not measured again. It gives what each stage costs for an appended node, from the [runs on separate machines](../docs/operating/scale.md): bytes read / bytes written / µs of CPU. `bench` prints these as
+its `per_node` rows, from the [stages' metrics](../docs/operating/operating.md). The CPU of commits is not counted.
 
 | stage | floor, read / written | `search` | `search`, keyed | `chains` | `hops` | `rerun` | `shuffle` |
 |---|---|---|---|---|---|---|---|

@@ -31,7 +31,7 @@ Parquet and the HTTP reply keep the null.
 
 ## What has no fix
 
-These are in [docs/limits.md](../docs/limits.md).
+These are in [docs/limits.md](../docs/reference/limits.md).
 
 - **A cut at a line's end** leaves the bytes of a whole, shorter file, which nearly every file is. Only a trailer tells them apart, and other programs' CSV has none.
 - **A cut inside the last cell** of a CSV file leaves the bytes of a whole file without a last line end. I first refused every such file, with an option `--whole`. But RFC 4180 allows that form, editors and spreadsheets save it,

@@ -3,7 +3,7 @@
 Up to 0.8.0, tests were [loosened or deleted](changed-tests.md), several after they had failed. A developer, a model that had made none of those changes, put the old demands back and ran them.
 This entry leaves out the seeds' excuses and audit, policies, copies that need `recover`, slow keys, `causes` and `chaos`, which others took.
 
-No restored test lost an acknowledged node, and the product was not changed. "Open" means a test that is expected to fail, with a row in the [known issues](../docs/known-issues.md).
+No restored test lost an acknowledged node, and the product was not changed. "Open" means a test that is expected to fail, with a row in the [known issues](../docs/reference/known-issues.md).
 
 ## Answers
 

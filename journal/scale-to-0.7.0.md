@@ -1,9 +1,9 @@
 # Many machines, from 0.2.0 to 0.7.0
 
-This was the manual's page on scale, before the shared log and the exchange. [Today's](../docs/scale.md) has only present figures.
+This was the manual's page on scale, before the shared log and the exchange. [Today's](../docs/operating/scale.md) has only present figures.
 
-Figures from separate machines. Those from one machine are in [performance.md](../docs/performance.md).
-[Compaction](#compaction), [Ten times the rate](#ten-times-the-rate) and [Overload](#overload) are of 0.4.0, except where they name 0.3.0, and were not measured again: [acknowledgements have since become slower](../docs/performance.md).
+Figures from separate machines. Those from one machine are in [performance.md](../docs/reference/performance.md).
+[Compaction](#compaction), [Ten times the rate](#ten-times-the-rate) and [Overload](#overload) are of 0.4.0, except where they name 0.3.0, and were not measured again: [acknowledgements have since become slower](../docs/reference/performance.md).
 [Age](#age) is of this release. **All the others are of 0.2.0**, in which one compact node, the packer, built a
 tree's index: they have not been measured with the levels.
 
@@ -29,7 +29,7 @@ link-time optimisation: from `a8ed9ad` to `61145b8` for the large tree, `61145b8
 - **The network is tunnelled** and uses each machine's own cores. A machine sends 0.5 to 1.2 GB/s, but some pairs get only 115 MB/s. TCP used CUBIC,
   resend timers of 10 ms to 1 s, and send buffers of at most 256 KiB.
 - **Processors are uneven**: the same loop takes 0.24 to 0.51 s.
-- The store is the [stand-in](../docs/standin-store.md), striped over many machines. Loads use its `instant` profile, and all else `s3`.
+- The store is the [stand-in](../docs/internals/standin-store.md), striped over many machines. Loads use its `instant` profile, and all else `s3`.
 
 Each figure is from one run in the `search` shape, of 20 s after 8 s of warm-up unless more is said, and every answer was checked in full.
 A p50 is the median over the generators, and a p99 the highest of any generator.
@@ -38,7 +38,7 @@ A p50 is the median over the generators, and a p99 the highest of any generator.
 
 Three machines of each role, with one compact node pinned to two of its cores; eight stores with 2 cores, and four generators. Links carried about 150 MB/s, and the
 tunnel took one of a busy machine's four cores. Each row is one run with default settings and the `s3` profile, on the build `704b4b7` where it has a *, and otherwise just after it.
-[The journal](write-path.md) has every run, and what limits each. [Performance](../docs/performance.md) has their bytes.
+[The journal](write-path.md) has every run, and what limits each. [Performance](../docs/reference/performance.md) has their bytes.
 
 ### At 1.5M nodes/s
 
@@ -222,14 +222,14 @@ The smaller clusters used the first eight.
 | of N times the slowest | | | | 87% and 94% | 82% |
 
 These runs had partitions spread by count alone, and writers wait for each other's nodes, so the slowest machine sets the pace: at N = 16 it was 2% idle, and the fastest 45%.
-With ingest machines of 2, 2 and 1 cores, spreading them [by load](../docs/architecture.md) took 0.85 to 0.95M nodes/s, and by count 0.55M. It lost 15% where one node was pinned to
+With ingest machines of 2, 2 and 1 cores, spreading them [by load](../docs/internals/architecture.md) took 0.85 to 0.95M nodes/s, and by count 0.55M. It lost 15% where one node was pinned to
 one core, and so looked busier than it was. A partition takes about 1M nodes/s, so with the default of two for each ingest node, four nodes reached 64%.
 
 ## Overload
 
 ![Nodes taken against load offered](overload/overload.png)
 
-Three ingest machines of 2 cores were offered 1, 2, 5 and 10 times a load that they just take, for 35 s, by [`bench --phases surge`](../docs/benchmark.md).
+Three ingest machines of 2 cores were offered 1, 2, 5 and 10 times a load that they just take, for 35 s, by [`bench --phases surge`](../docs/internals/benchmark.md).
 `journal/overload/draw.py` has the commands and draws the figure.
 
 | at ten times, in | offered | taken | of the best rate | a refusal's p50 and p99 | normal again after |
@@ -245,7 +245,7 @@ Nobody was suspended. At a third of that first load in batches, acknowledgements
 ## Faults
 
 During the large load an ingest, a query and a compact machine were destroyed, and another ingest machine was cut off for 25 s. Meanwhile
-`rootline chaos --url` recorded 101,705 calls on trees of its own, the largest with 3.4M nodes. All 21 [checks](../docs/testing.md) that apply to a running
+`rootline chaos --url` recorded 101,705 calls on trees of its own, the largest with 3.4M nodes. All 21 [checks](../docs/internals/testing.md) that apply to a running
 cluster held, and a batch waited at most 2.8 s. The recorder knew only the machines that were to survive, the one that was cut off among them.
 
 In an earlier round of the same faults it also called the machines that were destroyed. Its check that every node serves again failed on those, so it did not read
@@ -300,9 +300,9 @@ Requests cost more than machines. Writes follow the number of busy partitions, n
 
 ### The price of requests
 
-For appends and their compaction, in dollars a month, with the p99 of acknowledgements. The [simulation](../docs/testing.md)'s `bill` example counted them
+For appends and their compaction, in dollars a month, with the p99 of acknowledgements. The [simulation](../docs/internals/testing.md)'s `bill` example counted them
 over 30 to 60 s, with S3's latencies and no time for the CPU. One batch in five forks from a recent one; shapes with old or scattered parents read more.
-**The table is of 0.4.0, as are the counts of requests above.** On one machine, `search` now makes [nearly three times the writes](../docs/performance.md), and its requests cost about twice as much.
+**The table is of 0.4.0, as are the counts of requests above.** On one machine, `search` now makes [nearly three times the writes](../docs/reference/performance.md), and its requests cost about twice as much.
 The table lacks the record of a log's end, which adds a write to each slot and to each acknowledgement's wait. With it, the trickle in two partitions costs $645 and takes 0.39 s.
 
 | partitions | `--commit-interval` | 1.5M nodes/s from 4,000 writers | 400 single nodes a second from 100 writers |
@@ -340,4 +340,4 @@ Each of these can exceed the whole table above. The prices are assumed list pric
 | reads for cache misses | $0.40 a million | $1,040 for each 1,000 a second | Watch `Rootline-Store-Reads` and the dashboard's bill. Prefer few query nodes with much memory, since each fills a cache of its own, and filter by kind |
 | traffic between zones | $0.02 a GB, both ends together | $3,500 for each 100 MB/s that is spread over three zones, for appends and replies alike | Run the nodes in the zone of their clients: the bucket keeps the data safe without them, and traffic to it in its own region is free. Have writers compress, and follow `Rootline-Route` |
 | a NAT gateway on the way to S3 | $0.045 a GB | $11,700 for each 100 MB/s, and merges read and write each byte several times | Give the subnets a gateway endpoint for S3, which is free |
-| KMS without bucket keys | $3 a million, one for each read and write | $31,000 at the first column's 4,000 requests a second | Turn on S3 Bucket Keys before the first write, or use S3's own keys. KMS needs [two more permissions](../docs/stores.md) |
+| KMS without bucket keys | $3 a million, one for each read and write | $31,000 at the first column's 4,000 requests a second | Turn on S3 Bucket Keys before the first write, or use S3's own keys. KMS needs [two more permissions](../docs/operating/stores.md) |

@@ -86,7 +86,7 @@ So once an owner has answered late, it gets 0.5 s for its indexes. Heads and eve
 | A send buffer of 256 KiB, with Reno | 1,103 a second, p99 383 ms against 270 |
 
 ## After
-[Performance](../docs/performance.md) has the final runs, on seed 7321 and with the other changes of that day. **They did not repeat the trial's 270 ms.** The p99s were 366, 432 and 545 ms at 902, 821 and 819 queries a second,
+[Performance](../docs/reference/performance.md) has the final runs, on seed 7321 and with the other changes of that day. **They did not repeat the trial's 270 ms.** The p99s were 366, 432 and 545 ms at 902, 821 and 819 queries a second,
 while the host took 0.3, 0.8 and 1.8 cores. The trials had lost 0.1 at most. They also lasted 11 s against 20, so they had less compaction beside them (0.3 cores against 0.7) and fewer reads a query (2.1 against 3.6).
 The four choices were never run together against each alone, so they may not add up: one turn for each thread may leave threads idle now that writes are quicker. That is the first thing to try.
 

@@ -8,7 +8,7 @@ That verdict has limits:
 
 - Runs 501 to 510 met a load average of 100 to 280, which stretched their deadlines. In 502 and 503, reads were not held to freshness for 50 to 90 s after each rollback, in place of 9 s. Appends were checked in full, and in 515 and 516 that time was about 10 s.
 - Short runs on real processes miss narrow races. **The simulation did find a wrong answer in the same code,** which is open: in seed 2000900011122 a dropped tree acknowledged an append, with its manifest lost and its owner cut off.
-- No run aimed at the [known issues](../docs/known-issues.md), some of which lose data.
+- No run aimed at the [known issues](../docs/reference/known-issues.md), some of which lose data.
 
 ## What is promised
 

@@ -1,4 +1,4 @@
-# Set the image, the bucket and its credentials here. docs/deploying.md says which two secrets to create.
+# Set the image, the bucket and its credentials here. docs/operating/deploying.md says which two secrets to create.
 apiVersion: kustomize.config.k8s.io/v1beta1
 kind: Kustomization
 namespace: rootline

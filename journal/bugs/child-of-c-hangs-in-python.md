@@ -6,7 +6,7 @@
 
 **Cause.** gdb shows the first in CPython's `take_gil`, which waits for a thread that the child lacks, and the second in `drop_gil`, which waits for one to take the lock. Both come before the child's first bytecode. A program with one plain thread and no client hung too, in 1 of 100.
 
-**Fix.** None is possible in Python: none of the client's code can run first. CPython requires `PyOS_AfterFork_Child` of such C code. It is in [the limits](../../docs/limits.md#how-a-python-process-ends).
+**Fix.** None is possible in Python: none of the client's code can run first. CPython requires `PyOS_AfterFork_Child` of such C code. It is in [the limits](../../docs/reference/limits.md#how-a-python-process-ends).
 
 **Cost.** None.
 

@@ -21,6 +21,6 @@ field an integer's type. Only a number does that, and every number is a time. Ea
 
 Only `""` keeps the value. But then times compare as text, a line is no longer a node of the HTTP reply, and for a key `""` is a value already.
 
-**What is exact.** Parquet, and the readers' options in [limits.md](../../docs/limits.md#other-programs).
+**What is exact.** Parquet, and the readers' options in [limits.md](../../docs/reference/limits.md#other-programs).
 
 **Test.** The script `json_lines_of_a_path_are_misread`, which must pass with that option, and is expected to fail without.

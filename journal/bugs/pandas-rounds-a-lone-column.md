@@ -24,4 +24,4 @@ times back. That made these routes exact. It was undone, since it [broke ordinar
 | DuckDB to Python, or nested to pandas | exact | exact | rounds | rounds |
 | DuckDB to pandas, flat | exact | rounds | exact | rounds |
 
-**Later.** What is open here is now listed in [the limits](../../docs/limits.md), and its tests that were expected to fail are gone.
+**Later.** What is open here is now listed in [the limits](../../docs/reference/limits.md), and its tests that were expected to fail are gone.

@@ -18,7 +18,7 @@
 
 **Test.** `test_a_lone_parent_column_keeps_its_ids_in_pandas`, which is expected to fail.
 
-**Later.** What is open here is now listed in [the limits](../../docs/limits.md), and its tests that were expected to fail are gone.
+**Later.** What is open here is now listed in [the limits](../../docs/reference/limits.md), and its tests that were expected to fail are gone.
 
 **No fix is left.** `ChunkedArray.to_pandas` sees only the column's type and values, and is a method of an extension type, which cannot be replaced. A null is needed for a root, and the table above has each other type.
 The client's table is exact, and the rounding is pyarrow's for any integers with a null. The three tests are in `test_limits.py`, where they will show if pyarrow changes.

@@ -24,6 +24,6 @@ gives its text to Python's `float`, which takes all decimal digits that `int` do
 
 So each cure breaks programs that follow the docs of 0.4.0 and are exact today. Ids below 2^53 would cure it, but stored trees have larger ones.
 
-**What is exact.** Parquet, which is the default, and the `dtype` options in [python.md](../../docs/python.md#pandas).
+**What is exact.** Parquet, which is the default, and the `dtype` options in [python.md](../../docs/reference/python.md#pandas).
 
 **Test.** The script `pandas_rounds_parents_in_text`. Its control reads with those options.

@@ -22,4 +22,4 @@ column's type could help. Tried with pyarrow 27, pandas 3.1 and Polars 2.2, on 2
 
 Each breaks programs that are right today, as do [the other types](../exact-numbers-in-pandas.md). `table.to_pandas()` and `rootline.events` are exact.
 
-**Later.** What is open here is now listed in [the limits](../../docs/limits.md), and its tests that were expected to fail are gone.
+**Later.** What is open here is now listed in [the limits](../../docs/reference/limits.md), and its tests that were expected to fail are gone.

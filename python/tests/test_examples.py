@@ -39,12 +39,12 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.chdir(tmp_path)
-    start, *commands = blocks("tutorial.md", "sh")
+    start, *commands = blocks("start/tutorial.md", "sh")
     assert start.startswith("rootline up")
     env = {**os.environ, "ROOTLINE_URL": cluster.url, "PATH": f"{program().parent}:{os.environ['PATH']}"}
     script = ["bash", "-euo", "pipefail", "-c", "\n".join(commands)]
     printed = subprocess.check_output(script, env=env, text=True, timeout=300)
-    prose = re.sub(r"(?s)```.*?```", "", (REPOSITORY / "docs/tutorial.md").read_text())
+    prose = re.sub(r"(?s)```.*?```", "", (REPOSITORY / "docs/start/tutorial.md").read_text())
     shown = re.findall(r"(?m)(?:^    .*\n+)+", prose)
     printed, *shown = (" ".join(re.sub(r"\b\d{10,}\b", "ID", text).split()) for text in [printed, *shown])
     assert len(shown) == 2
@@ -55,17 +55,17 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     assert rootline.Client(cluster.url).tree("open-bugs").counts("crash").total == 1
     bugs = tree.counts("crash", group_by="body").groups
     with duckdb.connect() as db:
-        _, groups, preceded = [db.execute(query).fetchall() for query in blocks("tutorial.md", "sql")]
+        _, groups, preceded = [db.execute(query).fetchall() for query in blocks("start/tutorial.md", "sql")]
     assert groups == [(bug.text, bug.count, bug.shallowest_depth) for bug in bugs]
     after_power_loss = tree.counts("crash", preceded_by="fault", preceded_by_contains="power_loss").total
     assert preceded == [(after_power_loss,)]
 
-    (in_polars,) = blocks("tutorial.md", "python")
+    (in_polars,) = blocks("start/tutorial.md", "python")
     found: dict[str, Any] = {}
     exec(in_polars, found)
     assert sorted(found["bugs"].rows()) == sorted((bug.body, bug.count) for bug in bugs)
 
-    manual = (REPOSITORY / "docs/cli.md").read_text()
+    manual = (REPOSITORY / "docs/reference/cli.md").read_text()
     examples = re.findall(r"^    (rootline \S+ demo [^|\n]*run-17[^|\n]*)", manual, re.MULTILINE)
     assert len(examples) > 4
     subprocess.run(["bash", "-ec", "\n".join(examples)], env=env, check=True, timeout=300)
@@ -80,15 +80,15 @@ def test_the_tutorials_queries_take_bodies_that_are_not_text(
             w.append(None, [("crash", body)])
     subprocess.run([program(), "export", tree.name, "-o", "demo.parquet", "--url", cluster.url], check=True)
     with duckdb.connect() as db:
-        _, groups = [db.execute(query).fetchall() for query in blocks("tutorial.md", "sql")[:2]]
+        _, groups = [db.execute(query).fetchall() for query in blocks("start/tutorial.md", "sql")[:2]]
     assert groups == [(body, 1, 0) for body in (r"bad \xFE", r"bad \xFF", "é")]
     found: dict[str, Any] = {}
-    exec(blocks("tutorial.md", "python")[0], found)
+    exec(blocks("start/tutorial.md", "python")[0], found)
     assert len(found["bugs"]) == 3
 
 
 def test_the_manual_runs_from_top_to_bottom(cluster: Cluster) -> None:
-    assert "disk full" in run(cluster, "-c", "\n".join(blocks("python.md", "python")))
+    assert "disk full" in run(cluster, "-c", "\n".join(blocks("reference/python.md", "python")))
 
 
 def test_the_guide_for_simulators_runs_in_python(cluster: Cluster, client: rootline.Client) -> None:
@@ -102,7 +102,7 @@ except UnicodeDecodeError:
     os.kill(os.getpid(), signal.SIGKILL)
 """
     with pytest.raises(subprocess.CalledProcessError) as ended:
-        run(cluster, "-c", "\n".join([*blocks("simulators.md", "python"), fuzz]))
+        run(cluster, "-c", "\n".join([*blocks("start/simulators.md", "python"), fuzz]))
     assert re.fullmatch(
         r"\d+ runs crashed with disk full, the shortest after \d faults\nkilled\n", ended.value.stdout
     )
@@ -112,7 +112,7 @@ except UnicodeDecodeError:
 
 @pytest.mark.skipif(not (shutil.which("jq") and shutil.which("curl")), reason="it needs curl and jq")
 def test_the_guide_for_simulators_runs_in_plain_http(cluster: Cluster) -> None:
-    script = ["bash", "-euo", "pipefail", "-c", *blocks("simulators.md", "sh")]
+    script = ["bash", "-euo", "pipefail", "-c", *blocks("start/simulators.md", "sh")]
     printed = subprocess.check_output(script, env={**os.environ, "ROOTLINE_URL": cluster.url}, timeout=120)
     assert printed.endswith(b"wrote 30 blocks\n")
 

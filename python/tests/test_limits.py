@@ -1,4 +1,7 @@
-"""What docs/limits.md says that the client cannot change. A test that breaks raises another error."""
+"""What docs/reference/limits.md says that the client cannot change.
+
+A test that breaks raises another error.
+"""
 
 import subprocess
 import sys

@@ -18,7 +18,8 @@ from test_examples import blocks, run
 import rootline
 
 README = "../README.md"
-PAGES = [README, *sorted(page.name for page in (REPOSITORY / "docs").glob("*.md"))]
+DOCS = REPOSITORY / "docs"
+PAGES = [README, *sorted(str(page.relative_to(DOCS)) for page in DOCS.rglob("*.md"))]
 RUNS = "key,parent_key,kind,time,body\nboot,,log,0,\nrun-17,boot,crash,5,disk full\n"
 RUNS += "judged,run-17,verdict,,\nrun-18,boot,pass,,\n"
 
@@ -87,7 +88,10 @@ def test_the_readme(shell: Shell, own: Cluster) -> None:
 
 def test_the_command_line(shell: Shell, own: Cluster, tmp_path: Path) -> None:
     (tmp_path / "commits.csv.zst").write_bytes(pa.compress(RUNS.encode(), "zstd", asbytes=True))
-    lines = [line.replace("http://127.0.0.1:7406", own.urls("store")[0]) for line in of_the_client("cli.md")]
+    lines = [
+        line.replace("http://127.0.0.1:7406", own.urls("store")[0])
+        for line in of_the_client("reference/cli.md")
+    ]
     (endless,) = (line for line in lines if "--follow" in line)
     lines.remove(endless)
     printed = shell("rootline demo --into demo >&2", "type zstd >&2 || zstd() { cat; }", *lines)
@@ -106,17 +110,17 @@ def test_the_command_line(shell: Shell, own: Cluster, tmp_path: Path) -> None:
 def test_triage(shell: Shell, own: Cluster) -> None:
     shell("rootline import raft-monday runs.csv", "rootline import raft-tuesday runs.csv")
     start = "import rootline; tree = rootline.Client().tree('raft-tuesday')"
-    assert run(own, "-c", "\n".join([start, *blocks("triage.md", "python")])).startswith(
+    assert run(own, "-c", "\n".join([start, *blocks("guides/triage.md", "python")])).startswith(
         "1 ongoing disk full"
     )
-    assert "ongoing" in shell(*commands("triage.md"))
+    assert "ongoing" in shell(*commands("guides/triage.md"))
     assert rootline.Client(own.url).tree("raft-tuesday").bugs().bugs[0].status == "known"
 
 
 def test_retention(shell: Shell, own: Cluster) -> None:
     shell("rootline import nightly-42 runs.csv", "rootline import scratch runs.csv")
     # In place of the answer at a terminal.
-    shell(*(line.replace(" prune ", " prune --yes ") for line in of_the_client("retention.md")))
+    shell(*(line.replace(" prune ", " prune --yes ") for line in of_the_client("guides/retention.md")))
     assert rootline.Client(own.url).tree("nightly-42").describe().state == "pruned"
 
 
@@ -127,7 +131,7 @@ def test_operating_and_recovery(shell: Shell, own: Cluster) -> None:
         "--store ": f"--endpoint {store} --store ",
         "--backups ": f"--backups-endpoint {store} --backups ",
     }
-    lines = [*of_the_client("operating.md"), *of_the_client("recovery.md")]
+    lines = [*of_the_client("operating/operating.md"), *of_the_client("operating/recovery.md")]
     lines.append("rootline verify TREE --store s3://BUCKET/NEW")
     shell("rootline import kept runs.csv")
     shell(*(re.sub("|".join(names), lambda name: names[name[0]], line) for line in lines))
@@ -136,7 +140,7 @@ def test_operating_and_recovery(shell: Shell, own: Cluster) -> None:
 @pytest.mark.skipif(not shutil.which("curl"), reason="it needs curl")
 def test_the_stand_in_store(shell: Shell, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.chdir(tmp_path)
-    start, *calls = blocks("standin-store.md", "sh")[0].splitlines()
+    start, *calls = blocks("internals/standin-store.md", "sh")[0].splitlines()
     with running(*start.replace(":9000", ":0").split()[1:-1]) as store:
         assert store.stdout
         url = store.stdout.readline().split()[-1]
@@ -148,7 +152,7 @@ def test_the_apis_batch_gives_its_path(own: Cluster) -> None:
     first, url = tree.writer().first_id, f"{own.url}/v1/trees/api/nodes"
     batch, path = (
         block.replace('"7"', f'"{first}"').replace('"8"', f'"{first + 1}"')
-        for block in blocks("api.md", "json")[:2]
+        for block in blocks("reference/api.md", "json")[:2]
     )
     with urlopen(Request(url, batch.encode(), {"Content-Type": "application/json"})):
         pass

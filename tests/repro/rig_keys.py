@@ -1,4 +1,4 @@
-"""The names of a log's objects, which docs/formats.md describes. No script spells them out.
+"""The names of a log's objects, which docs/internals/formats.md describes. No script spells them out.
 
 A function that takes a key also takes the path of a request for it, under any prefix."""
 

@@ -1,7 +1,7 @@
 //! `rootline bench`: loads a seeded tree through the public API, then measures phases of traffic on it.
 //!
 //! `tree` says what every node is, `traffic` sends appends and queries, `check` holds each answer against
-//! `tree`, `phases` are the measurements, and `report` prints them. `docs/benchmark.md` has the method.
+//! `tree`, `phases` are the measurements, and `report` prints them. `docs/internals/benchmark.md` has the method.
 
 mod args;
 mod board;

@@ -1,4 +1,4 @@
-//! The tokens of a run. Each call is sent with the least one that docs/api.md allows it.
+//! The tokens of a run. Each call is sent with the least one that docs/reference/api.md allows it.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! Lists the crashes of the tree `campaign`, and then follows it. docs/rust-client.md quotes this.
+//! Lists the crashes of the tree `campaign`, and then follows it. docs/reference/rust-client.md quotes this.
 
 use rootline_client::Client;
 use rootline_client::protocol::{CountsQuery, EventFilter, GroupBy, Result, SearchQuery};

@@ -1,5 +1,5 @@
 // The whole state of a view is in the address's fragment, so that any view can be shared.
-// docs/web.md lists the addresses.
+// docs/guides/web.md lists the addresses.
 
 import { parseFilter } from "./filter.js";
 

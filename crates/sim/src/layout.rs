@@ -1,4 +1,4 @@
-//! What an object is, from its key. docs/formats.md has the layout, and no story spells out a log's keys.
+//! What an object is, from its key. docs/internals/formats.md has the layout, and no story spells out a log's keys.
 
 use itertools::Itertools;
 use rootline_engine::inspect;

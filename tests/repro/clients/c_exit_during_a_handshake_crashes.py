@@ -2,7 +2,7 @@
 connection, the process dies of SIGSEGV in `do_handshake`, which a fuzzing job takes for a crash. A writer's own threads do
 that too, in about one run of twenty that ends within 0.2 s. Nodes that were appended before are saved.
 
-Promises P7 and P2. docs/python.md: at C's `exit`, "the client's calls on other threads then stand still".
+Promises P7 and P2. docs/reference/python.md: at C's `exit`, "the client's calls on other threads then stand still".
 Cause: `Pool._connect` in python/src/rootline/connections.py makes the handshake within `standstill.rest`. So that thread
 counts as resting while it computes inside OpenSSL, whose own exit hook frees its tables.
 Right: the status 0 in every run. In the control the cluster has no TLS.

@@ -2,7 +2,7 @@
 
 Its keys then name two nodes, so `path KEY` fails for good, and counts are too high.
 
-Promise I17 ("Only what the target lacks is added"). docs/cli.md admits that two such copies "may both add what they share".
+Promise I17 ("Only what the target lacks is added"). docs/reference/cli.md admits that two such copies "may both add what they share".
 
 Cause: crates/cli/src/import/overlap.rs, upload_missing, compares with one snapshot of the target, and nothing keeps a second copy out meanwhile.
 

@@ -2,7 +2,7 @@
 `copy-paths mine open` then ends with 0, takes the two siblings for one node, and hangs both runs from it. Both trees' records
 name the siblings' ids in `night`, which differ. If `open` had all of `night` before the second sibling came, it is the same.
 
-Promises I14 and I12. docs/cli.md: a node is recognised "by the source's own records, if that is a copy of the target or of
+Promises I14 and I12. docs/reference/cli.md: a node is recognised "by the source's own records, if that is a copy of the target or of
 the same tree", and the target "keeps the source's shape".
 Cause: crates/cli/src/import/target/origins.rs. `add_records_of` infers only the pairs that are one node. The target's other
 nodes of that common source stay `Origin::Elsewhere`, and `pair` in pairing.rs joins a lone twin with a lone twin.

@@ -2,7 +2,7 @@
 
 The first run's last batches land after the second has read the target, so their nodes are added twice.
 
-Promise I17 (docs/cli.md: "the same command continues an interrupted copy"). No document names this exception.
+Promise I17 (docs/reference/cli.md: "the same command continues an interrupted copy"). No document names this exception.
 
 Cause: crates/cli/src/import/overlap.rs, upload_missing. What is missing goes to a stream named after what was found, so the second run takes
 another stream, and neither seals nor continues the first.

@@ -1,7 +1,7 @@
 """A daemon thread reads `tree.export().read_all()`, as a dashboard's might, and the program reaches its last line. The process
 often dies of SIGABRT. Python 3.14 is not affected.
 
-Promise P2: a client can be shared between threads. docs/limits.md names this crash only for C's `exit`.
+Promise P2: a client can be shared between threads. docs/reference/limits.md names this crash only for C's `exit`.
 Cause: `export` in python/src/rootline/forest.py waits for its parts in a generator that Arrow's C++ has called. `standstill`
 counts that as rest, but the wait ends while Python shuts down, which then ends the thread inside Arrow.
 Right: the status 0 in every run. In the control the thread reads the same nodes by `search`.

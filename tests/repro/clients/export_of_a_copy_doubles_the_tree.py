@@ -1,7 +1,7 @@
 """A tree without keys is imported into an archive, and the archive into a working copy. The copy gains a crash, and its export
 is imported back. The import ends with 0, and the archive has every node twice for good. It used to add only the crash.
 
-Promise, docs/cli.md#importing-again: a node without a record "counts as saved if its parent does, and has a child with the
+Promise, docs/reference/cli.md#importing-again: a node without a record "counts as saved if its parent does, and has a child with the
 same key and events."
 Cause: `find` in crates/cli/src/import/target/overlap.rs takes a recorded root for another one if the file has neither its
 source's id nor its own. A copy gives all its nodes new ids.

@@ -1,7 +1,7 @@
 """A tree's export is imported into a copy. The tree grows, and the `export --since` that the first one printed gives the new
 nodes. `import` refuses that file. Its advice, `--roots unlisted`, succeeds, and hangs them for good from a false root.
 
-Promises I8 and I11, and docs/cli.md#importing-again: `import` reads what `export` writes, a nightly job may import "just
+Promises I8 and I11, and docs/reference/cli.md#importing-again: `import` reads what `export` writes, a nightly job may import "just
 its new rows", and later exports go by the recorded ids, so that "the target keeps the source's shape".
 Cause: `Nodes::link` in crates/cli/src/import/forest.rs seeks an export's parents only in the file, and not in the records.
 `advice_on_missing` ignores that the row's depth shows that its parent is no root.

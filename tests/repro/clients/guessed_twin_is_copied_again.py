@@ -1,7 +1,7 @@
 """One of two look-alike siblings is copied into `mine`, whose export is imported into `open`. So is a whole export of `night`.
 The other sibling then comes through `mine` too, and `open` gets a third one, with status 0.
 
-Promise, docs/cli.md: a copy "adds only what the target lacks".
+Promise, docs/reference/cli.md: a copy "adds only what the target lacks".
 Cause: `compare_file` in crates/cli/src/import/target/mod.rs must guess among the twins, since `open` knows only the ids in
 `mine`. Where that guess is wrong, the records of both trees name one node for both siblings.
 Right: `open` has the shape of `night`. The control has `copy-paths` in place of the first file.

@@ -3,7 +3,7 @@
 Promise I10: what the command line writes reads back as it is.
 Cause: readers guess the fields from the first lines. An export puts nodes with every field first, and a path's order is fixed.
 
-Expected: the time, which the option in docs/limits.md must give. --control gives every node one.
+Expected: the time, which the option in docs/reference/limits.md must give. --control gives every node one.
 """
 
 # Open: Polars misses a field that comes late in the JSON Lines of a path

@@ -1,7 +1,7 @@
 """A later export has a new root without keys, and a child of an old node with a key below another root. The import takes the
 new root for last night's, ends with 0, and hangs the new run from the old one for good.
 
-Promise, docs/cli.md#importing-again: "the target keeps the source's shape." docs/limits.md excepts only roots that "have the
+Promise, docs/reference/cli.md#importing-again: "the target keeps the source's shape." docs/reference/limits.md excepts only roots that "have the
 same key in or below them", and these two have none.
 Cause: `share_a_key` in crates/cli/src/import/target/overlap.rs looks at the whole file and its ancestors, and not at one root.
 Right: the copy gets the source's shape. The control imports whole exports.

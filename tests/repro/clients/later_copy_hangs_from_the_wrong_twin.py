@@ -1,6 +1,6 @@
 """Two children of a root look alike. A later `copy-paths` hangs a branch from the wrong one, so siblings in the source are none in the target.
 
-Promise I17. docs/cli.md admits that a later copy "may hang a branch from another of them". `common-ancestor`, `diff` and `under` then differ.
+Promise I17. docs/reference/cli.md admits that a later copy "may hang a branch from another of them". `common-ancestor`, `diff` and `under` then differ.
 
 Cause: crates/cli/src/import/overlap.rs, pair, knows a node only by its path's content, and nothing records where it was copied from.
 

@@ -2,7 +2,7 @@
 imports succeed. The second campaign's next `export --since` is then refused, with the advice to import the exports before
 it, although that was done. Only a whole export helps.
 
-Promise I12. docs/cli.md: "the file of an `export --since` can be imported after the exports before it".
+Promise I12. docs/reference/cli.md: "the file of an `export --since` can be imported after the exports before it".
 Cause: `Looks::pair` in crates/cli/src/import/target/pairing.rs takes the node for either saved twin, although those are
 recorded as another tree's, and records nothing. So `recorded_paths` cannot find the later node's parent.
 Right: the later export is imported. In the control the first campaign has only one such sibling.

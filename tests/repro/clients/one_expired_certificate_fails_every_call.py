@@ -1,7 +1,7 @@
 """A client has the URLs of two query nodes, and the certificate of the first expires while it runs. The second is sound. Each
 call of a new client fails for good.
 
-Promise P1, and docs/python.md#connecting: a node that fails "is passed over". `--url` tries its nodes in turn.
+Promise P1, and docs/reference/python.md#connecting: a node that fails "is passed over". `--url` tries its nodes in turn.
 Cause: `Transport._send` in python/src/rootline/transport.py raises the final `TlsError` without trying the other URLs.
 Right: a certificate is a final error only if no given node is trusted. The control's certificate lasts.
 """

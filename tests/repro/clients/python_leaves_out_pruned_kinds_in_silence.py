@@ -1,7 +1,7 @@
 """Last night's tree was pruned with `--keep crash`, and tonight's has a new `panic`. In Python,
 `bugs("@crash", against=...)` gives no new bug, no warning, and no field that says so. The command line's gate fails.
 
-Promises T1 and T3, and docs/triage.md#crashes-and-faults: `@crash` leaves such a kind out "and says so".
+Promises T1 and T3, and docs/guides/triage.md#crashes-and-faults: `@crash` leaves such a kind out "and says so".
 Cause: `Tree.bugs` and `triage.Bugs` in python/src/rootline drop the reply's `removed_kinds`.
 Right: a warning at least, as for other short lists. In the control the pruning also keeps `panic`.
 """

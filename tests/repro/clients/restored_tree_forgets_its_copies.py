@@ -2,7 +2,7 @@
 The next `copy-paths` exits with 0 and hangs a branch from the wrong one of two nodes that look alike. So it does if the drop of the source
 was undone (--source).
 
-Promises: I17 and R9. docs/cli.md: "Each node of the source has one node in the target, however many others look like it".
+Promises: I17 and R9. docs/reference/cli.md: "Each node of the source has one node in the target, however many others look like it".
 Cause: crates/cli/src/import/copy/records.rs files the records under the incarnations of the target and of the source. A tree whose drop was
 undone has the same ids but a new incarnation, so no record counts, and nodes are paired by their look.
 Expected: each later leaf forks from its sibling at depth 1, as in the source.

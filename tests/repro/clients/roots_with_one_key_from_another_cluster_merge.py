@@ -1,7 +1,7 @@
 """Each night's run begins at a new root, with the same key and event. Its `export --since` is imported into another cluster.
 The import takes the new root for the last night's, ends with 0, and hangs the new run from the old one.
 
-Promise, docs/cli.md#importing-again: "the target keeps the source's shape."
+Promise, docs/reference/cli.md#importing-again: "the target keeps the source's shape."
 Cause: crates/cli/src/import/target cannot ask the source whether the files are of one tree, and then goes by the key.
 Right: the copy gets the source's shape, or the import refuses and asks for `--source`. The control adds `--source same`.
 """

@@ -1,7 +1,7 @@
 """Each night's run begins at a new root, with the same key and event. Its `export --since` is imported into another cluster,
 as CSV. The import takes the new root for the last night's, ends with 0, and hangs the new run from the old one.
 
-Promise, docs/cli.md#importing-again: "the target keeps the source's shape." docs/limits.md names this exception.
+Promise, docs/reference/cli.md#importing-again: "the target keeps the source's shape." docs/reference/limits.md names this exception.
 Cause: text has no room to say that it is a later export, and the exports of two trees with one root's key must be merged.
 Right: the copy gets the source's shape, or the import refuses and asks for `--source`. The control adds `--source same`.
 """

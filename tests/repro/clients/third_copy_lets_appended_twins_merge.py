@@ -1,7 +1,7 @@
 """A tree has two copies. A path is copied back from one, which adds nothing. A writer of the other then appends a node that looks
 like that path's leaf, and copying it back merges the two, with status 0. So do two such nodes that the copies' writers append.
 
-Promise, docs/cli.md: "A tree and its copy may both have writers. What those append stays two nodes, however alike".
+Promise, docs/reference/cli.md: "A tree and its copy may both have writers. What those append stays two nodes, however alike".
 Cause: `look_alikes` in crates/cli/src/import/target/appended.rs spares only nodes that no record names. Any turn from a third
 tree records the nodes that it finds or sends, and those go by their looks again.
 Right: two children of the root. In the control the other copy is not used.

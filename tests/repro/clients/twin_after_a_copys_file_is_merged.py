@@ -1,7 +1,7 @@
 """Two siblings without keys look alike. A path through one is copied into `mine`, whose export is imported into `open`.
 A copy of the other's path from `night` into `open` then ends with 0, and hangs both runs from one sibling.
 
-Promise, docs/cli.md#importing-again: the target "keeps the source's shape".
+Promise, docs/reference/cli.md#importing-again: the target "keeps the source's shape".
 Cause: a file does not name its tree, and an import without a doubt does not look for it, so `open` knows only the ids in `mine`.
 Right: the runs part at the root, as in `night`, or the copy is refused. The control has `copy-paths` in place of the file.
 """

@@ -3,7 +3,7 @@
 1. It has `from os import _exit` above `import rootline`, where sorted imports put it. The cluster is healthy, and nothing is printed.
 2. Its Pool's workers hold the writers, and the store is down. They print the loss, but the script's status is 0.
 
-Promise P8 (CHANGELOG.md 0.3.0: it "says so and exits with 1"). docs/python.md admits both. The nodes were never acknowledged.
+Promise P8 (CHANGELOG.md 0.3.0: it "says so and exits with 1"). docs/reference/python.md admits both. The nodes were never acknowledged.
 
 Cause: python/src/rootline/exits.py wraps `os._exit` only on import, and `report_loss` tells no parent process.
 

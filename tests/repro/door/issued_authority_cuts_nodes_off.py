@@ -1,7 +1,7 @@
 """Two nodes have the certificate that `openssl req -x509 -CA` makes by default, and trust its issuer. They start with a
 warning, but a call that one forwards to the other gets 503.
 
-Promise, docs/deploying.md#tls: "Nodes check each other against `--tls-ca`".
+Promise, docs/operating/deploying.md#tls: "Nodes check each other against `--tls-ca`".
 Cause: that certificate is an authority's too (CA:TRUE), and crates/trust takes only a trusted authority's own.
 Right: the call succeeds, or the nodes do not start. The control adds CA:FALSE, as the manual says.
 """

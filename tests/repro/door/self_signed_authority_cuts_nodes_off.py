@@ -1,7 +1,7 @@
 """Two nodes have the certificate that `openssl req -x509` makes by default, as both --tls-cert and --tls-ca. They start and
 pass `/healthz`, but a call that one forwards to the other gets 503.
 
-Promise, docs/deploying.md#tls: "Nodes check each other against `--tls-ca`".
+Promise, docs/operating/deploying.md#tls: "Nodes check each other against `--tls-ca`".
 Cause: that certificate is an authority's (CA:TRUE). OpenSSL takes it from a server, and rustls does not.
 Right: the call succeeds, or the nodes do not start. The control adds CA:FALSE.
 """

@@ -1,6 +1,6 @@
 """The tutorial's DuckDB view and its "crashes by message", on a tree in which one crash's body is not UTF-8.
 
-Expected: two groups, since bodies are bytes. Runs the first two SQL blocks of docs/tutorial.md, under REPO or the working
+Expected: two groups, since bodies are bytes. Runs the first two SQL blocks of docs/start/tutorial.md, under REPO or the working
 folder. The tutorial's Polars lines fail likewise. Needs duckdb.
 """
 
@@ -10,7 +10,7 @@ import duckdb
 from rig import *
 
 view, question = re.findall(
-    r"```sql\n(.*?)```", open(os.environ.get("REPO", ".") + "/docs/tutorial.md").read(), re.DOTALL
+    r"```sql\n(.*?)```", open(os.environ.get("REPO", ".") + "/docs/start/tutorial.md").read(), re.DOTALL
 )[:2]
 c = Cluster(*SMALL, *INSTANT)
 url, file = c.url("query0"), c.dir + "/demo.parquet"

@@ -1,7 +1,7 @@
 """On two stores, an ingest node is killed between the two copies of a slot, and a backup runs before any node has read that log.
 Then the one copy is lost. The tree is sound, but every later backup to that prefix is refused.
 
-Promise, in docs/promises.md: nothing happens if one copy of a slot is lost.
+Promise, in docs/internals/promises.md: nothing happens if one copy of a slot is lost.
 Cause: with several stores `Recorded::is_whole` never holds, so `omits` in crates/engine/src/log/reader.rs leaves no slot out.
 Right: the second backup succeeds. The control loses nothing.
 """

@@ -1,7 +1,7 @@
 """On two stores, a node is killed while it fences a dead owner's log, after two of the three keys. One of those two copies is then
 damaged. The log's trees are `corrupt` until `recover`, although no slot was ever in that place.
 
-Promise, in docs/promises.md: nothing happens if one copy of a fence is lost or damaged.
+Promise, in docs/internals/promises.md: nothing happens if one copy of a fence is lost or damaged.
 Cause: `judge_damaged` in crates/engine/src/log/reader.rs takes the damaged key for a half-written slot, and with several stores no
 record shows that it was never acknowledged. The same holds for a damaged half-written slot, which is a known issue.
 Right: the tree answers. The control damages nothing.

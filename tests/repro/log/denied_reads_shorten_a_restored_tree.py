@@ -1,6 +1,6 @@
 """Two denied reads make a restored tree answer without its last append.
 
-Promises B6, B7, H5 and docs/promises.md: "A read that fails, is garbled or denies a listed object never counts as an
+Promises B6, B7, H5 and docs/internals/promises.md: "A read that fails, is garbled or denies a listed object never counts as an
 absence or as damage." The store lists every object, and denies two of them once each: the last slot in the
 partition's folder, and the record of that log's end.
 

@@ -1,6 +1,6 @@
 """One bit of one listing is flipped on its way from the store. `GET /v1/trees` then names a tree that has never existed.
 
-Promise 5 of docs/promises.md (B7): a garbled read gives no wrong answer.
+Promise 5 of docs/internals/promises.md (B7): a garbled read gives no wrong answer.
 
 Cause: listings have no checksum, and catalog/directory.rs `list_live_names` takes a used name without a listed descriptor for a live
 tree that has lost it, with no read of either.

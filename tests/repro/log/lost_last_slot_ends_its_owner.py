@@ -1,6 +1,6 @@
 """Every copy of a running owner's last slot is lost. At its next commit, which is for another tree, the owner exits.
 
-Promise, docs/promises.md: "If both copies of a slot are lost, its trees are `corrupt`. Others go on." They do so only after a takeover.
+Promise, docs/internals/promises.md: "If both copies of a slot are lost, its trees are `corrupt`. Others go on." They do so only after a takeover.
 Cause: an older copy of the store that a late record has reached has the same bytes, and there the node must stop.
 Right: only that tree is `corrupt`. --control loses nothing."""
 

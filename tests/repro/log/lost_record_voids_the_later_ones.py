@@ -2,7 +2,7 @@
 It acknowledges twenty more in this copy and is killed. Both copies of one of those slots are then lost. Queries answer with a
 shorter tree, which also lacks all the later slots, and `verify` finds nothing.
 
-Promise F8, docs/promises.md: "If both copies of a slot are lost, its trees are `corrupt`."
+Promise F8, docs/internals/promises.md: "If both copies of a slot are lost, its trees are `corrupt`."
 
 Cause: each later record names the undone end in `follows`, so log/acks.rs `read_section` takes them all for late, and for blanks. Yet
 their appends were acknowledged, since `find_last` passes. The section still counts as whole, which overrules the later slots and the fence.

@@ -1,7 +1,7 @@
-"""Two stores have lost their markers, or an operator has deleted them as docs/stores.md says. A node is then started with only one
+"""Two stores have lost their markers, or an operator has deleted them as docs/operating/stores.md says. A node is then started with only one
 --endpoint. It marks that store as the only one, and takes the other's trees for absent.
 
-Promise, docs/stores.md: a node exits if it is given other stores or another order.
+Promise, docs/operating/stores.md: a node exits if it is given other stores or another order.
 Cause: crates/server/src/store/marker.rs took stores with no markers for new ones.
 Right: the node exits, and one with the right stores starts. --control leaves the markers."""
 

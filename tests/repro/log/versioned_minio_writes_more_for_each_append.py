@@ -1,4 +1,4 @@
-"""A MinIO bucket has versioning, which docs/recovery.md relies on to put objects back. One writer appends small nodes, with no fault.
+"""A MinIO bucket has versioning, which docs/operating/recovery.md relies on to put objects back. One writer appends small nodes, with no fault.
 What MinIO writes to its drive for each append grows with the number of earlier appends. 0.8.0 passes.
 
 Promise B10: appends keep their rate. Versions expire after a day at the soonest, and a busy log makes 600,000 commits a day.

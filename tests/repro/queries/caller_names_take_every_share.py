@@ -1,7 +1,7 @@
 """One script, with one token and one address, gives each request a `Rootline-Caller` of its own, and reads long paths slowly. It takes the whole pool
 of queries, and another caller gets 429 for as long as it goes on.
 
-Promise M3 (docs/operating.md: "a greedy script always leaves room for others"). The same page admits that "a name is taken on trust".
+Promise M3 (docs/operating/operating.md: "a greedy script always leaves room for others"). The same page admits that "a name is taken on trust".
 
 Cause: the server's admission gives a share to each name, and has no bound for a token or an address.
 

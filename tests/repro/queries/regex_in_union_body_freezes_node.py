@@ -1,6 +1,6 @@
 """Q12: a costly pattern "holds up no append and no query without one", but one in a union's body freezes the whole node.
 
-docs/api.md lets a union take its parameters "from the query string or as further fields of the body". A legal pattern
+docs/reference/api.md lets a union take its parameters "from the query string or as further fields of the body". A legal pattern
 of 4 KB takes about 3 s to compile. From the body it is compiled on the node's I/O threads, so as many such questions as
 the node has threads (4 here) stop everything: appends, plain paths, /healthz and the calls between nodes. The cluster
 then suspends the node, and moves its partitions. A read token is enough.

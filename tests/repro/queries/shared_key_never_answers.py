@@ -1,6 +1,6 @@
 """A key that 120,000 scattered nodes share, an eighth of the limit, takes a read for each. 0.3.0 answered from the index alone.
 
-Promise Q10 (`keys?key=K` lists up to 1,000,000 nodes), P2. docs/api.md admits "a few thousand a second", but not that a client gives up and never gets the answer.
+Promise Q10 (`keys?key=K` lists up to 1,000,000 nodes), P2. docs/reference/api.md admits "a few thousand a second", but not that a client gives up and never gets the answer.
 Each node here fills a block with one compressible body, which only keeps the tree cheap to write.
 
 Cause: query/keys.rs. An index row has only 62 bits of the key's hash, so the key is read again from each block that a row names.

@@ -1,6 +1,6 @@
 """One in five of the store's replies to a query node trickles at 1 KB/s, as on a bad connection. The link and all other replies are fast.
 
-Promise L11, "a stalled read is raced by a copy", and docs/promises.md's hazard "One slow read of many sets the latency". 0.5.0 keeps it here.
+Promise L11, "a stalled read is raced by a copy", and docs/internals/promises.md's hazard "One slow read of many sets the latency". 0.5.0 keeps it here.
 Cause: store/traffic/mod.rs. Of the reads whose bodies are arriving, only the holder of `second_connection` gets a copy. It holds that lock until
 it ends, and cannot take it again. So if its one copy trickles too, it gets no other, and meanwhile no slow read of the node gets any.
 

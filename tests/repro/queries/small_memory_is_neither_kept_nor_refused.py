@@ -1,6 +1,6 @@
 """Nodes with `--memory 64MiB`, the least that is allowed, start without a word, and then pass that by more than a quarter, under eight writers and 96 readers.
 
-Promise M1 (docs/deploying.md: "the budget for caches, buffers and requests. Leave a quarter more before a hard limit"). No batch is larger than
+Promise M1 (docs/operating/deploying.md: "the budget for caches, buffers and requests. Leave a quarter more before a hard limit"). No batch is larger than
 its pool, which is the one documented exception. Only anonymous memory is counted, not the program's own pages.
 
 Likely cause: MIN_MEMORY (crates/server/src/serve.rs) leaves too little for what a query node needs at any size.

@@ -1,7 +1,7 @@
 """One of two stores fails over to a copy that lags, and the nodes are restarted. Each slot still has a copy, so no append is lost.
 But a backup that runs before a node has read the log exits with 0, and lacks acknowledged appends that queries then give.
 
-Promise R2, docs/recovery.md: a backup holds every append that was acknowledged before it began.
+Promise R2, docs/operating/recovery.md: a backup holds every append that was acknowledged before it began.
 
 Cause: log/keys.rs `omits` leaves out a slot with one copy that the record of acknowledgements does not reach, and a record with all its
 keys overrules the later slots. But its keys lie in both stores. Either the newest has gone back, or log/acks.rs takes it for late

@@ -1,6 +1,6 @@
 """After the loss of one small object, the nightly backup deletes the only copy of a pruned tree's removed nodes.
 
-Promises F6 and docs/recovery.md#backup: "The last snapshot from before each pruning stays", and for a lost `snapshot`,
+Promises F6 and docs/operating/recovery.md#backup: "The last snapshot from before each pruning stays", and for a lost `snapshot`,
 "put back its newest sound version". If the nightly backup comes first, it exits with 0, and that remedy fails.
 
 Cause: with no record, `Run::usual_place` in crates/engine/src/backup/save.rs takes generation 0, which is the folder of

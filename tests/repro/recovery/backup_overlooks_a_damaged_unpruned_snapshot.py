@@ -1,7 +1,7 @@
 """A backup loses a file of its snapshot from before a pruning, which is the only copy of the removed nodes. The next run exits with 0
 and says nothing, so the loss shows only when `restore --before-pruning` fails, perhaps after the bucket's old versions have expired.
 
-Promise: that snapshot stays, and "a run that exits with 0 can be restored" (docs/recovery.md#backup).
+Promise: that snapshot stays, and "a run that exits with 0 can be restored" (docs/operating/recovery.md#backup).
 Cause: backup/save.rs reads only the new image back, and carries `before_prunings` over unseen.
 Right: the run names the lost object.
 --control loses nothing."""

@@ -1,7 +1,7 @@
 """A young tree is backed up, and then loses its manifest and its receipt. `recover` writes all its nodes again from the log.
 The next backup refuses the prefix for "appends that this tree has lost".
 
-Promise, docs/recovery.md: a run refuses only a tree that was created again or has lost appends.
+Promise, docs/operating/recovery.md: a run refuses only a tree that was created again or has lost appends.
 Cause: crates/engine/src/recover/rewrite.rs gives the nodes a new epoch, and a backup knows its history only by the epochs' ids.
 Right: the backup goes on. The control loses only the manifest, which is written again with its epochs.
 """

@@ -1,7 +1,7 @@
 """A pruned tree is backed up. One of two stores then loses a part of the pruned copy, and `recover` undoes the pruning.
 The next backups refuse the prefix for "appends that this tree has lost", also once the tree has been pruned again.
 
-Promise, docs/recovery.md: a run refuses only a tree that was created again or has lost appends.
+Promise, docs/operating/recovery.md: a run refuses only a tree that was created again or has lost appends.
 Cause: `check_history` in crates/engine/src/backup/save.rs wants every pruning of the last snapshot, with its time.
 Right: both trees are backed up and can be restored. One that is pruned by another rule is still refused. The control loses nothing.
 """

@@ -1,7 +1,7 @@
 """A slot is lost. `recover` is killed before it has given anything up, and the slot is put back, so the tree is whole.
 Then the young partition's manifest is lost. `verify --repair` does not rebuild it, and `recover` gives up the nodes of the sound slot.
 
-Promise, docs/recovery.md: a lost manifest is written again from the logs, and a stored node is given up only if it lacks an ancestor or
+Promise, docs/operating/recovery.md: a lost manifest is written again from the logs, and a stored node is given up only if it lacks an ancestor or
 an earlier node of its stream.
 Cause: crates/engine/src/log/partition/stranded.rs counts every piece of a recovery's epoch as acknowledged, although no manifest or
 receipt ever named it. `keep_one_history` then prefers it to the real log, whose pieces have the same times.

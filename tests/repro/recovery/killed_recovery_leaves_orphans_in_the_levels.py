@@ -2,7 +2,7 @@
 The stream takes those ids again, as a named one does when its job is run again. A path to its new nodes then has the wrong root,
 the lost node, and half the chain that was given up.
 
-Promise, brief.md: a path is whole and right, or an error. docs/recovery.md: a killed recovery holds the tree for about 30 s.
+Promise, brief.md: a path is whole and right, or an error. docs/operating/recovery.md: a killed recovery holds the tree for about 30 s.
 Cause: only the command's last step, `derived::discard_if_thinned`, deletes the levels. `thaw_if_abandoned` does not.
 Right: the path has the new nodes.
 --control lets the command end."""

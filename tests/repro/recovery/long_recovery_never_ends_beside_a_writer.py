@@ -1,7 +1,7 @@
 """A slot is lost, and seven partitions have 100 later appends each. On the stand-in's `s3` profile, `recover` needs over 30 s to write them again.
 A worker keeps calling meanwhile, so its node thaws a partition, and the recovery starts again, each time.
 
-Promise, docs/recovery.md: the command may run beside a busy cluster, and makes the tree serve again.
+Promise, docs/operating/recovery.md: the command may run beside a busy cluster, and makes the tree serve again.
 Cause: crates/engine/src/recover/rewrite.rs, `write`, reads one piece at a time, and one partition after another. Nothing renews the
 recovery's seal, so crates/engine/src/log/partition/freeze.rs, `refuse_if_frozen`, takes it for killed after 30 s.
 Right: the recovery ends, as it did when it kept nothing.

@@ -1,7 +1,7 @@
 """A pruned tree loses `findings` before its next backup. All its nodes are sound and served, but it can never be backed up again.
 Neither `verify --repair` nor `recover` mends that, and no backup has the object.
 
-Promise: docs/promises.md says of any one lost object that docs/recovery.md gives the remedy. Neither names this one.
+Promise: docs/internals/promises.md says of any one lost object that docs/operating/recovery.md gives the remedy. Neither names this one.
 Cause: backup/copier.rs, `copy_findings`, needs the object, and only a pruning writes it, which fails without it too.
 Right: `verify --repair` or `recover` gives the findings up, so that their questions get `removed` and the nodes can be backed up.
 --control loses nothing."""

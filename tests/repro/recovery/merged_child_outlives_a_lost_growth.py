@@ -1,7 +1,7 @@
 """One of several stores fails over to before a tree grew. It had the descriptor and all of the new partition, and the first partition
 has merged a child of a node there. `recover` exits with 1, and the tree stays `corrupt`. This script takes those objects back by hand.
 
-Promise, docs/recovery.md: the command gives up the children of lost nodes, and the tree serves again.
+Promise, docs/operating/recovery.md: the command gives up the children of lost nodes, and the tree serves again.
 Cause: crates/engine/src/recover/merged_orphans.rs took no node of an unknown bank for lost.
 Right: the tree has its root alone.
 --control loses nothing."""

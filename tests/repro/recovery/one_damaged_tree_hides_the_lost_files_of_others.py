@@ -1,7 +1,7 @@
 """One tree has lost a manifest, and another a file. `recover` says of the second that its logs have no gap, and ends with
 "1 of 2 trees were not recovered". But both are `corrupt`.
 
-Promise, docs/recovery.md: the command "then reads every merged file".
+Promise, docs/operating/recovery.md: the command "then reads every merged file".
 Cause: crates/server/src/recover.rs returns before `check_files` once the first step has failed for any tree.
 Right: it names the lost file. The control loses only the file.
 """

@@ -3,7 +3,7 @@ to a copy from before all that. The other still has a copy of every slot.
 
 Promises R8 (`recover` makes trees serve again) and R10 (it keeps all that the replica held).
 Cause: a partition that has lost all its objects passes for an empty one, so `recover` gives up the children of its nodes.
-Right: after the steps of docs/recovery.md, every tree is sound and has all its nodes. The control takes no store back.
+Right: after the steps of docs/operating/recovery.md, every tree is sound and has all its nodes. The control takes no store back.
 """
 
 # By hand: it waits for merges, and the hash of the keys decides which trees are hit

@@ -1,6 +1,6 @@
 """The first reads of the newest backup's `snapshot` fail. `restore --all` might then take it for the oldest.
 
-Promise, docs/recovery.md: `--all` restores the newest first, which decides the rules that 0.8.0 has saved.
+Promise, docs/operating/recovery.md: `--all` restores the newest first, which decides the rules that 0.8.0 has saved.
 Right: the order is the same as without the errors. --control fails no read."""
 
 from rig_recovery import *

@@ -1,7 +1,7 @@
 """0.8.0 has written, merged and closed a tree, and the cluster is upgraded. A partition then loses its manifest and its watermark.
 Its file is sound. `recover` gives up all its nodes, says that none was readable, and exits with 0. The tree is then empty and "sound".
 
-Promise: docs/recovery.md says that a stored node is given up only if it lacks an ancestor, and that for a manifest which the logs cannot
+Promise: docs/operating/recovery.md says that a stored node is given up only if it lacks an ancestor, and that for a manifest which the logs cannot
 give again the command "names it, exits with 1 and gives up nothing".
 Cause: crates/engine/src/log/partition/lost_manifest.rs, `give_up_stray_files`, takes the files for late uploads unless there is a watermark or
 `ends/P`. 0.8.0 wrote no `ends/P`, and the upgrade adds none without an append. The partition's receipts do not count.

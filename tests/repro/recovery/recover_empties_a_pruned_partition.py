@@ -2,7 +2,7 @@
 an empty manifest, says that 0 nodes were readable, and exits with 0. `verify` then calls the empty tree sound.
 
 Promise: if the logs cannot give a lost manifest, "the command names it, exits with 1 and gives up nothing", and "merged nodes cannot be
-given up" (docs/recovery.md).
+given up" (docs/operating/recovery.md).
 Cause: log/partition/lost_manifest.rs, `give_up_stray_files`, takes files with no `ends/P` for uploads that have landed in an older copy of
 the store. A pruning writes no `ends/P` for its incarnation.
 Right: `recover` exits with 1 and changes nothing, as for a tree that was only closed.

@@ -1,7 +1,7 @@
 """A batch that 0.8.0 has acknowledged has sound nodes, and then a child of a node whose slot is lost. There is no failover.
 After the upgrade, `recover` gives up the sound nodes too.
 
-Promise, docs/recovery.md: without a failover, a stored node is given up only if it lacks an ancestor or an earlier node of its stream.
+Promise, docs/operating/recovery.md: without a failover, a stored node is given up only if it lacks an ancestor or an earlier node of its stream.
 Cause: only `acks/` sets `lacks_acknowledged` in log/partition/stranded.rs, and a log of 0.8.0 has none. So its gap passes for a failover.
 Right: only the orphan goes.
 --control writes the tree with this release."""

@@ -1,6 +1,6 @@
 """As recover_gives_up_sound_nodes_of_0_8_0.py, but the batch is still in the log, whose writer has left in good order.
 
-Promise, docs/recovery.md: without a failover, a stored node is given up only if it lacks an ancestor or an earlier node of its stream.
+Promise, docs/operating/recovery.md: without a failover, a stored node is given up only if it lacks an ancestor or an earlier node of its stream.
 Cause: log/partition/stranded.rs does not ask the writer's witness, in which 0.8.0 notes how far its log is acknowledged.
 Right: only the orphan goes.
 --control writes the tree with this release."""

@@ -1,7 +1,7 @@
 """Twelve writers in four partitions fork from one another. A slot of partition 0 is lost after the others have merged descendants of its node.
 `recover` runs beside the writers, exits with 1, and the tree stays `corrupt` for good.
 
-Promise, docs/recovery.md: the command makes the tree serve again, gives up only what lacks an ancestor or an earlier node of its stream,
+Promise, docs/operating/recovery.md: the command makes the tree serve again, gives up only what lacks an ancestor or an earlier node of its stream,
 and counts that.
 Cause: crates/engine/src/recover gave up only unmerged pieces.
 Right: the tree verifies, and has exactly the nodes that depend on nothing lost.

@@ -1,7 +1,7 @@
 """One of three stores goes back to before a takeover. It held no copy of the new owner's log. `recover` runs before any node, and
 finds no loss. Some trees then lack acknowledged nodes, which the log has twice.
 
-Promise, docs/limits.md: `recover` takes such a takeover's appends from the logs.
+Promise, docs/reference/limits.md: `recover` takes such a takeover's appends from the logs.
 Cause: the search of the logs looked only at slots with one copy. A log lies in two of the stores.
 Right: each tree has all its nodes. The control takes back a store that held a copy.
 """

@@ -1,7 +1,7 @@
 """An owner is killed between a takeover and its first commit, and the next one acknowledges appends. Then one of two stores goes
 back to before both. `recover` runs before any node and finds no loss, but some trees lack those appends, which the log still has.
 
-Promise, docs/limits.md: `recover` takes such a takeover's appends from the logs.
+Promise, docs/reference/limits.md: `recover` takes such a takeover's appends from the logs.
 Cause: the first opening has used the number at which the older manifest ends, and `starts_of_written_epochs` in
 crates/engine/src/log/search.rs leaves out epochs with no piece. So `add_epochs_from_logs` finds no start at that end.
 Right: each tree has all its nodes, or its loss is reported. The control kills the owner before it is asked for anything.

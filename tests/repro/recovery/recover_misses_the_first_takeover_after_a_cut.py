@@ -1,7 +1,7 @@
 """`recover` has given up a lost slot. The nodes start and acknowledge appends, and then one of two stores goes back to just after
 that recovery. `recover` runs before any node and finds no gap, but some trees lack those appends, which the log still has.
 
-Promise, docs/limits.md: `recover` takes such a takeover's appends from the logs.
+Promise, docs/reference/limits.md: `recover` takes such a takeover's appends from the logs.
 Cause: `was_cut_here` in crates/engine/src/log/partition/rebuild.rs adds no epoch where the last recovery has cut, which is also
 where the next owner begins.
 Right: each tree has all its nodes, or the new loss is reported. The control loses no slot, so the first `recover` cuts nothing.

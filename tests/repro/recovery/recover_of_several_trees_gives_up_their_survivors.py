@@ -1,7 +1,7 @@
 """Three trees each lose one slot, and have later appends of another stream. One `rootline recover` covers them all. It keeps those appends
 in one tree, and gives them up in the others, since it finds its own new log damaged.
 
-Promise: `recover` keeps the appends that depend on nothing lost (docs/recovery.md).
+Promise: `recover` keeps the appends that depend on nothing lost (docs/operating/recovery.md).
 
 Cause: the command gives every tree's recovery a clone of one `Environment`, and so the same seed. Each then draws the same seal, and the
 same name for its new log (crates/engine/src/log/partition/give_up.rs, `write_epoch`). That takes another tree's slot for its own,

@@ -1,7 +1,7 @@
 """Three young trees lose their manifests and receipts, as when one of several stores goes back. One `rootline recover` covers them all, exits
 with 0, and says that their nodes are written again from the logs. Only one tree has them. The others give 404 for their own, and count that tree's.
 
-Promises: `recover` keeps the appends that depend on nothing lost (docs/recovery.md), and a tree holds only what was appended to it.
+Promises: `recover` keeps the appends that depend on nothing lost (docs/operating/recovery.md), and a tree holds only what was appended to it.
 
 Cause: the command gives every tree's recovery a clone of one `Environment`, and so the same seed. Each then draws the same seal, and the
 same name for its new log (crates/engine/src/log/partition/give_up.rs, `write_epoch`). That takes another tree's slot for its own,

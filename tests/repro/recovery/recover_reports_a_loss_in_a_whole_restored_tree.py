@@ -1,7 +1,7 @@
 """A tree is restored from a backup that was taken before its first merge, and loses its manifest. All its slots are there.
 `verify --repair` does not rebuild it, and `recover` says that it "gave up the appends" and records a recovery, although every node stays.
 
-Promise: docs/recovery.md says that `--repair` rebuilds the manifest of a young partition, and the changelog that `recover` gives up
+Promise: docs/operating/recovery.md says that `--repair` rebuilds the manifest of a young partition, and the changelog that `recover` gives up
 nothing for a lost manifest and counts truly.
 Cause: crates/engine/src/log/partition, `manifest_by_receipts`, needs a receipt, and a restored log has only plain fences. `plan` then
 takes the log's end for a gap, although `ends/0` and the descriptor's `restores` say that it ends there.

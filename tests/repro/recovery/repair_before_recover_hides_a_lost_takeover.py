@@ -1,8 +1,8 @@
-"""One of two stores goes back to before a takeover. The operator runs `verify --repair` on the trees, as docs/recovery.md advises
+"""One of two stores goes back to before a takeover. The operator runs `verify --repair` on the trees, as docs/operating/recovery.md advises
 first for `corrupt`, and then `recover`, before any node starts. Some trees lack acknowledged nodes that the logs have, and nothing
 says so.
 
-Promise, docs/limits.md: `recover` takes such a takeover's appends from the logs.
+Promise, docs/reference/limits.md: `recover` takes such a takeover's appends from the logs.
 Cause: the search of the logs looked only at slots with one copy, and the repair of any tree in the
 same log had written their second.
 Right: each tree has all its nodes. The control recovers first.

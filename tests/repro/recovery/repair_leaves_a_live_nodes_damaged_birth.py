@@ -1,7 +1,7 @@
 """A byte of a running ingest node's object under `births/` is damaged. `verify --repair` says that the tree is sound, and after
 the next append `verify` calls it damaged again. That repeats for as long as the node runs.
 
-Promise, docs/recovery.md: `--repair` mends a damaged object under `births/`.
+Promise, docs/operating/recovery.md: `--repair` mends a damaged object under `births/`.
 Cause: `repair` in crates/engine/src/verify/logs.rs only fences the log. The node's next log has the same birth.
 Right: the tree stays sound after its repair. --control damages nothing."""
 

@@ -1,8 +1,8 @@
 """`used-names/t` is lost. `verify --repair` calls the tree sound, and does not write it again. When the descriptor is lost later,
 the tree is gone in silence: `recover` and `backup --all` exit with 0 without it, and its name can be created again, empty.
 
-Promise: docs/recovery.md says that `--repair` writes a small record that repeats others again, whether it is damaged or lost, and
-docs/promises.md that a lost descriptor gives `corrupt`.
+Promise: docs/operating/recovery.md says that `--repair` writes a small record that repeats others again, whether it is damaged or lost, and
+docs/internals/promises.md that a lost descriptor gives `corrupt`.
 Cause: crates/engine/src/verify/records.rs, `flaws`, looks at that record only `if_damaged`. The same holds for `ends/P`, `watermark`,
 `names/NAME` and a project's copy.
 Right: `--repair` writes it again.

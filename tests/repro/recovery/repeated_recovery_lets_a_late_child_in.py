@@ -1,7 +1,7 @@
 """Both copies of a slot are lost. `rootline recover` is killed just after it has ended that partition, is run again, and exits with 0.
 Meanwhile another owner's write of a slot is slow. It holds a child of a node that was given up, and is acknowledged afterwards.
 
-Promises B4 and F9, and docs/recovery.md: no append is acknowledged on a lost parent, and the command may be killed and run again.
+Promises B4 and F9, and docs/operating/recovery.md: no append is acknowledged on a lost parent, and the command may be killed and run again.
 Cause: crates/engine/src/recover/mod.rs, run_round, calls stop_late_children only if the same process has made the cut.
 Expected: the child is refused, or else its path is whole.
 --control lets the first run finish."""

@@ -1,7 +1,7 @@
 """A merged batch has sound nodes, and then a child of a node whose slot is lost. Its file is missing too when `recover` first runs.
 The operator puts the file back, as the command asks, and runs it again. That gives up the sound nodes too.
 
-Promise, docs/recovery.md: without a failover, a stored node is given up only if it lacks an ancestor or an earlier node of its stream.
+Promise, docs/operating/recovery.md: without a failover, a stored node is given up only if it lacks an ancestor or an earlier node of its stream.
 Cause: `merged_orphans::add_to` passes over the damage, and the lost slot is cut all the same. Only that gap set `trusts_records`,
 so the next run acts as after a failover, where a stream's nodes in one slot go together.
 Right: only the orphan goes.

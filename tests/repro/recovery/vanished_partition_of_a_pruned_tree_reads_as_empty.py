@@ -1,7 +1,7 @@
 """All objects of one partition of a pruned tree vanish. The tree then counts half its crashes with a 200, `verify` calls it sound,
 and a first backup exits with 0. --restored shows the same for a restored tree.
 
-Promise: "A partition whose objects have all vanished is `corrupt`, and not empty" (the changelog; docs/stores.md#minio).
+Promise: "A partition whose objects have all vanished is `corrupt`, and not empty" (the changelog; docs/operating/stores.md#minio).
 Cause: `Descriptor::written` holds for one incarnation, and only a commit adds to it. The switch in retention/pruning.rs and
 `restore_as` in format/descriptor.rs give the tree a new incarnation with no partition noted.
 Right: the tree is `corrupt`, as one is that was only closed.

@@ -1,6 +1,6 @@
 """A tree and its records of copies each have a damaged receipt, and one `verify --repair` mends both.
 
-Promise, docs/formats.md: what a repair sets aside, and each epoch and seal, has a random name or id.
+Promise, docs/internals/formats.md: what a repair sets aside, and each epoch and seal, has a random name or id.
 Cause: crates/server/src/verify.rs gave both repairs one seed, so the second drew the numbers of the first.
 Right: the two objects that are set aside have different names.
 """

@@ -1,7 +1,7 @@
 """A tree is pruned twice within `--replica-lag`, and one of two stores fails over to a copy from before the first pruning.
 The collector deletes the only whole copy of the tree, and `recover` does not go back to it.
 
-Promises F11 (late deletes spare a copy that lags by less than `--replica-lag`), and docs/recovery.md: "Its old files then stay,
+Promises F11 (late deletes spare a copy that lags by less than `--replica-lag`), and docs/operating/recovery.md: "Its old files then stay,
 and `recover` undoes the pruning if they are whole."
 Cause: `needed_original` in crates/engine/src/jobs/pruned_copy.rs looks only at what the last pruning replaced. That is the first
 pruned copy, which lacks objects too. `retire` in compact/mod.rs collects every other retired incarnation.

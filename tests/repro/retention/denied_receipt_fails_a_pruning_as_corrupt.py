@@ -1,6 +1,6 @@
 """A store that lists a receipt and once does not give it makes a pruning fail for good, and spends its policy.
 
-Promises B7, H5 and docs/promises.md: "A read that fails, is garbled or denies a listed object never counts as an
+Promises B7, H5 and docs/internals/promises.md: "A read that fails, is garbled or denies a listed object never counts as an
 absence or as damage." The store loses nothing.
 
 Cause: `fences` in crates/engine/src/backup/files.rs leaves out a listed fence for which `slot_nonce` gives `None`.

@@ -1,6 +1,6 @@
 """A policy prunes its tree. An operator who does not know that lengthens the policy, and then withdraws it. Both are confirmed.
 
-Promise: "The first withdrawal after a policy's pruning fails with `conflict`" (docs/retention.md#policies).
+Promise: "The first withdrawal after a policy's pruning fails with `conflict`" (docs/guides/retention.md#policies).
 Cause: node/retention.rs, `set_policy`, reports the pruning only if no other policy was set since, and such a setting does not report it.
 Right: the withdrawal gives `conflict`, unless the new policy has.
 --control sets no new policy."""

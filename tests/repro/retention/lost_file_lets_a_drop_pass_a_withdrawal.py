@@ -1,7 +1,7 @@
 """A tree has lost one file, and the store was never full. A drop's first request gets a gateway's 504 and reaches no node.
 `rootline retain --forever` is confirmed, and then the command's repeat drops the whole tree.
 
-Promise: docs/retention.md#late-and-repeated-requests ("409 `conflict`, and it never takes effect"), and one lost object
+Promise: docs/guides/retention.md#late-and-repeated-requests ("409 `conflict`, and it never takes effect"), and one lost object
 deletes nothing else.
 Cause: `may_have_made_room` in crates/engine/src/jobs/collect.rs takes any missing file for a begun drop, and both clients
 then leave out the revision after any retry, although no attempt has met a full store.

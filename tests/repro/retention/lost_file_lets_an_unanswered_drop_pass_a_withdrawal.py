@@ -1,7 +1,7 @@
 """A tree has lost one file, and the store was never full. A drop's first request reaches no node, and gets no reply.
 `rootline retain --forever` is confirmed, and then the client's repeat drops the whole tree.
 
-Promise: docs/retention.md#late-and-repeated-requests, and one lost object deletes nothing else.
+Promise: docs/guides/retention.md#late-and-repeated-requests, and one lost object deletes nothing else.
 Cause: `may_have_made_room` in crates/engine/src/jobs/collect.rs takes any missing file for a begun drop, and both clients
 leave out the revision after an attempt without a reply. For Python, any broken or refused connection is one.
 Right: the drop is refused, and the tree stays. The control loses no file.

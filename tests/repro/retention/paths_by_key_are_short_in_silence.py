@@ -1,6 +1,6 @@
 """On a pruned tree, Python gives the paths of a key without its removed nodes, and does not say so.
 
-Promises Q7 and docs/retention.md#pruning-a-tree: searches for keys list what is left, "The command line and the page
+Promises Q7 and docs/guides/retention.md#pruning-a-tree: searches for keys list what is left, "The command line and the page
 say so, and Python gives a `ThinnedWarning`". Ten runs share a key, and the pruning keeps the one that crashed.
 
 Cause: `POST /paths` has the header `Rootline-Thinned`, but `forest.union` in python/src/rootline/forest.py ignores it.

@@ -1,7 +1,7 @@
 """A query node is restarted while it alone cannot reach the store. Its writer keeps sending a batch, and gets the retryable
 "the node is starting". The policy drops the tree.
 
-Promise: docs/retention.md says that a batch that reaches a node starts the time anew even if it is refused, and that a node that cannot reach
+Promise: docs/guides/retention.md says that a batch that reaches a node starts the time anew even if it is refused, and that a node that cannot reach
 the store stops all policies.
 Cause: `Call::node` in crates/server refuses the batch before `note_batch`, and a node that has not joined the roster is not asked.
 Right: the tree stays, or the page says that a node counts only once it has joined.

@@ -1,6 +1,6 @@
 """A policy drops a tree while a node keeps telling its writer to try again.
 
-Promises E7, F1 and docs/retention.md#policies: "A batch that reaches a node starts the time anew, even if it waits or
+Promises E7, F1 and docs/guides/retention.md#policies: "A batch that reaches a node starts the time anew, even if it waits or
 is refused." The one node that the writer knows loses its way to the store.
 
 Cause: `Retention::expire` in crates/engine/src/retention/policy.rs asks only `roster.serving()` for their last

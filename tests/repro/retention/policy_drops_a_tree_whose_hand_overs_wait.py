@@ -1,6 +1,6 @@
 """A policy drops a tree while its owner keeps telling a writer to try again.
 
-Promises B1, E7 and docs/retention.md#policies: "A batch that reaches its owner starts the time anew even if it is
+Promises B1, E7 and docs/guides/retention.md#policies: "A batch that reaches its owner starts the time anew even if it is
 refused." It takes no fault. A worker sends a hand-over straight to the only ingest node, whose parent a slower worker
 has not sent yet, and gets the retryable `parent_pending`.
 

@@ -1,6 +1,6 @@
 """A policy drops a tree whose writer never stopped, because other trees' uploads keep its owner full.
 
-Promises B1, B7, E7 and docs/retention.md#policies: time counts only while "its owners could take an append. A batch
+Promises B1, B7, E7 and docs/guides/retention.md#policies: time counts only while "its owners could take an append. A batch
 that reaches its owner starts the time anew even if it is refused." Writers of another tree upload large batches over
 slow links. The tree's own writer sends its batch straight to the only ingest node, gets 429, and tries again.
 

@@ -1,6 +1,6 @@
 """A policy drops a tree while its owner cannot commit, and a writer keeps trying to open a stream.
 
-Promises E7, F1 and docs/retention.md#policies: "Time counts only while ... its owners could take an append." The
+Promises E7, F1 and docs/guides/retention.md#policies: "Time counts only while ... its owners could take an append." The
 store throttles the writes of the log's slots. A job that comes back must open a stream before it can send a batch,
 and is told again and again to retry.
 

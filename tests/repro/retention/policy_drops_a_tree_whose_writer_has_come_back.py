@@ -1,6 +1,6 @@
 """A policy drops a tree a few seconds after a writer has opened a stream in it.
 
-Promise docs/retention.md#policies: "A writer that comes back before the close keeps the tree open." It takes no
+Promise docs/guides/retention.md#policies: "A writer that comes back before the close keeps the tree open." It takes no
 fault. A job starts shortly before the time is up, opens its stream, and needs a moment for its first batch.
 
 Cause: crates/engine/src/retention/policy.rs counts only nodes and batches. An opening puts a policy off only if it

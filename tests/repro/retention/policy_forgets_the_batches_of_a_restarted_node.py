@@ -1,7 +1,7 @@
 """A node that has lost its way to the store keeps telling a writer to try again, and the tree's policy waits. The operator
 restarts that node in order, and the policy drops the tree within seconds of the last refused batch.
 
-Promises E7, F1 and docs/retention.md#policies: "A batch that reaches a node starts the time anew, even if it waits or
+Promises E7, F1 and docs/guides/retention.md#policies: "A batch that reaches a node starts the time anew, even if it waits or
 is refused."
 
 Cause: only that node's memory has these batches. `count_idle_time` in crates/engine/src/retention/policy.rs asks only

@@ -1,6 +1,6 @@
 """A pruning that a policy began under 0.8.0 removes nodes after the upgrade, against a confirmed withdrawal.
 
-Promises E9 and docs/retention.md#policies: `--forever` "also ends a pruning that the last one has begun", and one is
+Promises E9 and docs/guides/retention.md#policies: `--forever` "also ends a pruning that the last one has begun", and one is
 given up once all nodes have been down together. The cluster is stopped for the upgrade while a policy prunes. The
 policy is withdrawn on the new release, before any compact node has started.
 

@@ -1,6 +1,6 @@
 """A drop gets `conflict`, and has deleted the tree's files all the same.
 
-Promises B1 and docs/retention.md#late-and-repeated-requests: a request that might undo a later change gets "409
+Promises B1 and docs/guides/retention.md#late-and-repeated-requests: a request that might undo a later change gets "409
 `conflict`, and it never takes effect". The store is full until the drop has made room. `rootline retain --forever`
 gets that room first, as any change of the tree may that is waiting for it, and is confirmed.
 

@@ -1,7 +1,7 @@
 """`rootline drop` fails with `conflict`, and has deleted the tree's files all the same.
 
-Promises B1, docs/stores.md#a-full-store ("From then on no other change of the tree refuses that request") and
-docs/retention.md#late-and-repeated-requests ("409 `conflict`, and it never takes effect"). The store stays full after
+Promises B1, docs/operating/stores.md#a-full-store ("From then on no other change of the tree refuses that request") and
+docs/guides/retention.md#late-and-repeated-requests ("409 `conflict`, and it never takes effect"). The store stays full after
 the deletes, as one with versioning does, so the drop gets a 503 and the command repeats it. Then the store has room,
 and `rootline retain --forever` comes first and is confirmed.
 

@@ -1,6 +1,6 @@
 """`retain --forever` exits with 0 and says "keep", although the policy has removed nodes while it ran.
 
-Promise: docs/retention.md#policies, "If the policy removes nodes while the command runs, the command fails."
+Promise: docs/guides/retention.md#policies, "If the policy removes nodes while the command runs, the command fails."
 It takes a gateway that answers 504 for some seconds, which the command waits out.
 
 Cause: `set_policy` in crates/engine/src/node/retention.rs sees an `Expiry` only after the revision that the command has

@@ -1,6 +1,6 @@
 """A withdrawn policy drops a tree after a short rollback, while the node that confirmed the withdrawal still runs.
 
-Promises B1, E9 and docs/promises.md#a-store-that-loses-writes: "Retention policies are held". The stated exception
+Promises B1, E9 and docs/internals/promises.md#a-store-that-loses-writes: "Retention policies are held". The stated exception
 needs every node that has seen the lost write to be killed. Here the store loses its last write, and the node that
 made it does not find the store afterwards, as if it still had the failed primary's address.
 

@@ -1,6 +1,6 @@
 """Two seconds in which the store's replies are garbled end every busy node, each saying that the store was restored. No stored byte is wrong.
 
-Promise F11: "Ten bad reads in a row give `corrupt`", which names the object (docs/promises.md); F8: no process ends by itself.
+Promise F11: "Ten bad reads in a row give `corrupt`", which names the object (docs/internals/promises.md); F8: no process ends by itself.
 
 Cause: store/witness.rs, Witness::judge, takes a witness that it cannot read (Code::Corrupt) for one that has gone back, and calls Store::has_lost.
 The ten reads follow one another with no pause (store/mod.rs, read_in), so a burst of milliseconds is enough.

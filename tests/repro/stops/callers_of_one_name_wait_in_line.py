@@ -1,7 +1,7 @@
 """On a store that takes one write a second to a name, as Google's and R2 do, 30 workers open one named stream at once. They are answered
 one by one, 1.1 s apart, so the last waits over 30 s. 0.4.0 answers all within 2 s. There is no fault. Workers that all create one tree wait likewise.
 
-Promise W10 (every caller of a name gets the stream); docs/stores.md#one-write-a-second-to-a-name adds only 1.1 s to an acknowledgement.
+Promise W10 (every caller of a name gets the stream); docs/operating/stores.md#one-write-a-second-to-a-name adds only 1.1 s to an acknowledgement.
 
 Cause: ingest/named.rs, open_named, reads the name's copy first, and later gives that old reading to store/slots.rs, offer_record. That waits for
 a turn at the name without a deadline, and then writes without reading again. So each caller uses up a turn for a write that must fail.

@@ -1,6 +1,6 @@
 """The only compact node loses the store in the middle of a merge, and stays up. Appends then get 429 for as long as it lives; killing it cures that.
 
-Promise L7, and docs/promises.md (5): "No compact node serves: the owner does all that its appends would wait for". This one fails /healthz
+Promise L7, and docs/internals/promises.md (5): "No compact node serves: the owner does all that its appends would wait for". This one fails /healthz
 and can do nothing. The same holds for several compact nodes that lose the store together, as when their role's credentials are revoked.
 
 Cause: the last of a role is never suspended, nor are peers that are all alike (cluster/coordinator.rs, can_spare; cluster/health.rs), and its

@@ -1,6 +1,6 @@
 """M1, M3: appends count "by the larger of their sent and decoded size", but dictionary-encoded bodies are let in as small.
 
-A writer's events repeat one 16 KB text, and it sends `body` dictionary-encoded, as docs/api.md allows (a pandas
+A writer's events repeat one 16 KB text, and it sends `body` dictionary-encoded, as docs/reference/api.md allows (a pandas
 category, a DuckDB ENUM). A batch with 3,000 such events is under 0.1 MB as sent and 49 MB decoded: within every limit,
 and smaller than the pool of appends. Eight at once take an ingest node to twice its --memory.
 

@@ -1,4 +1,4 @@
-"""The operator revokes the last append token as docs/deploying.md says: by emptying its file. The node applies that, stays ready and
+"""The operator revokes the last append token as docs/operating/deploying.md says: by emptying its file. The node applies that, stays ready and
 raises no alert. At its next start, after a crash or in a rolling upgrade, it exits with 1. Every node that shares the secret does the same.
 
 Promises: S4 (an emptied file revokes; a change that a node cannot use raises `rootline_unusable_secrets`), F1 and F8 (a restart costs only time).

@@ -1,7 +1,7 @@
 """The only compact node gets garbled bytes for its reads of data files, so each of its jobs fails within a second. The owner merges the log, but never
 gets to archive a run. At 96 runs, appends get 429 for as long as that compact node lives. Killing it cures that.
 
-Promise L7, and docs/promises.md (5): "Compact nodes serve, and cannot finish their jobs: after 14 s the owner revokes the claims that its appends
+Promise L7, and docs/internals/promises.md (5): "Compact nodes serve, and cannot finish their jobs: after 14 s the owner revokes the claims that its appends
 will wait for, and does those jobs".
 
 Cause: jobs/worker.rs, update, gives up a failed job and claims the same work again in one swap, under a new id. So the oldest run is never free,

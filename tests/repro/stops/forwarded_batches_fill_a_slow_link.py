@@ -1,6 +1,6 @@
 """Forty batches of 500 kB go through a query node to their owner, over a link that would carry them all in 20 s.
 
-docs/architecture.md: slowness is never answered with more load. Cause: a node forwarded all its clients' batches at once. They shared the link
+docs/internals/architecture.md: slowness is never answered with more load. Cause: a node forwarded all its clients' batches at once. They shared the link
 evenly, each came slower than the 64 KiB/s that a body must keep, and all were cut and sent again.
 
 Expected: at least half are saved in twice the time that the link needs. --control sends two at a time.

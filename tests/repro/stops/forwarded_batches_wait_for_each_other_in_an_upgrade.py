@@ -2,7 +2,7 @@
 
 Between two old nodes, or two new ones, they are saved in a second or two. Here few or none are saved in 30 s, and the tries get 409 `sequence_gap`.
 
-Promise W9: up to 16 batches may be in flight. docs/deploying.md: nodes are replaced one at a time, and a new query node forwards to the old owners.
+Promise W9: up to 16 batches may be in flight. docs/operating/deploying.md: nodes are replaced one at a time, and a new query node forwards to the old owners.
 Cause: a batch counts as on its way until the reply's head (engine/src/cluster/forwards.rs), which an owner of 0.5.1 sends only at the end.
 A batch that has overtaken its predecessor waits there for 2 s and fills the width, so the predecessor is not sent. Such a wait never widens it.
 

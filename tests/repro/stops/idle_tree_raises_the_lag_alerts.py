@@ -1,6 +1,6 @@
 """A few appends on a cluster with the default `--replica-lag`, and then silence. Everything is merged within seconds.
 
-docs/operating.md: `rootline_merge_lag_milliseconds` is the "age of the oldest unmerged append in this compact node's partitions".
+docs/operating/operating.md: `rootline_merge_lag_milliseconds` is the "age of the oldest unmerged append in this compact node's partitions".
 `RootlineMergesBehind` and `RootlinePacksBehind` fire on it and on the pack lag, and tell the operator to add compact nodes.
 
 Cause: compact/visit.rs, take_turn, calls note_waiting before the update that publishes the last merge. `rest` then sleeps out the lag

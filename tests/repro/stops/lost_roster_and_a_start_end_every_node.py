@@ -1,6 +1,6 @@
 """The roster is deleted, and a node starts before the coordinator's next renewal. Every running node exits, though the store has lost nothing else.
 
-Promise F8, and docs/promises.md on a lost roster: "A node that still finds its witness writes it again".
+Promise F8, and docs/internals/promises.md on a lost roster: "A node that still finds its witness writes it again".
 
 Cause: cluster/membership/install.rs, install_from_store. Only version 0 counts as deleted. The newcomer founds a cluster with version 1, which
 the others take for a store that has gone back, without a look at their witnesses.

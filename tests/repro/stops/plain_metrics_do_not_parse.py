@@ -1,7 +1,7 @@
 """/metrics calls itself Prometheus text 0.0.4 to a scraper that does not ask for OpenMetrics, but has `# TYPE ... info`, which that format lacks.
 Prometheus's parser of it rejects the whole page: `promtool check metrics` says 'unknown metric type "info"'.
 
-Promise D9; docs/api.md says "Prometheus text". https://prometheus.io/docs/instrumenting/exposition_formats/ allows five types.
+Promise D9; docs/reference/api.md says "Prometheus text". https://prometheus.io/docs/instrumenting/exposition_formats/ allows five types.
 Cause: server/src/routes/node.rs, metrics, chooses the Content-Type by Accept, but always encodes OpenMetrics.
 
 Expected: the body is of the format that its Content-Type names.

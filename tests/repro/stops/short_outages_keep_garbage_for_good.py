@@ -1,6 +1,6 @@
 """A tree takes appends, and the store is out for 9 s now and then, more often than once in `--replica-lag`. No node restarts.
 
-Promise L5 and docs/deploying.md: garbage stays for the lag, "counted anew when its compact node restarts or its partition moves".
+Promise L5 and docs/operating/deploying.md: garbage stays for the lag, "counted anew when its compact node restarts or its partition moves".
 
 Cause: jobs/garbage.rs keeps the times of its sightings in the visit, and compact/visit.rs ends an idle visit at any failed turn.
 So one failed request in each 15 minutes keeps all of a partition's garbage. The lag is 25 s here, to be quick.

@@ -1,6 +1,6 @@
 """S4: "a bad change keeps the old ones and raises rootline_unusable_secrets", but not for a certificate that cannot work.
 
-docs/deploying.md: "The certificate must name the host in --advertise". A renewal puts a certificate for another name
+docs/operating/deploying.md: "The certificate must name the host in --advertise". A renewal puts a certificate for another name
 (or with --expired, one that has expired) into the shared files. Every node takes it within 3 s and drops its open
 connections to the others, so appends through other nodes fail; /healthz stays 200 and the metric stays 0.
 

@@ -2,7 +2,7 @@
 is upgraded as the changelog says. Appends then resume in one partition every 1.1 s, so the last waits over 20 s. There is no fault.
 After a restart of 0.4.0 all resume within a second.
 
-Promises F3 (partitions move within 3 s) and F12; neither the changelog nor docs/stores.md names this pause.
+Promises F3 (partitions move within 3 s) and F12; neither the changelog nor docs/operating/stores.md names this pause.
 
 Cause: each takeover (ingest/owner.rs, take_over) waits for catalog/used_names.rs, note_name. All find the tree's note absent, and offer it through
 store/slots.rs, offer_record. That waits for a turn at the name without a deadline, and then writes without reading again. So each uses up a turn for

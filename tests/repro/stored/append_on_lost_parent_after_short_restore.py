@@ -1,6 +1,6 @@
 """After a restore that loses under 4 s, an append that is sent AFTER the restore is acknowledged on a lost parent, and the tree is corrupt for good.
 
-Promise R11: a node whose store went back "acknowledges no append that came after the restore" (docs/deploying.md), R12: the tree stays
+Promise R11: a node whose store went back "acknowledges no append that came after the restore" (docs/operating/deploying.md), R12: the tree stays
 sound, and B4: an unknown parent is refused. The documents except only a request that "was begun before [the restore] and takes effect after it,
 with no failure between". Here the store is killed and started again on the copy, and the append is sent only once it is back.
 

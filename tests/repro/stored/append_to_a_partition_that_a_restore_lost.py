@@ -2,8 +2,8 @@
 lands in the lost partition, and its append is acknowledged. The node is unknown from then on, and `verify` calls the tree sound.
 With --create it is the whole tree that the replica lacks.
 
-Promise R11 and B1 (docs/deploying.md: a node that was left running "acknowledges no append that came after the restore"). No request crosses the
-failover, and docs/promises.md has no such exception.
+Promise R11 and B1 (docs/operating/deploying.md: a node that was left running "acknowledges no append that came after the restore"). No request crosses the
+failover, and docs/internals/promises.md has no such exception.
 
 Cause: a takeover (catalog/fence.rs) and a commit (ingest/log.rs) look only at the witness, which misses a loss of under 4 s, and at the log's own
 slots, of which a new partition has none. The descriptor comes from the cache (catalog/directory.rs), and is reread only after 2 s.

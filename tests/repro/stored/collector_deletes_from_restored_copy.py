@@ -1,7 +1,7 @@
 """A compact node that runs through a restore deletes, from the restored copy, log slots that the copy still needs.
 
 Promise R12: "A store that goes back under a busy ingest node leaves the tree sound, and restarted nodes serve what the copy
-holds" (CHANGELOG.md 0.4.0; docs/deploying.md, "Copying the whole prefix", says the same of any node that was left running).
+holds" (CHANGELOG.md 0.4.0; docs/operating/deploying.md, "Copying the whole prefix", says the same of any node that was left running).
 The loss is silent: the nodes are `unknown_node`, and `verify` finds the tree sound.
 The documents except only a request that "was begun before [the restore] and takes effect after it, with no failure between".
 Here the store is killed and started again on the copy, so no request spans the restore: the deletes begin after it.

@@ -1,7 +1,7 @@
 """One bit of a tree's descriptor flips. The manual says "drop and restore the tree", but `rootline drop` fails with `corrupt`, and so does
 `restore`. Python's and Rust's `drop_tree` fail alike. Only a DELETE by hand works.
 
-Promises: W2, R9, docs/operating.md "Checking stored data", and docs/deploying.md: "A damaged tree can be dropped too".
+Promises: W2, R9, docs/operating/operating.md "Checking stored data", and docs/operating/deploying.md: "A damaged tree can be dropped too".
 Cause: catalog/lifecycle.rs `begin_drop` gives a damaged descriptor up only if no incarnation is named. Every client first asks for the
 incarnation, which fails, and always names it.
 Expected: the drop and the restore work.

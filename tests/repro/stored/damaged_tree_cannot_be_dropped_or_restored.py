@@ -2,7 +2,7 @@
 messages say: `verify` names it, `restore` says "drop it", and so the tree is dropped and restored from its backup.
 
 Promises: W2 (after DELETE the name is free), R8 and R9 (restore beside the live cluster, under the old name), and
-docs/operating.md "Checking stored data": for a damaged manifest, "restore the tree".
+docs/operating/operating.md "Checking stored data": for a damaged manifest, "restore the tree".
 Cause: catalog/lifecycle.rs. `begin_drop` sets the descriptor to Dropping for good, and `close` then needs to read the damaged
 object; it gets round only a manifest that is absent. The drop fails half-way, every later attempt fails alike, and
 backup/restore.rs refuses any state but Absent. The healthy partitions are gone for readers too, and `verify` says "no tree".

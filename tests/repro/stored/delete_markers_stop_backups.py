@@ -1,6 +1,6 @@
 """In a bucket with versions, two days' delete markers in one log stop every backup, older `since` tokens, and the emptying of a dropped tree.
 
-Promises R4, X6, L8. docs/stores.md allows versions if they are kept "briefly", and docs/operating.md says of such listings: "Collection goes on
+Promises R4, X6, L8. docs/operating/stores.md allows versions if they are kept "briefly", and docs/operating/operating.md says of such listings: "Collection goes on
 meanwhile; only orphans stay". Each commit's slot is deleted, so a busy partition leaves 600,000 markers a day under log/, and no lifecycle
 rule of S3 removes one in under a day. A listing must walk them (https://xuanwo.io/2025/02-why-s3-list-objects-taking-120s-to-respond), and may give
 pages with no keys and a token for the next. The stand-in has no versions. Here the proxy walks a million markers in 10 s, and answers each request in 0.1 s.

@@ -2,7 +2,7 @@
 
 Promise R12 and B1: restarted nodes "serve what the copy holds".
 
-A slot's second copy goes only after a later look at the manifest. A run's file has no second copy, so docs/promises.md excepts that.
+A slot's second copy goes only after a later look at the manifest. A run's file has no second copy, so docs/internals/promises.md excepts that.
 
 Expected: the five nodes that the copy held are there.
 --control lets the delete land just before the failover."""

@@ -1,7 +1,7 @@
 """The store fails in the middle of a drop, and comes back as a copy from just before it. The drop goes on, closes the logs of a tree that is live there,
 and gives 200. The tree is then listed, and `PUT` says that it exists, but every append gets `unknown_tree`, until it is dropped again.
 
-Promise W1, W2 ("the name is free") and R12. The exceptions in docs/promises.md are deletes and commits that cross a restore with no failure between.
+Promise W1, W2 ("the name is free") and R12. The exceptions in docs/internals/promises.md are deletes and commits that cross a restore with no failure between.
 
 Cause: catalog/closing.rs writes its fences with no look at the descriptor after a failure, and the witness misses a loss of under 4 s.
 catalog/lifecycle.rs, finish_drop, succeeds although the descriptor is live again, and `create` does not notice closed logs.

@@ -1,7 +1,7 @@
 """One slot of a busy log is lost, and two slots follow it. The gap reads as the log's end, and the next owner overwrites the two sound slots.
 
 Promise R13 ("a hole in a log gives `corrupt`, never a shorter log"), R14 (after the loss of one object Rootline "deletes nothing more"), R2, B1.
-0.3.0 gave `corrupt`. docs/promises.md admits the shorter log, but not that the slots behind the gap are destroyed.
+0.3.0 gave `corrupt`. docs/internals/promises.md admits the shorter log, but not that the slots behind the gap are destroyed.
 
 Cause: lsm/holes.rs, first_that_is_no_stray, takes up to two slots without a voucher for strays. Partition::write_slot replaces them with If-Match.
 

@@ -1,7 +1,7 @@
-"""A tree's descriptor is lost, and the operator gives the tree up as the error and docs/operating.md advise. If that is by deleting `used-names/NAME`, each node that
+"""A tree's descriptor is lost, and the operator gives the tree up as the error and docs/operating/operating.md advise. If that is by deleting `used-names/NAME`, each node that
 has the tree open then exits at its next look at the name, so one query of it stops the appends to all other trees.
 
-Promises: no process ends by itself (F8); the loss of a descriptor costs only its tree (docs/promises.md, "A store that loses one object").
+Promises: no process ends by itself (F8); the loss of a descriptor costs only its tree (docs/internals/promises.md, "A store that loses one object").
 
 Cause: `Catalog::read` takes a descriptor whose version is below the one that it has seen for a store that has gone back, and an absent one has version 0.
 

@@ -1,7 +1,7 @@
 """A store that ignores where a listing should start passes the start-up check. Then an ordinary restart of an ingest node ends a query node with
 "the store has lost a write", and sound `since` tokens are refused for good.
 
-Promises D3, D5, X6, F8. docs/stores.md names Azurite, with no version, and Azurite ignores `startFrom` up to 3.36.0
+Promises D3, D5, X6, F8. docs/operating/stores.md names Azurite, with no version, and Azurite ignores `startFrom` up to 3.36.0
 (https://github.com/Azure/Azurite/pull/2688). The proxy does the same with S3's `start-after`.
 
 Cause: store/mod.rs, Store::list_page, takes whatever keys come back, and store/probe.rs lists after its scratch key but ignores the answer.

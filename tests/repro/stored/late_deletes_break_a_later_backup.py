@@ -1,7 +1,7 @@
 """A tree is backed up and restored elsewhere. The original's next backup commits, and its deletes are slow. Meanwhile the restored copy is
 backed up to the same prefix. Both runs exit with 0, and the backup cannot be restored.
 
-Promises: R5 (the last snapshot stays whole), R6 (a restored copy goes on from the backup), and docs/deploying.md: "Of runs that overlap,
+Promises: R5 (the last snapshot stays whole), R6 (a restored copy goes on from the backup), and docs/operating/deploying.md: "Of runs that overlap,
 even of a tree and its restored copy, one commits and the others exit with 75".
 Cause: backup/inventory.rs takes the files that this image has merged for files that "no later image can need", and backup/save.rs deletes
 them after its commit, with no look at the record. But a copy with the same appends may not have merged them. `check_history` accepts it,

@@ -1,6 +1,6 @@
 """The store goes back to a copy in which a partition was still empty, and a merge's upload is repeated into it. The sound copy is `corrupt` for good.
 
-Promise R12 (docs/deploying.md: "Started again, the nodes serve what the copy holds"; the exceptions in docs/promises.md are commits and
+Promise R12 (docs/operating/deploying.md: "Started again, the nodes serve what the copy holds"; the exceptions in docs/internals/promises.md are commits and
 deletes). The error asks for a manifest that the copy never had, and `verify --repair` does not help.
 
 Cause: lsm/lost_manifest.rs `is_uncollected` now takes an empty log for a collected one, so any data file without a manifest is a loss,

@@ -1,4 +1,4 @@
-"""A log has a gap, and the operator gives up the two slots after it as docs/operating.md says. One write of `verify --repair` gets a 503, is repeated, and
+"""A log has a gap, and the operator gives up the two slots after it as docs/operating/operating.md says. One write of `verify --repair` gets a 503, is repeated, and
 also takes effect late, when the log has gone on and its slots have been merged and collected. MinIO takes `If-Match` on an absent key, so the void
 stays below the floor. A token and a backup from after the repair are then refused for good, an idle query node gives `corrupt`, and `verify` says sound.
 

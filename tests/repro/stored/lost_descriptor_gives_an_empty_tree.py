@@ -2,7 +2,7 @@
 
 Acknowledged nodes get the final `unknown_node`, counts give 0, and `verify` calls the tree sound. Putting the descriptor back loses what came since.
 
-Promise B1, B6, H5. docs/promises.md excepts this under "What is not promised".
+Promise B1, B6, H5. docs/internals/promises.md excepts this under "What is not promised".
 
 Cause: `catalog/NAME` is the only record that a name was used, so catalog/lifecycle.rs takes its loss for a free name.
 

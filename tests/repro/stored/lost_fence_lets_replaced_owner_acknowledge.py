@@ -1,7 +1,7 @@
 """An owner is frozen while its commits are on their way, and is replaced. Its successor's fences are merged, and then lost. The commits land, and
 the owner wakes and acknowledges nodes that no reader ever finds.
 
-Promise B1, F2 ("a replaced owner commits nothing more"). docs/promises.md says of a lost fence only "Nothing, unless the owner that it replaced is
+Promise B1, F2 ("a replaced owner commits nothing more"). docs/internals/promises.md says of a lost fence only "Nothing, unless the owner that it replaced is
 still stalled".
 
 Cause: ingest/log.rs, Log::commit, takes a won slot for a commit however long ago it looked. Only the fence's presence can stop it.

@@ -1,6 +1,6 @@
 """After a young partition's manifest is lost, a query node says for good that an acknowledged node does not exist.
 
-Promise R14: "a lost manifest gives `corrupt`", "No swap begins it again" (docs/promises.md, "A store that loses one object"); B6, H5 and W3:
+Promise R14: "a lost manifest gives `corrupt`", "No swap begins it again" (docs/internals/promises.md, "A store that loses one object"); B6, H5 and W3:
 a query sees every earlier acknowledged append, and `unknown_node` means absent. Nothing is lost here but the manifest, and the node
 that is denied was acknowledged after that.
 

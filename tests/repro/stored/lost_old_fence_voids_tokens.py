@@ -1,6 +1,6 @@
 """The loss of one long-merged fence makes earlier `since` tokens final errors, and stops a query node that had the tree open.
 
-Promise R14, docs/promises.md, "A store that loses one object": for "a fence that was merged", what happens is "Nothing, unless the owner that it
+Promise R14, docs/internals/promises.md, "A store that loses one object": for "a fence that was merged", what happens is "Nothing, unless the owner that it
 replaced is still stalled". That owner is dead here. X6: any node takes a token while the tree lives. `verify` finds nothing wrong.
 
 Cause: lsm/continuity.rs, merged_epoch_before, finds an old slot's epoch from the next object in log/, on the ground that fences stay for good.

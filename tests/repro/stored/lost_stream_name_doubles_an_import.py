@@ -1,7 +1,7 @@
 """An import is interrupted, and the object that holds its stream's name is lost. Run again, it adds the saved part a second time, and exits with 0.
 
 Promise I15 ("the same nodes are saved once ... a second run continues an interrupted one"), W10 (a name gives the same stream while the tree
-lives). docs/promises.md says only that the name "gives a new stream".
+lives). docs/internals/promises.md says only that the name "gives a new stream".
 
 Cause: `trees/ID/streams/NAME` is the only record of a name, so its loss reads as a name that was never used, and `verify` does not miss it.
 crates/cli/src/import/upload.rs finds an earlier import by its content only if that is whole.

@@ -1,4 +1,4 @@
-"""The compact node dies as it publishes the merge of a log. A slot is lost, and the operator gives up the appends from there on as docs/operating.md says.
+"""The compact node dies as it publishes the merge of a log. A slot is lost, and the operator gives up the appends from there on as docs/operating/operating.md says.
 Appends resume, and the log uses those slots' numbers again. Then the merge's swap of the manifest lands. The acknowledged node is gone, those that were
 given up are back, and `verify` says sound.
 With --paused no write is late: the node is paused during the merge, and mostly publishes it as it wakes.

@@ -1,7 +1,7 @@
 """The store fails over to a replica that has a merge's claim and not yet its file. The merge is then published there, and the slots that
 it replaces are collected. Nodes that the replica held are gone for good.
 
-Promise R12 and B1 (docs/deploying.md: "Started again, the nodes serve what the copy holds"; docs/promises.md: "nothing is built on" what is
+Promise R12 and B1 (docs/operating/deploying.md: "Started again, the nodes serve what the copy holds"; docs/internals/promises.md: "nothing is built on" what is
 lost). The exceptions there are deletes and commits that cross the restore with no failure between. Here all requests fail for a second, and
 the write of the manifest begins after that.
 

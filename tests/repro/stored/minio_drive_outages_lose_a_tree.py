@@ -1,6 +1,6 @@
 """On MinIO with three drives, one drive is away for a while, and later another. Never are two away, and no byte is lost, but a tree is gone for good.
 
-Promises B1, H5, W1 ("200 if it exists"). docs/stores.md names MinIO, with no release or layout. For an object that it cannot read a quorum of, MinIO
+Promises B1, H5, W1 ("200 if it exists"). docs/operating/stores.md names MinIO, with no release or layout. For an object that it cannot read a quorum of, MinIO
 answers NoSuchKey and *ignores the conditions of a PUT* (https://github.com/minio/minio/issues/21603; mended by pull request 21653, of October 2025). It
 still lists the object. The release that .ci/run installs, 2025-01-20, does so. The stand-in never does.
 

@@ -1,7 +1,7 @@
 """A stream is opened by name, and the store fails, and comes back as a copy from before that. The name's write is repeated into the copy. From then on the
 name gives a stream that was never opened, so every append to it gets a final 400, and an import that uses the name can never go on.
 
-Promise W10, W7 and R12. The exceptions in docs/promises.md are deletes and commits that cross a restore with no failure between.
+Promise W10, W7 and R12. The exceptions in docs/internals/promises.md are deletes and commits that cross a restore with no failure between.
 
 Cause: ingest/named.rs, claim, swaps with no look at the witness or the log after a failure, and open_named never checks a stored name's stream.
 

@@ -1,4 +1,4 @@
-"""A restored tree loses slots that are not merged yet, and the operator gives them up as docs/operating.md says. Counts then name an earlier crash
+"""A restored tree loses slots that are not merged yet, and the operator gives them up as docs/operating/operating.md says. Counts then name an earlier crash
 as the newest. All clocks are right.
 
 Promise X8 (a group's `newest` was committed last). Release 0.6.0 answers rightly.

@@ -1,4 +1,4 @@
-"""The prefix is copied as docs/deploying.md "Copying the whole prefix" says (ingest and compact nodes stopped, query nodes left
+"""The prefix is copied as docs/operating/deploying.md "Copying the whole prefix" says (ingest and compact nodes stopped, query nodes left
 running). The original goes on. Later an ingest node is started on the copy, as for a staging cluster or a test of the copy.
 
 Promises: B1 and B6 (an acknowledged append survives and is seen), D1 (each prefix is its own cluster).

@@ -1,6 +1,6 @@
 """A quiet log loses one slot that two follow, over a week after its ingest node has ended. The gap reads as the log's end, with no error.
 
-Promise R13 ("a hole in a log gives `corrupt`, never a shorter log"), R2, B1. docs/promises.md admits this under "What is not promised".
+Promise R13 ("a hole in a log gives `corrupt`, never a shorter log"), R2, B1. docs/internals/promises.md admits this under "What is not promised".
 The week is modelled: a proxy before the store lists the ended nodes' witnesses with dates of 8 days ago.
 
 Cause: store/witness.rs, delete_ended, deletes the ended node's witness. Witness::honours then refuses its vouchers as if the store had gone back,

@@ -1,7 +1,7 @@
 """A partition's manifest loses its newest versions, as when the wrong version is put back. One more node is appended before anyone
-notices. Then the newest manifest is put back, as docs/operating.md says.
+notices. Then the newest manifest is put back, as docs/operating/operating.md says.
 
-Promises: R14 (docs/promises.md "A store that loses one object", row "its newest versions": Rootline deletes nothing more, and spares the files
+Promises: R14 (docs/internals/promises.md "A store that loses one object", row "its newest versions": Rootline deletes nothing more, and spares the files
 of jobs that the manifest has not numbered), and R2 (`verify` exits with 1 for damage; here it exits with 75, "has no slot").
 Cause: only the search for orphans spares such files. The next claim takes the same job number (format/jobs.rs `Jobs::claim`), and
 store/mod.rs `upload` overwrites the later job's file, the only copy of its nodes. Meanwhile the collected slots read as the log's end.

@@ -2,8 +2,8 @@
 The tree lives on and is sound, but has lost its records. The next copy takes another run that looks alike for the one that was copied,
 adds nothing, and exits with 0.
 
-Promises: "Started again, the nodes serve what the copy holds" (docs/deploying.md); "Each node of the source has one node in the target,
-however many others look like it" (docs/cli.md). The exception for a dropped tree's deletes allows `corrupt`, not a wrong copy.
+Promises: "Started again, the nodes serve what the copy holds" (docs/operating/deploying.md); "Each node of the source has one node in the target,
+however many others look like it" (docs/reference/cli.md). The exception for a dropped tree's deletes allows `corrupt`, not a wrong copy.
 
 Cause: `begin_to_drop_records` in catalog/lifecycle.rs replaces a version of the records' descriptor that is older than the drop, so the replica has it too.
 

@@ -1,7 +1,7 @@
 """The store fails over to a replica that has a merge's claim and not yet its file, while the swap that publishes the merge is on its way.
 No request fails.
 
-Promise R12 (docs/deploying.md: "Started again, the nodes serve what the copy holds").
+Promise R12 (docs/operating/deploying.md: "Started again, the nodes serve what the copy holds").
 Cause: the replica had the very version of the manifest that the swap replaces.
 
 Expected: the five nodes that the replica held. --kill ends the compact node at the failover. --control lets the swap land before it."""

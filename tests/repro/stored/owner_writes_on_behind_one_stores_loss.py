@@ -2,7 +2,7 @@
 lie in the other store. The owner notices nothing, and acknowledges appends for as long as they come. Nobody can read them: the tree is `corrupt`, and
 `verify --repair` cannot mend it.
 
-Promises: B1; R11, a node "acknowledges no append that came after the restore"; docs/stores.md, a running node "exits if any of them is emptied or goes back".
+Promises: B1; R11, a node "acknowledges no append that came after the restore"; docs/operating/stores.md, a running node "exits if any of them is emptied or goes back".
 
 Cause: lsm/slots.rs, `confirm_slots_before`, looks for the last two slots, and lsm/continuity.rs, `confirm_view`, for three. They stand for all earlier slots only
 in their own store. The witness misses a loss of under 4 s, and nothing looks for the last slot in each store.

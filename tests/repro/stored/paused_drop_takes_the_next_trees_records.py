@@ -3,7 +3,7 @@ it drops that tree's records of copies. The next copy takes another run that loo
 With --restore the drop is undone instead. `restore` says "kept to--rootline-copies", and the tree appears without them.
 
 Promises: pausing a node costs time and never a right answer (F1); a late drop cannot hit the next tree of that name (the changelog of 0.3.0);
-"Each node of the source has one node in the target, however many others look like it" (docs/cli.md).
+"Each node of the source has one node in the target, however many others look like it" (docs/reference/cli.md).
 
 Cause: `drop_tree` in server/src/routes/trees.rs frees the name first, and then drops the records by the incarnation that they had before. But the next tree
 does not get records of its own: `Records::open` (cli/src/import/copy/records.rs) and `restore_records` (engine/src/backup/records.rs) adopt those that are there.

@@ -1,7 +1,7 @@
 """The store goes back to a copy, every node ends, and `recover` finds nothing amiss. Then a dead node's write of a receipt lands.
 The sound copy is `corrupt` until a second recovery.
 
-Promise (docs/promises.md): requests may arrive late, which can cost only time.
+Promise (docs/internals/promises.md): requests may arrive late, which can cost only time.
 
 Cause: log/partition `find_loss` takes a receipt of an epoch that the manifest lacks for proof that the manifest has gone back.
 A recovery that gives nothing up leaves no mark by which the receipt could be known as older than it.

@@ -1,7 +1,7 @@
-"""The descriptor of a tree's records of copies is damaged, and the operator drops them as docs/operating.md says. Later the tree is dropped and
+"""The descriptor of a tree's records of copies is damaged, and the operator drops them as docs/operating/operating.md says. Later the tree is dropped and
 copied into again. If that descriptor is damaged a second time, within about 25 days, its drop ends each node that has seen it.
 
-Promises: no process ends by itself (F8); a damaged descriptor costs only its tree (docs/promises.md).
+Promises: no process ends by itself (F8); a damaged descriptor costs only its tree (docs/internals/promises.md).
 Cause: `give_up_if_damaged` and `least_version` take the clock's milliseconds for a version above any that a node has seen. But
 `begin_to_drop_records` in catalog/lifecycle.rs raises the version by up to 2^32, which is 50 days. About 840 drops pass the clock with no first damage.
 

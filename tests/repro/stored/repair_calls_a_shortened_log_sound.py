@@ -1,6 +1,6 @@
 """Something deletes the last slot under a busy owner. The owner notices and exits, and the operator follows the alert's runbook.
 
-Promise B1 and R13: acknowledged nodes survive, and a hole gives `corrupt`, never a shorter log. docs/operating.md#alerts: "Run
+Promise B1 and R13: acknowledged nodes survive, and a hole gives `corrupt`, never a shorter log. docs/operating/operating.md#alerts: "Run
 `rootline verify --repair`, and restore the objects that it still calls damaged."
 
 Cause: only the next slot vouched for the lost one, and the owner could exit before that had landed.

@@ -1,6 +1,6 @@
 """A cluster is shut down cleanly after its last append, one log object is then lost, and the operator follows the alert's runbook.
 
-Promise B1 and R13: acknowledged nodes survive, and a hole gives `corrupt`, never a shorter log. docs/operating.md#alerts: "Run
+Promise B1 and R13: acknowledged nodes survive, and a hole gives `corrupt`, never a shorter log. docs/operating/operating.md#alerts: "Run
 `rootline verify --repair`, and restore the objects that it still calls damaged." X1: no node is counted without its ancestors.
 
 Cause: lsm/holes.rs, lower_overtaken_record, takes any writer that ended within 4 s of its last commit for one that a failover overtook.

@@ -1,7 +1,7 @@
 """One bit of a log's newest fence flips after that was merged. `verify --repair` leaves it as it is, and no backup of the tree can be made any more,
 although every node is whole. Both advise to put the object back from a backup.
 
-Promise: of a log's merged fences that are damaged, "`--repair` can write only the newest again" (docs/operating.md).
+Promise: of a log's merged fences that are damaged, "`--repair` can write only the newest again" (docs/operating/operating.md).
 
 Cause: `repair` in verify/fences.rs writes the fence only if it is absent. A damaged one makes `read_slot` fail, which `repair_logs` passes over.
 

@@ -1,4 +1,4 @@
-"""A backup is tested as docs/deploying.md advises, by restoring it under a new prefix. The next regular backup runs meanwhile.
+"""A backup is tested as docs/operating/deploying.md advises, by restoring it under a new prefix. The next regular backup runs meanwhile.
 
 Promise: R8 (a restore works, beside a live cluster), and B7's rule that what may succeed later is not called final (I1: exit 75).
 Cause: backup/save.rs `back_up` deletes the files of the replaced snapshot right after its swap, with no grace, and backup/restore.rs

@@ -1,7 +1,7 @@
 """The descriptor of a tree that has once gained partitions is lost, and calls get `corrupt`. The operator restores the tree, as the manual
 says. Each node that has the tree open then exits, and so stops serving all other trees too.
 
-Promises: R8 (a restore may run beside a live cluster), F8, and docs/operating.md: "Put the descriptor back, or restore the tree".
+Promises: R8 (a restore may run beside a live cluster), F8, and docs/operating/operating.md: "Put the descriptor back, or restore the tree".
 Cause: backup/restore.rs `publish` counts the descriptor's versions from 1 again. catalog/directory.rs `read` takes a version below one that
 it has seen for a store that has gone back. The drop of a damaged descriptor avoids this by taking the time as its version.
 Expected: every node serves the restored tree.

@@ -1,6 +1,6 @@
 """A drop is undone in a running cluster that has a token, as every cluster beyond loopback must. Nobody appends to the tree afterwards.
 
-Promises: R8 and R9 with L8 (once work ends, nothing lags), and docs/deploying.md: deep paths are slow only "until the compact nodes have
+Promises: R8 and R9 with L8 (once work ends, nothing lags), and docs/operating/deploying.md: deep paths are slow only "until the compact nodes have
 built" the levels. The caveat on tokens is given for `verify --repair` alone, which prints a note.
 Cause: backup/restore.rs `restore` drops the result of `nudge_from_outside`, which has no token and is refused. Nothing else wakes the compact
 nodes until an append or a restart. `rootline_pack_lag_milliseconds` stays 0 meanwhile, so no alert fires.

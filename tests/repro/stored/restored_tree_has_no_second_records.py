@@ -1,6 +1,6 @@
 """A tree that `restore` has written has none of the second records, so one lost object reads as a smaller tree again.
 
-Promise R13, W10, H5 and B1. docs/promises.md says that a lost descriptor gives `corrupt`, that a lost stream's name comes back, and that a
+Promise R13, W10, H5 and B1. docs/internals/promises.md says that a lost descriptor gives `corrupt`, that a lost stream's name comes back, and that a
 missing slot gives `corrupt`. It excepts only a log's last 3 s, and objects "that 0.4.0 wrote".
 
 Cause: backup/restore.rs writes neither `used-names/NAME`, `trees/ID/names/` nor `trees/ID/ends/P`. They come only with a takeover, the

@@ -2,7 +2,7 @@
 
 It never notices. It shows the lost node, and calls a node unknown that was acknowledged after the restore.
 
-Promise R11 (a node whose store went back "says so and exits", and shows lost nodes "for 7 s at most"), B6, H5. docs/promises.md says only that a
+Promise R11 (a node whose store went back "says so and exits", and shows lost nodes "for 7 s at most"), B6, H5. docs/internals/promises.md says only that a
 node notices "if it has had the tree open since".
 
 Cause: catalog/directory.rs, forget_idle, drops the tree's views but not its cached files. The restored manifest gives the same job numbers, and so the

@@ -1,7 +1,7 @@
 """One tree's folder is put back to a copy of 10 s ago, as from a bucket's versions. Later an ingest node that was left running acknowledges a child
 of a lost node. Its path is `corrupt` for good, also after every node has restarted.
 
-Promise R11 (a node whose store went back "acknowledges no append that came after the restore"), R12, B4. docs/promises.md says only that a node
+Promise R11 (a node whose store went back "acknowledges no append that came after the restore"), R12, B4. docs/internals/promises.md says only that a node
 notices the loss of a single tree if it "reads or writes the affected partition".
 
 Cause: ingest/parents.rs takes the parent from the node's cache. Log::commit looks at its own partition, which was spared, and at the witness

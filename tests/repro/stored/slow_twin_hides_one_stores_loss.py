@@ -2,7 +2,7 @@
 that lacks an earlier slot too, and the slow write lands there. The owner finds its last slot in each store, and acknowledges appends for as long as they
 come. Nobody can read them: the tree is `corrupt`.
 
-Promises: B1; R11, a node "acknowledges no later append"; docs/stores.md, a running node "exits if any of them is emptied or goes back".
+Promises: B1; R11, a node "acknowledges no later append"; docs/operating/stores.md, a running node "exits if any of them is emptied or goes back".
 
 Cause: lsm/continuity.rs, `confirm_log_through`, lets the last slot in each store stand for all earlier ones there, even if it may land a second time.
 ingest/footing.rs reaches back past such slots by their numbers, whatever their stores. The record of the log's end lies in the other store, and stays.

@@ -2,7 +2,7 @@
 owner's last slot, while the slow write and the first commit are on their way. Both land in the replica. The new owner finds its last two slots there, and
 acknowledges appends until the roster is next written. Nobody can read them: the tree is `corrupt`.
 
-Promises: B1; R11, a node "acknowledges no later append"; docs/promises.md, each commit reads "up to four more while those may land a second time".
+Promises: B1; R11, a node "acknowledges no later append"; docs/internals/promises.md, each commit reads "up to four more while those may land a second time".
 
 Cause: catalog/fence.rs throws the fence's `Attempts` away, and `Log::after_fence` starts with an empty `Footing`, so the look never reaches back past a
 fence that may land again. ingest/end.rs looks no further back than the slot after the fence either.

@@ -2,7 +2,7 @@
 slot are on their way. Both land in the replica. The owner finds its last two slots there, and goes on acknowledging appends that were sent after the failover.
 No reader can reach them: they are silently gone, or the tree is `corrupt` with more strays than `verify --repair` sets aside.
 
-Promises: B1; R11, a node "acknowledges no append that came after the restore"; docs/promises.md, it "leaves two strays at most".
+Promises: B1; R11, a node "acknowledges no append that came after the restore"; docs/internals/promises.md, it "leaves two strays at most".
 
 Cause: lsm/slots.rs, `confirm_slots_before`, looks for two slots, since it counts on one write being on its way. A slot whose attempts are not settled can land a
 second time (ingest/footing.rs allows for that). ingest/end.rs finds its record gone back, makes the same look, and writes the record all the same.

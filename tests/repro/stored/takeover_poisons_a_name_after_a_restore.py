@@ -1,7 +1,7 @@
 """The store goes back to a copy from before a tree was created, and a writer then opens a stream. The name is `corrupt` from then on: it cannot
 be created, read or dropped, also after every node has been restarted.
 
-Promise R12 (docs/deploying.md: "Started again, the nodes serve what the copy holds"). The exceptions in docs/promises.md are requests that were
+Promise R12 (docs/operating/deploying.md: "Started again, the nodes serve what the copy holds"). The exceptions in docs/internals/promises.md are requests that were
 begun before the restore. This one is sent after it.
 
 Cause: ingest/owner.rs, take_over, runs `note_name` beside the fence and not behind its look at the witness. The fence is refused, but

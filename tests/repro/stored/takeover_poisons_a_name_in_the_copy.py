@@ -1,6 +1,6 @@
 """The store goes back to a copy from before a tree was created. A node that was left running makes that name `corrupt` in the copy, for good.
 
-Promise R11, R12 and W1 (docs/deploying.md: "Started again, the nodes serve what the copy holds"). No write is on its way at the restore: the
+Promise R11, R12 and W1 (docs/operating/deploying.md: "Started again, the nodes serve what the copy holds"). No write is on its way at the restore: the
 request comes afterwards.
 
 Cause: ingest/owner.rs runs `note_name` beside the fence, and so before the look at the witness and with none at the descriptor. It writes

@@ -78,7 +78,7 @@ print("A's nodes among B's members:", strangers)
 
 
 def write(url, tree):
-    """Opens a stream, and appends where `Rootline-Route` says, as docs/api.md advises."""
+    """Opens a stream, and appends where `Rootline-Route` says, as docs/reference/api.md advises."""
     status, reply, headers = call(url, "POST", f"/v1/trees/{tree}/streams")
     if status != 200:
         return "failed"

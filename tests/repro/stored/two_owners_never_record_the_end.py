@@ -1,6 +1,6 @@
 """After a partition changes hands between live nodes, the record of its log's end stands still, and is rewritten without end.
 
-Promise R13 and B6 (docs/promises.md: the owner raises the record "about 3 s after a commit", and only "a log's last 3 s" can be lost
+Promise R13 and B6 (docs/internals/promises.md: the owner raises the record "about 3 s after a commit", and only "a log's last 3 s" can be lost
 unnoticed), and L9 (an idle tree makes no requests).
 
 Cause: ingest/end.rs raises the record only on top of the recorder's own last version, and ends only after two of its own writes in a row.

@@ -1,7 +1,7 @@
 """`--kinds @crash` leaves out `chaos_test_failed`, `fault_tolerance_violation` and `crash_in_opt_pass`, with no warning, so
 the gate passes their new bugs.
 
-Promise T3, and docs/triage.md#crashes-and-faults: all kinds with words such as `failed` and `crash` are `@crash`.
+Promise T3, and docs/guides/triage.md#crashes-and-faults: all kinds with words such as `failed` and `crash` are `@crash`.
 Cause: `Meaning::of` in crates/protocol/src/meanings.rs lets a first word of a fault, or a later word of a pass, win. The
 manual does not say so.
 Right: the gate fails, or names the kinds that it leaves out. In the control the same words have another order.

@@ -1,7 +1,7 @@
 """`cargo test` fails in one test tonight, and tomorrow in another of the same file. If both use `assert_eq!`, or one
 helper, they are one bug. So is a run in which both fail. The gate passes.
 
-Promises T3 and T4: docs/triage.md keeps "each failed test, with its message" of the output of `cargo test`.
+Promises T3 and T4: docs/guides/triage.md keeps "each failed test, with its message" of the output of `cargo test`.
 Cause: crates/protocol/src/signature/runtime/rust.rs. `panic` drops the thread's name, and `tests_without_a_panic` leaves
 out each test that has such a thread. So only the file and the message are left.
 Right: the gate fails. In the control the tests are in two files. The reports are those of `rustc --test`.

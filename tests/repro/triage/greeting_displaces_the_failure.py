@@ -1,7 +1,7 @@
 """A program prints its seed, and then dies with one of glibc's messages, or with a message that mentions some level. The
 signature is only the first line, so all such failures are one bug.
 
-Promises T3 and T4, and docs/triage.md#signatures: the lines that most surely name a failure count.
+Promises T3 and T4, and docs/guides/triage.md#signatures: the lines that most surely name a failure count.
 Cause: `worst_lines` in crates/protocol/src/signature/log.rs keeps only the first of several plain lines, and `rank` has no
 word of "double free" or "stack smashing". It also takes any "level: w..." or "level: n..." for a logger's.
 Right: the gate fails. In the control the program prints no seed.

@@ -1,7 +1,7 @@
 """One bug is marked as fixed, and then another as known. The first returns, and the gate fails. A rule joins the two, and
 the whole happens to have the known one's text. The gate now passes, although nobody has marked the whole.
 
-Promises T3 and T7, and docs/triage.md#marks: the return of a joined bug "wins over the others' marks, until you mark the
+Promises T3 and T7, and docs/guides/triage.md#marks: the return of a joined bug "wins over the others' marks, until you mark the
 new bug".
 Cause: `verdict` in crates/engine/src/triage/marks.rs takes any mark with the bug's signature for one `on_the_whole`, also
 one that was made before the rule, and drops all earlier marks.

@@ -1,7 +1,7 @@
 """A tree has one crash of the kind `crash`, and 70,000 kinds such as `test_7_passed`. `rootline bugs`, `mark` and `causes`
 fail with "too many kinds". In 0.8.0 they answer.
 
-Promise T1, and docs/triage.md: triage "needs no set-up".
+Promise T1, and docs/guides/triage.md: triage "needs no set-up".
 Cause: `of_tree` in crates/engine/src/query/meanings.rs has one limit for the kinds of crashes, passes and faults, though
 these commands use no passes.
 Right: all three succeed. The control has 1,000 such kinds.

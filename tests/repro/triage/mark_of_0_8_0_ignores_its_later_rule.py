@@ -1,7 +1,7 @@
 """Under 0.8.0 a bug is marked as fixed, and then a `mask` rule renames it. After the upgrade the bug returns, and the gate
 passes.
 
-Promises T3 and T7, and docs/triage.md#marks: "A mark follows its crashes when rules or a new release give them other
+Promises T3 and T7, and docs/guides/triage.md#marks: "A mark follows its crashes when rules or a new release give them other
 signatures".
 Cause: crates/engine/src/format/old/project.rs gives an old mark only the last list of rules. `rule_history_of` and
 `follow_stored` also try each beginning of that list, but only for new marks and pruned bugs.

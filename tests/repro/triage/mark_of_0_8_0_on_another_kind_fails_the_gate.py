@@ -1,7 +1,7 @@
 """Under 0.8.0, in a project with a rule, a bug of the kind `timeout` is marked as fixed. An unrelated crash came in the same
 batch. After the upgrade that crash, which nobody has marked, is `fixed` and has returned, and the gate fails.
 
-Promises T3 and T7. docs/triage.md#marks allows such a guess only if the mark's "rules were removed", and none was.
+Promises T3 and T7. docs/guides/triage.md#marks allows such a guess only if the mark's "rules were removed", and none was.
 Cause: `heirs_by_time` in crates/engine/src/triage/old_marks.rs seeks the mark's own crashes only among the kinds of `@crash`.
 Right: the crash is `ongoing`, and the gate passes. The control's kind is `panic`.
 """

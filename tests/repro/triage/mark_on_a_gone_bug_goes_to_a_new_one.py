@@ -2,7 +2,7 @@
 from it. The old bug is marked through tonight's tree, by the signature in tonight's list. The new bug gets that status,
 and the gate passes.
 
-Promise T3, and docs/triage.md#marks: a mark follows its crashes.
+Promise T3, and docs/guides/triage.md#marks: a mark follows its crashes.
 Cause: `meaning_of` in crates/engine/src/triage/marks.rs takes a signature that the named tree lacks for one of earlier
 rules, although it is another bug's present one. `rule_history_of` always begins with no rules, under which both bugs
 have that signature.

@@ -1,7 +1,7 @@
 """A bug is marked as fixed. A `keep` rule splits it, and one part is marked as known. The other part returns, and the gate
 fails. The rule is removed, and the gate passes the same tree, although nobody has marked the whole again.
 
-Promises T3 and T7, and docs/triage.md#marks: the return of a joined bug "wins over the others' marks, until you mark the
+Promises T3 and T7, and docs/guides/triage.md#marks: the return of a joined bug "wins over the others' marks, until you mark the
 new bug".
 Cause: the part's mark `replaces` the inherited one. `verdict` in crates/engine/src/triage/marks.rs applies that to the
 whole bug, and not only to that part's crashes.

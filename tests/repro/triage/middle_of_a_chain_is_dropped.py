@@ -1,7 +1,7 @@
 """A Python function fails in an `except` block, as on a cache's miss, and a caller wraps the error. The signature has the
 wrapper and the miss, but not the failure. So the gate passes every new bug on that route.
 
-Promises T3 and T4, and docs/triage.md#signatures: of a wrapped exception, its cause counts.
+Promises T3 and T4, and docs/guides/triage.md#signatures: of a wrapped exception, its cause counts.
 Cause: `chain` in crates/protocol/src/signature/runtime/python.rs keeps only the first and the last traceback.
 Right: the wrapper's direct cause counts. In the control the function runs outside the `except` block.
 """

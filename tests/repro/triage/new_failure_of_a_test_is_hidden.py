@@ -1,7 +1,7 @@
 """The gate passes a test's new failure: in `go test` after a `t.Log` or beside an old panic, and in the middle of three
 failures of `cargo test`.
 
-Promises T3 and T4, and docs/triage.md#signatures: `go test` keeps each failed test with its message, and a Rust panic its message.
+Promises T3 and T4, and docs/guides/triage.md#signatures: `go test` keeps each failed test with its message, and a Rust panic its message.
 Cause: `failed_tests` in crates/protocol/src/signature/log.rs takes only the line next to `--- FAIL`. `summary` in report.rs
 does not ask it once a runtime's reader has found a panic, and runtime/rust.rs keeps only the first and the last panic.
 Right: each new failure fails the gate. The control has no log line and no other failures.

@@ -1,7 +1,7 @@
 """A baseline's crashes are pruned, and an `only` rule is added. Its bugs lose their kind, and what an earlier `keep` rule had added.
 So the gate fails a night with the same crashes, and passes one with bugs that the baseline never had.
 
-Promises T2 and T3. docs/triage.md: "A kind other than `crash` is a part of the text", and no rule hides what another looks for.
+Promises T2 and T3. docs/guides/triage.md: "A kind other than `crash` is a part of the text", and no rule hides what another looks for.
 Cause: `Rules::regroup` in crates/protocol/src/signature/rules.rs applies the later rules to the whole stored text, with its
 ` (kind)` and ` [kept]`, which no body had.
 Right: the gate passes the same crashes, and fails the others. The control does not prune.

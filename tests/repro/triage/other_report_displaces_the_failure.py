@@ -1,7 +1,7 @@
 """A body names its failure, and also holds a stack or an older report. Only that is kept, so the gate passes a new failure.
 0.8.0 kept the first two rows apart.
 
-Promises T3 and T4, and docs/triage.md#signatures: the message is kept, also that of each test that fails in pytest.
+Promises T3 and T4, and docs/guides/triage.md#signatures: the message is kept, also that of each test that fails in pytest.
 Cause: `of_runtimes` in crates/protocol/src/signature/report.rs reads the log only after the last report, and only its fatal lines.
 `heading` in runtime/exceptions.rs takes the last line that looks like an exception, and `race` in runtime/go.rs the first race.
 Right: two failures are two bugs. The control leaves the other report out.

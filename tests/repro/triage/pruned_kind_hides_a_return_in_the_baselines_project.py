@@ -1,7 +1,7 @@
 """A panic is fixed in the baseline's project, and still known in a branch's. It returns in the branch, and the gate fails.
 The baseline is pruned with `--keep crash`, and the gate passes the same tree.
 
-Promises T3 and T7, and docs/triage.md#projects: with `--against`, "a return in either project wins".
+Promises T3 and T7, and docs/guides/triage.md#projects: with `--against`, "a return in either project wins".
 Cause: `run` in crates/cli/src/commands/bugs.rs asks for the `removed_kinds` without `against`, and so without that
 tree's marks.
 Right: the gate fails. The control's pruning keeps the panic too.

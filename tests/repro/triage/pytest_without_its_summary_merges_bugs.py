@@ -1,7 +1,7 @@
 """With `-rs`, `-rxXs` or `-rN`, pytest ends with no "FAILED" lines. Its signature is then "test session starts; N failed",
 so every failure of every test is one bug. Other runners' new failures are hidden beside an old one.
 
-Promises T3 and T4, and docs/triage.md#signatures: each failed test counts, with its message.
+Promises T3 and T4, and docs/guides/triage.md#signatures: each failed test counts, with its message.
 Cause: `failed_tests` in crates/protocol/src/signature/test_runners.rs reads the `E` lines only if the summary is there.
 It does not know GoogleTest's ", where GetParam() = 7", or Rust's "test NAME ... FAILED", which is all that a test without
 a panic leaves.

@@ -1,7 +1,7 @@
 """A project has added its 30 rules one by one. One bug is marked as fixed through a night that lacks it, by its present
 signature. From then on, `rootline bugs` takes over ten times the CPU for each tree of the project.
 
-Promise docs/triage.md#cost: a crash is grouped once more only "for each earlier set of rules under which a mark was
+Promise docs/guides/triage.md#cost: a crash is grouped once more only "for each earlier set of rules under which a mark was
 made".
 Cause: `meaning_of` in crates/engine/src/triage/marks.rs gives such a mark every former naming, for good.
 Right: the list costs about as much as before. The control marks the bug through the night that has it.

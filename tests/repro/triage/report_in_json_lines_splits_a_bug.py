@@ -1,7 +1,7 @@
 """A crash's body is a log in JSON Lines, as structlog or python-json-logger write it, with a traceback or a sanitizer's
 report in a field. The signature is then the whole escaped stack, so one bug has a group for each caller.
 
-Promises T3 and T4, and docs/triage.md#signatures: a report is found within a log.
+Promises T3 and T4, and docs/guides/triage.md#signatures: a report is found within a log.
 Cause: `json::summary` in crates/protocol/src/signature takes only one object. `report::of_runtimes` then finds the report's
 first words in the escaped text, where it has no lines.
 Right: one group. In the control the body is only that line.

@@ -2,7 +2,7 @@
 that its like will show as new. A week later raft-monday is dropped and run again, and has such a bug, which no tree has
 ever had. It is `known`, and the gate passes.
 
-Promise T3, and docs/triage.md#marks: `known` goes to "the parts that the marked tree has. If that is gone, those of the
+Promise T3, and docs/guides/triage.md#marks: `known` goes to "the parts that the marked tree has. If that is gone, those of the
 tree in `--against`".
 Cause: a mark stores only its tree's name, so `summary_of` in crates/engine/src/triage/marks.rs reads the new tree as the
 one that the mark's author saw.

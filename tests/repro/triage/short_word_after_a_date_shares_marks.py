@@ -1,7 +1,7 @@
 """The nights of two systems are named `2027-01-08-s3` and `2027-01-08-h2`. A bug is marked as known in the first, and the
 second's gate passes the same crash, which is new there.
 
-Promises T3 and T8, and docs/triage.md#projects: a project is the first word, and a date before it does not count.
+Promises T3 and T8, and docs/guides/triage.md#projects: a project is the first word, and a date before it does not count.
 Cause: `name_of` in crates/engine/src/project/stored.rs takes each part whose letters are among `WORDS_OF_DATES` for
 more of the date, as it does `s3`, `h2`, `z3` and `pm`. Both trees are then of the project without a word, or of
 `nightly` if that word follows.

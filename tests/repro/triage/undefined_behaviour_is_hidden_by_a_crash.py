@@ -1,6 +1,6 @@
 """With `-fsanitize=address,undefined`, a new "runtime error" is left out if an old crash follows, and the gate passes it.
 
-Promises T3 and T4, and docs/triage.md#signatures: of a sanitizer's report, each error counts.
+Promises T3 and T4, and docs/guides/triage.md#signatures: of a sanitizer's report, each error counts.
 Cause: UndefinedBehaviorSanitizer has no reader in `runtime::READERS` of crates/protocol/src/signature. Only
 `log::worst_lines` knows its lines, and `report::beside` does not ask that beside a fatal report.
 Right: both errors are in the text, as a race and a crash are. In the control no crash follows.

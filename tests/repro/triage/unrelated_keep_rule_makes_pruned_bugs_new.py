@@ -1,7 +1,7 @@
 """The baseline's crashes were pruned, and a `keep` rule is added that matches no crash of either night. Tonight has the very
 same crashes. Their trend is `new`.
 
-Promises T2 and T3, and docs/triage.md#rules: a rule makes them `new` only "if the text has the rule's words".
+Promises T2 and T3, and docs/guides/triage.md#rules: a rule makes them `new` only "if the text has the rule's words".
 Cause: `may_be_kept_apart` in crates/engine/src/triage/regrouping.rs takes a rule with no word of two letters to concern every
 text, even one without a number, and finds a rule's words inside others, as `rc` in `src`.
 Right: they are `ongoing`. The rule may have matched the pruned bodies, so the gate says that and fails, until they are marked.

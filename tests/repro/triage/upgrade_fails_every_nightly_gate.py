@@ -1,7 +1,7 @@
 """Under 0.8.0 a project has one rule, which is never changed. A bug is marked as known and then as fixed, and its tree is dropped
 in time. After the upgrade the gate fails every night, for every old bug without a status, although nothing is new.
 
-Promise T3. docs/triage.md has this doubt only "if rules may have been removed", and none was.
+Promise T3. docs/guides/triage.md has this doubt only "if rules may have been removed", and none was.
 Cause: crates/engine/src/format/old/project.rs takes any write that replaced a mark or extended a list for a lost rule. Two `rules`
 commands that only add do the same. The advice, the status `none`, forgets the fix; marking it as fixed again ends the doubt too.
 Right: the gate passes. In the control the bug is marked only once.

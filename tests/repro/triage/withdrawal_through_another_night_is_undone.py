@@ -1,7 +1,7 @@
 """A rule joins a known bug with another. Its status is withdrawn through a night that has only the other's crashes, and
 no tree shows it any more. Once the rule is removed, the bug is known again, and the gate passes it.
 
-Promise T3, and docs/triage.md#marks: the status `none` removes a bug's marks.
+Promise T3, and docs/guides/triage.md#marks: the status `none` removes a bug's marks.
 Cause: `Triage::mark` in crates/engine/src/triage/marks.rs fills `replaces` only from the named tree's crashes, while
 `marks_by_bug` also finds heirs in the marked tree.
 Right: the bug stays without a status. In the control it is withdrawn through the marked night.

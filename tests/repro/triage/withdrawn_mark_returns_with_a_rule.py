@@ -1,7 +1,7 @@
 """A rule renames a `known` bug, and its mark is withdrawn with `none`. After the next change of rules it is `known`
 again, with its link, and the gate passes it.
 
-Promise: docs/triage.md#marks, "the status `none` removes a bug's marks and links", and a mark follows its crashes.
+Promise: docs/guides/triage.md#marks, "the status `none` removes a bug's marks and links", and a mark follows its crashes.
 Cause: `StoredMark::hides` in crates/engine/src/format/project.rs removes only marks with the same signature. `verdict` in
 crates/engine/src/triage/marks.rs then prefers any status to a later `none`, unless that is on the present signature.
 Right: the bug stays without a status. In the control the second change of rules matches nothing.

@@ -40,7 +40,7 @@ const POLL: Duration = Duration::from_millis(20);
 /// The processes have hundreds of threads, so only one look in so many reads their waits.
 const LOOKS_FOR_A_WAIT: u64 = 5;
 const SLOW_PERIOD: Duration = Duration::from_millis(50);
-/// How long a process may take to obey SIGTERM, as docs/deploying.md says.
+/// How long a process may take to obey SIGTERM, as docs/operating/deploying.md says.
 const GRACE: Duration = Duration::from_secs(20);
 /// How long the store may take to start again.
 const STORE_PATIENCE: Duration = Duration::from_secs(45);

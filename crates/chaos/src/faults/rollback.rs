@@ -1,4 +1,4 @@
-//! The store goes back to a copy of itself under running nodes, and the operator does as docs/recovery.md says.
+//! The store goes back to a copy of itself under running nodes, and the operator does as docs/operating/recovery.md says.
 
 use std::fs;
 use std::path::Path;

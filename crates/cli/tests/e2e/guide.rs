@@ -11,7 +11,7 @@ mod watch_crashes;
 
 #[tokio::test]
 async fn the_guide_for_simulators_runs_in_rust() {
-    let guide = include_str!("../../../../docs/simulators.md");
+    let guide = include_str!("../../../../docs/start/simulators.md");
     assert!(guide.contains(include_str!("../../../client/examples/simulator.rs")));
     let world = World::start().await;
     assert_eq!(simulator::simulate(&world.http().url).await.unwrap(), ["wrote 30 blocks"; 2]);
@@ -19,7 +19,7 @@ async fn the_guide_for_simulators_runs_in_rust() {
 
 #[tokio::test]
 async fn the_clients_manual_follows_a_tree_without_an_error() {
-    let quoted = include_str!("../../../../docs/rust-client.md")
+    let quoted = include_str!("../../../../docs/reference/rust-client.md")
         .split("```")
         .find_map(|block| block.strip_prefix("rust\n"));
     let example = include_str!("../../../client/examples/watch_crashes.rs");

@@ -286,7 +286,7 @@ async fn the_alert_rules_and_the_manual_name_only_metrics_that_exist() {
     let texts = concat!(
         include_str!("../../../../deploy/alerts.yml"),
         include_str!("../../../../deploy/dashboard.json"),
-        include_str!("../../../../docs/operating.md")
+        include_str!("../../../../docs/operating/operating.md")
     );
     let words = texts.split(|letter: char| !letter.is_ascii_alphanumeric() && letter != '_');
     let names: Vec<_> =

@@ -1,4 +1,4 @@
-//! The bytes of every stored object. `docs/formats.md` draws the layouts.
+//! The bytes of every stored object. `docs/internals/formats.md` draws the layouts.
 
 pub mod acks;
 pub mod archive;
