@@ -46,6 +46,11 @@ fn every_irregular_shape_loads_and_gives_right_answers() {
     right_answers(&["rerun", "shuffle", "hubs", "sleepers", "trickle", "relay"]);
 }
 
+#[test]
+fn every_shape_that_crowds_or_misleads_the_levels_gives_right_answers() {
+    right_answers(&["late", "slow", "best", "beam"]);
+}
+
 fn right_answers(shapes: &[&str]) {
     for shape in shapes {
         let options = format!("--shape {shape} {TREE} {SMALL_CLUSTER} --seconds 2 --phases mixed");

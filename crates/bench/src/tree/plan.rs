@@ -64,7 +64,7 @@ impl Tree {
 pub fn live_grid(shape: Shape, writers: u64, batch_nodes: f64) -> Grid {
     let width = match shape {
         Shape::Scatter => BLOCK_NODES,
-        Shape::Relay | Shape::Hops => batch_nodes.ceil() as u64,
+        Shape::Relay | Shape::Beam | Shape::Hops => batch_nodes.ceil() as u64,
         Shape::Backtracking => BACKTRACK_WIDTH,
         // Two batches or more, which is the least time that another writer's parent has to be acknowledged.
         _ => ((2.0 * batch_nodes).ceil() as u64).next_multiple_of(ROLLOUT_PAIR),
@@ -82,7 +82,9 @@ fn history_grid(spec: Spec) -> Grid {
     let forks = (spec.depth as f64 / FORK_DEPTH).ceil() as u64;
     let rollouts = spec.depth.div_ceil(ROLLOUT_PAIR / 2);
     let (generations, narrowest, epochs) = match spec.shape {
-        Shape::Search | Shape::Comb | Shape::Hubs => (forks, BLOCK_NODES, spec.writer_changes),
+        Shape::Search | Shape::Comb | Shape::Hubs | Shape::Slow | Shape::Best => {
+            (forks, BLOCK_NODES, spec.writer_changes)
+        }
         Shape::Islands | Shape::Trickle => (rollouts, BLOCK_NODES, spec.writer_changes),
         Shape::Sleepers => {
             (rollouts * u64::from(spec.pause_doublings() + 1), BLOCK_NODES, spec.writer_changes)
@@ -92,7 +94,9 @@ fn history_grid(spec: Spec) -> Grid {
             let generations = (spec.nodes / (RERUN_LINEAGES * RERUN_STEPS)).max(RERUN_LEAST_GENERATIONS);
             (generations, BLOCK_NODES, spec.writer_changes)
         }
-        Shape::Scatter | Shape::Relay => (spec.depth + 1, BLOCK_NODES, spec.writer_changes),
+        Shape::Scatter | Shape::Relay | Shape::Beam | Shape::Late => {
+            (spec.depth + 1, BLOCK_NODES, spec.writer_changes)
+        }
         Shape::Backtracking => (forks, BACKTRACK_WIDTH, spec.writer_changes.div_ceil(BACKTRACK_STAY)),
         Shape::Chains | Shape::Hops => {
             let width =
@@ -113,8 +117,11 @@ fn history_grid(spec: Spec) -> Grid {
         (each_generation.div_ceil(narrowest), narrowest)
     } else {
         let lanes = (each_generation / narrowest).max(1);
-        let unit =
-            if matches!(spec.shape, Shape::Scatter | Shape::Relay | Shape::Wide) { 1 } else { ROLLOUT_PAIR };
+        let unit = if matches!(spec.shape, Shape::Scatter | Shape::Relay | Shape::Beam | Shape::Wide) {
+            1
+        } else {
+            ROLLOUT_PAIR
+        };
         (lanes, each_generation.div_ceil(lanes).next_multiple_of(unit))
     };
     Grid { lanes, width, turn, generations, streams: 0 }

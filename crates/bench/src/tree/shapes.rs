@@ -11,6 +11,10 @@ pub const ROLLOUT_PAIR: u64 = 60;
 const WIDE_CHILDREN: u64 = 1_000_000;
 /// A live parent by another writer is this many generations old, so it has had one to be acknowledged.
 pub const LIVE_LAG: u64 = 2;
+/// The oldest parents in `slow`: a minute, at the default pace.
+const SLOW_GENERATIONS: u64 = 94;
+/// How long the lineages of `beam` grow apart: 16 s, at the default pace.
+const BEAM_GENERATIONS: u64 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -45,6 +49,14 @@ pub enum Shape {
     Chains,
     /// Chains that go to another writer after every batch.
     Hops,
+    /// Each node of a lasting path comes after its sibling, which begins a dead rollout of 59 nodes.
+    Late,
+    /// As search, but a live rollout forks from one of up to a minute ago.
+    Slow,
+    /// As search, but all rollouts fork from the few of one writer.
+    Best,
+    /// As relay, but every 16 s all live lineages start again from those of one writer.
+    Beam,
 }
 
 impl Shape {
@@ -58,7 +70,13 @@ impl Shape {
 
     pub(super) fn has_rollouts(self) -> bool {
         !self.is_chains()
-            && !matches!(self, Shape::Scatter | Shape::Relay | Shape::Wide | Shape::Rerun | Shape::Shuffle)
+            && !self.is_relayed()
+            && !matches!(self, Shape::Scatter | Shape::Wide | Shape::Rerun | Shape::Shuffle | Shape::Late)
+    }
+
+    /// Whether each live batch needs another writer's batch before it.
+    pub(super) fn is_relayed(self) -> bool {
+        matches!(self, Shape::Relay | Shape::Beam)
     }
 }
 
@@ -101,13 +119,15 @@ impl Tree {
         }
         let random = mix(segment.salt.rotate_left(21), segment.grid.index(node.place));
         match self.spec.shape {
-            Shape::Search | Shape::Hubs => {
+            Shape::Slow if self.is_live(node) => self.slow_fork(node, random),
+            Shape::Search | Shape::Hubs | Shape::Slow | Shape::Best => {
                 self.recent_fork(node, random, node.place.generation.is_multiple_of(segment.grid.turn))
             }
             Shape::Backtracking => self.recent_fork(node, random, false),
             Shape::Comb => self.spine_fork(node, random),
             Shape::Islands | Shape::Trickle => self.island_tip(node, random),
-            Shape::Scatter | Shape::Relay => self.interleaved_tip(node, random),
+            Shape::Scatter | Shape::Relay | Shape::Beam => self.interleaved_tip(node, random),
+            Shape::Late => self.late_parent(node),
             Shape::OldForks => Some(self.old_fork(node, random)),
             Shape::Wide => Some(self.hub(node)),
             Shape::Rerun => Some(self.rerun_parent(node, random)),
@@ -201,9 +221,28 @@ impl Tree {
     }
 
     fn recent_fork(&self, node: Node, random: u64, from_any_lane: bool) -> Option<Node> {
-        let lane = from_any_lane.then(|| below(mix(random, 1), self.grid(node.segment).lanes));
-        let cell = self.earlier_cell(node, random, lane)?;
+        let lanes = if self.spec.shape == Shape::Best { 1 } else { self.grid(node.segment).lanes };
+        let cell = self.earlier_cell(node, random, from_any_lane.then(|| below(mix(random, 1), lanes)))?;
         Some(self.random_rollout(cell, mix(random, 2)).pick(mix(random, 3)))
+    }
+
+    /// Forks as a rollout of some generations ago would have.
+    fn slow_fork(&self, node: Node, random: u64) -> Option<Node> {
+        let generation = node.place.generation.saturating_sub(below(mix(random, 4), SLOW_GENERATIONS));
+        self.recent_fork(Node { place: Place { generation, ..node.place }, ..node }, random, true)
+    }
+
+    /// Of each [`ROLLOUT_PAIR`] nodes, only the last gets children later. It is the sibling of the first.
+    fn late_parent(&self, node: Node) -> Option<Node> {
+        let Place { generation, lane, offset } = node.place;
+        let (grid, last) = (self.grid(node.segment), ROLLOUT_PAIR - 1);
+        if (1..last).contains(&(offset % ROLLOUT_PAIR)) {
+            return Some(node.at(offset - 1));
+        }
+        let pair = node.at(offset - offset % ROLLOUT_PAIR);
+        let next_lane = generation.is_multiple_of(grid.turn).then(|| (lane + 1) % grid.lanes);
+        let cell = self.earlier_cell(pair, self.pair_random(pair), next_lane)?;
+        Some(cell.at(pair.place.offset % self.grid(cell.segment).width + last))
     }
 
     /// Each rollout has one child rollout. At a change of writer the lineages of a lane part ways.
@@ -234,8 +273,10 @@ impl Tree {
     fn interleaved_tip(&self, node: Node, random: u64) -> Option<Node> {
         let mut cell = self.earlier_cell(node, random, None)?;
         let is_first = cell.segment != node.segment;
-        if self.spec.shape == Shape::Relay && self.is_live(node) && !is_first {
-            cell.place.lane = (cell.place.lane + 1) % self.grid(cell.segment).lanes;
+        if self.spec.shape.is_relayed() && self.is_live(node) && !is_first {
+            let narrows =
+                self.spec.shape == Shape::Beam && node.place.generation.is_multiple_of(BEAM_GENERATIONS);
+            cell.place.lane = if narrows { 0 } else { (cell.place.lane + 1) % self.grid(cell.segment).lanes };
         }
         Some(cell.at(if is_first { below(random, self.grid(cell.segment).width) } else { node.place.offset }))
     }

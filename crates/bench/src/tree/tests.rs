@@ -27,11 +27,11 @@ impl Tree {
 }
 
 /// Writes every node as a load would, and returns each one's depth. Panics if a parent is neither earlier in
-/// the same stream nor from an epoch (when live, two generations, but for `relay`) before.
+/// the same stream nor from an epoch (when live, two generations, but for relayed shapes) before.
 fn grow(tree: &Tree) -> HashMap<NodeId, u64> {
     let (mut depths, mut written_in) = (HashMap::new(), HashMap::new());
     for (index, segment) in tree.segments.iter().enumerate() {
-        let live_lag = if tree.spec.shape == Shape::Relay { 1 } else { 2 };
+        let live_lag = if tree.spec.shape.is_relayed() { 1 } else { 2 };
         let (epochs, lag) =
             if segment.stage == Stage::Live { (9, live_lag) } else { (segment.grid.epochs(), 1) };
         for (epoch, lane) in
@@ -152,6 +152,43 @@ fn each_doubling_of_a_pause_is_half_as_common() {
         assert_eq!(pauses.iter().filter(|&&pause| pause == length).count(), pauses.len() / length as usize);
     }
     assert_eq!(pauses.iter().max(), Some(&1024));
+}
+
+#[test]
+fn a_lasting_node_comes_after_a_dead_rollout_of_its_sibling() {
+    let tree = Tree::example(Shape::Late, 400_000, 2000, 20);
+    let children = children(&tree, live_nodes(&tree, 0..20));
+    for node in live_nodes(&tree, 0..18) {
+        let expected = match node.place.offset % 60 {
+            58 => None,
+            59 => Some(&2),
+            _ => Some(&1),
+        };
+        assert_eq!(children.get(&node), expected);
+    }
+}
+
+#[test]
+fn slow_rollouts_fork_from_parents_of_every_age_up_to_a_minute() {
+    let tree = Tree::example(Shape::Slow, 400_000, 2000, 20);
+    let age = |node: Node| node.place.generation - tree.parent(node).unwrap().place.generation;
+    let ages: HashSet<_> = live_nodes(&tree, 100..130).map(age).filter(|&age| age > 0).collect();
+    assert_eq!(ages, (2..96).collect());
+}
+
+#[test]
+fn all_paths_pass_through_one_writer_in_best_and_beam() {
+    let parents_lanes = |shape, generations| -> HashSet<_> {
+        let tree = Tree::example(shape, 400_000, 2000, 20);
+        let pairs = live_nodes(&tree, generations).map(|node| (node.place, tree.parent(node).unwrap().place));
+        pairs
+            .filter(|(node, parent)| node.generation != parent.generation)
+            .map(|(_, parent)| parent.lane)
+            .collect()
+    };
+    assert_eq!(parents_lanes(Shape::Best, 2..20), [0].into());
+    assert_eq!(parents_lanes(Shape::Beam, 64..65), [0].into());
+    assert_eq!(parents_lanes(Shape::Beam, 65..66).len(), 20);
 }
 
 #[test]
