@@ -73,7 +73,7 @@ def test_every_command_names_options_and_files_that_exist(page: str) -> None:
         for path in re.findall(r"(?<!\S)(?:scripts|journal|crates|deploy)/\S+", line):
             assert (REPOSITORY / path).exists(), line
         for sort, name in re.findall(r"--(example|test) (\w+)", line):
-            assert list(REPOSITORY.glob(f"crates/*/{sort}s/{name}*")), line
+            assert list(REPOSITORY.glob(f"crates/*/{sort}s/{name.replace('stories_', 'stories/')}*")), line
 
 
 @pytest.mark.parametrize("page", PAGES)

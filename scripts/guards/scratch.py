@@ -13,9 +13,10 @@ from .marks import ENGINE, ROOT, source
 # The libraries that have unit tests.
 LIBRARIES = sorted(f"rootline_engine_{crate.parent.name}" for crate in (ROOT / ENGINE).glob("*/src"))
 LIBRARIES.remove("rootline_engine_node")
+STORIES = sorted(f"stories_{main.parent.name}" for main in ROOT.glob("crates/sim/tests/stories/*/main.rs"))
 # Each suite's test programs, and the part that its tests' names have.
 SUITES = {
-    "simulation": (["stories", "seeds"], ""),
+    "simulation": ([*STORIES, "seeds"], ""),
     "races": (LIBRARIES, "races::"),
     "units": (LIBRARIES, ""),
     "formats": (["formats"], ""),

@@ -1,0 +1,15 @@
+//! Stories of nodes and links that die, freeze or crawl.
+
+#[path = "../kit/mod.rs"]
+mod kit;
+
+mod cut_off_compactors;
+mod hot_objects;
+mod last_resorts;
+mod liveness;
+mod slow_links;
+mod standstills;
+mod strangers;
+mod takeovers;
+mod unfit_owners;
+mod zones;

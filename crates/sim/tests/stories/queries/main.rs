@@ -1,0 +1,23 @@
+//! Stories of paths, questions and triage, and the levels that serve them.
+
+#[path = "../kit/mod.rs"]
+mod kit;
+
+mod across;
+mod admission;
+mod bugs;
+mod causes;
+mod columns;
+mod exchange;
+mod freshness;
+mod hang_ups;
+mod kept_parents;
+mod keys;
+mod levels;
+mod lowest_level;
+mod marks;
+mod path_costs;
+mod properties;
+mod reads;
+mod repairs;
+mod streaming;

@@ -1,0 +1,16 @@
+//! Stories of backups, and a store that goes back to an older copy.
+
+#[path = "../kit/mod.rs"]
+mod kit;
+
+mod backup_mishaps;
+mod backups;
+mod histories;
+mod one_store_back;
+mod overtaken;
+mod publishing;
+mod replica_lag;
+mod restores;
+mod rival_restores;
+mod ties;
+mod whole_backups;

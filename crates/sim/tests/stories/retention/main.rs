@@ -1,0 +1,12 @@
+//! Stories of closing, pruning and retention policies.
+
+#[path = "../kit/mod.rs"]
+mod kit;
+
+mod closing;
+mod held_policies;
+mod late_changes;
+mod policies;
+mod pruned_answers;
+mod pruning;
+mod random_policies;
