@@ -19,4 +19,4 @@ use rootline_engine_cluster::{cluster, store};
 use rootline_engine_ingest::compact;
 use rootline_engine_levels::levels;
 use rootline_engine_query::{query, triage};
-use rootline_engine_storage::{catalog, jobs, log, lsm, project};
+use rootline_engine_storage::{catalog, jobs, log, lsm, partition, project};

@@ -5,7 +5,8 @@
 //! | folder | job |
 //! |---|---|
 //! | `block_cache` | blocks in memory, by the ids that they hold |
-//! | `log` | the commit protocol: append, take over and read |
+//! | `log` | one node's slots: how they are committed, read and fenced |
+//! | `partition` | a partition's epochs in those logs: its view of them, and takeovers |
 //! | `lsm` | a partition's runs, and lookups by id or row |
 //! | `catalog` | trees, their lives, and snapshots |
 //! | `project` | the rules and marks that a project's trees share |
@@ -16,6 +17,7 @@ pub mod catalog;
 pub mod jobs;
 pub mod log;
 pub mod lsm;
+pub mod partition;
 pub mod project;
 
 use rootline_engine_base::{base, format, skiptree};

@@ -40,8 +40,9 @@ use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::jobs::pruned_copy::go_back_to_original;
 use crate::jobs::{note_manifest, nudge_from_outside};
-use crate::log::{LogSearch, Pulse};
+use crate::log::LogSearch;
 use crate::lsm::Storage;
+use crate::partition::Pulse;
 use crate::triage::has_findings;
 use crate::verify::{as_problem, fences};
 

@@ -13,8 +13,8 @@ use crate::catalog::{Tree, is_outdated};
 use crate::format::epoch::{Epoch, Recovery};
 use crate::format::file::BlockEntry;
 use crate::format::ties::Tie;
-use crate::log::Stranded;
 use crate::lsm::{Partition, View};
+use crate::partition::Stranded;
 
 /// A partition as far as it can be read, and the first piece that it is not to keep.
 pub struct Ending {

@@ -16,7 +16,7 @@ use crate::format::epoch::{Epoch, LoggedEpoch};
 use crate::format::file::{File, FileWriter, Item, SlotHeader};
 use crate::format::rows::{Children, Row, Term, cut_epoch, mark};
 use crate::format::ties::Tie;
-use crate::log::{PIECES_IN_FLIGHT, Stranded, StrandedPiece};
+use crate::partition::{PIECES_IN_FLIGHT, Stranded, StrandedPiece};
 use crate::retention::{Indexed, thin_unstamped};
 
 /// What follows one partition's cut.

@@ -19,7 +19,7 @@ use crate::catalog::Tree;
 use crate::format::file::BlockEntry;
 use crate::format::rows::Term;
 use crate::format::ties::Tie;
-use crate::log::{Standing, Stranded, StrandedPiece};
+use crate::partition::{Standing, Stranded, StrandedPiece};
 
 pub const LOOKUPS_IN_FLIGHT: usize = 128;
 /// The next id of a stream that nothing continues.

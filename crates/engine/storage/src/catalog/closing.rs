@@ -19,7 +19,7 @@ use crate::base::Trace;
 use crate::base::limits::{COMMAND_DEADLINE, PROMPT};
 use crate::format::descriptor::Descriptor;
 use crate::format::life::{Appends, Phase};
-use crate::log::has_moved_on;
+use crate::partition::has_moved_on;
 
 impl Tree {
     /// Also if that has only begun. It goes by what this node has heard.

@@ -27,7 +27,7 @@ use super::Tree;
 use super::ties::LOOKUPS_IN_FLIGHT;
 use crate::base::{Flights, Trace, id};
 use crate::format::ties::{Tie, Ties};
-use crate::log::{Partition, Slot, View};
+use crate::partition::{Partition, Slot, View};
 
 #[derive(Default)]
 pub(super) struct Orphans {

@@ -18,7 +18,7 @@ use crate::format::descriptor::Descriptor;
 use crate::format::life::Appends;
 use crate::format::names;
 use crate::format::record::{Count, Versioned};
-use crate::log::Partition;
+use crate::partition::Partition;
 
 #[derive(Default)]
 pub(super) struct Written {

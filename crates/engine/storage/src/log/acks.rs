@@ -25,7 +25,7 @@ pub const MOST_ACK_KEYS: u8 = 16;
 
 /// What the records say of a log from some place on.
 #[derive(Clone, Copy)]
-pub(super) struct Recorded {
+pub(crate) struct Recorded {
     /// The first slot that they do not vouch for.
     pub end: u64,
     /// No key is lost, so this copy of the store has acknowledged nothing from there on. With several stores that never
@@ -59,7 +59,7 @@ impl Keys {
     }
 
     #[boxed]
-    pub(super) async fn recorded_from(&self, Place { log, slot }: Place, trace: &Trace) -> Result<Recorded> {
+    pub(crate) async fn recorded_from(&self, Place { log, slot }: Place, trace: &Trace) -> Result<Recorded> {
         let sections = async {
             let (mut first, mut end, trace) = (section_of(slot), 0, &trace.fork());
             loop {
@@ -79,7 +79,7 @@ impl Keys {
 
     /// For a slot that is lost: the first from there on that may hold a piece of this epoch.
     #[boxed]
-    pub(super) async fn next_possible_piece(&self, lost: Place, epoch: u64, trace: &Trace) -> Result<u64> {
+    pub(crate) async fn next_possible_piece(&self, lost: Place, epoch: u64, trace: &Trace) -> Result<u64> {
         let mut slot = lost.slot;
         while let Some(Acks { end, last_pieces: Some(pieces), .. }) =
             self.acks_at(lost.log.at(slot), trace).await?

@@ -60,7 +60,7 @@ impl Keys {
     }
 
     /// The same from a place on.
-    pub(super) async fn slots_from(
+    pub(crate) async fn slots_from(
         &self,
         Place { log, slot }: Place,
         trace: &Trace,

@@ -18,13 +18,11 @@ mod acks;
 mod commits;
 mod keys;
 mod listing;
+mod looks;
 mod pace;
-mod partition;
 mod pieces;
 mod reader;
 mod search;
-mod steady;
-mod storage;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,14 +32,9 @@ pub use acks::USUAL_ACK_KEYS;
 use futures::lock::OwnedMutexLockFuture;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
-pub use partition::{
-    OwnEpoch, PIECES_IN_FLIGHT, Partition, Pulse, Slot, Standing, Stranded, StrandedPiece, Tenure, View,
-    has_moved_on, last_entry_up_to,
-};
 pub use reader::{End, Reader};
+use rootline_protocol::Result;
 pub use search::LogSearch;
-use steady::Steadiness;
-pub use storage::Storage;
 pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
 
 use crate::base::{Budget, Refreshers, Settings};
@@ -61,11 +54,9 @@ pub struct Logs {
     directories: Arc<Cache<Place>>,
     /// For what is read between the pieces that are wanted.
     gaps: Budget,
-    passes: partition::Passes,
     looks: Refreshers<Place, bool>,
     long_looks: Refreshers<Place, Vec<listing::Listed>>,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
-    steadiness: Steadiness,
     search: OnceLock<LogSearch>,
     /// The trees in which this node has found appends to be lost.
     losses: Mutex<BTreeSet<String>>,
@@ -84,7 +75,6 @@ impl Logs {
         Logs {
             directories: Arc::new(Cache::new(bytes, witness.store.runtime().clone())),
             gaps: Budget::new(2 * settings.memory_bytes / DIRECTORIES_SHARE),
-            passes: partition::Passes::new(settings),
             looks: Refreshers::with_patience(SHARED_READ_PATIENCE),
             long_looks: Refreshers::with_patience(SHARED_READ_PATIENCE),
             keys: Keys {
@@ -97,7 +87,6 @@ impl Logs {
             own: Mutex::default(),
             readers: Mutex::default(),
             turns: Mutex::default(),
-            steadiness: Steadiness::default(),
             search: OnceLock::new(),
             losses: Mutex::default(),
         }
@@ -151,6 +140,15 @@ impl Logs {
 
     pub fn writers(&self) -> Vec<Arc<Writer>> {
         self.own.lock().writers.values().cloned().collect()
+    }
+
+    /// Succeeds if the store has all that this node's newest log has acknowledged. Returns how many logs it has begun.
+    pub async fn confirm_newest(&self) -> Result<u32> {
+        if let Some(writer) = self.writers().pop() {
+            // guard writers-confirm-their-logs: `writer.confirm().await?` -> `drop(writer)`
+            writer.confirm().await?;
+        }
+        Ok(self.own.lock().begun)
     }
 
     /// For one that is collected.

@@ -25,7 +25,7 @@ impl Logs {
     }
 
     /// The same for several, which lie in order. Neighbours share a request.
-    pub(super) async fn read_all_in_slot<T, D: Fn(Bytes) -> Option<T>>(
+    pub(crate) async fn read_all_in_slot<T, D: Fn(Bytes) -> Option<T>>(
         &self,
         directory: &Directory,
         wanted: &[(Extent, D)],

@@ -86,7 +86,7 @@ impl Logs {
     }
 
     /// A log's slots, but for those in which a search has found no opening or first piece of the partition.
-    pub(super) async fn slots_that_may_begin(&self, partition: PartitionKey, log: LogId) -> Result<Vec<u64>> {
+    pub(crate) async fn slots_that_may_begin(&self, partition: PartitionKey, log: LogId) -> Result<Vec<u64>> {
         let mut listed = self.keys.slots_of(log).await?;
         let searched = self.search.get().and_then(|search| search.0.lock().get(&log).cloned());
         if let Some(searched) = searched {

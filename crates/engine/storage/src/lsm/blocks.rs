@@ -18,7 +18,7 @@ use crate::cluster::WantedHead;
 use crate::format::block::Head;
 use crate::format::file::{BlockEntry, Extent, Index};
 use crate::format::names::FileKey;
-use crate::log::last_entry_up_to;
+use crate::partition::last_entry_up_to;
 use crate::store::{Fetched, Stored};
 
 /// They add about a millisecond to a read.

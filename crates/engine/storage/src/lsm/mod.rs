@@ -25,4 +25,4 @@ pub use region::{Region, RegionFile};
 pub use source::Source;
 
 pub use crate::block_cache::{BlockCache, ParentBlock};
-pub use crate::log::{OwnEpoch, Partition, Slot, Storage, Tenure, View};
+pub use crate::partition::{OwnEpoch, Partition, Slot, Storage, Tenure, View};

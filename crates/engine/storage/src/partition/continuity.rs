@@ -9,7 +9,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{OptionFuture, try_join, try_join_all};
+use futures::future::{OptionFuture, try_join};
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
@@ -24,15 +24,12 @@ use crate::format::epoch::Epoch;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
 use crate::format::names::Place;
-use crate::log::Logs;
 use crate::store::WITNESSED_AFTER;
 
 /// How long a node that reads the log trusts the last slot that it saw to be there still.
 pub(super) const TRUSTED_FOR: Duration = Duration::from_secs(1);
 /// Appends wait for confirmations, so one does not wait for all of the one before.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(15);
-/// Up to so many slots are looked for one by one. A listing costs more than a read.
-const MOST_LOOKS: u64 = 6;
 
 pub(super) struct Continuity {
     last_slot_checked: Mutex<Option<Instant>>,
@@ -47,30 +44,6 @@ impl Default for Continuity {
             is_watched: false.into(),
             confirmations: Refresher::with_patience(CONFIRMATION_PATIENCE),
         }
-    }
-}
-
-impl Logs {
-    /// Whether the store has the slot, as of the call or later. Hundreds of partitions end in the same few slots.
-    async fn has_slot(&self, place: Place, trace: &Trace) -> Result<bool> {
-        // guard shared-looks: add `if place.slot < u64::MAX { return self.keys.has(place, trace).await; }`
-        let keys = self.keys.clone();
-        let look = |trace| async move { Ok(keys.has(place, &trace).await?) };
-        Box::pin(self.looks.fresh(self.keys.store.runtime(), place, trace, look)).await
-    }
-
-    /// The same for all from `first` up to a place. They are the more the slower their log was, and the requests must not be.
-    async fn has_slots(&self, first: u64, end @ Place { log, .. }: Place, trace: &Trace) -> Result<bool> {
-        let mut unseen = (first..end.slot).collect_vec();
-        // guard long-looks-are-listings: `MOST_LOOKS` -> `$ + (1 << 40)`
-        if end.slot > first + MOST_LOOKS {
-            let (keys, count) = (self.keys.clone(), unseen.len());
-            let list = |trace| async move { Ok(keys.list(log, 0, first, count, &trace).await?) };
-            let listed = Box::pin(self.long_looks.fresh(self.keys.store.runtime(), end, trace, list)).await?;
-            unseen.retain(|&slot| !listed.iter().any(|key| key.slot == slot && !key.is_fence));
-        }
-        let has = async |slot| self.has_slot(log.at(slot), &trace.fork()).await;
-        Ok(!try_join_all(unseen.into_iter().map(has).collect_vec()).await?.contains(&false))
     }
 }
 

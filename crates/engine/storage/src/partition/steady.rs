@@ -9,7 +9,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
 use tokio::time::Instant;
 
-use super::{Logs, Storage};
+use super::Storage;
 use crate::base::{Refresher, Trace};
 use crate::cluster::{Reply, Request};
 use crate::format::roster::{Member, MemberId};
@@ -23,17 +23,6 @@ pub(super) struct Steadiness {
     polls: Refresher<Option<Instant>>,
     /// With the time of the first poll that found them.
     writers: Mutex<Option<(Writers, Instant)>>,
-}
-
-impl Logs {
-    /// Succeeds if the store has all that this node's newest log has acknowledged. Returns how many logs it has begun.
-    pub async fn confirm_newest(&self) -> Result<u32> {
-        if let Some(writer) = self.writers().pop() {
-            // guard writers-confirm-their-logs: `writer.confirm().await?` -> `drop(writer)`
-            writer.confirm().await?;
-        }
-        Ok(self.own.lock().begun)
-    }
 }
 
 impl Storage {
@@ -51,13 +40,13 @@ impl Storage {
                 let witnessed = storage.witness.confirm(Duration::ZERO, &trace);
                 let (writers, witnessed) = join(storage.confirmed_writers(), witnessed).await;
                 let (writers, mut known) =
-                    (writers.filter(|_| witnessed.is_ok()), storage.logs.steadiness.writers.lock());
+                    (writers.filter(|_| witnessed.is_ok()), storage.steadiness.writers.lock());
                 known.take_if(|(known, _)| Some(&*known) != writers.as_ref());
                 // Only the witness stands for the logs of earlier writers.
                 Ok(writers.map(|writers| known.get_or_insert((writers, Instant::now())).1 + WITNESSED_AFTER))
             }
         };
-        self.logs.steadiness.polls.fresh(&self.runtime, &Trace::default(), poll).await
+        self.steadiness.polls.fresh(&self.runtime, &Trace::default(), poll).await
     }
 
     async fn confirmed_writers(&self) -> Option<Writers> {

@@ -1,4 +1,4 @@
-//! A node's way to stored files: the store, the logs, and the caches that only `log` and `lsm` read through.
+//! A node's way to stored files: the store, the logs, and the caches that only `partition` and `lsm` read through.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock, Weak};
@@ -6,8 +6,9 @@ use std::time::Duration;
 
 use rootline_protocol::{NodeId, Role};
 
-use super::Logs;
-use super::partition::Owners;
+use super::follower::Owners;
+use super::passes::Passes;
+use super::steady::Steadiness;
 use crate::base::metrics::Metrics;
 use crate::base::{Budget, Environment, Flights, Runtime, Settings};
 use crate::block_cache::{BlockCache, ParentBlock};
@@ -15,6 +16,7 @@ use crate::cluster::Membership;
 use crate::format::block::Head;
 use crate::format::file::Extent;
 use crate::format::names::{FileKey, Folder};
+use crate::log::Logs;
 use crate::store::{Cache, Store, Stored, Witness};
 
 /// The starts of recent slots get one part in this many of the memory.
@@ -37,6 +39,8 @@ pub struct Storage {
     /// For objects that are kept until it is clear that no restore has overtaken a request, to be put back if one has.
     pub spares: Budget,
     pub(super) owners: Owners,
+    pub(super) passes: Passes,
+    pub(super) steadiness: Steadiness,
     pub heads: BlockCache<Arc<Head>>,
     pub head_reads: Flights<(FileKey, Extent), Arc<[Arc<Head>]>>,
     /// The blocks that this node has committed, and those whose heads were needed again for a parent. A head that is read
@@ -64,6 +68,8 @@ impl Storage {
             whole_slots: (shares.logs > 0).then(|| Budget::new(shares.logs)),
             spares: Budget::new(settings.memory_bytes / SPARES_SHARE),
             owners: Owners::default(),
+            steadiness: Steadiness::default(),
+            passes: Passes::new(&settings),
             heads: BlockCache::new(shares.heads),
             head_reads: Flights::default(),
             parents: BlockCache::new(shares.parents),

@@ -19,14 +19,14 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Semaphore;
 
 use super::follow::Cursor;
-use super::{Partition, Slot};
+use super::{Partition, Slot, Storage};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Rank, Refreshers, Settings, Stage, Trace};
 use crate::format::epoch::LoggedEpoch;
 use crate::format::file::Extent;
 use crate::format::names::LogId;
 use crate::format::slot::Entry;
-use crate::log::{Logs, Reader};
+use crate::log::Reader;
 use crate::store::SHARED_READ_PATIENCE;
 
 /// Of one pass.
@@ -107,9 +107,9 @@ impl Partition {
             return (next, None);
         // guard shared-passes: `FEW_SLOTS` -> `$ + (1 << 40)`
         } else if until <= from + FEW_SLOTS {
-            storage.logs.pass(&reader, vec![reading], trace).await;
+            storage.pass(&reader, vec![reading], trace).await;
         } else {
-            let passes = &self.storage.logs.passes;
+            let passes = &self.storage.passes;
             let queue = Queue {
                 log: logged.log,
                 rank: Stage::current().rank(),
@@ -117,8 +117,8 @@ impl Partition {
             };
             passes.waiting.lock().entry(queue).or_default().push(reading);
             let pass = |trace| async move {
-                let readings = storage.logs.passes.waiting.lock().remove(&queue).unwrap_or_default();
-                storage.logs.pass(&reader, readings, &trace).map(Ok).await
+                let readings = storage.passes.waiting.lock().remove(&queue).unwrap_or_default();
+                storage.pass(&reader, readings, &trace).map(Ok).await
             };
             let _or_an_earlier_one = passes.running.fresh(&self.storage.runtime, queue, trace, pass).await;
         }
@@ -127,7 +127,7 @@ impl Partition {
     }
 }
 
-impl Logs {
+impl Storage {
     #[boxed]
     async fn pass(&self, reader: &Arc<Reader>, mut readings: Vec<Reading>, trace: &Trace) {
         readings.sort_by_key(Reading::epoch);
@@ -185,7 +185,7 @@ impl Logs {
                 starts.push((Extent { len, ..entry.extent }, decode));
             }
         }
-        Ok(positions.into_iter().zip(self.read_all_in_slot(&directory, &starts, &trace).await).collect())
+        Ok(positions.into_iter().zip(self.logs.read_all_in_slot(&directory, &starts, &trace).await).collect())
     }
 }
 
