@@ -32,6 +32,7 @@ def case(script: Path):
     if bug := mark(script, "Open"):
         marks.append(pytest.mark.xfail(raises=Defect, reason=bug))
     if why := mark(script, "By hand"):
+        marks.append(pytest.mark.by_hand)
         marks.append(pytest.mark.skipif(not os.environ.get("BY_HAND"), reason=why))
     if needed := mark(script, "Needs"):
         is_there = os.environ.get(needed) or shutil.which(needed)
