@@ -93,6 +93,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Making the shared log safe](log-recovery.md)
 - [A recovery keeps what survives](keeping-what-survives.md)
 - [Giving up merged nodes](giving-up-merged-nodes.md)
+- [A cluster has one store](one-store.md)
 - [Threats to each promise, and their tests](threats.md)
 - [Backups while appends go on](backups.md)
 - [One backup folder, several histories](backups-of-several-histories.md)

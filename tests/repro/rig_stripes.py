@@ -1,4 +1,4 @@
-"""A small cluster on two stores, of which either can go back alone."""
+"""A small cluster on two stand-ins. Either can go back alone, which its last backup must survive."""
 
 from rig_log import *
 
@@ -38,14 +38,6 @@ class TwoStores:
             shutil.copytree(f"{self.dir}/{index}", f"{self.dir}/copy{index}")
         for process in self.processes:
             process.send_signal(signal.SIGCONT)
-
-    def recovered(self, names):
-        """Runs `recover`, and gives the trees that are sound. It may fail only for a merged file that the failover has lost."""
-        code, said = self.run("recover")
-        damaged = set(re.findall(r"(?m)^(\S+): damaged: the stored object \S+/data/\S+ is missing$", said))
-        assert set(re.findall(r"(?m)^(\S+) was not recovered", said)) == damaged, said
-        assert code == bool(damaged) and len(damaged) < (1 if CONTROL else len(names)), said
-        return [name for name in names if name not in damaged]
 
     def go_back(self, *indexes):
         """These stores fail over to their copies, and all processes start again."""

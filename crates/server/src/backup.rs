@@ -99,6 +99,7 @@ async fn back_up_other_projects(args: &BackupArgs) -> anyhow::Result<()> {
 #[boxed]
 pub async fn run_restore(RestoreArgs { before_pruning, places: args }: RestoreArgs) -> anyhow::Result<()> {
     let options = RestoreOptions { before_pruning: before_pruning.map(usize::from), may_be_done: args.all };
+    args.store.admit_endpoints().await?;
     let (backups, environment) = (args.backups().open().await?, args.store.environment_for(true).await?);
     if let Some(tree) = &args.tree {
         return restore(&args, tree, options).await;

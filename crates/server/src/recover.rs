@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use futures::FutureExt;
-use rootline_engine::{Environment, GivenUp, LogSearch, RECOVERIES_AT_ONCE, Recovered};
+use rootline_engine::{Environment, GivenUp, RECOVERIES_AT_ONCE, Recovered};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, validate_tree_name};
 
@@ -27,6 +27,7 @@ pub struct RecoverArgs {
 #[boxed]
 pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs) -> anyhow::Result<()> {
     trees.iter().try_for_each(|tree| validate_tree_name(tree))?;
+    store.admit_endpoints().await?;
     let (environment, are_named) = (store.environment_for(!dry_run).await?, !trees.is_empty());
     for tree in trees.clone() {
         trees.extend(records_of(&environment, &tree).await?.filter(|records| !trees.contains(records)));
@@ -39,8 +40,7 @@ pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs)
         say("the store has no trees".to_owned());
     }
     let excuse = |outcome| if are_named { outcome } else { unless_gone(outcome) };
-    let search = LogSearch::default();
-    let recover = |tree| recover(environment.clone(), &search, tree, dry_run).map(excuse);
+    let recover = |tree| recover(environment.clone(), tree, dry_run).map(excuse);
     let mut failures = failures_among(&trees, RECOVERIES_AT_ONCE, "recovered", recover).await;
     // A failover need not wait for the next part, which reads every byte. Nor need another attempt.
     if !failures.is_empty() && failures.iter().all(|(_, error)| may_pass(error)) {
@@ -56,13 +56,8 @@ pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs)
     sum_up(failures, trees.len(), "recovered")
 }
 
-async fn recover(
-    environment: Environment,
-    search: &LogSearch,
-    tree: &str,
-    dry_run: bool,
-) -> anyhow::Result<()> {
-    let done = match rootline_engine::recover_logs(environment, search, tree, dry_run).await {
+async fn recover(environment: Environment, tree: &str, dry_run: bool) -> anyhow::Result<()> {
+    let done = match rootline_engine::recover_logs(environment, tree, dry_run).await {
         Err(error) if error.code == Code::Corrupt => return refuse_if_damaged(tree, &[error.message]),
         done => done?,
     };

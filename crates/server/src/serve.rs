@@ -14,6 +14,7 @@ use rootline_protocol::Role;
 use rustix::process::Signal;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::store::wait_for_store;
 use crate::telemetry::logs::LogArgs;
 use crate::tokens::TokenArgs;
 use crate::transport::parse_http_url;
@@ -112,8 +113,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     server.follow_tokens(args.tokens);
     // For scripts that asked for port 0.
     output::print(format!("listening on {}", server.url()));
+    let start = async {
+        wait_for_store(|| args.store.check_endpoints()).await?;
+        server.start(stores, settings).await
+    };
     tokio::select! {
-        started = server.start(stores, settings) => started?,
+        started = start => started?,
         () = stop_signal() => return Ok(()),
     }
 

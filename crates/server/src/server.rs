@@ -1,12 +1,11 @@
 //! One node's life: listen, start the engine, serve, drain, stop.
 
-use std::iter::successors;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
 use object_store::ObjectStore;
 use parking_lot::RwLock;
 use prometheus_client::metrics::gauge::Gauge;
@@ -21,7 +20,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::admission::{Bodies, Limits, Pool, PoolMetrics};
 use crate::health::{Health, State};
 use crate::reread::{self, Live};
-use crate::store::{Checkup, Striped, retry};
+use crate::store::{Checkup, Striped, wait_for_store};
 use crate::telemetry::process;
 use crate::telemetry::requests::Requests;
 use crate::tokens::TokenArgs;
@@ -30,7 +29,6 @@ use crate::transport::is_exposed;
 use crate::transport::peers::HttpPeers;
 use crate::{TlsArgs, Tokens, host, routes};
 
-const START_PAUSES: (Duration, Duration) = (Duration::from_millis(100), Duration::from_secs(2));
 /// The two together stay under the 20 to 30 s that supervisors commonly allow before SIGKILL.
 const DRAIN_DEADLINE: Duration = Duration::from_secs(10);
 /// After a long drain, for the last ingest node to give up its seat.
@@ -204,15 +202,7 @@ impl Server {
                 started => started,
             }
         };
-        let logged = || {
-            attempt().inspect_err(|error| {
-                if error.is_retryable() {
-                    tracing::warn!(%error, "waiting for the object store");
-                }
-            })
-        };
-        let pauses = successors(Some(START_PAUSES.0), |&pause| Some(START_PAUSES.1.min(2 * pause)));
-        let node = retry(pauses, logged).await.context("cannot use this object store")?;
+        let node = wait_for_store(attempt).await?;
         node.register_metrics(&mut self.app.registry.write());
         ensure!(self.app.node.set(node.clone()).is_ok(), "the server was started twice");
         if node.until_seated().now_or_never().is_some() {

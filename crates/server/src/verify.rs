@@ -28,6 +28,9 @@ pub struct VerifyArgs {
 #[boxed]
 pub async fn run_verify(VerifyArgs { tree, repair, levels_only, store }: VerifyArgs) -> anyhow::Result<()> {
     validate_tree_name(&tree)?;
+    if repair {
+        store.admit_endpoints().await?;
+    }
     let environment = store.environment_for(repair).await?;
     let of_tree = verify(environment.clone(), tree.clone(), repair, levels_only).await;
     let of_records = async {

@@ -22,6 +22,10 @@ pub async fn answer(state: &State, request: Request<Incoming>) -> Reply {
     let (head, body) = request.into_parts();
     match (head.method, head.uri.path()) {
         (Method::GET | Method::HEAD, "/healthz") => document(StatusCode::OK, "text/plain", "ok\n".into()),
+        // Nodes accept several stores only if each gives this answer.
+        (Method::GET, "/_standin") => {
+            document(StatusCode::OK, "text/plain", "rootline stand-in store\n".into())
+        }
         (Method::GET, "/_stats") => json_reply(StatusCode::OK, &state.stats()),
         (Method::GET, "/_faults") => json_reply(StatusCode::OK, &state.behaviour.faults()),
         (Method::PUT, "/_faults") => match replace_faults(state, body).await {

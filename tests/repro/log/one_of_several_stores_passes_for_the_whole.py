@@ -1,4 +1,4 @@
-"""Two stores have lost their markers, or an operator has deleted them as docs/operating/stores.md says. A node is then started with only one
+"""Two stores have lost their markers, or an operator has deleted them. A node is then started with only one
 --endpoint. It marks that store as the only one, and takes the other's trees for absent.
 
 Promise, docs/operating/stores.md: a node exits if it is given other stores or another order.

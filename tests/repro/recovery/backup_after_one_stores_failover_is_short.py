@@ -7,7 +7,7 @@ Cause: log/keys.rs `omits` leaves out a slot with one copy that the record of ac
 keys overrules the later slots. But its keys lie in both stores. Either the newest has gone back, or log/acks.rs takes it for late
 since another has.
 
-The hash of the keys decides whether a run is hit, so the stories in one_store_back.rs try many.
+The hash of the keys decides whether a run is hit, so the stories in striped_backups.rs try many.
 
 Right: the backup is whole, or fails. --control takes no store back."""
 

@@ -37,6 +37,54 @@ async fn a_backup_of_a_running_cluster_is_restored_onto_striped_stores() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_that_is_striped_over_real_stores_can_only_move_to_one() {
+    let (a, b, backups, single) =
+        &(Guarded::start().await, Guarded::start().await, store().await, store().await);
+    let words =
+        |verb| format!("{verb} --all --backups s3://bucket/kept --backups-endpoint {}", backups.url());
+    let striped = |words: &str| {
+        let mut command = rootline(words, &[]);
+        command.args(["--endpoint", &a.url, "--endpoint", &b.url]);
+        command
+    };
+    let serve_striped = "serve --role ingest --listen 127.0.0.1:0";
+    let mut node = Node::spawn(&mut striped(serve_striped)).await;
+    let leaf = node.save_path(30).await;
+    node.child.kill().await.unwrap();
+
+    // One real store is enough, whatever it answers, and although the other is down.
+    a.refuse(|_| Some((503, "SlowDown")));
+    for answer in [(400, "InvalidBucketName"), (403, "AccessDenied"), (404, "NoSuchBucket"), (200, "<html>")]
+    {
+        b.refuse(move |request| (request.uri.path() == "/_standin").then_some(answer));
+        for words in [serve_striped, "recover", "recover --dry-run", "verify t --repair", &words("restore")] {
+            let said = failure(&mut striped(words)).await;
+            assert!(said.contains("a cluster has one store") && said.contains(&b.url), "{words}: {said}");
+        }
+    }
+    a.refuse(|_| None);
+    assert!(failure(&mut a.serve()).await.contains("set up as store 1 of 2"));
+
+    assert!(success(&mut striped("verify t")).await.contains("t is sound: 30 nodes"));
+    assert!(success(&mut striped(&words("backup"))).await.contains("backed up t: 30 nodes"));
+    assert!(success(&mut rootline(&words("restore"), &[single])).await.contains("restored t: 30 nodes"));
+    let node = Node::spawn(&mut serve(&[single])).await;
+    let path = Client::new(&node.url).unwrap().path("t", leaf, &PathQuery::default()).await.unwrap();
+    assert_eq!(path.rows.len(), 30);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_waits_for_a_stand_in_that_is_down() {
+    let (up, down) = (&store().await, Guarded::start().await);
+    down.refuse(|_| Some((502, "<html>")));
+    let mut node = Node::spawn(serve(&[up]).args(["--endpoint", &down.url])).await;
+    node.logged("waiting for the object store").await;
+    assert_eq!((node.health().await, up.stats().puts), (503, 0));
+    down.refuse(|_| None);
+    node.started().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn marks_and_rules_go_with_a_backup_and_a_restore_undoes_no_later_mark() {
     use rootline_protocol::{MarkQuery, Rule, Signature, Status};
     let (first, backups, second) = &(store().await, store().await, store().await);

@@ -38,7 +38,6 @@ pub use cluster::{Address, LARGE_FORWARD_BYTES};
 pub use format::inspect::inspect;
 pub use format::names::{BIRTHS, WITNESSES, fits_stripe, is_in_one_stripe, stripe_of};
 pub use ingest::Routed;
-pub use log::LogSearch;
 pub use node::Node;
 pub use project::Author;
 pub use query::across::Chunks;

@@ -1,5 +1,4 @@
-//! The object store that the command line names: one bucket, or the same bucket name at several
-//! endpoints with the objects striped over them.
+//! The object store that the command line names. Tests at scale stripe their objects over several stand-ins.
 
 mod bucket;
 mod checkup;
@@ -11,6 +10,7 @@ mod pages;
 mod renewal;
 mod retry;
 mod services;
+mod stand_ins;
 mod striped;
 
 use std::collections::BTreeSet;
@@ -32,7 +32,7 @@ use bucket::Service;
 pub(crate) use checkup::Checkup;
 use connector::Connector;
 pub use marker::describe_marker;
-pub(crate) use retry::retry;
+pub(crate) use retry::{retry, wait_for_store};
 pub(crate) use services::Credentials;
 use services::{Client, variable};
 pub(crate) use striped::Striped;
@@ -51,7 +51,7 @@ pub struct StoreArgs {
     #[arg(long, env = "ROOTLINE_CREDENTIALS", value_name = "SOURCE", value_enum, default_value_t)]
     pub credentials: Credentials,
 
-    /// The server [default: AWS_ENDPOINT_URL, or the cloud's]. Several stripe the objects; their number and order can never change
+    /// The server [default: AWS_ENDPOINT_URL, or the cloud's]. Give several only for tests on stand-in stores
     #[arg(long = "endpoint", env = "ROOTLINE_ENDPOINTS", value_name = "URL", value_delimiter = ',')]
     #[arg(value_parser = parse_http_url)]
     pub endpoints: Vec<Url>,
@@ -73,6 +73,21 @@ impl StoreArgs {
 
     async fn open_checked(&self) -> anyhow::Result<Striped> {
         self.open_with(async |store| store.check().await.map(drop)).await
+    }
+
+    /// Refuses several endpoints, unless all are stand-ins. Errors that may pass are retryable.
+    pub(crate) async fn check_endpoints(&self) -> rootline_protocol::Result<()> {
+        match self.endpoints.len() {
+            0 | 1 => Ok(()),
+            _ => stand_ins::demand(&self.endpoints).await,
+        }
+    }
+
+    /// The same for a command that changes trees. `backup` and a plain `verify` read any stores, so that a cluster can move.
+    pub(crate) async fn admit_endpoints(&self) -> anyhow::Result<()> {
+        // No request may precede the checks of the URLs.
+        self.connect(Limits::MOST_STORE_READS)?;
+        Ok(retry([OPEN_PAUSE; OPEN_ATTEMPTS - 1].into_iter(), || self.check_endpoints()).await?)
     }
 
     /// Marks the stores as a node would, before anything is written to them.

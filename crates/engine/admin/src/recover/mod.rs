@@ -38,9 +38,7 @@ use crate::format::findings::StoredFindings;
 use crate::format::life::Appends;
 use crate::format::manifest::Manifest;
 use crate::format::names;
-use crate::jobs::pruned_copy::go_back_to_original;
 use crate::jobs::{note_manifest, nudge_from_outside};
-use crate::log::LogSearch;
 use crate::lsm::Storage;
 use crate::partition::Pulse;
 use crate::triage::has_findings;
@@ -87,22 +85,16 @@ struct Progress {
 /// [`recover_logs`], and then [`check_files`].
 #[boxed]
 pub async fn recover(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
-    let mut done = recover_logs(environment.clone(), &LogSearch::default(), name, dry_run).await?;
+    let mut done = recover_logs(environment.clone(), name, dry_run).await?;
     done.problems.extend(check_files(environment, name, dry_run).await?);
     Ok(done)
 }
 
 /// Afterwards the tree serves, unless a merged file is damaged. With `dry_run`, it only says what it would give up.
-/// Trees that are recovered together should share the `search`.
 #[boxed]
-pub async fn recover_logs(
-    environment: Environment,
-    search: &LogSearch,
-    name: &str,
-    dry_run: bool,
-) -> Result<Recovered> {
+pub async fn recover_logs(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
     let mut done = Recovered::default();
-    match run_rounds(environment, search, name, dry_run, &mut done).await {
+    match run_rounds(environment, name, dry_run, &mut done).await {
         Err(error) if !dry_run && !done.given_up.is_empty() => Err(error.code.error(format!(
             "{}. Some appends were given up before that, which `rootline status` shows",
             error.message
@@ -116,9 +108,6 @@ pub async fn recover_logs(
 pub async fn check_files(environment: Environment, name: &str, dry_run: bool) -> Result<Vec<String>> {
     loop {
         let tree = open(&environment, name).await?;
-        if dry_run && go_back_to_original(&tree, dry_run).await? {
-            return Ok(Vec::new());
-        }
         let mut problems = remains::of_files(&tree).await?;
         if !dry_run || give_up_lost_findings(&tree, dry_run).await?.is_none() {
             problems.extend(remains::of_findings(&tree).await?);
@@ -137,7 +126,6 @@ async fn open(environment: &Environment, name: &str) -> Result<Arc<Tree>> {
 
 async fn run_rounds(
     mut environment: Environment,
-    search: &LogSearch,
     name: &str,
     dry_run: bool,
     done: &mut Recovered,
@@ -148,7 +136,6 @@ async fn run_rounds(
     for round in 0..MOST_ROUNDS {
         // Afresh, since a node that remembers what it has given up takes that for a loss.
         let mut tree = open(&environment, name).await?;
-        tree.storage.logs.join_search(search);
         // guard recoveries-regrow: `round == 0 || dry_run` -> `round == MOST_ROUNDS`
         if (round == 0 || dry_run)
             && let Some(grown) = lost_growth::regrow(&tree, dry_run).await?
@@ -193,12 +180,6 @@ async fn run_round(
     if progress.has_cut == Some(true) {
         stop_late_children(tree).await?;
         progress.has_cut = Some(false);
-    }
-    if go_back_to_original(tree, dry_run).await? {
-        let verb = if dry_run { "would undo" } else { "undid" };
-        done.replaced
-            .push(format!("{verb} its last pruning, since the store has lost a part of the pruned copy"));
-        return Ok(dry_run);
     }
     mend(tree, dry_run, done).await?;
     let mut endings = plan(tree).await?;
@@ -351,7 +332,6 @@ async fn tidy_after_cut(tree: &Tree, Ending { view, merged, .. }: &Ending) -> Re
 
 /// The loss of a manifest, of its last versions or of a fence costs no piece that the logs still have.
 async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
-    let in_logs = tree.storage.logs.starts_of_written_epochs(tree.id).await?;
     let mend = async |number| {
         let (partition, verb) = (tree.partition(number), if dry_run { "would be" } else { "has been" });
         let manifest = partition.key.manifest();
@@ -370,9 +350,7 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
             replaced = partition.replace_unmerged_fences(dry_run).await?;
             is_rewritten |= partition.add_lost_epochs(&tree.name, dry_run).await?;
         }
-        // guard recoveries-search-the-logs: `.cloned()` -> `.filter(|_| false).cloned()`
-        let starts = in_logs.get(&number).cloned().unwrap_or_default();
-        is_rewritten |= partition.add_epochs_from_logs(&tree.name, &starts, dry_run).await?;
+        is_rewritten |= partition.rebuild_manifest_from_logs(&tree.name, dry_run).await?;
         replaced.extend(is_rewritten.then(|| format!("{manifest} {verb} written again from the logs")));
         Result::<_>::Ok((replaced, None))
     };
@@ -403,10 +381,9 @@ pub async fn keep_recovering(
     at_work: Arc<tokio::sync::Mutex<()>>,
 ) {
     while storage.runtime.unless_stopped().is_ok() {
-        let search = LogSearch::default();
         let recover_one = async |tree: String| {
             let environment = Environment { seed: storage.runtime.random(), ..environment.clone() };
-            match recover_logs(environment, &search, &tree, false).await {
+            match recover_logs(environment, &tree, false).await {
                 Ok(Recovered { given_up, problems, .. }) => {
                     tracing::warn!(tree, ?given_up, ?problems, "ran a recovery")
                 }

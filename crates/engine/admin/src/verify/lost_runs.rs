@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
@@ -15,10 +16,11 @@ use super::{as_problem, fences};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
-use crate::compact::write_again;
+use crate::compact::write_run;
 use crate::format::file::Extent;
 use crate::format::manifest::{Run, RunFile};
-use crate::lsm::{Partition, Slot};
+use crate::format::names::job_of;
+use crate::lsm::{Partition, Slot, View};
 
 /// For the files that these `problems` call missing. Returns what it has done.
 #[boxed]
@@ -49,7 +51,7 @@ async fn repair_partition(
     let (pieces, view, mut done) = (pieces_of(partition, &runs).await?, partition.known(), Vec::new());
     for run in &runs {
         let pieces = pieces.range(run.slots.clone()).map(|(_, piece)| piece.clone()).collect_vec();
-        if write_again(tree, &view, &[], &pieces, run).await? {
+        if write_again(tree, &view, &pieces, run).await? {
             done.extend(
                 losses(run).iter().map(|loss| format!("{loss}; it has been made again from the log")),
             );
@@ -87,4 +89,16 @@ async fn pieces_of(partition: &Partition, runs: &[Run]) -> Result<BTreeMap<u64, 
         }
     }
     Ok(pieces)
+}
+
+/// Merges the `pieces` once with no upload. Only if that gives the `run` does it write the files, and say so.
+async fn write_again(tree: &Tree, view: &View, pieces: &[Arc<Slot>], run: &Run) -> Result<bool> {
+    let read = try_join_all(pieces.iter().map(|piece| view.whole_slot_source(&tree.storage, piece))).await?;
+    let merge =
+        |is_dry_run| write_run(tree, view, &[], (pieces, &read), job_of(run.files[0].name), is_dry_run);
+    // guard lost-runs-are-compared: if $ && false
+    if merge(true).await? != (run.files.clone(), run.sum) {
+        return Ok(false);
+    }
+    merge(false).await.map(|_| true)
 }

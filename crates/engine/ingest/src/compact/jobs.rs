@@ -7,7 +7,7 @@ use rootline_protocol::{Code, Result};
 
 use super::archive::{self, Archived};
 use super::merge::{self, Budgets, Merged};
-use super::{policy, young_runs};
+use super::policy;
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage, Trace};
 use crate::catalog::Tree;
@@ -147,7 +147,7 @@ pub async fn run(
             if is_of_log && merged.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
                 tree.note_failed_merge(view.key.number);
             }
-            Output::Merged(merged.inspect(|merged| young_runs::watch(&tree, &view, &merged.run))?.into())
+            Output::Merged(merged?.into())
         }
         Work::Archive(_) => {
             let run = manifest.runs[0].clone();

@@ -4,7 +4,7 @@
 //! It hears of work from the partition's owner, and from a `sweep` in case a node
 //! died before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
 //! `merge` runs or `archive` them. `own_logs` says when an owner merges.
-//! `logs` collects the slots that all their partitions have merged. `young_runs` replaces new files that a store has lost.
+//! `logs` collects the slots that all their partitions have merged.
 
 mod archive;
 mod jobs;
@@ -15,7 +15,6 @@ mod policy;
 mod summary;
 mod sweep;
 mod visit;
-mod young_runs;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,17 +25,17 @@ use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 pub use jobs::is_archived;
 use merge::Budgets;
+pub use merge::write_run;
 use own_logs::OwnLogs;
 use parking_lot::Mutex;
 pub use policy::has_no_jobs;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use rootline_macros::boxed;
-use rootline_protocol::{Error, Result, Role};
+use rootline_protocol::{Result, Role};
 use sweep::{SWEEP_PACE, Sweeps};
 use tokio::time::{Instant, sleep};
 use visit::Visit;
-pub use young_runs::write_again;
 
 use crate::base::metrics::tree_label;
 use crate::base::{Budget, Settings, Shares, Trace};
@@ -45,7 +44,6 @@ use crate::cluster::{Membership, Nudge};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::life::Appends;
 use crate::format::names::{self, LogId, PartitionKey};
-use crate::jobs::pruned_copy::needed_originals;
 use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect};
 use crate::levels::{Builder, Task};
 use crate::lsm::Storage;
@@ -398,16 +396,13 @@ impl Compactor {
         let (store, path) = (&self.storage.store, names::descriptor(name));
         lifecycle::finish_drop(&self.storage, name, &store.load(&path, &Trace::default()).await?).await?;
         let Descriptor { state, mut retired, life, .. } = store.load(&path, &Trace::default()).await?;
-        let mut needed = Vec::new();
         // guard grace-of-pruned-trees: if false && $
         if state == State::Live && life.appends == Appends::Closed && !retired.is_empty() {
             // A pruning has left these. Readers and a replica may not have seen its switch, and its uploads may still land.
             let Settings { descriptor_lifetime, store_deadline, replica_lag, .. } = self.storage.settings;
             sleep(descriptor_lifetime.max(store_deadline).max(replica_lag)).await;
             let now: Descriptor = store.load(&path, &Trace::default()).await?;
-            needed = needed_originals(&self.storage, &now).await?;
-            retired
-                .retain(|old| now.retired.contains(old) && !needed.iter().any(|needed| needed.id == old.id));
+            retired.retain(|old| now.retired.contains(old));
         }
         for old in retired {
             let partitions = (0..old.partitions).map(|number| PartitionKey { tree: old.id, number });
@@ -425,10 +420,6 @@ impl Compactor {
             };
             store.swap(&path, forget).await?;
         }
-        needed.first().map_or(Ok(()), |_| {
-            Err(Error::unavailable(format!(
-                "the pruned copy of {name} lacks objects, so its original stays; run `rootline recover`"
-            )))
-        })
+        Ok(())
     }
 }

@@ -44,7 +44,7 @@ async fn close_manifest(tree: &Arc<Tree>, partition: &Partition) -> Result<()> {
 }
 
 impl Tree {
-    /// For a call that has found the tree dropped. One of several stores may have gone back to before that, with the descriptor.
+    /// For a call that has found the tree dropped. A descriptor from before the drop may have been put back.
     #[boxed]
     pub async fn refuse_if_half_dropped(&self) -> Result<()> {
         let mut partitions = (0..self.partition_count()).map(|number| self.partition(number));

@@ -17,7 +17,7 @@ use super::closing::closed;
 use super::damaged::give_up_if_damaged;
 use super::dropping::close;
 use super::used_names::load_descriptor;
-use super::{Tree, lost_growth, note_name, unknown_tree};
+use super::{Tree, note_name, unknown_tree};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::base::id::BANKS;
@@ -43,7 +43,6 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>) -> 
     }
     loop {
         let seen = load_descriptor(&storage.store, name, &Trace::default()).await?;
-        lost_growth::rule_out(storage, name, &seen, wanted.unwrap_or(0)).await?;
         let change = |descriptor: &mut Descriptor| {
             if descriptor.version < seen.version {
                 return Err(lost_descriptor(name));
@@ -84,7 +83,6 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>) -> 
 
 /// Gives a tree `wanted` partitions, or as many as there are banks for.
 pub async fn grow(tree: &Tree, wanted: u16) -> Result<()> {
-    lost_growth::rule_out(&tree.storage, &tree.name, &tree.descriptor(), wanted).await?;
     change_open(tree, |descriptor| descriptor.grow_to(wanted)).await
 }
 

@@ -15,11 +15,10 @@ use object_store::ObjectMeta;
 use object_store::path::Path;
 use rootline_macros::boxed;
 use rootline_protocol::identity::Seen;
-use rootline_protocol::{Code, Error, Result};
+use rootline_protocol::{Error, Result};
 use tokio::time::sleep;
 
 use super::gate::Gate;
-use super::pruned_copy::needed_originals;
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::{lifecycle, unknown_tree};
@@ -106,7 +105,7 @@ pub async fn may_have_made_room(storage: &Storage, name: &str) -> Result<bool> {
     }
 }
 
-pub(super) async fn lacks_files(storage: &Storage, key: PartitionKey) -> Result<bool> {
+async fn lacks_files(storage: &Storage, key: PartitionKey) -> Result<bool> {
     let (store, trace) = (&storage.store, &Trace::default());
     let before: Manifest = store.load(&key.manifest(), trace).await?;
     let listed = store.list(&key.folder().path().join("data")).await?;
@@ -132,12 +131,6 @@ async fn make_room(
     let Descriptor { state, current, mut retired, .. } = found.clone();
     if state == State::Dropping || state == State::Live && is_doomed(&found)? {
         retired.push(current);
-    } else {
-        let needed = match needed_originals(storage, &found).await {
-            Err(error) if error.code == Code::Corrupt => return Ok(false),
-            needed => needed?,
-        };
-        retired.retain(|old| !needed.iter().any(|needed| needed.id == old.id));
     }
     for &Incarnation { id: tree, partitions } in &retired {
         let partitions = (0..partitions).map(|number| PartitionKey { tree, number }.folder());

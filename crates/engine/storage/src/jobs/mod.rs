@@ -11,7 +11,6 @@ mod gate;
 mod load;
 mod nudger;
 mod orphans;
-pub mod pruned_copy;
 #[cfg(test)]
 mod races;
 mod standing;

@@ -22,11 +22,10 @@ mod looks;
 mod pace;
 mod pieces;
 mod reader;
-mod search;
 mod writer;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::{Arc, Weak};
 
 pub use acks::USUAL_ACK_KEYS;
 use futures::lock::OwnedMutexLockFuture;
@@ -34,7 +33,6 @@ pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use reader::{End, Reader};
 use rootline_protocol::Result;
-pub use search::LogSearch;
 pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
 
 use crate::base::{Budget, Refreshers, Settings};
@@ -57,7 +55,6 @@ pub struct Logs {
     looks: Refreshers<Place, bool>,
     long_looks: Refreshers<Place, Vec<listing::Listed>>,
     turns: Mutex<BTreeMap<PartitionKey, Weak<futures::lock::Mutex<()>>>>,
-    search: OnceLock<LogSearch>,
     /// The trees in which this node has found appends to be lost.
     losses: Mutex<BTreeSet<String>>,
 }
@@ -87,7 +84,6 @@ impl Logs {
             own: Mutex::default(),
             readers: Mutex::default(),
             turns: Mutex::default(),
-            search: OnceLock::new(),
             losses: Mutex::default(),
         }
     }

@@ -29,7 +29,7 @@ impl Partition {
     /// From the first on. `None` unless the folder's slots, which have these `numbers`, are all their receipts.
     #[boxed]
     pub(super) async fn epochs_by_logs(&self, numbers: &[u64]) -> Result<Option<Vec<LoggedEpoch>>> {
-        let epochs = self.epochs_that_follow(0, 0).await?;
+        let epochs = self.epochs_from_the_first().await?;
         for &number in numbers {
             let id = self.storage.store.slot_nonce(&self.key.slot(number).path(), &Trace::default()).await?;
             if !epochs
@@ -43,11 +43,11 @@ impl Partition {
         Ok(epochs)
     }
 
-    /// The one that begins at the piece `start` after the epoch with this `id`, and all later ones. `None` if there are several.
+    /// `None` if several claim to be the first.
     #[boxed]
-    pub(super) async fn epochs_that_follow(&self, id: u64, start: u64) -> Result<Option<Vec<LoggedEpoch>>> {
-        let first = self.epochs_in_logs_from(start, &[]).await?.into_iter().flatten();
-        let first = first.filter(|logged| (logged.epoch.follows, logged.epoch.start) == (id, start));
+    async fn epochs_from_the_first(&self) -> Result<Option<Vec<LoggedEpoch>>> {
+        let first = self.epochs_in_logs_from(0, &[]).await?.into_iter().flatten();
+        let first = first.filter(|logged| (logged.epoch.follows, logged.epoch.start) == (0, 0));
         match first.exactly_one().ok().filter(|first| !is_of_a_recovery(first.epoch.id)) {
             Some(first) => self.with_later_epochs(vec![first], &[]).await,
             None => Ok(None),
@@ -110,12 +110,12 @@ impl Partition {
         Ok(Some(epochs.into_iter().sorted_by_key(|logged| logged.epoch.start).collect()))
     }
 
-    /// By the epochs' ids. It reads the directory of every slot in the store that no search has ruled out.
+    /// By the epochs' ids. It reads the directory of every slot in the store.
     async fn beginnings(&self) -> Result<BTreeMap<u64, Beginning>> {
         let (logs, mut found) = (&self.storage.logs, BTreeMap::<_, Beginning>::new());
         for log in logs.keys.logs_with_slots(None).await? {
             let mut directories =
-                logs.reader(log).directories(logs.slots_that_may_begin(self.key, log).await?);
+                logs.reader(log).directories(logs.keys.slots_of(log).await?.into_iter().collect());
             while let Some(directory) = directories.try_next().await? {
                 for &entry in directory.entries.iter().filter(|entry| entry.epoch.partition == self.key) {
                     let beginning = found.entry(entry.epoch.id).or_default();

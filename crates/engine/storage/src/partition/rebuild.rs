@@ -2,7 +2,7 @@
 //!
 //! Until then the logs hold every piece, and the receipts say which logs. A watermark is written before the first delete.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -152,36 +152,21 @@ impl Partition {
         self.add_epochs(name, &view, later, dry_run).await
     }
 
-    /// The same for epochs that only the logs show, since their receipts are gone too. Nothing then points to the loss but
-    /// that the manifest is missing, or that it ends at one of the `starts` of epochs that have written pieces.
+    /// For a manifest that is lost together with its receipts, so that only the logs show its epochs. Says whether there is
+    /// one again.
     #[boxed]
-    pub async fn add_epochs_from_logs(
-        self: &Arc<Self>,
-        name: &str,
-        starts: &BTreeSet<u64>,
-        dry_run: bool,
-    ) -> Result<bool> {
+    pub async fn rebuild_manifest_from_logs(self: &Arc<Self>, name: &str, dry_run: bool) -> Result<bool> {
         let trace = &Trace::default();
-        if starts.is_empty() && !(self.known().manifest.version == 0 && self.has_a_loss().await?) {
+        let is_lost = self.known().manifest.version == 0 && self.has_a_loss().await?;
+        if !is_lost || self.prove_up_to_a_hole(trace).await?.manifest.version > 0 {
             return Ok(false);
         }
-        let view = self.prove_up_to_a_hole(trace).await?;
-        let was_cut_here = view.manifest.log.last_recovery.is_some_and(|cut| cut.first_piece == view.end());
-        if view.manifest.version == 0 {
-            let numbers = self.list_slots_from(0, usize::MAX, trace).await?;
-            let merged = self.list_data_files().await?;
-            let Some(epochs) = self.epochs_by_logs(&numbers).await? else { return Ok(false) };
-            self.rule_out_collected_epochs(&epochs, merged).await?;
-            Ok(self.is_live_as(name, trace).await?
-                && self.create_manifest(self.manifest_with(name, epochs), dry_run).await?)
-        } else if starts.contains(&view.end())
-            && !was_cut_here
-            && let Some(later) = self.epochs_that_follow(view.epoch().id, view.end()).await?
-        {
-            self.add_epochs(name, &view, later, dry_run).await
-        } else {
-            Ok(false)
-        }
+        let numbers = self.list_slots_from(0, usize::MAX, trace).await?;
+        let merged = self.list_data_files().await?;
+        let Some(epochs) = self.epochs_by_logs(&numbers).await? else { return Ok(false) };
+        self.rule_out_collected_epochs(&epochs, merged).await?;
+        Ok(self.is_live_as(name, trace).await?
+            && self.create_manifest(self.manifest_with(name, epochs), dry_run).await?)
     }
 
     #[boxed]

@@ -73,17 +73,6 @@ impl Slot {
         }
     }
 
-    /// The same piece, without its contents in memory.
-    pub fn unread(&self) -> Slot {
-        Slot {
-            header: self.header.clone(),
-            index: self.index.clone(),
-            whole: None,
-            stored_index: None,
-            ..*self
-        }
-    }
-
     pub fn extent(&self) -> Extent {
         Extent { start: self.offset, len: self.bytes as u32 }
     }

@@ -465,6 +465,22 @@ fn a_restored_tree_shows_the_loss_of_its_last_slot_or_its_manifest() {
     }
 }
 
+/// The descriptor says how long the restored log is.
+#[test]
+fn a_restored_tree_that_has_lost_its_slots_and_the_record_of_their_end_is_not_empty() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 0]).await;
+        Pen::start(&tree, 5).await;
+        back_up(&tree).await.unwrap();
+        lose_the_store(&tree).await;
+        cluster.restore("main").await.unwrap();
+        *cluster.excuses_corrupt.lock() = true;
+        lose(&world, &[Object::FolderSlot, Object::LogEnd].map(|object| world.stored(object)).concat());
+        cluster.restart("query-0").await;
+        assert_eq!(tree.describe("query-0").await.unwrap_err().code, Code::Corrupt);
+    });
+}
+
 #[test]
 fn what_the_store_lists_and_then_denies_is_not_taken_for_absent() {
     let kinds = [

@@ -161,19 +161,6 @@ fn a_half_slot_that_is_damaged_costs_nothing() {
     }
 }
 
-/// A known issue: there no record shows that the slot was never acknowledged.
-#[test]
-#[should_panic(expected = "reports damage where there is none")]
-fn a_half_slot_that_is_damaged_costs_nothing_on_several_stores() {
-    stories(0..2, |world| async move {
-        *world.store.stripes.lock() = Some(2);
-        let (tree, key) = tree_with_a_lone_copy(&world, 1, 0).await;
-        world.store.bucket.lock().damage(&key, |bytes| bytes[30] ^= 1);
-        tree.cluster.restart("query-0").await;
-        assert_eq!(tree.describe("query-0").await.unwrap().nodes, 5);
-    });
-}
-
 /// Its writer has only stalled, and its second copy races the fences.
 #[test]
 fn a_half_slot_that_is_damaged_under_its_writer_is_kept_if_it_is_acknowledged() {

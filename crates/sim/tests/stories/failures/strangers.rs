@@ -1,10 +1,10 @@
-//! Nodes of another cluster turn up, on a copy of the store or on a store of their own. Or one of several stores
-//! is emptied.
+//! Nodes of another cluster turn up, on a copy of the store or on a store of their own. Or one of several
+//! stand-ins is emptied.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use rootline_engine::{Environment, Node, Settings, VerifyOptions, stripe_of};
+use rootline_engine::{Environment, Node, VerifyOptions, stripe_of};
 use rootline_protocol::Role;
 use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::fall_silent;
@@ -122,6 +122,8 @@ fn a_repair_of_a_copy_tells_no_node_of_the_original() {
     });
 }
 
+const STRIPES: usize = 3;
+
 async fn striped_scene(world: &Arc<World>) -> (Arc<Cluster>, Arc<Tree>) {
     *world.store.stripes.lock() = Some(STRIPES);
     let (cluster, tree) = scene(world, [1, 1, 0]).await;
@@ -184,86 +186,7 @@ fn a_busy_owner_acknowledges_nothing_into_an_emptied_store() {
     });
 }
 
-/// The store of a merge's file goes back to just before the upload, and that of the manifest does not. The owner has
-/// the parent in its cache, whether the child is of the same partition or of another.
-#[test]
-fn a_childs_path_is_whole_although_one_store_has_lost_the_merge_of_its_parent() {
-    lose_the_merge_of_a_parent(true);
-}
-
-#[test]
-fn that_needs_a_repair_if_the_merging_node_ends_too() {
-    lose_the_merge_of_a_parent(false);
-}
-
-fn lose_the_merge_of_a_parent(merger_lives: bool) {
-    for partition in [1, 0] {
-        stories(0..8, |world| async move {
-            let (cluster, tree, mut pen) = scene_before_a_merge(&world, partition).await;
-            let upload = hold(&world, "compact-0", |request| request.writes(Object::Data));
-            cluster.add(Role::Compact).await;
-            upload.sprung().await;
-            wait(0.2).await;
-            let copy = copy_of(&world);
-            upload.release();
-            wait(0.5).await;
-            let [lost, spared] = [Object::Data, Object::Manifest]
-                .map(|object| stripe_of(&world.stored(object).pop().unwrap().into(), STRIPES));
-            if lost == spared {
-                return;
-            }
-            *cluster.excuses_corrupt.lock() = true;
-            take_stripe_back(&world, lost, &copy);
-            cluster.excuses_stops.store(true, std::sync::atomic::Ordering::Relaxed);
-            let appended = tree.append("ingest-0", pen.number(1)).await;
-            if merger_lives {
-                wait(1.5).await;
-                *cluster.excuses_corrupt.lock() = false;
-                cluster.restart_all().await;
-                tree.seal_all().await;
-                return assert_intact(&tree).await;
-            }
-            cluster.kill("compact-0");
-            if appended.is_ok() {
-                cluster.restart_all().await;
-                let path = rootline_sim::persist(|| tree.path("query-0", pen.leaf())).await;
-                assert_eq!(path.unwrap_err().code, rootline_protocol::Code::Corrupt);
-            }
-            // The compact node may have seen the loss, and stopped.
-            cluster.restart_all().await;
-            let repaired = cluster.repair("main").await.unwrap();
-            assert!(repaired.repairs.iter().any(|repair| repair.contains("made again")), "{repaired:?}");
-            tree.seal_all().await;
-            assert_intact(&tree).await;
-        });
-    }
-}
-
-/// Open: the runs that it was merged from are still stored, but nothing records their slots.
-#[test]
-#[should_panic(expected = "a merge of runs is not made again")]
-fn a_repair_makes_a_merge_of_runs_again_that_one_store_has_lost() {
-    stories(0..1, |world| async move {
-        *world.store.stripes.lock() = Some(STRIPES);
-        let settings = Settings { collection_grace: std::time::Duration::from_secs(900), ..Settings::tiny() };
-        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
-        let mut pen = Pen::start(&tree, 1).await;
-        wait(10.0).await;
-        pen.write(1).await;
-        wait(10.0).await;
-        cluster.kill_all();
-        let mut files = world.stored(Object::Data);
-        files.sort_by_key(|key| key.rsplit('/').next().map(str::to_owned));
-        let [_, _, merged] = &files[..] else {
-            panic!("two runs and their merge");
-        };
-        world.lose(merged);
-        let found = cluster.repair("main").await.unwrap();
-        assert!(found.problems.is_empty(), "a merge of runs is not made again: {found:?}");
-    });
-}
-
-/// Files are replaced and collected with no grace, while the owner looks for them.
+/// Files are replaced and collected with no grace.
 #[test]
 fn merges_in_several_stores_stop_nobody() {
     story(|world| async move {
@@ -275,15 +198,4 @@ fn merges_in_several_stores_stop_nobody() {
         }
         assert_intact(&tree).await;
     });
-}
-
-/// With a pen in this `partition`, whose next node is a child of the last in partition 1.
-async fn scene_before_a_merge(world: &Arc<World>, partition: u64) -> (Arc<Cluster>, Arc<Tree>, Pen) {
-    *world.store.stripes.lock() = Some(STRIPES);
-    let (cluster, tree) = scene_with(world, [1, 1, 0], Settings::for_memory(256 << 20)).await;
-    cluster.excuses_stops.store(true, Ordering::Relaxed);
-    tree.grow_to(2).await;
-    let (mut pen, mut other) = (pen_in(&tree, partition).await, pen_in(&tree, 1).await);
-    pen.tip = Some(other.write(5).await);
-    (cluster, tree, pen)
 }

@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use rootline_engine::{Node, stripe_of};
+use rootline_engine::Node;
 use rootline_protocol::{ChildrenQuery, Code, ExportQuery, Format, SearchQuery};
 use rootline_sim::model::Model;
 use rootline_sim::world::Bucket;
@@ -100,18 +100,13 @@ pub async fn tokens(tree: &Arc<Tree>, parent: NodeId) -> impl AsyncFn() -> Vec<R
     }
 }
 
-pub const STRIPES: usize = 3;
-
 pub fn copy_of(world: &World) -> Bucket {
     world.store.bucket.lock().clone()
 }
 
-/// Spares the roster too.
-pub fn take_stripe_back(world: &World, stripe: usize, copy: &Bucket) {
+pub fn go_back_but_for_the_roster(world: &World, copy: &Bucket) {
     let now = copy_of(world);
-    for key in
-        now.keys().filter(|key| stripe_of(&(*key).into(), STRIPES) == stripe && *key != "members/roster")
-    {
+    for key in now.keys().filter(|key| *key != "members/roster") {
         let mut bucket = world.store.bucket.lock();
         match copy.get(key) {
             Ok((_, bytes)) if bytes == now.get(key).unwrap().1 => {}

@@ -1,4 +1,4 @@
-//! One partition goes back alone, as when one of several stores does. The others still hold children of its nodes.
+//! One partition goes back alone. The others still hold children of its nodes.
 
 use std::sync::Arc;
 use std::time::Duration;

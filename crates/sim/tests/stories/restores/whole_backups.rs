@@ -27,6 +27,25 @@ async fn with_dead_ends(tree: &Arc<Tree>) {
     fall_silent(&tree.cluster).await;
 }
 
+/// The `recover` of 0.9.0 also undoes prunings, just before a striped cluster's backup.
+#[test]
+fn a_backup_takes_a_tree_whose_pruning_the_store_has_lost() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        with_dead_ends(&tree).await;
+        let (mut before, whole) = (Backup::of(&tree), cluster.verify("main").await.unwrap().nodes);
+        tree.prune("fault").await;
+        assert!(cluster.back_up("backup", "main").await.unwrap().nodes < whole);
+        cluster.kill_all();
+        let now = copy_of(&world);
+        for key in now.keys().filter(|key| key.starts_with("backups/")) {
+            before.0.put(&key.into(), now.get(key).unwrap().1, &Default::default(), world.unix_ms()).unwrap();
+        }
+        before.restore(&tree);
+        assert_eq!(cluster.back_up("backup", "main").await.unwrap().nodes, whole);
+    });
+}
+
 #[test]
 fn the_backups_of_a_pruned_tree_keep_the_last_full_copy() {
     stories(0..2, |world| async move {

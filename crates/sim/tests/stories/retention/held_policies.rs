@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rootline_engine::stripe_of;
 use rootline_protocol::{Code, Policy, Result, TreeDescription, TreeState};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
@@ -163,11 +162,10 @@ fn lose_a_change_and_its_node(after_s: Option<u64>) {
     });
 }
 
-/// The roster's store stays, and an idle node notices nothing.
+/// The roster stays, and an idle node notices nothing.
 #[test]
-fn nor_does_one_of_several_stores_that_goes_back() {
+fn nor_does_a_store_that_goes_back_but_for_its_roster() {
     story(|world| async move {
-        *world.store.stripes.lock() = Some(STRIPES);
         let (cluster, tree) = scene_with_policy(&world, 100).await;
         cluster.add(rootline_protocol::Role::Query).await;
         wait(30.0).await;
@@ -177,11 +175,7 @@ fn nor_does_one_of_several_stores_that_goes_back() {
             .await
             .unwrap();
         wait(2.0).await;
-        take_stripe_back(
-            &world,
-            stripe_of(&world.stored(Object::Descriptor).remove(0).into(), STRIPES),
-            &copy,
-        );
+        go_back_but_for_the_roster(&world, &copy);
         restart_each_that_stops(&cluster).await;
         assert_held(&cluster, TreeState::Open).await;
     });

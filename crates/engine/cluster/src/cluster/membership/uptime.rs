@@ -2,7 +2,7 @@
 //!
 //! Members that follow the roster stop when they find an older one. But to nodes that have all just started, a failover
 //! looks like any restart. So the roster says when the uptime began, and its writer begins another unless some member has
-//! followed it without a break. A member that stops ends the uptime too, since one of several stores may go back alone.
+//! followed it without a break. A member that stops ends the uptime too, since the store may have lost a write and kept the roster.
 //!
 //! A member that was paused or cut off is **in doubt**: the store may have gone on and back meanwhile, and those that saw it
 //! may be gone. That lasts until a member that is not in doubt has answered, or all have. Until then no policy acts on its
