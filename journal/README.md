@@ -166,6 +166,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Safety
 
 - [A read has three outcomes](three-outcomes.md)
+- [Ending every stream after a restore or a recovery](ending-streams.md)
 - [A record before each acknowledgement](record-of-acknowledgements.md)
 - [A record for each section of a log](sections-of-the-record.md)
 - [Judging an owner by its real work](judging-by-real-work.md)

@@ -4,6 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::ensure;
 use futures::FutureExt;
+use parking_lot::Mutex;
 use rootline_engine::{Environment, GivenUp, RECOVERIES_AT_ONCE, Recovered};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, validate_tree_name};
@@ -20,12 +21,29 @@ pub struct RecoverArgs {
     #[arg(long)]
     pub dry_run: bool,
 
+    /// The store has gone back to an older copy, so end the streams of all trees, also of those that look whole. That is
+    /// assumed if no node is running and the store has lost no object
+    #[arg(long)]
+    pub failover: bool,
+
     #[command(flatten)]
     pub store: StoreArgs,
 }
 
+const ADVICE: &str = "writers must open new ones, and named streams need new names";
+
+/// What the recoveries of all the trees have found.
+#[derive(Default)]
+struct Findings {
+    /// The trees whose streams are still open.
+    whole: Vec<String>,
+    has_lost_objects: bool,
+}
+
 #[boxed]
-pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs) -> anyhow::Result<()> {
+pub async fn run_recover(
+    RecoverArgs { mut trees, dry_run, failover, store }: RecoverArgs,
+) -> anyhow::Result<()> {
     trees.iter().try_for_each(|tree| validate_tree_name(tree))?;
     store.admit_endpoints().await?;
     let (environment, are_named) = (store.environment_for(!dry_run).await?, !trees.is_empty());
@@ -40,8 +58,22 @@ pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs)
         say("the store has no trees".to_owned());
     }
     let excuse = |outcome| if are_named { outcome } else { unless_gone(outcome) };
-    let recover = |tree| recover(environment.clone(), tree, dry_run).map(excuse);
+    let findings = Mutex::new(Findings::default());
+    let recover = |tree| recover(environment.clone(), tree, dry_run, &findings).map(excuse);
+    let is_running = tokio::spawn(rootline_engine::are_nodes_running(environment.clone()));
     let mut failures = failures_among(&trees, RECOVERIES_AT_ONCE, "recovered", recover).await;
+    let Findings { whole, has_lost_objects } = findings.into_inner();
+    // The next attempt has more to go by.
+    let is_decided = !has_lost_objects && !failures.iter().any(|(_, error)| may_pass(error));
+    if !whole.is_empty() && (failover || is_decided && !is_running.await??) {
+        let verb = if dry_run { "would end" } else { "ended" };
+        for tree in rootline_engine::end_streams(environment.clone(), &whole, dry_run).await? {
+            say(format!("{tree}: {verb} its streams, since a failover may have lost appends; {ADVICE}"));
+        }
+    } else if !whole.is_empty() && is_decided {
+        say("the writers of whole trees go on; if the store has gone back, run this with --failover"
+            .to_owned());
+    }
     // A failover need not wait for the next part, which reads every byte. Nor need another attempt.
     if !failures.is_empty() && failures.iter().all(|(_, error)| may_pass(error)) {
         say("the merged files were not checked".to_owned());
@@ -56,11 +88,21 @@ pub async fn run_recover(RecoverArgs { mut trees, dry_run, store }: RecoverArgs)
     sum_up(failures, trees.len(), "recovered")
 }
 
-async fn recover(environment: Environment, tree: &str, dry_run: bool) -> anyhow::Result<()> {
+async fn recover(
+    environment: Environment,
+    tree: &str,
+    dry_run: bool,
+    findings: &Mutex<Findings>,
+) -> anyhow::Result<()> {
     let done = match rootline_engine::recover_logs(environment, tree, dry_run).await {
-        Err(error) if error.code == Code::Corrupt => return refuse_if_damaged(tree, &[error.message]),
+        Err(error) if error.code == Code::Corrupt => {
+            findings.lock().has_lost_objects = true;
+            return refuse_if_damaged(tree, &[error.message]);
+        }
         done => done?,
     };
+    findings.lock().has_lost_objects |= done.has_lost_objects || !done.problems.is_empty();
+    findings.lock().whole.extend((!done.has_ended_streams).then(|| tree.to_owned()));
     say(report(tree, &done, dry_run).trim_end().to_owned());
     refuse_if_damaged(tree, &done.problems)
 }
@@ -78,7 +120,8 @@ fn refuse_if_damaged(tree: &str, problems: &[String]) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn report(tree: &str, Recovered { given_up, set_aside, replaced, .. }: &Recovered, dry_run: bool) -> String {
+fn report(tree: &str, done: &Recovered, dry_run: bool) -> String {
+    let Recovered { given_up, in_doubt, set_aside, replaced, .. } = done;
     let (verb, mut report) = (if dry_run { "would give up" } else { "gave up" }, String::new());
     for GivenUp { partition, after_ms, readable_nodes, kept_nodes, cause } in given_up {
         let age = |ms| (UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs_f64();
@@ -91,8 +134,17 @@ fn report(tree: &str, Recovered { given_up, set_aside, replaced, .. }: &Recovere
         );
     }
     report.extend(set_aside.iter().chain(replaced).map(|done| format!("{tree}: {done}\n")));
-    if given_up.is_empty() {
+    for partition in in_doubt {
+        report += &format!(
+            "{tree}: later appends in partition {partition} may be lost, since all that could show them is gone \
+             with its manifest\n"
+        );
+    }
+    if given_up.is_empty() && in_doubt.is_empty() {
         report += &format!("{tree}: its logs have no gap\n");
+    }
+    if done.has_ended_streams {
+        report += &format!("{tree}: {} its streams; {ADVICE}\n", if dry_run { "would end" } else { "ended" });
     }
     report
 }

@@ -6,7 +6,6 @@ Cause: nothing that is left in the store shows the second owner's appends.
 Right: each tree has its nodes or is `corrupt`, or its status shows the loss. The control keeps the receipts and files.
 """
 
-# Open: a manifest that is written again after the loss of its whole folder can hide a later owner's appends
 # By hand: it waits for a collection
 
 import runpy

@@ -1,10 +1,9 @@
 """`recover` gives up a deep chain of merged orphans, and is killed before it deletes the levels. The tree thaws and serves.
-The stream takes those ids again, as a named one does when its job is run again. A path to its new nodes then has the wrong root,
-the lost node, and half the chain that was given up.
+The levels still have the chain that was given up. If its stream took those ids again, a path to the new nodes would have the old ones.
 
 Promise, brief.md: a path is whole and right, or an error. docs/operating/recovery.md: a killed recovery holds the tree for about 30 s.
 Cause: only the command's last step, `derived::discard_if_thinned`, deletes the levels. `thaw_if_abandoned` does not.
-Right: the path has the new nodes.
+Right: the stream has ended, its nodes are unknown, and the levels are sound.
 --control lets the command end."""
 
 from rig_recovery import *
@@ -40,10 +39,9 @@ command.end()
 restart(c, nodes_of(c))
 root = stream(url, "t")
 append(url, "t", [node(root, None), node(root + 1, root)])
-write_chain(root + 1, "new")
-path = must(url, "GET", f"/v1/trees/t/nodes/{ids[-1]}/path?keys=none")["nodes"]
-stale = sum(event["body"] != "new" for one in path for event in one["events"])
+again = final(url, "POST", "/v1/trees/t/nodes", {"nodes": [node(ids[0], root + 1)]})[0]
+leaf, (code, said) = path_status(url, "t", ids[-1]), show("verify", "t", *at(store))
 verdict(
-    stale,
-    f"a path has {stale} nodes of the chain that was given up, and begins at {path[0]['id']}, not {root}",
+    (again, leaf, code) != (409, 404, 0),
+    f"an id that was given up gets {again} as an append and {leaf} as a leaf, and `verify` says: {said}",
 )

@@ -8,8 +8,6 @@ takes the log's end for a gap, although `ends/0` and the descriptor's `restores`
 Right: `--repair` writes the manifest again, and no loss is reported.
 --control opens a stream first, which writes a receipt."""
 
-# Open: the lost manifest of a young restored partition is not rebuilt, and `recover` reports a loss of appends
-
 from rig_recovery import *
 
 c = small_cluster()

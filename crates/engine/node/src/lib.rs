@@ -42,7 +42,10 @@ pub use node::Node;
 pub use project::Author;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
-pub use recover::{GivenUp, RECOVERIES_AT_ONCE, Recovered, check_files, recover, recover_logs};
+pub use recover::{
+    GivenUp, RECOVERIES_AT_ONCE, Recovered, are_nodes_running, check_files, end_streams, recover,
+    recover_logs,
+};
 pub use store::refuse_beside_another_release;
 pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, is_urgent, note_next_page};
 pub use verify::{Verification, VerifyOptions, verify};

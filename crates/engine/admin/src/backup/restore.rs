@@ -23,7 +23,7 @@ use super::{Copied, MOST_SNAPSHOTS, files, no_backup, outrun, storages};
 use crate::base::fault::Fault;
 use crate::base::{Environment, Peers, Trace};
 use crate::catalog::lifecycle::finish_drop;
-use crate::catalog::{Tree, note_name, unknown_tree};
+use crate::catalog::{Tree, has_streams_to_end, note_name, unknown_tree};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::life::Appends;
 use crate::format::manifest::Manifest;
@@ -244,11 +244,15 @@ impl Restore {
             if found.version.max(least) > 0 || id != image.descriptor.current.id {
                 sleep_until(self.vacated.1 + target.settings.descriptor_lifetime).await;
             }
+            let mut restored = descriptor.clone();
+            if has_streams_to_end(name, &restored) {
+                // guard restores-end-streams: drop
+                restored.end_streams(target.runtime.random(), &found.banks);
+            }
             let replace = |stored: &mut Descriptor| {
                 if *stored == found {
                     let retired = std::mem::take(&mut stored.retired);
-                    *stored =
-                        Descriptor { version: stored.version.max(least), retired, ..descriptor.clone() };
+                    *stored = Descriptor { version: stored.version.max(least), retired, ..restored.clone() };
                 }
                 Ok(())
             };

@@ -3,11 +3,12 @@
 //! 1. The `plan` cuts each partition before its first piece that is lost, or has a parent behind a cut.
 //! 2. The tree is frozen, so that it gains no more children of those nodes, and the plan is made again.
 //! 3. The `survivors` among the nodes behind the cuts get a `rewrite`, and runs with `merged_orphans` a `thinning`.
-//! 4. Each manifest takes those in the place of its old pieces and runs, by one swap.
+//! 4. All the tree's streams are ended, so that no lost id is given out again. Each manifest then takes those in the place of its old pieces and runs, by one swap.
 //! 5. The tree thaws once every node has had to notice. One that has seen the old pieces stops.
 //!
 //! It may run beside a live cluster.
 
+mod failover;
 mod later_runs;
 mod merged_orphans;
 mod plan;
@@ -26,12 +27,13 @@ use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+pub use self::failover::{are_nodes_running, end_streams};
 use self::plan::{Ending, plan, still_holds, stranded_behind};
 use self::rewrite::{Rewriter, Sequel};
 use self::survivors::Survivors;
 use self::thinning::Thinned;
 use crate::base::{Environment, Settings, Trace};
-use crate::catalog::{Catalog, Tree, lost_growth};
+use crate::catalog::{Catalog, Tree, has_streams_to_end, lost_growth};
 use crate::format::descriptor::Descriptor;
 use crate::format::epoch::LoggedEpoch;
 use crate::format::findings::StoredFindings;
@@ -40,7 +42,7 @@ use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::jobs::{note_manifest, nudge_from_outside};
 use crate::lsm::Storage;
-use crate::partition::Pulse;
+use crate::partition::{Pulse, Stranded};
 use crate::triage::has_findings;
 use crate::verify::{as_problem, fences};
 
@@ -52,6 +54,11 @@ pub const RECOVERIES_AT_ONCE: usize = 8;
 #[derive(Clone, Debug, Default)]
 pub struct Recovered {
     pub given_up: Vec<GivenUp>,
+    /// Partitions that keep all that the logs have, but have lost whatever could show that no later append was made.
+    pub in_doubt: Vec<u16>,
+    pub has_ended_streams: bool,
+    /// It has met a loss that no failover causes.
+    pub has_lost_objects: bool,
     /// Objects that were moved out of a partition's folder, and where to.
     pub set_aside: Vec<String>,
     /// Manifests and fences that stand in for lost ones.
@@ -80,6 +87,8 @@ struct Progress {
     seals: Vec<u64>,
     /// `None` until a round has settled it.
     has_cut: Option<bool>,
+    /// Since the tree was last frozen.
+    has_ended_streams: bool,
 }
 
 /// [`recover_logs`], and then [`check_files`].
@@ -207,7 +216,7 @@ async fn run_round(
     }
     try_join_all(cuts.iter().map(|cut| later_runs::rule_out(tree, cut)).collect_vec()).await?;
     if !dry_run && !is_frozen {
-        progress.seals = freeze(tree, &endings).await?;
+        (progress.seals, progress.has_ended_streams) = (freeze(tree, &endings).await?, false);
         return Ok(false);
     }
     give_up(tree, &endings, &cuts, dry_run, progress, done).await?;
@@ -252,10 +261,16 @@ async fn give_up(
     progress: &mut Progress,
     done: &mut Recovered,
 ) -> Result<()> {
+    let (series, has_streams) = (tree.series(), has_streams_to_end(&tree.name, &tree.descriptor()));
     let stranded = stranded_behind(tree, endings, !dry_run).await?;
+    let lacks_objects = |(cut, stranded): &(&Ending, Stranded)| {
+        stranded.lacks_acknowledged || cut.view.manifest.version == 0 && stranded.has_all_from(cut.end)
+    };
+    done.has_lost_objects |= stranded.iter().any(lacks_objects);
     let rewriter = Rewriter::new(tree, Survivors::find(tree, endings, &stranded).await?, &stranded);
     if dry_run {
         rewriter.sequels.iter().for_each(|sequel| done.note(sequel, "would be"));
+        done.has_ended_streams |= has_streams && !cuts.is_empty();
         return Ok(());
     }
     let mut thinned = Vec::new();
@@ -268,8 +283,13 @@ async fn give_up(
     if !still_holds(tree, cuts).await? {
         return Ok(());
     }
+    if !progress.has_ended_streams {
+        // guard recoveries-end-streams: drop
+        tree.end_series(series).await?;
+        (progress.has_ended_streams, done.has_ended_streams) = (true, done.has_ended_streams || has_streams);
+    }
     if thinned.iter().any(Option::is_some) {
-        // A thinned partition's thaw does that again, but another may thaw first and give lost ids out.
+        // A thinned partition's thaw does that again, but another may thaw first.
         tree.partition(0).discard_levels().await?;
     }
     let all = itertools::izip!(&rewriter.sequels, epochs, &thinned).collect_vec();
@@ -313,8 +333,8 @@ async fn publish(
     earlier_nodes: u64,
 ) -> Result<Option<u64>> {
     let (ending @ Ending { view, end, .. }, now_ms) = (sequel.ending, tree.storage.runtime.unix_ms());
-    let record =
-        sequel.loses_anything().then(|| ending.record(now_ms, sequel.given_up_nodes + earlier_nodes));
+    let record = (sequel.loses_anything() || view.manifest.version == 0)
+        .then(|| ending.record(now_ms, sequel.given_up_nodes + earlier_nodes));
     let thin = |manifest: &mut Manifest| thinned.is_none_or(|thinned| thinned.publish(manifest));
     forget_restores_past(tree, ending).await?;
     tree.partition(view.key.number).give_up_from((view, *end), epoch, record, thin).await
@@ -332,31 +352,59 @@ async fn tidy_after_cut(tree: &Tree, Ending { view, merged, .. }: &Ending) -> Re
 
 /// The loss of a manifest, of its last versions or of a fence costs no piece that the logs still have.
 async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
+    let (series, verb) = (tree.series(), if dry_run { "would be" } else { "has been" });
+    // Before the write, after which nothing would show the loss to a recovery that is run again.
+    let end_streams = async || if dry_run { Ok(()) } else { tree.end_series(series).await };
     let mend = async |number| {
-        let (partition, verb) = (tree.partition(number), if dry_run { "would be" } else { "has been" });
+        let (partition, mut done) = (tree.partition(number), Recovered::default());
         let manifest = partition.key.manifest();
         let mut is_rewritten = partition.rebuild_or_assume_manifest(&tree.name, dry_run).await?;
+        done.has_lost_objects = is_rewritten;
         // The files of a restore are no late uploads. Nor are those of a closed tree, which had all its manifests by then.
         let may_be_late = tree.life().appends != Appends::Closed && tree.past_restores(number) == 0;
-        if !is_rewritten && may_be_late && partition.give_up_stray_files(dry_run).await? {
-            let cause = format!("{manifest} is missing, and only files of its merges are left");
-            return Ok((
-                Vec::new(),
-                Some(GivenUp { partition: number, after_ms: None, readable_nodes: 0, kept_nodes: 0, cause }),
-            ));
+        let strays = if !is_rewritten && may_be_late { partition.stray_files().await? } else { Vec::new() };
+        if !strays.is_empty() {
+            end_streams().await?;
+            done.has_ended_streams = true;
+            if partition.give_up_stray_files(&strays, dry_run).await? {
+                let cause = format!("{manifest} is missing, and only files of its merges are left");
+                done.given_up = vec![GivenUp {
+                    partition: number,
+                    after_ms: None,
+                    readable_nodes: 0,
+                    kept_nodes: 0,
+                    cause,
+                }];
+                return Ok(done);
+            }
         }
-        let mut replaced = Vec::new();
         if partition.has_a_loss().await? {
-            replaced = partition.replace_unmerged_fences(dry_run).await?;
+            done.replaced = partition.replace_unmerged_fences(dry_run).await?;
+            done.has_lost_objects |= !done.replaced.is_empty();
             is_rewritten |= partition.add_lost_epochs(&tree.name, dry_run).await?;
         }
-        is_rewritten |= partition.rebuild_manifest_from_logs(&tree.name, dry_run).await?;
-        replaced.extend(is_rewritten.then(|| format!("{manifest} {verb} written again from the logs")));
-        Result::<_>::Ok((replaced, None))
+        if let Some(rebuilt) = partition.manifest_by_logs(&tree.name).await? {
+            end_streams().await?;
+            (done.has_ended_streams, done.has_lost_objects) = (true, true);
+            if partition.create_manifest(rebuilt, dry_run).await? {
+                is_rewritten = true;
+                done.in_doubt.push(number);
+            }
+        }
+        done.replaced.extend(is_rewritten.then(|| format!("{manifest} {verb} written again from the logs")));
+        Result::<_>::Ok(done)
     };
-    for (replaced, given_up) in try_join_all((0..tree.partition_count()).map(mend).collect_vec()).await? {
-        done.replaced.extend(replaced);
-        done.given_up.extend(given_up);
+    for mended in try_join_all((0..tree.partition_count()).map(mend).collect_vec()).await? {
+        done.replaced.extend(mended.replaced);
+        done.given_up.extend(mended.given_up);
+        done.in_doubt.extend(mended.in_doubt);
+        done.has_lost_objects |= mended.has_lost_objects;
+        done.has_ended_streams |=
+            mended.has_ended_streams && has_streams_to_end(&tree.name, &tree.descriptor());
+    }
+    if tree.series() != series {
+        // The other partitions' owners then learn of it.
+        fence_open_logs(tree).await?;
     }
     Ok(())
 }
@@ -384,8 +432,8 @@ pub async fn keep_recovering(
         let recover_one = async |tree: String| {
             let environment = Environment { seed: storage.runtime.random(), ..environment.clone() };
             match recover_logs(environment, &tree, false).await {
-                Ok(Recovered { given_up, problems, .. }) => {
-                    tracing::warn!(tree, ?given_up, ?problems, "ran a recovery")
+                Ok(Recovered { given_up, in_doubt, problems, .. }) => {
+                    tracing::warn!(tree, ?given_up, ?in_doubt, ?problems, "ran a recovery")
                 }
                 Err(error) => tracing::warn!(tree, %error, "a recovery has failed"),
             }
@@ -473,6 +521,7 @@ impl Recovered {
         let (ending @ Ending { view, cause, .. }, kept_nodes) = (sequel.ending, sequel.kept_nodes);
         let (partition, cause) = (view.key.number, cause.clone().unwrap_or_default());
         if !sequel.loses_anything() {
+            self.in_doubt.extend((view.manifest.version == 0).then_some(partition));
             let nodes = format!("the last {kept_nodes} nodes of partition {partition}");
             return self.replaced.push(format!("{nodes} {verb} written again from the logs"));
         }

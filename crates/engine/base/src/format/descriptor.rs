@@ -14,6 +14,9 @@ use super::{after_header, old};
 use crate::base::id::{self, BANKS};
 use crate::base::wire::unframe;
 
+/// A new series takes new banks only up to so many in all, which leaves the tree room to grow.
+const BANKS_FOR_SERIES: usize = BANKS as usize / 2;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Descriptor {
     pub version: u64,
@@ -26,7 +29,7 @@ pub struct Descriptor {
     pub banks: Banks,
     /// Of the levels and the index rows. It is the id of the current incarnation, or of the one that it was restored from.
     pub salt: u64,
-    /// Where each partition's log ended, at each restore that the tree has come through. These three follow the rest.
+    /// Where each partition's log ended, at each restore that the tree has come through. These four follow the rest.
     #[serde(skip)]
     pub restores: Vec<Vec<u64>>,
     #[serde(skip)]
@@ -34,6 +37,9 @@ pub struct Descriptor {
     /// An incarnation's id, and partitions of it that have had a commit.
     #[serde(skip)]
     pub written: (u64, BTreeSet<u16>),
+    /// Only streams of this **series** take more nodes. It is 0 until a restore or a recovery ends them and draws another.
+    #[serde(skip)]
+    pub series: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -117,6 +123,23 @@ impl Descriptor {
         self.written = Default::default();
     }
 
+    /// Ends every stream, and begins this `series`.
+    ///
+    /// Nothing is left of a stream that was opened in a lost history, so its number looks free. Each partition therefore gets
+    /// a bank that neither this descriptor nor the `lost` one has had.
+    pub fn end_streams(&mut self, series: u64, lost: &Banks) {
+        let (banks, partitions) = (&mut self.banks, self.current.partitions);
+        let of_lost = (lost.successor().first + BANKS - banks.first) % BANKS;
+        let (own, of_lost) =
+            (banks.partitions.len(), if lost.partitions.is_empty() { 0 } else { of_lost.into() });
+        let fits = |used: &usize| used + usize::from(partitions) <= BANKS_FOR_SERIES;
+        if let Some(used) = [own.max(of_lost), own].into_iter().find(fits) {
+            banks.partitions.resize(used, 0);
+            banks.partitions.extend(0..partitions);
+        }
+        self.series = series.max(1);
+    }
+
     /// A pruning that the last one has begun ends.
     pub fn set_policy(&mut self, policy: Option<Policy>) {
         if self.life.policy_is(Phase::Pruning) {
@@ -154,10 +177,10 @@ impl Descriptor {
 
 impl Record for Descriptor {
     const MAGIC: [u8; 4] = *b"RLTR";
-    const VERSION: u16 = 10;
+    const VERSION: u16 = 11;
 
     fn encode(&self) -> Bytes {
-        framed(Self::MAGIC, Self::VERSION, &(self, &self.restores, &self.life, &self.written))
+        framed(Self::MAGIC, Self::VERSION, &(self, &self.restores, &self.life, &self.written, self.series))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -174,8 +197,8 @@ impl Record for Descriptor {
         }
         let (_, rest) = postcard::take_from_bytes::<Descriptor>(fields).ok()?;
         if !is_before(9) {
-            (descriptor.restores, descriptor.life, descriptor.written) =
-                old::extended(rest, &descriptor.written)?;
+            (descriptor.restores, descriptor.life, descriptor.written, descriptor.series) =
+                old::extended(rest, (&descriptor.written, descriptor.series))?;
         } else if !is_before(8) {
             let (restores, life): (_, OldLife) = old::extended(rest, None::<u64>)?;
             (descriptor.restores, descriptor.life) = (restores, life.into());
@@ -201,6 +224,29 @@ mod tests {
     use crate::format::life::{Appends, Idle, KeptKinds, Pruned, Sizes, Subject};
 
     #[test]
+    fn a_new_series_has_banks_that_no_known_history_has_had_while_there_is_room() {
+        let banks = |first, count| Banks { first, partitions: vec![0; count] };
+        let cases = [
+            (banks(0, 0), [511, 0]),
+            (banks(509, 2), [511, 0]),
+            (banks(509, 7), [4, 5]),
+            // The name's next tree.
+            (banks(511, 10), [9, 10]),
+            (banks(300, 1), [511, 0]),
+        ];
+        for (lost, expected) in cases {
+            let mut descriptor = Descriptor { banks: banks(509, 0), ..Descriptor::default() };
+            descriptor.grow_to(2);
+            descriptor.end_streams(7, &lost);
+            assert_eq!([0, 1].map(|number| descriptor.banks.newest_of(number).unwrap()), expected);
+            for series in 8..600 {
+                descriptor.end_streams(series, &lost);
+                assert!(descriptor.series == series && descriptor.banks.unused() >= BANKS / 2);
+            }
+        }
+    }
+
+    #[test]
     fn restores_follow_the_fields_of_format_6() {
         let plain = Descriptor { version: 3, state: State::Live, salt: 7, ..Descriptor::default() };
         let restored = Descriptor { restores: vec![vec![5], vec![9, 300]], ..plain.clone() };
@@ -210,7 +256,7 @@ mod tests {
     }
 
     #[test]
-    fn the_bytes_of_formats_8_to_10_stay_readable() {
+    fn the_bytes_of_formats_8_to_11_stay_readable() {
         let keep = KeptKinds([("a".to_owned(), 9)].into());
         let sizes = Sizes { nodes_before: 11, nodes_kept: 12, bytes_before: 13, bytes_kept: 14 };
         let steps: [(Step, &[u8]); 5] = [
@@ -263,6 +309,10 @@ mod tests {
 
             descriptor.written = (19, [2].into());
             let parts = [b"RLTR\x0a\0", &parts[1..].concat()[..], &[19, 1, 2]];
+            assert_eq!(Descriptor::decode(&frame(parts.concat())).as_ref(), Some(&descriptor));
+
+            descriptor.series = 20;
+            let parts = [b"RLTR\x0b\0", &parts[1..].concat()[..], &[20]];
             assert_eq!(unframe(&descriptor.encode()).unwrap(), parts.concat());
             assert_eq!(Descriptor::decode(&descriptor.encode()), Some(descriptor));
         }

@@ -7,6 +7,7 @@
 //! | a kind, or "any event" | the last node of an appended block that has such an event |
 //! | a key | a node with that key |
 //! | "stream" | the first id of a stream that was opened |
+//! | "series", and its number | the first id of a stream that was opened in that series, unless it is 0 |
 //! | "mark", and a depth | an anchor at that depth that is on a trunk |
 //!
 //! The exceptions are [`Children`], [`saved`] and [`cut_epoch`] rows.
@@ -34,6 +35,10 @@ impl Term {
     pub const ANY_EVENT: Term = Term([0, 0]);
     /// The last of all, so that the bounds of a file in which no stream was opened rule it out.
     pub const STREAM: Term = Term([u64::MAX, u64::MAX]);
+
+    pub fn series(series: u64) -> Term {
+        Term([SERIES, series])
+    }
 
     pub fn kind(salt: u64, kind: &str) -> Term {
         Term::hashed(1, salt, kind.as_bytes())
@@ -73,6 +78,8 @@ impl Term {
         self.row(id)..=self.row(NodeId::MAX)
     }
 }
+
+const SERIES: u64 = 4;
 
 const MARK: u64 = 1;
 pub const MARKS: RangeInclusive<Row> = [MARK, 0, 0]..=[MARK, u64::MAX, u64::MAX];

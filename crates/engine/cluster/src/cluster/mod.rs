@@ -43,4 +43,4 @@ use messenger::Messenger;
 pub use messenger::ask_from_outside;
 pub use roster::Roster;
 pub use stuck::Outcome;
-pub use timing::SILENT_AFTER;
+pub use timing::{ABANDONED_AFTER, SILENT_AFTER};

@@ -37,6 +37,8 @@ pub struct Numbering {
 struct Free {
     /// From the next stream's first id to the next stream that is taken.
     ids: Range<NodeId>,
+    /// The next series may have another bank.
+    series: u64,
     /// Of the last opening. Until then its row is in no file.
     commit: Option<Commit>,
 }
@@ -47,24 +49,40 @@ impl Numbering {
         Numbering { counted: tree.first_stream..counted, tree, partition, free: Mutex::default() }
     }
 
-    /// Queues the opening of a stream, and returns its first id.
+    /// Queues the opening of a stream, and returns its first id and its series.
     ///
     /// `seed` must be new since this node started. Owners with the same one give out ids that are close
     /// together, which keeps the links between their streams short.
-    pub async fn open(&self, pieces: &Arc<Pieces>, seed: u64) -> Result<(NodeId, Commit)> {
-        let mut free = self.free.lock().await;
-        if free.ids.is_empty() {
+    pub async fn open(&self, pieces: &Arc<Pieces>, seed: u64) -> Result<(NodeId, u64, Commit)> {
+        let (mut free, series) = (self.free.lock().await, self.series());
+        if free.ids.is_empty() || free.series != series {
             if let Some(commit) = free.commit.clone() {
                 commit.wait().await?;
             }
             // guard random-first-ids: `mix(seed ^ self.tree.id)` -> `0 * seed`
             free.ids = self.find_free(mix(seed ^ self.tree.id)).await?;
+            free.series = series;
         }
         let first_id = free.ids.start;
         free.ids.start += id::new(0, 1, 0);
-        let commit = pieces.push(Entry { rows: vec![Term::STREAM.row(first_id)], ..Entry::default() });
+        let terms = (series != 0).then_some(Term::series(series)).into_iter().chain([Term::STREAM]);
+        let rows = terms.map(|term| term.row(first_id)).collect();
+        let commit = pieces.push(Entry { rows, ..Entry::default() });
         free.commit = Some(commit.clone());
-        Ok((first_id, commit))
+        Ok((first_id, series, commit))
+    }
+
+    /// Of the streams that take more nodes.
+    pub fn series(&self) -> u64 {
+        self.tree.series()
+    }
+
+    /// For an id of a stream whose opening is committed. `None` if that is of an earlier series than the tree.
+    pub async fn series_of(&self, id: NodeId) -> Result<Option<u64>> {
+        let (series, trace) = (self.series(), &Trace::default());
+        let rows =
+            Term::series(series).row(id::stream_start(id))..=Term::series(series).row(id::stream_end(id));
+        Ok((series == 0 || !self.partition.rows(&rows, 1, trace).await?.is_empty()).then_some(series))
     }
 
     /// The first id of the stream with `id`'s bank and number, if its opening is committed.

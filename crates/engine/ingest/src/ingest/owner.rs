@@ -139,8 +139,8 @@ impl Owner {
     /// [`Numbering::open`] says what `seed` must be.
     pub async fn open_stream(&self, seed: u64) -> Result<NodeId> {
         self.admit_change().await?;
-        let (first_id, commit) = self.numbering.open(&self.pieces, seed).await?;
-        let stream = Arc::new(Stream::opened(first_id));
+        let (first_id, series, commit) = self.numbering.open(&self.pieces, seed).await?;
+        let stream = Arc::new(Stream::opened(first_id, series));
         self.streams.lock().entry(id::stream_start(first_id)).or_insert((stream, Instant::now()));
         commit.wait().await.map(|()| first_id)
     }
@@ -304,10 +304,8 @@ impl Owner {
             memory = Some(room.reserve(batch, asking).await?);
         };
         let saved = batch.first_id..turn.next_id.clamp(batch.first_id, batch.end_id());
-        if turn.sealed && saved.end < batch.end_id() {
-            return Err(
-                Code::Conflict.error(format!("node {} is not saved, and its stream is sealed", saved.end))
-            );
+        if saved.end < batch.end_id() {
+            turn.refuse_unless_open(saved.end)?;
         }
         if saved.end == batch.end_id() {
             drop(turn);

@@ -33,6 +33,8 @@ pub struct Stream {
 pub struct Progress {
     pub next_id: NodeId,
     pub sealed: bool,
+    /// `None` once a restore or a recovery has ended the stream.
+    series: Option<u64>,
     /// What may not be committed yet, and so is in no cache. The log holds the blocks until then.
     pending: Vec<(Commit, Weak<[PackedBlock]>)>,
 }
@@ -60,7 +62,26 @@ impl Progress {
             Some(last) => Some((last.entry.ids().end, last.entry.is_seal())),
             None => numbering.first_id(id).await?.map(|first_id| (first_id, false)),
         };
-        Ok(found.map(|(next_id, sealed)| Progress { next_id, sealed, pending: Vec::new() }))
+        let Some((next_id, sealed)) = found else { return Ok(None) };
+        Ok(Some(Progress { next_id, sealed, series: numbering.series_of(id).await?, pending: Vec::new() }))
+    }
+
+    /// Whether it takes more nodes.
+    fn is_open(&self) -> bool {
+        !self.sealed && self.series.is_some()
+    }
+
+    /// For a batch whose nodes from `id` on are not saved.
+    pub fn refuse_unless_open(&self, id: NodeId) -> Result<()> {
+        let why = match self.series {
+            None => {
+                "`rootline restore` or `rootline recover` has ended its stream, since the tree may have lost appends. \
+                 Open a new stream, and if this one has a name, use another"
+            }
+            Some(_) if self.sealed => "its stream is sealed",
+            Some(_) => return Ok(()),
+        };
+        Err(Code::Conflict.error(format!("node {id} is not saved, and {why}")))
     }
 
     /// For a node that is queued or saved. `None` if it is known to be saved.
@@ -80,8 +101,9 @@ impl Progress {
 }
 
 impl Stream {
-    pub fn opened(first_id: NodeId) -> Self {
-        let progress = Progress { next_id: first_id, sealed: false, pending: Vec::new() };
+    pub fn opened(first_id: NodeId, series: u64) -> Self {
+        let progress =
+            Progress { next_id: first_id, sealed: false, series: Some(series), pending: Vec::new() };
         Stream { first_id: first_id.into(), progress: Some(progress).into(), ..Stream::default() }
     }
 
@@ -106,6 +128,10 @@ impl Stream {
         if progress.is_none() {
             *progress = Box::pin(Progress::read(numbering, id)).await?;
         }
+        if let Some(progress) = &mut *progress {
+            // guard earlier-series-are-ended: drop
+            progress.series.take_if(|series| *series != numbering.series());
+        }
         Ok(MutexGuard::try_map(progress, Option::as_mut).ok())
     }
 
@@ -122,7 +148,7 @@ impl Stream {
         loop {
             let Some(turn) = self.turn(numbering, first_id).await? else { return Ok(Waited::Unopened) };
             let next_id = turn.next_id;
-            if first_id <= next_id || turn.sealed {
+            if first_id <= next_id || !turn.is_open() {
                 return Ok(Waited::Turn(turn));
             }
             let advanced = pin!(self.advanced.notified());
@@ -146,7 +172,7 @@ impl Stream {
         let refusal =
             |code: Code, why| Error { parent: Some(id), ..code.error(format!("parent {id} {why}")) };
         loop {
-            let turn = self.turn(numbering, id).await?.filter(|turn| id < turn.next_id || !turn.sealed);
+            let turn = self.turn(numbering, id).await?.filter(|turn| id < turn.next_id || turn.is_open());
             let turn = turn.ok_or_else(|| {
                 refusal(Code::UnknownParent, "is not in the tree, and its stream is not open")
             })?;

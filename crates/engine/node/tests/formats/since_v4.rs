@@ -137,12 +137,32 @@ async fn assert_sound(cluster: &Cluster, model: &Model) {
 
 /// Resends what is saved, and goes on with the trunk.
 async fn append_more(cluster: &Cluster, fixture: &Fixture, model: &mut Model) {
+    let node = resend(cluster, fixture, model).await;
+    extend_trunk(&node, &fixture.streams[..3], model).await;
+}
+
+/// The same in new streams, since the restore has ended the others.
+async fn append_after_a_restore(cluster: &Cluster, fixture: &Fixture, model: &mut Model) {
+    let (node, mut streams) = (resend(cluster, fixture, model).await, Vec::new());
+    for &ended in &fixture.streams[..3] {
+        let batch = model.up_to(model.batches.len()).add(ended, &[None]);
+        assert_eq!(node.append(TREE, batch).await.err().map(|error| error.code), Some(Code::Conflict));
+        streams.push(node.open_stream(TREE).await.unwrap().value);
+    }
+    extend_trunk(&node, &streams, model).await;
+}
+
+async fn resend(cluster: &Cluster, fixture: &Fixture, model: &Model) -> Node {
     let node = cluster.start_with(Role::Ingest, settings()).await;
     cluster.start_with(Role::Compact, settings()).await;
     assert_eq!(open_streams(&node).await, fixture.streams);
     node.append(TREE, model.batches[0].clone()).await.unwrap();
+    node
+}
+
+async fn extend_trunk(node: &Node, streams: &[NodeId], model: &mut Model) {
     for turn in 0..60 {
-        node.append(TREE, model.add(fixture.streams[turn % 3], &[Some(model.leaves()[0])])).await.unwrap();
+        node.append(TREE, model.add(streams[turn % 3], &[Some(model.leaves()[0])])).await.unwrap();
         sleep(Duration::from_millis(400)).await;
     }
     sleep(UNTIL_SETTLED).await;
@@ -237,7 +257,7 @@ async fn the_backup_is_restored_with_its_tokens_and_names(fixture: &Fixture) {
     check_answers(&node, &model).await;
     assert_tokens_hold(&node, fixture, &model).await;
 
-    append_more(&copy, fixture, &mut model).await;
+    append_after_a_restore(&copy, fixture, &mut model).await;
     check_answers(&node, &model).await;
     assert_sound(&copy, &model).await;
 }
@@ -282,7 +302,7 @@ async fn a_copy_of_format_7s_earlier_backup_refuses_the_tokens_of_later_appends(
     restore(copy.environment(), Arc::new(backups), TREE).await.unwrap();
     // Its logs grow longer than those that the later tokens name.
     for _ in 0..4 {
-        append_more(&copy, &V7, &mut model).await;
+        append_after_a_restore(&copy, &V7, &mut model).await;
     }
     let node = copy.start(Role::Query).await;
     check_answers(&node, &model).await;

@@ -51,6 +51,7 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>) -> 
                 descriptor.current = Incarnation { id: storage.runtime.random(), partitions: 0 };
                 descriptor.salt = descriptor.current.id;
                 descriptor.restores.clear();
+                descriptor.series = 0;
                 descriptor.life = Life {
                     created_ms: Some(storage.runtime.unix_ms()),
                     is_sized: wanted.is_some(),

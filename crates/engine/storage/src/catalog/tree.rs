@@ -3,6 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -49,6 +51,8 @@ pub struct Tree {
     size: RwLock<Size>,
     /// With the version of the descriptor that it is from.
     life: RwLock<(u64, Arc<Life>)>,
+    /// From the same descriptor.
+    series: AtomicU64,
     staged: Mutex<Option<Arc<Tree>>>,
     pub(super) closing: tokio::sync::Mutex<()>,
     /// From the findings of a pruned tree.
@@ -100,6 +104,7 @@ impl Tree {
             restores: descriptor.restores.clone(),
             size: Size::of(descriptor).into(),
             life: RwLock::new((descriptor.version, descriptor.life.clone().into())),
+            series: descriptor.series.into(),
             staged: Mutex::default(),
             closing: Default::default(),
             earlier_kinds: Default::default(),
@@ -169,6 +174,7 @@ impl Tree {
             self.has_gone_back();
         } else if is_live && descriptor.version > life.0 {
             *life = (descriptor.version, descriptor.life.clone().into());
+            self.series.store(descriptor.series, SeqCst);
         }
         is_live
     }
@@ -204,6 +210,7 @@ impl Tree {
             restores: self.restores.clone(),
             life: Life::clone(&life),
             written: Default::default(),
+            series: self.series(),
         }
     }
 
@@ -215,6 +222,11 @@ impl Tree {
     /// As of the newest descriptor that this node has seen.
     pub fn life(&self) -> Arc<Life> {
         self.life.read().1.clone()
+    }
+
+    /// The series of the streams that take more nodes, as of the same descriptor.
+    pub fn series(&self) -> u64 {
+        self.series.load(SeqCst)
     }
 
     /// Rereads the descriptor to learn of growth, and says whether this incarnation is still live.

@@ -234,10 +234,10 @@ impl Partition {
         }
     }
 
-    /// Gives a partition an empty manifest if it has only data files, as when a merge's upload has landed in a copy of the
-    /// store from before the first append. Says whether it has. A listing decides, since a store may list what it denies.
+    /// The data files of a partition that has nothing else, as when a merge's upload has landed in a copy of the
+    /// store from before the first append. A listing decides, since a store may list what it denies.
     #[boxed]
-    pub async fn give_up_stray_files(self: &std::sync::Arc<Self>, dry_run: bool) -> Result<bool> {
+    pub async fn stray_files(&self) -> Result<Vec<Path>> {
         let (storage, key, trace) = (&self.storage, self.key, &Trace::default());
         let paths = listed(storage, key.folder().path(), PAGE_OBJECTS, trace).await?;
         // Jobs that are numbered by the clock came with the watermark.
@@ -254,10 +254,17 @@ impl Partition {
             || has_first_commit(self, trace).await?
             || self.lacks_manifest(&self.known(), trace).await?
         {
-            return Ok(false);
+            return Ok(Vec::new());
         }
+        Ok(uploads.into_iter().cloned().collect())
+    }
+
+    /// Gives such a partition an empty manifest. Says whether it has.
+    #[boxed]
+    pub async fn give_up_stray_files(self: &Arc<Self>, uploads: &[Path], dry_run: bool) -> Result<bool> {
+        let (storage, key) = (&self.storage, self.key);
         // The collector will take them for orphans.
-        for upload in uploads.into_iter().filter(|_| !dry_run).collect_vec() {
+        for upload in uploads.iter().filter(|_| !dry_run).collect_vec() {
             let bytes = storage.store.examine(upload, Some).await?.content?;
             storage.store.upload(&key.set_aside(xxh3_64(&bytes)), bytes).await?;
         }

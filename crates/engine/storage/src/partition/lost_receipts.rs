@@ -87,7 +87,11 @@ impl Partition {
     }
 
     /// In order, and each as if it were open. `None` if one has lost its opening, or its first piece is damaged.
-    async fn epochs_in_logs_from(&self, start: u64, numbers: &[u64]) -> Result<Option<Vec<LoggedEpoch>>> {
+    pub(super) async fn epochs_in_logs_from(
+        &self,
+        start: u64,
+        numbers: &[u64],
+    ) -> Result<Option<Vec<LoggedEpoch>>> {
         let mut epochs = Vec::new();
         for Beginning { opening, first_piece } in self.beginnings().await?.into_values() {
             let Some((place, entry)) = first_piece.filter(|(_, entry)| entry.number > start) else {

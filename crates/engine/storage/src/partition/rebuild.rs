@@ -53,7 +53,7 @@ impl Partition {
     }
 
     /// False if another has come first.
-    pub(super) async fn create_manifest(self: &Arc<Self>, manifest: Manifest, dry_run: bool) -> Result<bool> {
+    pub async fn create_manifest(self: &Arc<Self>, manifest: Manifest, dry_run: bool) -> Result<bool> {
         let (store, path) = (&self.storage.store, self.key.manifest());
         if !dry_run && store.create(&path, manifest.encode()).await? {
             return Ok(true);
@@ -83,6 +83,10 @@ impl Partition {
         let Some(files) = Option::<Vec<_>>::from_iter(files) else { return Ok(None) };
         let numbers = Vec::from_iter(files.iter().filter_map(|file| file.piece()));
         let merged = Vec::from_iter(files.iter().filter_map(|file| file.data()));
+        if merged.is_empty() && self.is_as_restored(&numbers).await? {
+            let is_live = self.is_live_as(name, &Trace::default()).await?;
+            return Ok(is_live.then(|| self.manifest_with(name, Vec::new())));
+        }
         let unmerged = match self.epochs_by_receipts(0, &numbers).await? {
             // With no data files, a recovery takes the pieces from the logs.
             None if numbers.len() < files.len() => self.epochs_by_logs(&numbers).await?.unwrap_or_default(),
@@ -102,6 +106,14 @@ impl Partition {
         let Some(unmerged) = self.with_later_epochs(unmerged, &numbers).await? else { return Ok(None) };
         self.rule_out_collected_epochs(&unmerged, merged).await?;
         Ok(Some(self.manifest_with(name, unmerged)))
+    }
+
+    /// Whether the folder's slots, which have these `numbers`, are just those of a restore, and no log has a later piece.
+    async fn is_as_restored(&self, numbers: &[u64]) -> Result<bool> {
+        let Some(&end) = self.restored_end.get().filter(|&&end| end > 0) else { return Ok(false) };
+        // guard restored-manifests-are-rebuilt: `numbers.iter()` -> `false && $`
+        Ok(numbers.iter().copied().eq(0..end)
+            && self.epochs_in_logs_from(end, &[]).await?.is_some_and(|later| later.is_empty()))
     }
 
     /// The watermark may be lost too. Fails if a file has pieces past those of the `epochs`.
@@ -152,21 +164,25 @@ impl Partition {
         self.add_epochs(name, &view, later, dry_run).await
     }
 
-    /// For a manifest that is lost together with its receipts, so that only the logs show its epochs. Says whether there is
-    /// one again.
+    /// For a manifest that is lost together with its receipts, so that only the logs show its epochs. A later epoch may have
+    /// been merged and collected, and then nothing is left of it. So this manifest records a recovery at its end.
     #[boxed]
-    pub async fn rebuild_manifest_from_logs(self: &Arc<Self>, name: &str, dry_run: bool) -> Result<bool> {
+    pub async fn manifest_by_logs(self: &Arc<Self>, name: &str) -> Result<Option<Manifest>> {
         let trace = &Trace::default();
         let is_lost = self.known().manifest.version == 0 && self.has_a_loss().await?;
         if !is_lost || self.prove_up_to_a_hole(trace).await?.manifest.version > 0 {
-            return Ok(false);
+            return Ok(None);
         }
         let numbers = self.list_slots_from(0, usize::MAX, trace).await?;
         let merged = self.list_data_files().await?;
-        let Some(epochs) = self.epochs_by_logs(&numbers).await? else { return Ok(false) };
+        let Some(epochs) = self.epochs_by_logs(&numbers).await? else { return Ok(None) };
         self.rule_out_collected_epochs(&epochs, merged).await?;
-        Ok(self.is_live_as(name, trace).await?
-            && self.create_manifest(self.manifest_with(name, epochs), dry_run).await?)
+        let (mut manifest, trial) =
+            (self.manifest_with(name, epochs), Partition::new(self.storage.clone(), self.key));
+        trial.assume(manifest.clone())?;
+        let view = trial.prove_up_to_a_hole(trace).await?;
+        manifest.log.last_recovery = Some(view.recovery_from(view.end(), self.storage.runtime.unix_ms(), 0));
+        Ok(self.is_live_as(name, trace).await?.then_some(manifest))
     }
 
     #[boxed]

@@ -283,7 +283,11 @@ impl Partition {
     pub async fn fence_open_log(&self) -> Result<()> {
         let manifest: Manifest = self.storage.store.load(&self.key.manifest(), &Trace::default()).await?;
         let Some(open) = manifest.log.open() else { return Ok(()) };
-        self.reader_past_gaps(open.log).await?.fence().await
+        self.fence_log(open.log).await
+    }
+
+    pub async fn fence_log(&self, log: LogId) -> Result<()> {
+        self.reader_past_gaps(log).await?.fence().await
     }
 
     /// A fence in a gap would not stop a writer that has gone past it, and would take the place of a slot that other

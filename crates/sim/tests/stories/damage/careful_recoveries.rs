@@ -270,6 +270,8 @@ fn a_slow_recovery_spares_the_children_of_nodes_that_came_after_another() {
             held.sprung().await;
             wait(1.0).await;
             assert_eq!(cluster.recover("main").await.unwrap().given_up.len(), 1);
+            parents.reopen().await;
+            children.reopen().await;
             children.tip = Some(parents.write(1).await);
             children.write(3).await;
             held.release();

@@ -35,9 +35,8 @@ async fn log_with_a_gap(world: &Arc<World>) -> (Arc<Tree>, Pen, String) {
 /// Far enough to use the number of the lost epoch's receipt for another's.
 async fn go_on(tree: &Tree, pen: &mut Pen, receipt: &str) {
     tree.cluster.restart_all().await;
-    for _ in 0..2 {
-        pen.write(5).await;
-    }
+    pen.reopen().await;
+    pen.write(5).await;
     tree.cluster.restart("ingest-0").await;
     pen.write(5).await;
     assert!(tree.world().inspect(receipt).contains("kind: Receipt"));
@@ -212,6 +211,9 @@ fn a_merge_of_slots_that_were_given_up_is_not_published() {
             for name in ["ingest-0", "query-0"] {
                 cluster.restart(name).await;
             }
+            if is_gap {
+                pen.reopen().await;
+            }
             pen.write(5).await;
             publish.release();
             world.store.all_writes_landed().await;
@@ -227,7 +229,7 @@ fn a_void_that_lies_below_the_floor_spares_a_token() {
         let cluster = &tree.cluster;
         cluster.recover("main").await.unwrap();
         cluster.restart_all().await;
-        pen.write(5).await;
+        pen.reopen().await;
         let plan = |node: Node| async move { node.export_plan("main", None).await };
         let since = Some(cluster.call("query-0", plan).await.unwrap().since);
         for _ in 0..2 {

@@ -167,6 +167,12 @@ impl Pen {
         pen
     }
 
+    /// Goes on from its tip in a new stream of the same partition, as a writer must after a recovery.
+    pub async fn reopen(&mut self) {
+        let partition = self.tree.world().partition_of(self.tree.name, self.stream);
+        self.stream = pen_in(&self.tree, partition).await.stream;
+    }
+
     /// Numbers more nodes, and sends nothing.
     pub fn number(&mut self, nodes: usize) -> Range<NodeId> {
         let mut model = self.tree.model.lock();

@@ -5,6 +5,7 @@ mod kit;
 
 mod backup_mishaps;
 mod backups;
+mod ended_streams;
 mod histories;
 mod older_descriptors;
 mod overtaken;

@@ -737,6 +737,7 @@ fn a_search_for_orphans_spares_the_receipt_that_has_replaced_a_stray() {
         listing.sprung().await;
         wait(0.1).await;
         world.store.bucket.lock().damage(&stray, |bytes| bytes.truncate(bytes.len() - 1000));
+        pen.reopen().await;
         pen.write(5).await;
         assert!(world.inspect(&stray).contains("kind: Receipt"));
         cluster.restart("ingest-0").await;
