@@ -66,6 +66,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [When does a path show where a bug became likely?](turning-point.md)
 - [Signatures: from crashes to bugs](signatures.md)
 - [Marks that follow their crashes](marks-that-follow.md)
+- [A gate that refuses to guess](gate-that-refuses.md)
 - [Counting bugs at a cost that does not grow](bug-table.md)
 - [Which faults does a bug need?](causes.md)
 - [Letting campaigns end: close, prune and retain](retention.md)

@@ -72,15 +72,15 @@ pub struct Bug {
     #[schema(value_type = Option<Id>)]
     pub shallowest: Option<NodeId>,
     pub shallowest_depth: Option<u32>,
-    /// Null without `against`, unless the bug has returned.
+    /// Null without `against`, unless the bug has returned. Null too if it has a status, and that tree cannot show its age.
     pub trend: Option<Trend>,
-    /// Its count in the tree `against`.
+    /// Its count in the tree `against`, unless a pruning has lost that.
     pub count_against: Option<u64>,
     pub status: Status,
     pub link: Option<String>,
     /// It is marked as fixed, and has crashed again since.
     pub returned: bool,
-    /// Why it may be new or have returned, although it is `ongoing`. A status ends that.
+    /// Why it may have returned, although it is `ongoing`. A status ends that.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub doubt: Option<String>,
 }
@@ -102,7 +102,7 @@ pub enum Trend {
     Ongoing,
     /// Only the other tree has it, and at that tree's rate this one would have had three crashes or more.
     Gone,
-    /// Only the other tree has it, but this one is too small to tell.
+    /// Only the other tree has it, but this one is too small to tell, or a pruning has left too little of it.
     Unseen,
 }
 

@@ -35,7 +35,7 @@ class Bug:
     link: str | None
     #: It is marked as fixed, and has crashed again since.
     returned: bool
-    #: Why it may be new or have returned, although it is ongoing. It then counts in `new_bugs`.
+    #: Why it may have returned, although it is ongoing. It then counts in `new_bugs`.
     doubt: str | None = None
 
 

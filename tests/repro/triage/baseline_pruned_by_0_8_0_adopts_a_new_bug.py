@@ -3,7 +3,7 @@ have merged the two, and the gate passes it.
 
 Promises T2 and T3: `ongoing` means that both trees have the bug.
 Cause: `may_be_a_part` in crates/engine/src/triage/regrouping.rs knows of finer rules, but not of a release's finer steps.
-Right: in doubt the gate fails or warns, as it does after a `keep` rule. The control's pruning keeps the crashes.
+Right: the baseline is refused, as it is after a `keep` rule. The control's pruning keeps the crashes.
 """
 
 # Needs: RELEASE_0_8_0
@@ -21,4 +21,4 @@ site.upgrade(NEW)
 site.night("raft-2", libfuzzer("deadly signal", "CrashCallback", ["lease::renew()"], 1))
 code, said = site.gate("raft-2", "--against", "raft-1")
 print(said)
-rig.verdict(code == 0 and "warning" not in said, "the gate passes a bug that the baseline never had")
+rig.verdict(code == 0, "the gate passes a bug that the baseline never had")

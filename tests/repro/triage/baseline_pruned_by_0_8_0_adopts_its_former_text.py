@@ -2,12 +2,10 @@
 new bug whose whole body is that line.
 
 Promises T2 and T3: `ongoing` means that both trees have the bug.
-Cause: only the text is left, and `doubt_of` in crates/engine/src/triage/regrouping.rs trusts one that both releases give to
-tonight's crash. Otherwise every unmarked bug of such a baseline would fail the gate.
-Right: the gate fails. The control's pruning keeps the crashes.
+Cause: only the text is left, and the gate trusted one that both releases give to tonight's crash.
+Right: the baseline is refused. The control's pruning keeps the crashes.
 """
 
-# Open: a bug that 0.8.0 pruned adopts a new one that has exactly its former text
 # Needs: RELEASE_0_8_0
 
 import os

@@ -2,11 +2,10 @@
 upgrade, the gate passes a new bug that begins with that line.
 
 Promise T3: the gate fails for a new bug without a status.
-Cause: the mark follows every crash that 0.8.0 would have given its text, and only an unmarked bug gets a doubt.
-Right: the gate fails. The control's pruning keeps the crashes.
+Cause: the mark followed every crash that 0.8.0 would have given its text.
+Right: the baseline is refused. The control's pruning keeps the crashes.
 """
 
-# Open: a known bug that 0.8.0 pruned adopts a new one whose text adds to its own
 # Needs: RELEASE_0_8_0
 
 import os

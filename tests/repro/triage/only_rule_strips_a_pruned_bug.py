@@ -4,7 +4,8 @@ So the gate fails a night with the same crashes, and passes one with bugs that t
 Promises T2 and T3. docs/guides/triage.md: "A kind other than `crash` is a part of the text", and no rule hides what another looks for.
 Cause: `Rules::regroup` in crates/protocol/src/signature/rules.rs applies the later rules to the whole stored text, with its
 ` (kind)` and ` [kept]`, which no body had.
-Right: the gate passes the same crashes, and fails the others. The control does not prune.
+Right: the bugs keep their texts. The rule may have found more in the pruned bodies, so the baseline is refused. The control does
+not prune, and its gate passes the same crashes and fails the others.
 """
 
 from rig import verdict
@@ -21,8 +22,12 @@ for project, old, new in [
     site.do("rules", f"{project}-0", "--keep", r"HTTP \d+")
     if not CONTROL:
         site.prune(f"{project}-0", "--keep", "start", "--sample", "timeout=0.0001%")
+    before = site.bugs(f"{project}-0", "kinds=crash,timeout")
     site.do("rules", f"{project}-0", "--only", r"invariant \w+ violated")
-    for night, right in [(1, 0), (2, 1)]:
-        code, _ = site.gate(f"{project}-{night}", "--against", f"{project}-0", "--kinds", "crash,timeout")
-        wrong += [f"{project}: {'fails the old' if code else 'passes the new'} bug"] * (code != right)
+    after = site.bugs(f"{project}-0", "kinds=crash,timeout")
+    texts = [sorted(bug["text"].replace(" after HTTP N", "") for bug in bugs) for bugs in (before, after)]
+    wrong += [f"{project}: {texts}"] * (texts[0] != texts[1])
+    for night, right in [(1, "passes"), (2, "fails")]:
+        found = site.outcome(f"{project}-{night}", "--against", f"{project}-0", "--kinds", "crash,timeout")
+        wrong += [f"{project}: {found} night {night}"] * (found != (right if CONTROL else "refuses"))
 verdict(wrong, f"the gate is wrong: {wrong}")

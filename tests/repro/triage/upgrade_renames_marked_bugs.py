@@ -2,7 +2,7 @@
 
 Promises T3, T7, E6 and U1: marks and pruned trees keep their meaning.
 Right: the known bug stays known, the unmarked one ongoing, and the fixed one returns. A bug that 0.8.0 would have taken
-for the known one is new.
+for the known one is new. A baseline of which 0.8.0 has left no crash is refused.
 """
 
 # Needs: RELEASE_0_8_0
@@ -41,6 +41,12 @@ for name in nodes:
 
 for project in "kept", "sampled", "emptied":
     site.night(f"{project}-2", *CRASHES)
+    if project == "emptied":
+        statuses = [(bug["status"], bug["returned"]) for bug in site.bugs("emptied-2")]
+        found = site.outcome("emptied-2", "--against", "emptied-1"), statuses
+        is_right = found == ("refuses", [("fixed", True), ("none", False), ("known", False)])
+        wrong += [f"emptied has {found}"] * (not is_right)
+        continue
     bugs = site.bugs(f"{project}-2", f"against={project}-1")
     found = [(bug["trend"], bug["status"], bug["returned"]) for bug in bugs]
     if found != [("new", "fixed", True), ("ongoing", "none", False), ("ongoing", "known", False)]:

@@ -5,6 +5,7 @@
 //! ```
 //!
 //! Users keep signatures in marks and tickets. So a change to a released step needs a new [`Steps`], and the old ones stay.
+//! The latest are those of format 10 with a `revision`.
 
 mod abridge;
 mod closing;
@@ -16,8 +17,10 @@ mod log;
 mod mask;
 mod message;
 mod prefix;
+mod property;
 mod rank;
 mod report;
+mod revision;
 mod rules;
 mod runtime;
 mod test_runners;

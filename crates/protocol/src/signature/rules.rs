@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::mask::{MASK, mask};
-use super::{Signature, abridge, json, pattern, report, v1};
+use super::{Signature, abridge, json, pattern, property, report, revision, v1};
 use crate::error::bad_request;
 use crate::rules::at_most;
 use crate::{Pattern, Result, limits};
@@ -33,18 +33,35 @@ pub enum Rule {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Steps {
     Format8 = 1,
-    /// No release had these. They are taken for the latest with the numbers in names masked, as they nearly were.
+    /// No release had these. They are taken for format 10's with the numbers in names masked, as they nearly were.
     Format9 = 2,
-    /// No release had these two either. They are taken for the latest, but their tables are built again.
+    /// No release had these two either. They are taken for the released ones.
     Format10 = 3,
     Format10Revised = 4,
+    Format10Released = 5,
     #[default]
-    Latest = 5,
+    Latest = 6,
 }
 
 impl Steps {
-    pub const ALL: [Steps; 5] =
-        [Steps::Latest, Steps::Format10Revised, Steps::Format10, Steps::Format9, Steps::Format8];
+    pub const ALL: [Steps; 6] = [
+        Steps::Latest,
+        Steps::Format10Released,
+        Steps::Format10Revised,
+        Steps::Format10,
+        Steps::Format9,
+        Steps::Format8,
+    ];
+
+    /// Whether both give this text to the same crashes, whatever those are.
+    pub fn agrees_on(self, text: &str, other: Steps) -> bool {
+        self == other || self.min(other) >= Steps::Format10 && !revision::may_change(text)
+    }
+
+    /// Whether the latest steps give this text to crashes that these may have kept apart by their details.
+    pub fn may_have_split(self, text: &str) -> bool {
+        self != Steps::Latest && text.starts_with(property::PREFIX)
+    }
 }
 
 /// All that decides which signature a crash has. Its serde form is stored.
@@ -57,6 +74,11 @@ pub struct Naming {
 impl Naming {
     pub fn fingerprint(&self) -> u64 {
         xxh3_64_with_seed(&serde_json::to_vec(&self.rules).expect("rules are plain data"), self.steps as u64)
+    }
+
+    /// As [`Steps::agrees_on`].
+    pub fn agrees_on(&self, text: &str, other: &Naming) -> bool {
+        self.rules == other.rules && self.steps.agrees_on(text, other.steps)
     }
 
     /// Whether the other's rules may give one signature to crashes that these keep apart.
@@ -117,13 +139,15 @@ impl Rules {
     /// One line that says what went wrong, with `N` for each number, address, id or time, and `…` for a list.
     pub fn text(&self, body: &[u8]) -> String {
         let (body, kept) = self.applied_to(body);
-        let latest = || json::summary(&body).unwrap_or_else(|| report::summary(&body));
+        let read = |body: &str| json::summary(body).unwrap_or_else(|| report::summary(body));
+        let finish = |text: String| shortened(text.replace(MASK, "N"));
         let text = match self.naming().steps {
             Steps::Format8 => return [clipped(&v1::text(&body).replace(MASK, "N")), clipped(&kept)].concat(),
-            Steps::Format9 => mask(&latest().replace(MASK, "0")),
-            Steps::Format10 | Steps::Format10Revised | Steps::Latest => latest(),
+            Steps::Format9 => finish(mask(&read(&body).replace(MASK, "0"))),
+            Steps::Format10 | Steps::Format10Revised | Steps::Format10Released => finish(read(&body)),
+            Steps::Latest => revision::text(&body, read, finish),
         };
-        shortened(text.replace(MASK, "N")) + &shortened(kept)
+        text + &shortened(kept)
     }
 
     /// What the built-in steps get of the body, and what is added to their text.

@@ -10,9 +10,11 @@ use super::*;
 const REPORTS: &str = concat!(
     include_str!("reports/plain.txt"),
     include_str!("reports/tangled.txt"),
-    include_str!("reports/alike.txt")
+    include_str!("reports/alike.txt"),
+    include_str!("reports/revised.txt")
 );
 /// After this, such a line of the plain reports has the text of format 8, where that differs.
+/// One of the revised reports has that of format 10.
 const WAS: &str = " ⇐ ";
 
 fn forms(reports: &str) -> impl Iterator<Item = (&str, &str)> {
@@ -89,6 +91,28 @@ fn the_steps_of_format_8_give_the_texts_that_it_stored() {
             assert_eq!(rules.text(report.as_bytes()), texts.rsplit(WAS).next().unwrap(), "{report}");
         }
     }
+}
+
+#[test]
+fn the_steps_of_format_10_give_the_texts_that_it_stored_and_say_which_have_changed() {
+    let old = Rules::of(Naming { steps: Steps::Format10Released, rules: Vec::new() }).unwrap();
+    let (latest, mut random) = (Rules::default(), StdRng::seed_from_u64(1));
+    for (texts, form) in forms(include_str!("reports/revised.txt")) {
+        if let Some((_, was)) = texts.split_once(WAS) {
+            assert_eq!(old.text(fill(form, &mut random).as_bytes()), was);
+        }
+    }
+    let agree_on = |text: &str| old.naming().agrees_on(text, latest.naming());
+    for (now, form) in bugs() {
+        let then = old.text(fill(form, &mut random).as_bytes());
+        assert!(then == now || !agree_on(&then) && !agree_on(now), "{then}");
+    }
+    for text in
+        ["KeyError: 'term' in node.elect", "panicked at a.rs: lost in sim::elect", "error=two leaders"]
+    {
+        assert!(agree_on(text), "{text}");
+    }
+    assert!(agree_on("panic: runtime error: index out of range […] with length N in main.vote"));
 }
 
 #[test]

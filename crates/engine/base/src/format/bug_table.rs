@@ -65,8 +65,8 @@ pub fn under(naming: u64, signature: Signature) -> Signature {
 /// Under a naming, stands for any signature but the one that the crashes have now.
 pub const ANOTHER: Signature = Signature(0);
 
-/// Its heirs are the pruned bugs that later rules might have split. So a further pruning stores that with the renamings.
-pub const UNSPLIT: Signature = Signature(1);
+/// Its heirs are the pruned bugs whose lost crashes may have other texts by now. A further pruning stores that with the renamings.
+pub const UNSURE: Signature = Signature(1);
 
 /// The crashes of one bug.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rootline_protocol::{EventFilter, Naming, RawEvent, Result, Rules, Signature};
+use rangemap::RangeSet;
+use rootline_protocol::{EventFilter, Naming, NodeId, RawEvent, Result, Rules, Signature};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::base::Runtime;
@@ -16,6 +17,8 @@ pub struct Grouping {
     pub rules: Rules,
     /// Other rules, by their fingerprints, each with the signatures whose crashes are to be found again.
     pub followed: BTreeMap<u64, (Rules, BTreeSet<Signature>)>,
+    /// The nodes whose crashes do not count.
+    pub skipped: RangeSet<NodeId>,
 }
 
 impl Grouping {
@@ -25,7 +28,7 @@ impl Grouping {
 
     pub async fn by(project: &Project, kinds: &BTreeSet<String>, runtime: &Runtime) -> Result<Grouping> {
         let rules = project::compile(runtime, project.naming()).await?;
-        let mut grouping = Grouping { kinds: kinds.clone(), rules, followed: BTreeMap::new() };
+        let mut grouping = Grouping { kinds: kinds.clone(), rules, ..Grouping::default() };
         grouping.follow_marks(project, runtime).await?;
         Ok(grouping)
     }
@@ -58,12 +61,17 @@ impl Grouping {
     }
 
     /// Those of the followed signatures that are this crash's, each also as it is `under` its naming.
-    pub fn former_signatures(&self, crash: &RawEvent, now: Signature) -> Vec<Signature> {
+    pub fn former_signatures(&self, crash: &RawEvent, text: &str, now: Signature) -> Vec<Signature> {
         // Most rules match few crashes, so most namings agree.
         let (mut known, mut former) = (BTreeMap::new(), Vec::new());
         for (&naming, (rules, signatures)) in &self.followed {
             let sign = || Signature::of(&rules.text_of_crash(crash.kind, crash.body));
-            let own = *known.entry((rules.naming().steps, rules.applied_to(crash.body))).or_insert_with(sign);
+            let own = match rules.naming().agrees_on(text, self.rules.naming()) {
+                true => now,
+                false => {
+                    *known.entry((rules.naming().steps, rules.applied_to(crash.body))).or_insert_with(sign)
+                }
+            };
             former.extend((own != now).then_some(under(naming, ANOTHER)));
             if signatures.contains(&own) {
                 former.extend([own, under(naming, own)].into_iter().filter(|&name| name != now));
@@ -86,7 +94,8 @@ impl Grouping {
     pub fn fingerprint(&self) -> u64 {
         let followed =
             Vec::from_iter(self.followed.iter().map(|(rules, (_, signatures))| (rules, signatures)));
-        let rest = postcard::to_stdvec(&(&self.kinds, followed)).expect("it is plain data");
+        let skipped = Vec::from_iter(self.skipped.iter());
+        let rest = postcard::to_stdvec(&(&self.kinds, followed, skipped)).expect("it is plain data");
         xxh3_64_with_seed(&rest, self.rules.naming().fingerprint())
     }
 }

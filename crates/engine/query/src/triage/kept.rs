@@ -20,7 +20,7 @@ use crate::admission::in_time;
 use crate::base::fault::Fault;
 use crate::base::{Backoff, Trace};
 use crate::catalog::Tree;
-use crate::format::bug_table::{Commit, Group, Summary};
+use crate::format::bug_table::{Commit, Group, Summary, UNSURE};
 use crate::format::findings::{StoredBug, StoredFindings};
 use crate::format::life::KeptKinds;
 use crate::format::names;
@@ -253,7 +253,12 @@ impl Triage {
         let made_by = follow_stored(&mut following, tree, stored).await?;
         let Findings { summary: remaining, unknown_kinds, .. } = self.count(tree, &following).await?;
         let mut found = Findings { nodes, unknown_kinds, ..self.count(tree, &whole).await? };
-        let regrouping = Regrouping { grouping, made_by, stored, remaining: &remaining };
+        let total = |summary: &Summary| summary.groups.values().map(|group| group.count).sum::<u64>();
+        let has_lost_crashes =
+            total(&remaining) < total(&found.summary) + bugs.iter().map(|bug| bug.count).sum::<u64>();
+        found.stored_by =
+            made_by.clone().filter(|_| !stored.renamings.iter().any(|&(from, _)| from == UNSURE));
+        let regrouping = Regrouping { grouping, made_by, stored, remaining: &remaining, has_lost_crashes };
         bugs.into_iter().for_each(|bug| regrouping.add(bug, &mut found));
         Ok(Findings { remaining: Some(remaining), ..found })
     }

@@ -8,16 +8,16 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Mark, MarkQuery, Naming, Result, Rule, Signature, Status, Trees};
+use rootline_protocol::{Code, Mark, MarkQuery, Naming, Result, Rule, Signature, Status, Steps, Trees};
 
 use super::bugs::Comparison;
 use super::old_marks::{heirs_by_time, is_old, is_unexplained, lacks_a_keep_rule, may_have_lost_its_rules};
 use super::regrouping::is_part_of;
-use super::verdict::Inherited;
+use super::verdict::{Inherited, has_returned};
 use super::{Findings, Grouping, Triage, has_findings};
 use crate::base::Trace;
 use crate::catalog::{Catalog, Freshness, Tree};
-use crate::format::bug_table::{ANOTHER, Summary, under};
+use crate::format::bug_table::{ANOTHER, Group, Summary, under};
 use crate::format::file::SlotKind;
 use crate::format::project::StoredMark;
 use crate::lsm::View;
@@ -29,6 +29,14 @@ pub struct Marks {
     pub by_bug: BTreeMap<Signature, Vec<Inherited>>,
     /// The `fixed` ones whose bug is unknown.
     pub unfollowed: Vec<StoredMark>,
+}
+
+impl Marks {
+    /// Whether these crashes came after any fix that may be their bug's.
+    pub fn are_broken_by(&self, bug: &Signature, crashes: &Group) -> bool {
+        let inherited = self.by_bug.get(bug).into_iter().flatten().map(|inherited| &inherited.mark);
+        inherited.chain(&self.unfollowed).any(|mark| has_returned(crashes, mark))
+    }
 }
 
 impl Triage {
@@ -170,7 +178,7 @@ impl Triage {
         compared: &Comparison,
     ) -> Result<Marks> {
         let (mut by_bug, mut marked_trees) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
-        let mut unfollowed = Vec::new();
+        let (mut unfollowed, baseline) = (Vec::new(), compared.baseline());
         for mark in project.marks_for(readable).collect_vec() {
             let mut heirs = BTreeSet::from_iter(
                 compared.both().flat_map(|found| heirs_in(&found.summary, mark)).chain([mark.signature]),
@@ -180,7 +188,9 @@ impl Triage {
             let namings =
                 mark.namings.iter().filter_map(|naming| project.namings.get(naming)).cloned().collect_vec();
             let may_be_lost = is_old(&namings) && may_have_lost_its_rules(mark, project);
-            let needs_tree = may_be_split || may_be_joined(mark, &compared.grouping);
+            let needs_tree = may_be_split
+                || may_be_joined(mark, &compared.grouping)
+                || may_be_joined_by_steps(&namings, compared);
             if needs_tree || may_be_lost {
                 if !marked_trees.contains_key(&mark.tree) {
                     match self.summary_of(catalog, &mark.tree, &compared.grouping).await {
@@ -204,7 +214,16 @@ impl Triage {
                 let mut seen = [heirs_when_marked(&marked_trees[&mark.tree], mark)]
                     .into_iter()
                     .chain(earlier.map(|summary| heirs_in(summary, mark)));
-                heirs = seen.find(|heirs| !heirs.is_empty()).unwrap_or(heirs);
+                match (seen.find(|heirs| !heirs.is_empty()), &baseline) {
+                    (Some(seen), _) => heirs = seen,
+                    (None, None) => {}
+                    // A baseline that cannot show a part's age is not to pass for one that has had it.
+                    (None, Some(baseline)) => heirs.retain(|&heir| {
+                        heir == mark.signature
+                            || baseline.trend(heir).is_some()
+                            || !may_be_a_part(heir, &namings, compared)
+                    }),
+                }
             }
             let marked = marked_trees.get(&mark.tree);
             let summaries = compared.both().map(|found| &found.summary).chain(marked);
@@ -312,6 +331,21 @@ fn is_on_the_whole(marked: Signature, namings: &[Naming], bug: Signature, compar
 fn may_be_joined(mark: &StoredMark, grouping: &Grouping) -> bool {
     let mut made_by = mark.namings.iter().filter_map(|naming| grouping.followed.get(naming));
     made_by.any(|(rules, _)| rules.naming().may_be_joined_by(grouping.rules.naming()))
+}
+
+/// So may later steps. No crash of a property need have the details of the marked ones.
+fn may_be_joined_by_steps(namings: &[Naming], compared: &Comparison) -> bool {
+    let mut bugs = compared.found.summary.groups.values();
+    let latest = namings.iter().map(|then| then.steps).max();
+    latest.is_some_and(|steps| steps != Steps::Latest && bugs.any(|bug| steps.may_have_split(&bug.text)))
+}
+
+/// Whether the bug may have only some of the crashes that had one signature under these namings.
+fn may_be_a_part(bug: Signature, namings: &[Naming], compared: &Comparison) -> bool {
+    let now = compared.grouping.rules.naming();
+    compared.found.summary.groups.get(&bug).is_some_and(|Group { text, .. }| {
+        namings.iter().any(|then| now.may_be_joined_by(then) || !now.steps.agrees_on(text, then.steps))
+    })
 }
 
 /// A later `keep` rule may have renamed the marked crashes, and left their signature to others.

@@ -8,10 +8,12 @@
 //!
 //! A **summary** has each bug's count, its notable nodes and a sample. Summaries add up, so a stored one and a scan
 //! of what came after it give an exact and fresh answer, whose cost does not grow with the tree. `bugs` makes the
-//! reply from that, from another tree's and from the project's `marks`.
+//! reply from that, from a `baseline`'s and from the project's `marks`.
 
+mod baseline;
 mod bugs;
 mod causes;
+mod copies;
 mod grouping;
 mod kept;
 mod marks;
@@ -27,7 +29,7 @@ use std::sync::Arc;
 pub use grouping::Grouping;
 pub use kept::has_findings;
 use rootline_macros::boxed;
-use rootline_protocol::{Result, Selection, Signature};
+use rootline_protocol::{Naming, Result, Selection, Signature};
 
 use crate::base::Trace;
 use crate::catalog::{Cut, Tree};
@@ -43,12 +45,15 @@ pub struct Triage {
 }
 
 /// Of one snapshot of a tree.
+#[derive(Default)]
 pub struct Findings {
     pub summary: Summary,
     /// If a pruning has removed some of the crashes: that of the others.
     pub remaining: Option<Summary>,
     /// Those of its bugs that are named by other rules, since the remaining crashes give no one name.
     pub of_other_rules: BTreeSet<Signature>,
+    /// What has made the texts of its stored bugs, if that is known and is the same for all.
+    pub stored_by: Option<Naming>,
     pub nodes: u64,
     pub cut: Cut,
     pub unknown_kinds: BTreeMap<String, Vec<String>>,
@@ -68,12 +73,10 @@ impl Triage {
         let unknown_kinds = survey().unknown_kinds(&snapshot.views, &filter, &Selection::default()).await?;
         if unknown_kinds.len() == grouping.kinds.len() {
             return Ok(Findings {
-                summary: Summary::default(),
-                remaining: None,
-                of_other_rules: BTreeSet::new(),
                 nodes: snapshot.nodes,
                 cut: snapshot.cut,
                 unknown_kinds,
+                ..Findings::default()
             });
         }
         let (table, snapshot) = self.table_within(tree, snapshot, grouping).await?;
@@ -81,11 +84,10 @@ impl Triage {
         let summary = scan::add(&survey(), grouping, &table.summary, later).await?;
         Ok(Findings {
             summary,
-            remaining: None,
-            of_other_rules: BTreeSet::new(),
             nodes: snapshot.nodes,
             cut: snapshot.cut,
             unknown_kinds,
+            ..Findings::default()
         })
     }
 }

@@ -1,5 +1,5 @@
 //! Gives the bugs that a pruning has stored their names under today's rules. The crashes that remain show those. Where
-//! none does, only the text is left to go by.
+//! none does, only the text is left to go by. Either way a bug with lost crashes is then [unsure](super::baseline).
 
 use std::collections::BTreeSet;
 
@@ -8,14 +8,9 @@ use rootline_protocol::{Naming, Result, Rule, Rules, Signature, Steps};
 
 use super::{Findings, Grouping};
 use crate::catalog::Tree;
-use crate::format::bug_table::{Commit, Group, Sample, Summary, UNSPLIT, under};
+use crate::format::bug_table::{Commit, Group, Sample, Summary, UNSURE, under};
 use crate::format::findings::{StoredBug, StoredFindings};
 use crate::project::Project;
-
-pub const DOUBT_BY_RULES: &str = "the earlier tree's crashes were pruned, and the rules may now tell them from these; \
-     mark this bug, or compare with another tree";
-const DOUBT_BY_RELEASE: &str = "the earlier tree's crashes were pruned by a release that read less of them; \
-     mark this bug, or compare with another tree";
 
 /// Lets the grouping follow the stored bugs, and returns the rules that have made their texts, if those are known.
 pub async fn follow_stored(
@@ -39,7 +34,9 @@ pub async fn follow_stored(
     else {
         return Ok(None);
     };
-    let signatures = stored.bugs.values().flatten().map(|bug| Signature::of(&bug.text)).collect();
+    let texts = stored.bugs.values().flatten().map(|bug| &*bug.text);
+    let signatures =
+        texts.filter(|text| !naming.agrees_on(text, grouping.rules.naming())).map(Signature::of).collect();
     grouping.follow(&naming, signatures, &tree.storage.runtime).await?;
     Ok(Some(naming))
 }
@@ -49,13 +46,16 @@ pub struct Regrouping<'a> {
     pub made_by: Option<Naming>,
     pub stored: &'a StoredFindings,
     pub remaining: &'a Summary,
+    /// The paths that a pruning keeps may hold all the crashes.
+    pub has_lost_crashes: bool,
 }
 
 impl Regrouping<'_> {
     /// A bug that today's rules would split stays whole, since the counts of its parts are lost.
     pub fn add(&self, bug: &StoredBug, found: &mut Findings) {
         let (rules, former) = (&self.grouping.rules, Signature::of(&bug.text));
-        let has_other_rules = self.made_by.as_ref() != Some(rules.naming());
+        let has_other_rules =
+            self.made_by.as_ref().is_none_or(|then| !then.agrees_on(&bug.text, rules.naming()));
         let other_rules = self.made_by.as_ref().filter(|_| has_other_rules);
         let heirs =
             self.remaining.heirs(other_rules.map_or(former, |then| under(then.fingerprint(), former)));
@@ -71,8 +71,8 @@ impl Regrouping<'_> {
         let now = Signature::of(&text);
         if has_other_rules && whole.is_none() {
             found.of_other_rules.insert(now);
-            found.summary.renamings.extend(may_split(rules, self.made_by.as_ref()).then_some((UNSPLIT, now)));
         }
+        found.summary.renamings.extend((has_other_rules && self.has_lost_crashes).then_some((UNSURE, now)));
 
         let present = heirs.iter().flat_map(|&heir| [heir, under(rules.naming().fingerprint(), heir)]);
         let stored = self.made_by.iter().map(|naming| under(naming.fingerprint(), former));
@@ -91,72 +91,17 @@ impl Regrouping<'_> {
     }
 }
 
-/// Whether finer rules may have given this `heir` only some of the crashes that had the `former` text.
-pub fn may_be_a_part(heir: &str, former: &str, made_by: Option<&Naming>, rules: &Rules) -> bool {
-    let Some(Naming { rules: then, .. }) = made_by else { return false };
+/// Whether finer rules or steps may have given this `heir` only some of the crashes that had the `former` text.
+fn may_be_a_part(heir: &str, former: &str, made_by: Option<&Naming>, rules: &Rules) -> bool {
+    let Some(Naming { rules: then, steps }) = made_by else { return false };
     let (now, is_keep) = (&rules.naming().rules, |rule: &Rule| matches!(rule, Rule::Keep(_)));
-    let are_finer = heir.ends_with(']') && now.iter().any(|rule| is_keep(rule) && !then.contains(rule))
+    let are_finer = !steps.agrees_on(former, rules.naming().steps)
+        || heir.ends_with(']') && now.iter().any(|rule| is_keep(rule) && !then.contains(rule))
         || then.iter().any(|rule| !is_keep(rule) && !now.contains(rule));
     are_finer && heir != rules.regroup(former, then)
-}
-
-fn may_split(rules: &Rules, made_by: Option<&Naming>) -> bool {
-    made_by.is_none_or(|then| rules.naming().may_be_joined_by(then))
-}
-
-/// Why a crash of today may be of another bug than those which had its former text, if none of them is left.
-pub fn doubt_of(is_renamed: bool, made_by: Option<&Naming>, rules: &Rules) -> Option<&'static str> {
-    // An `only` rule is sought in the whole body, so it may find what the former text lacks.
-    let is_later_only =
-        |rule| matches!(rule, &Rule::Only(_)) && made_by.is_none_or(|then| !then.rules.contains(rule));
-    if may_split(rules, made_by) || is_renamed && rules.naming().rules.iter().any(is_later_only) {
-        return Some(DOUBT_BY_RULES);
-    }
-    (is_renamed && made_by?.steps != rules.naming().steps).then_some(DOUBT_BY_RELEASE)
 }
 
 /// Whether the texts differ only by what `keep` rules have added to the first.
 pub fn is_part_of(part: &str, whole: &str) -> bool {
     part.strip_prefix(whole).is_some_and(|kept| kept.starts_with(" ["))
-}
-
-/// Whether a later `keep` rule may match the lost bodies of this text, though not the text itself. It shows that by
-/// matching `others` with that text, or by naming words that the text has.
-pub fn may_be_kept_apart(text: &str, made_by: &Naming, rules: &Rules, others: &Summary) -> bool {
-    let mut later = rules.naming().rules.iter().filter(|rule| !made_by.rules.contains(rule));
-    let in_text = words(text);
-    let concerns_it = |rule: &Rule| {
-        let Rule::Keep(pattern) = rule else { return false };
-        pattern.split('|').map(words_in_pattern).any(|words| !words.is_empty() && words.is_subset(&in_text))
-            || others.groups.values().any(|other| is_part_of(&other.text, text))
-    };
-    later.any(concerns_it) && rules.regroup(text, &made_by.rules) == text
-}
-
-/// Whether earlier steps have taken another line or frame of the `heir`'s crashes, which other bugs may share.
-pub fn was_misread(heir: &str, former: &str, made_by: &Naming, rules: &Rules) -> bool {
-    let (now, then) = (words(heir), words(&rules.regroup(former, &made_by.rules)));
-    made_by.steps != rules.naming().steps && !now.is_subset(&then) && !then.is_subset(&now)
-}
-
-fn words(text: &str) -> BTreeSet<String> {
-    text.split(|sign: char| !sign.is_alphabetic())
-        .filter(|word| word.len() > 1)
-        .map(str::to_lowercase)
-        .collect()
-}
-
-/// Outside its escapes, classes and flags.
-fn words_in_pattern(pattern: &str) -> BTreeSet<String> {
-    let (mut signs, mut plain) = (pattern.chars().peekable(), String::new());
-    while let Some(sign) = signs.next() {
-        plain.push(sign);
-        _ = match sign {
-            '\\' => signs.next(),
-            '[' | '{' => signs.find(|end| matches!(end, ']' | '}')),
-            '(' if signs.peek() == Some(&'?') => signs.find(|end| matches!(end, ')' | ':' | '>')),
-            _ => None,
-        };
-    }
-    words(&plain)
 }

@@ -66,13 +66,16 @@ fn add_crashes(survey: &Survey, grouping: &Grouping, all: &Mutex<Summary>, found
     for hits in found {
         for (row, payload) in hits.rows.payloads.iter().enumerate() {
             let (node, stamp) = (hits.link(row), hits.stamps[row]);
+            if grouping.skipped.contains(&node.id) {
+                continue;
+            }
             let era = survey.tree.era(node.id, stamp.slot);
             let commit = Commit { era, ms: stamp.ms, slot: stamp.slot, id: node.id };
             for crash in payload.raw_events() {
                 let text = grouping.rules.text_of_crash(crash.kind, crash.body);
                 let (signature, shallowest, sample) =
                     (Signature::of(&text), (node.depth, node.id), Sample::of(node.id));
-                let former = grouping.former_signatures(&crash, signature).into_iter();
+                let former = grouping.former_signatures(&crash, &text, signature).into_iter();
                 own.renamings.extend(former.map(|former| (former, signature)));
                 own.add(
                     signature,

@@ -27,7 +27,11 @@ impl Inherited {
         let (own, other) = (&self.mark, earlier.mark.signature);
         let names_it = own.signature == other || own.replaces.contains(&other);
         let is_covered = |then: &Naming| {
-            self.namings.iter().all(|later| later.steps == then.steps && !later.may_be_joined_by(then))
+            let has_the_steps = |later: &Naming| match &earlier.mark.text {
+                Some(text) => later.steps.agrees_on(text, then.steps),
+                None => later.steps == then.steps,
+            };
+            self.namings.iter().all(|later| has_the_steps(later) && !later.may_be_joined_by(then))
         };
         match self.is_on_the_whole {
             true => names_it || own.signature == bug,

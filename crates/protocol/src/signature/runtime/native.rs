@@ -4,6 +4,7 @@ use regex::Regex;
 
 use super::{Ending, Report, callers, rust};
 use crate::signature::message::{distinct, end_in, located};
+use crate::signature::revision::INSTALLED_HEADERS;
 use crate::signature::{log, pattern};
 
 const LEAKS: &str = "LeakSanitizer: detected memory leaks";
@@ -45,7 +46,7 @@ fn leaker(leak: &str) -> Option<String> {
     let mut frames = leak.lines().filter_map(own_function);
     let innermost = frames.next()?;
     let caller = allocates(&innermost).then(|| frames.find(|name| !allocates(name))).flatten();
-    Some(caller.map_or(innermost.clone(), |caller| format!("{innermost} under {caller}")))
+    Some(with_user(caller.map_or(innermost.clone(), |caller| format!("{innermost} under {caller}")), leak))
 }
 
 /// Masked. UndefinedBehaviorSanitizer goes on after each error, and prints frames only if it is asked to.
@@ -89,14 +90,32 @@ fn read(output: &str, report: &str) -> Option<Report> {
         callers::recursion(sort, frames).or_else(|| first_own(report))
     } else {
         let before = output[..end_in(output, report) - report.len()].rsplit_once('\n').unwrap_or_default().0;
-        callers::helper(log::last_message(before).unwrap_or_default(), frames).or_else(|| first_own(report))
+        let helper = callers::helper(log::last_message(before).unwrap_or_default(), frames);
+        helper.map(|helper| with_user(helper, report)).or_else(|| first_own(report))
     };
     let text = located(if function.is_none() && line.contains(" in ") { line } else { sort }, function);
     Some(Report { text, end: end_in(output, report), ending })
 }
 
 pub fn first_own(trace: &str) -> Option<String> {
-    trace.lines().find_map(own_function)
+    Some(with_user(trace.lines().find_map(own_function)?, trace))
+}
+
+/// A `place` in an installed header comes with the program's function that has led there, which may have misused it.
+/// If that is only a harness, the library is what was tested.
+fn with_user(place: String, trace: &str) -> String {
+    let is_installed = |line: &str| line.contains(INSTALLED_HEADERS);
+    let mut frames = trace.lines().skip_while(|line| own_function(line).is_none());
+    if !is_installed(trace) || !frames.next().is_some_and(is_installed) {
+        return place;
+    }
+    let same_stack = frames.take_while(|line| !line.trim_start().starts_with("#0 "));
+    let user = same_stack.filter(|line| !is_installed(line)).find_map(own_function);
+    let is_harness = pattern!(r"(?-u)^main($| )|(?i:fuzz|harness)");
+    match user.filter(|user| !is_harness.is_match(user) && !place.ends_with(user)) {
+        Some(user) => format!("{place} under {user}"),
+        None => place,
+    }
 }
 
 fn own_function(line: &str) -> Option<String> {

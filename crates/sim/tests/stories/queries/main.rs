@@ -10,6 +10,7 @@ mod causes;
 mod columns;
 mod exchange;
 mod freshness;
+mod gate;
 mod hang_ups;
 mod kept_parents;
 mod keys;

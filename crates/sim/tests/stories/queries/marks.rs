@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use rootline_engine::{Author, Node};
 use rootline_protocol::identity::Revision;
-use rootline_protocol::{Code, MarkQuery, Result, Rule, Signature, Status, Trees, Trend};
+use rootline_protocol::{Code, MarkQuery, Result, Rule, Signature, Status, Trees};
 use rootline_sim::workload::fall_silent;
 use rootline_sim::{Cluster, Tree, persist};
 
 use crate::bugs::{against, crash, with_tables};
+use crate::gate::gate;
 use crate::kit::*;
 
 /// With enough of each crash for a table of bugs.
-async fn night(cluster: &Arc<Cluster>, name: &'static str, messages: &[&str]) -> Arc<Tree> {
+pub async fn night(cluster: &Arc<Cluster>, name: &'static str, messages: &[&str]) -> Arc<Tree> {
     let tree = Tree::create(cluster, name, 1).await;
     let mut pen = Pen::open(&tree, "query-0").await;
     for message in messages {
@@ -21,7 +22,7 @@ async fn night(cluster: &Arc<Cluster>, name: &'static str, messages: &[&str]) ->
     tree
 }
 
-async fn mark(tree: &Tree, text: &str, status: Status, seen: Option<Revision>) -> Result<()> {
+pub async fn mark(tree: &Tree, text: &str, status: Status, seen: Option<Revision>) -> Result<()> {
     let (name, signature) = (tree.name, Signature::of(text));
     let mark = move |node: Node| async move {
         node.mark(name, signature, MarkQuery::new(status), &Author { scope: Trees::All, seen }, &Trees::All)
@@ -30,7 +31,7 @@ async fn mark(tree: &Tree, text: &str, status: Status, seen: Option<Revision>) -
     persist(|| tree.cluster.call("query-0", mark)).await.map(drop)
 }
 
-async fn set_rules(tree: &Tree, rules: &[Rule], seen: Option<Revision>) -> Result<()> {
+pub async fn set_rules(tree: &Tree, rules: &[Rule], seen: Option<Revision>) -> Result<()> {
     let (name, rules) = (tree.name, rules.to_vec());
     let set = move |node: Node| async move {
         node.set_rules(name, &rules, &Author { scope: Trees::All, seen }).await
@@ -39,14 +40,14 @@ async fn set_rules(tree: &Tree, rules: &[Rule], seen: Option<Revision>) -> Resul
 }
 
 /// Of each bug that the tree has, in the order of texts.
-async fn statuses(tree: &Tree, earlier: Option<&str>) -> Vec<&'static str> {
+pub async fn statuses(tree: &Tree, earlier: Option<&str>) -> Vec<&'static str> {
     let mut bugs = against(tree, earlier).await.bugs;
     bugs.sort_by(|a, b| a.text.cmp(&b.text));
     let bugs = bugs.iter().filter(|bug| bug.count > 0);
     bugs.map(|bug| if bug.returned { "returned" } else { bug.status.name() }).collect()
 }
 
-fn keep_status() -> Rule {
+pub fn keep_status() -> Rule {
     Rule::Keep(r"HTTP \d+".into())
 }
 
@@ -206,9 +207,9 @@ fn a_finer_rule_gives_no_part_of_a_pruned_bug_the_whole_count() {
         let [bug] = &against(&tree, None).await.bugs[..] else { panic!("it was split") };
         assert_eq!((&*bug.text, bug.count, bug.shallowest), ("HTTP N at N", 7, Some(kept)));
 
-        for (name, message, new_bugs) in [("main-2", "HTTP 503", 0), ("main-3", "HTTP 500", 1)] {
+        for (name, message, new_bugs) in [("main-2", "HTTP 503", Some(0)), ("main-3", "HTTP 500", None)] {
             let later = night(&tree.cluster, name, &[message]).await;
-            assert_eq!(against(&later, Some("main")).await.new_bugs, new_bugs, "{message}");
+            assert_eq!(gate(&later, "main").await, new_bugs, "{message}");
         }
     });
 }
@@ -263,32 +264,12 @@ fn known_goes_to_no_part_that_the_marked_tree_got_later() {
     });
 }
 
-async fn pruned_night(cluster: &Arc<Cluster>, name: &'static str, messages: &[&str]) -> Arc<Tree> {
+pub async fn pruned_night(cluster: &Arc<Cluster>, name: &'static str, messages: &[&str]) -> Arc<Tree> {
     let tree = night(cluster, name, messages).await;
     Pen::open(&tree, "query-0").await.write_alike(1, None, b"kept").await;
     tree.close().await;
     tree.run_pruning(&keep("log"), false).await.unwrap();
     tree
-}
-
-#[test]
-fn a_pruned_bug_that_a_later_rule_may_have_renamed_adopts_no_other_part() {
-    stories(0..1, |world| async move {
-        let cluster = &with_tables(&world, 1).await.0.cluster;
-        let monday = pruned_night(cluster, "web-1", &["HTTP 503", "lost write"]).await;
-        set_rules(&monday, &[Rule::Keep(r"(?i)\bhttp 5[0-9]\d".into())], None).await.unwrap();
-        for (name, message, trend) in
-            [("web-2", "lost write", Trend::Ongoing), ("web-3", "HTTP 404", Trend::New)]
-        {
-            let later = night(cluster, name, &[message]).await;
-            let found = against(&later, Some("web-1")).await;
-            let bug = found.bugs.iter().find(|bug| bug.count > 0).unwrap();
-            assert_eq!(
-                (found.new_bugs, bug.trend, bug.doubt.is_some()),
-                (1, Some(trend), trend == Trend::Ongoing)
-            );
-        }
-    });
 }
 
 #[test]

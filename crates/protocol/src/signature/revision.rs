@@ -1,0 +1,53 @@
+//! What the latest steps change in the texts of format 10.
+//!
+//! A crash is read anew only if its old text has a certain look, and its new text has that too. So any other text is
+//! known to stand for the same crashes under both steps, even where a pruning has left nothing but the text.
+
+use std::borrow::Cow;
+
+use regex::Captures;
+
+use super::{pattern, property};
+
+/// Takes the place of `/usr/include/` before a library's header, so that its frames count.
+pub const INSTALLED_HEADERS: &str = "/usr/include+/";
+const HEADERS: &str = "/usr/include/";
+
+/// Whether the crashes with this text, by either steps, may have another by the other steps.
+pub fn may_change(text: &str) -> bool {
+    is_of_a_property(text) || is_native(text)
+}
+
+/// `read` has the steps of format 10, and `finish` makes a text of what they give.
+pub fn text(body: &str, read: impl Fn(&str) -> String, finish: impl Fn(String) -> String) -> String {
+    let old = finish(read(body));
+    let new = match is_of_a_property(&old).then(|| property::summary(body)).flatten() {
+        None if body.contains(HEADERS) && is_native(&old) => {
+            Some(read(&with_installed_headers(body)).replace(INSTALLED_HEADERS, HEADERS))
+        }
+        named => named,
+    };
+    new.map(finish).filter(|new| may_change(new)).unwrap_or(old)
+}
+
+/// A long text may have lost the field with its middle.
+fn is_of_a_property(text: &str) -> bool {
+    pattern!(r"(property(_name|_id)?|assert_type|display_type)=| …[0-9a-f]{16}… ").is_match(text)
+}
+
+/// It names a tool, or a function of C or C++.
+fn is_native(text: &str) -> bool {
+    let place = pattern!(r"\.(c|cc|cpp|cxx|c\+\+|h|hh|hpp|hxx|inl|ipp|tcc)\)|( in |=)[^ ]*::");
+    pattern!(r"Sanitizer|libFuzzer|N: runtime error: ").is_match(text)
+        || place.is_match(text) && !text.starts_with("panicked at ")
+}
+
+fn with_installed_headers(body: &str) -> Cow<'_, str> {
+    let of_the_system = pattern!(
+        r"^([a-z0-9_]+-linux-[a-z]+/)?((c\+\+|bits|sys|asm|asm-generic|linux|gnu|fortify)/|"
+        r"(std(lib|io)|strings?|unistd|w?ctype|wchar|math|inttypes|pthread|fcntl|assert|signal|time|arg[pz])\.h)"
+    );
+    pattern!(r"/usr/include/([A-Za-z0-9_+./-]*)").replace_all(body, |found: &Captures| {
+        [if of_the_system.is_match(&found[1]) { HEADERS } else { INSTALLED_HEADERS }, &found[1]].concat()
+    })
+}

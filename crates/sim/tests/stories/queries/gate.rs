@@ -1,0 +1,146 @@
+//! No bug is called old, new or returned without proof.
+
+use rootline_engine::Node;
+use rootline_protocol::{
+    BugsQuery, COPIED_IDS, Code, CopiedIds, Event, Payloads, Rule, Status, Trees, Trend,
+};
+use rootline_sim::layout::Object;
+use rootline_sim::{Tree, persist};
+
+use crate::bugs::{against, crash, with_tables};
+use crate::kit::*;
+use crate::marks::{keep_status, mark, night, pruned_night, set_rules, statuses};
+
+/// The number of new bugs, or `None` if the baseline is refused.
+pub async fn gate(tree: &Tree, baseline: &str) -> Option<u64> {
+    let (name, query) = (tree.name, BugsQuery { against: Some(baseline.into()), ..BugsQuery::default() });
+    let ask = || {
+        let query = query.clone();
+        tree.cluster
+            .call("query-0", move |node: Node| async move { node.bugs(name, query, &Trees::All).await })
+    };
+    match persist(ask).await {
+        Err(error) if error.code == Code::Removed && error.message.contains("cannot show") => None,
+        found => Some(found.unwrap().new_bugs),
+    }
+}
+
+#[test]
+fn a_baseline_whose_crashes_were_pruned_under_other_rules_is_refused_until_the_bugs_are_marked() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = pruned_night(cluster, "web-1", &["HTTP 503", "lost write"]).await;
+        let (same, other) =
+            (night(cluster, "web-2", &["lost write"]).await, night(cluster, "web-3", &["torn page"]).await);
+        for rule in
+            [Rule::Keep(r"E\d{4}".into()), Rule::Only(r"invariant \w+".into()), Rule::Mask("bob".into())]
+        {
+            set_rules(&monday, &[], None).await.unwrap();
+            assert_eq!([gate(&same, "web-1").await, gate(&other, "web-1").await], [Some(0), Some(1)]);
+            set_rules(&monday, &[rule], None).await.unwrap();
+            assert_eq!([gate(&same, "web-1").await, gate(&other, "web-1").await], [None, None]);
+        }
+        assert_eq!(gate(&monday, "web-2").await, None);
+
+        mark(&same, "lost write at N", Status::Known, None).await.unwrap();
+        let found = against(&same, Some("web-1")).await;
+        let trends = Vec::from_iter(found.bugs.iter().map(|bug| bug.trend));
+        assert_eq!((found.new_bugs, trends), (0, vec![None, Some(Trend::Unseen)]));
+    });
+}
+
+#[test]
+fn a_pruning_that_removes_no_crash_leaves_a_baseline_for_any_rules() {
+    stories(0..1, |world| async move {
+        let (tree, mut pen) = with_tables(&world, 1).await;
+        crash(&mut pen, 2, "HTTP 503").await;
+        pen.write_alike(1, None, b"kept").await;
+        tree.close().await;
+        tree.run_pruning(&keep("log"), false).await.unwrap();
+        set_rules(&tree, &[keep_status()], None).await.unwrap();
+        assert_eq!(
+            gate(&*night(&tree.cluster, "main-2", &["HTTP 503", "HTTP 500"]).await, "main").await,
+            Some(1)
+        );
+    });
+}
+
+#[test]
+fn a_known_bug_that_was_pruned_excuses_no_part_that_a_later_rule_shows() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = pruned_night(cluster, "web-1", &["HTTP 503"]).await;
+        mark(&monday, "HTTP N at N", Status::Known, None).await.unwrap();
+        let tuesday = night(cluster, "web-2", &["HTTP 500"]).await;
+        set_rules(&monday, &[Rule::Mask("HTTP".into())], None).await.unwrap();
+        assert_eq!(gate(&tuesday, "web-1").await, Some(0));
+        set_rules(&monday, &[keep_status()], None).await.unwrap();
+        assert_eq!(gate(&tuesday, "web-1").await, None);
+    });
+}
+
+fn overflow_in(function: &str) -> String {
+    format!(
+        "==1==ERROR: AddressSanitizer: SEGV on unknown address\n #0 0x1 in {function} /usr/include/font.h:13\n \
+         #1 0x2 in main /src/run.c:6\ndone"
+    )
+}
+
+/// 0.9.0 stored these for a `web-1` with a lost write, and overflows in `shape` and `table`. It took the overflows for
+/// one bug, which was marked as known. Then it pruned all three crashes.
+const FINDINGS: &[u8] = include_bytes!("of_0_9_0/findings");
+const PROJECT: &[u8] = include_bytes!("of_0_9_0/project");
+
+#[test]
+fn what_0_9_0_has_pruned_and_marked_holds_wherever_that_can_be_shown() {
+    stories(0..1, |world| async move {
+        let cluster = &with_tables(&world, 1).await.0.cluster;
+        let monday = pruned_night(cluster, "web-1", &["lost write"]).await;
+        mark(&monday, "lost write at N", Status::Known, None).await.unwrap();
+        let findings = world.stored(Object::Findings).remove(0);
+        for (key, stored) in
+            [(&*findings, FINDINGS), ("projects/web", PROJECT), ("projects/web.copy", PROJECT)]
+        {
+            world.store.bucket.lock().damage(key, |bytes| *bytes = stored.to_vec());
+        }
+        cluster.restart_all().await;
+        assert_eq!(statuses(&monday, None).await, ["known", "none"]);
+        assert_eq!(
+            gate(&*night(cluster, "web-2", &["lost write", "torn page"]).await, "web-1").await,
+            Some(1)
+        );
+
+        let later = night(cluster, "web-3", &[&overflow_in("kern"), &overflow_in("shape")]).await;
+        assert_eq!(gate(&later, "web-1").await, None);
+        night(cluster, "web-4", &[&overflow_in("shape")]).await;
+        assert_eq!(statuses(&later, Some("web-4")).await, ["none", "known"]);
+    });
+}
+
+#[test]
+fn a_copied_crash_is_no_return_and_hides_none() {
+    stories(0..1, |world| async move {
+        let (kept, mut own) = with_tables(&world, 1).await;
+        let monday = night(&kept.cluster, "main-1", &["lost write", "torn page"]).await;
+        for text in ["lost write at N", "torn page at N"] {
+            mark(&monday, text, Status::Fixed, None).await.unwrap();
+        }
+        crash(&mut own, 1, "torn page").await;
+        let mut copies = Pen::open(&kept, "query-0").await;
+        let ids = crash(&mut copies, 20, "lost write").await..crash(&mut copies, 20, "torn page").await + 20;
+
+        let records = Tree::create(&kept.cluster, "main--rootline-copies", 1).await;
+        let mut pen = Pen::open(&records, "query-0").await;
+        let origin = kept.cluster.call("query-0", |node| async move { node.incarnation("main").await }).await;
+        let body = CopiedIds(ids).to_string();
+        for (key, status) in
+            [("of another tree".into(), "returned"), (format!("{:016x}", origin.unwrap()), "fixed")]
+        {
+            let mut payload = Payloads::default();
+            payload.push(Some(&key), [Event { kind: COPIED_IDS, time: None, body: body.as_bytes() }]);
+            let id = records.model.lock().add(pen.stream, None, payload);
+            pen.send(id..id + 1).await;
+            assert_eq!(statuses(&kept, None).await, [status, "returned"]);
+        }
+    });
+}
