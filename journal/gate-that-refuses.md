@@ -68,3 +68,7 @@ The events are read only when a bug would be returned. The crashes are counted a
 | `only_rule_strips_a_pruned_bug` | a pass for the same crashes after a new `only` | a refusal, and the pruned bugs' texts are compared directly |
 | `a_finer_rule_gives_no_part_of_a_pruned_bug_the_whole_count` | a part that the sample lacks is new | it is refused, since the removed crashes may have had it |
 | `upgrade_renames_marked_bugs` | `ongoing` against a baseline that 0.8.0 had emptied | a refusal, and the same marks |
+
+39 scripts only compared crash reports, each on a cluster of its own. Their 141 pairs are now files of the same names in [`signature/pairs`](../crates/protocol/src/signature/pairs), written from the very bodies that the scripts made. The check is the same: two reports share a text, and a third does not. Where a script ran Python, its output was recorded. Those that need a compiler or check more remain, and try the whole gate.
+
+One gap showed on the way, and 0.9.0 has it too: a debugger's frames are not found if each line begins with a container's name.

@@ -3,7 +3,7 @@ and the gate fails for an old bug.
 
 Promise T4: one bug is one group.
 Cause: such a line has the form of one that names the failure, as in `unmarked_failure_is_taken_for_state` and
-`second_line_of_a_message_is_dropped`, and in doubt it counts. A `--mask` rule joins the groups.
+the pairs in `second_line_of_a_message_is_dropped.txt`, and in doubt it counts. A `--mask` rule joins the groups.
 Right: each bug is one group. In the control the sentence does not vary.
 """
 

@@ -82,6 +82,28 @@ fn all_reports_of_a_bug_have_its_text() {
     assert_eq!(BTreeSet::from_iter(bugs().map(|(text, _)| Signature::of(text))).len(), bugs().count());
 }
 
+/// Each file in `pairs` says what once went wrong. Each of its pairs has two reports of one bug, and one of another.
+#[test]
+fn a_bug_is_neither_split_nor_merged_with_another() {
+    let (rules, mut wrong) = (Rules::default(), Vec::new());
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/src/signature/pairs")).unwrap() {
+        let path = file.unwrap().path();
+        let content = std::fs::read_to_string(&path).unwrap();
+        let pairs = Vec::from_iter(content.strip_suffix('\n').unwrap().split("\n>>> pair: ").skip(1));
+        assert!(!pairs.is_empty(), "{path:?}");
+        for pair in pairs {
+            let (name, rest) = pair.split_once("\n>>> a bug\n").unwrap();
+            let (first, rest) = rest.split_once("\n>>> the same bug\n").unwrap();
+            let (same, other) = rest.split_once("\n>>> another bug\n").unwrap();
+            let texts = [first, same, other].map(|report| rules.text(report.as_bytes()));
+            if texts[0] != texts[1] || texts[0] == texts[2] {
+                wrong.push(format!("{path:?}, {name}: {texts:#?}"));
+            }
+        }
+    }
+    assert!(wrong.is_empty(), "{}", wrong.join("\n"));
+}
+
 #[test]
 fn the_steps_of_format_8_give_the_texts_that_it_stored() {
     let rules = Rules::of(Naming { steps: Steps::Format8, rules: Vec::new() }).unwrap();
