@@ -1,6 +1,7 @@
 //! The `rootline` program: every server role, the local cluster and the client.
 
 mod allocator;
+mod births;
 mod commands;
 mod connection;
 mod exit;

@@ -7,8 +7,6 @@ appended to the target, or to the copy that the target has it from. Any other no
 Right: the root has two children. The control copies straight between the two trees.
 """
 
-# Open: look-alike nodes of a tree and its copy merge if one has passed through a third tree
-
 from rig_clients import *
 
 c, url = small_cluster()

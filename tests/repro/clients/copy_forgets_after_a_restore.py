@@ -44,6 +44,6 @@ for restored in ("from", "to"):
 
     must(url, "DELETE", f"/v1/trees/{source}")
     copy(two_runs(source)[0])
-    if (nodes := must(url, "GET", f"/v1/trees/{target}")["nodes"]) != 4:
-        bad.append(f"{target} has {nodes} nodes for 4")
+    if (nodes := must(url, "GET", f"/v1/trees/{target}")["nodes"]) != 6:
+        bad.append(f"{target} has {nodes} nodes for 6")
 verdict(bad, "; ".join(bad))

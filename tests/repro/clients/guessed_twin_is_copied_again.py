@@ -7,8 +7,6 @@ Cause: `compare_file` in crates/cli/src/import/target/mod.rs must guess among th
 Right: `open` has the shape of `night`. The control has `copy-paths` in place of the first file.
 """
 
-# Open: a wrong guess among twins is recorded, and a later copy adds a node again
-
 from rig_clients import *
 
 c, url = small_cluster()

@@ -6,8 +6,6 @@ Cause: text has no room to say that it is a later export, and the exports of two
 Right: the copy gets the source's shape, or the import refuses and asks for `--source`. The control adds `--source same`.
 """
 
-# Open: `import` merges roots with one key if they come as text from another cluster
-
 from rig_exports import *
 
 mirror, (_, elsewhere), codes = Mirror(), small_cluster(), []

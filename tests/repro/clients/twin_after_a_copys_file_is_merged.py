@@ -6,8 +6,6 @@ Cause: a file does not name its tree, and an import without a doubt does not loo
 Right: the runs part at the root, as in `night`, or the copy is refused. The control has `copy-paths` in place of the file.
 """
 
-# Open: after the import of a copy's file, a look-alike sibling from the original is taken for its node
-
 from rig_clients import *
 
 c, url = small_cluster()

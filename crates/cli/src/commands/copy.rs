@@ -6,7 +6,7 @@ use rootline_client::Client;
 use rootline_protocol::{NodeId, validate_tree_name};
 
 use crate::exit::is_retryable;
-use crate::import::{Paths, Progress, Source, Target};
+use crate::import::{Paths, Progress, Source, SourceArgs, Target};
 use crate::nodes::{ManyNodes, with_ids};
 use crate::output::{count, note, print};
 
@@ -17,15 +17,17 @@ pub struct Args {
     to: String,
     #[command(flatten)]
     leaves: ManyNodes,
+    #[command(flatten)]
+    stated: SourceArgs,
 }
 
-pub async fn run(client: Client, Args { from, to, leaves }: Args) -> Result<()> {
+pub async fn run(client: Client, Args { from, to, leaves, stated }: Args) -> Result<()> {
     validate_tree_name(&to)?;
     ensure!(from != to, "{from} has these paths already; name another tree to copy them into");
     let progress = Progress::new();
     let read = async |ids: &[NodeId]| Paths::read(&client, &from, ids, &progress).await;
     let paths = with_ids(&client, &from, &leaves.names()?, leaves.numbers(), read).await?;
-    let target = Target { client: &client, tree: &to, progress: &progress };
+    let target = Target { client: &client, tree: &to, stated, progress: &progress };
     let added = target.add(Source::Tree(&paths)).await.map_err(|error| {
         let stopped = "the copy stopped; the same command continues it";
         let outcome = if is_retryable(&error) { stopped } else { "the copy failed" };
@@ -33,11 +35,7 @@ pub async fn run(client: Client, Args { from, to, leaves }: Args) -> Result<()> 
     })?;
     drop(progress);
 
-    if let Some(key) = &added.shared_key {
-        note(format!(
-            "warning: {to} also has other nodes with keys from these paths, such as {key:?}; name such nodes by id"
-        ));
-    }
+    added.warn_of_shared_key(&to);
     let plan = &paths.plan;
     let content =
         format!("{} with {}", count(paths.leaves.len() as u64, "path"), count(plan.nodes.into(), "node"));

@@ -15,6 +15,7 @@ use rootline_client::{Client, Export};
 use rootline_protocol::{EventFilter, Format, NodeId, Rows, reply};
 use tokio::task::block_in_place;
 
+use crate::births::Births;
 use crate::exit::interruption;
 use crate::filter::{check_kinds, kind_set, warn_if_thinned};
 use crate::import::Progress;
@@ -22,7 +23,7 @@ use crate::nodes::{NumberArgs, with_ids};
 use crate::output::parquet::ParquetFile;
 use crate::output::samples::Samples;
 use crate::output::times::Times;
-use crate::output::{Draft, NodeFormat, Shape, count, csv, export, note, refuse_compressed, seconds};
+use crate::output::{Draft, NodeFormat, Shape, count, csv, note, refuse_compressed, seconds};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -62,6 +63,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     export.kinds = kind_set(&args.kinds);
     check_kinds(&client, tree, &EventFilter { kinds: export.kinds.clone(), ..EventFilter::default() }, &[])
         .await?;
+    let shape = Shape { has_parents: true, births: Births::for_output(&client, tree).await? };
     let (since, name) = (export.plan.since.clone(), args.output.display());
     // Caught only to remove the draft. A write to a full pipe would never look at it.
     let interrupted = OptionFuture::from((!args.is_piped()).then(interruption).transpose()?);
@@ -69,8 +71,8 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let write = async {
         let mut draft = if args.is_piped() { Draft::of_stdout() } else { Draft::create(&args.output) }?;
         let nodes = match format {
-            NodeFormat::Parquet => write_parquet(export, args.since.as_deref(), &mut draft).await?,
-            _ => write_text(export, format, &mut draft).await?,
+            NodeFormat::Parquet => write_parquet(export, &shape, &mut draft).await?,
+            _ => write_text(export, format, &shape, &mut draft).await?,
         };
         draft.commit().map(|()| nodes)
     };
@@ -105,7 +107,7 @@ impl Args {
 }
 
 /// The type of its times depends on all of them. So a file is written again if need be, and a pipe waits for a first pass.
-async fn write_parquet(export: Export, since: Option<&str>, out: &mut Draft) -> Result<u64> {
+async fn write_parquet(export: Export, shape: &Shape, out: &mut Draft) -> Result<u64> {
     let mut expected = Times::default();
     if out.own_file().is_none() {
         let note = |times: &mut Times, rows: &Rows| {
@@ -120,10 +122,7 @@ async fn write_parquet(export: Export, since: Option<&str>, out: &mut Draft) -> 
     }
     loop {
         let mut file =
-            ParquetFile::new(BufWriter::with_capacity(1 << 20, &mut *out), Shape::Forest, expected)?;
-        if let Some(since) = since {
-            file.note_since(since);
-        }
+            ParquetFile::new(BufWriter::with_capacity(1 << 20, &mut *out), shape.clone(), expected)?;
         let columns = file.columns();
         let begin = move || Ok(columns.row_groups());
         let nodes =
@@ -151,27 +150,28 @@ async fn find_samples(export: Export) -> Result<Samples> {
 }
 
 /// A part in text is many times its stored size, so it waits on disk.
-async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Result<u64> {
+async fn write_text(export: Export, format: NodeFormat, shape: &Shape, out: &mut Draft) -> Result<u64> {
     let folder = out.folder();
     let (is_own_file, mut samples) = (out.own_file().is_some(), Samples::default());
     let mut first = Arc::new(Samples::default());
     if format == NodeFormat::Jsonl && !is_own_file {
         first = find_samples(export.clone()).await?.into();
-        out.write_all(&export::json_lines(first.rows()))?;
+        out.write_all(&shape.json_lines(first.rows()))?;
     }
     let begin =
         move || Ok((BufWriter::with_capacity(1 << 18, tempfile::tempfile_in(&folder)?), Samples::default()));
+    let of_parts = shape.clone();
     let add = move |(part, samples): &mut (BufWriter<File>, Samples), rows: &Rows| {
         Ok(part.write_all(&match format {
-            NodeFormat::Jsonl if is_own_file => export::json_lines(&samples.take_from(rows)),
-            NodeFormat::Jsonl => export::json_lines(&first.others(rows)),
-            NodeFormat::Csv => csv::rows(rows, Shape::Forest, false),
-            _ => [reply::separator(Format::Json), reply::encode_part(Format::Json, rows)].concat(),
+            NodeFormat::Jsonl if is_own_file => of_parts.json_lines(&samples.take_from(rows)),
+            NodeFormat::Jsonl => of_parts.json_lines(&first.others(rows)),
+            NodeFormat::Csv => csv::rows(rows, &of_parts, false),
+            _ => [&reply::separator(Format::Json)[..], &of_parts.json_items(rows)].concat(),
         })?)
     };
     let (mut skipped, mut closing) = (0, Vec::new());
     match format {
-        NodeFormat::Csv => out.write_all(csv::heading(Shape::Forest, true).as_bytes())?,
+        NodeFormat::Csv => out.write_all(csv::heading(shape, true).as_bytes())?,
         NodeFormat::Json => {
             out.write_all(&reply::opening(Format::Json))?;
             (skipped, closing) = (reply::separator(Format::Json).len(), reply::closing(Format::Json).into());
@@ -179,7 +179,7 @@ async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Resu
         _ => {}
     }
     let copy = |(mut part, of_part): (BufWriter<File>, Samples)| {
-        part.write_all(&export::json_lines(&samples.take_from(of_part.rows())))?;
+        part.write_all(&shape.json_lines(&samples.take_from(of_part.rows())))?;
         let mut part = part.into_inner()?;
         // The first node has no separator before it.
         part.seek(io::SeekFrom::Start(std::mem::take(&mut skipped) as u64))?;
@@ -187,7 +187,7 @@ async fn write_text(export: Export, format: NodeFormat, out: &mut Draft) -> Resu
     };
     let nodes = each_part(export, begin, add, copy).await?;
     out.write_all(&closing)?;
-    out.own_file().map(|file| samples.put_first(file)).transpose()?;
+    out.own_file().map(|file| samples.put_first(file, shape)).transpose()?;
     Ok(nodes)
 }
 

@@ -54,7 +54,7 @@ impl PageArgs {
         ask: impl AsyncFn(usize, Option<String>) -> rootline_protocol::Result<SearchPage>,
     ) -> Result<SearchPage> {
         let interrupted = OptionFuture::from(self.output.catch_signals()?);
-        let mut writer = self.output.open(Shape::Forest, true)?;
+        let mut writer = self.output.open(Shape::FOREST, true)?;
         let (nodes, last) = tokio::select! {
             Some(()) = interrupted => bail!("interrupted; the file was not written"),
             written = self.write_pages(&mut writer, ask) => written?,

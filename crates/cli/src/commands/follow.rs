@@ -84,7 +84,7 @@ impl Printer<'_> {
     ) -> Result<rootline_protocol::Result<()>> {
         let (mut interrupted, mut reader_left) = (pin!(interruption()?), pin!(reader_leaves()));
         let mut is_failing = false;
-        let mut writer = self.output.open(Shape::Forest, true)?;
+        let mut writer = self.output.open(Shape::FOREST, true)?;
         while self.left > 0 {
             let next = async {
                 if is_failing {

@@ -8,7 +8,9 @@ use rootline_protocol::validate_tree_name;
 use tokio::task::block_in_place;
 
 use crate::exit::is_retryable;
-use crate::import::{Lookup, Memory, Options, Plan, Progress, Source, Target, refuse_requoted_keys};
+use crate::import::{
+    Lookup, Memory, Options, Plan, Progress, Source, SourceArgs, Target, refuse_requoted_keys,
+};
 use crate::output::{count, print};
 
 #[derive(clap::Args)]
@@ -19,10 +21,12 @@ pub struct Args {
     /// - reads standard input
     file: PathBuf,
     #[command(flatten)]
+    stated: SourceArgs,
+    #[command(flatten)]
     options: Options,
 }
 
-pub async fn run(client: Client, Args { tree, file, options }: Args) -> Result<()> {
+pub async fn run(client: Client, Args { tree, file, stated, options }: Args) -> Result<()> {
     validate_tree_name(&tree)?;
     // A large file takes a while to prepare; a wrong URL or token should not wait for that.
     let saved = Lookup::open(&client, &tree).await?;
@@ -36,21 +40,21 @@ pub async fn run(client: Client, Args { tree, file, options }: Args) -> Result<(
         anyhow::Ok(plan)
     };
     let plan = prepare.await.with_context(|| format!("nothing was imported from {name}"))?;
-    let target = Target { client: &client, tree: &tree, progress: &progress };
+    let target = Target { client: &client, tree: &tree, stated, progress: &progress };
     let added = target.add(Source::File(&plan, &options)).await.map_err(|error| {
         let stopped = "the import stopped; the same command continues it";
         let outcome = if is_retryable(&error) { stopped } else { "the import failed" };
         error.context(outcome)
     })?;
     drop(progress);
+    added.warn_of_shared_key(&tree);
 
     let content =
         |nodes: u32, events| format!("{} and {}", count(nodes.into(), "node"), count(events, "event"));
     let new = content(added.nodes, added.events);
-    let in_file = plan.nodes - plan.ancestors;
-    print(match in_file.saturating_sub(added.nodes) {
+    print(match plan.nodes - added.nodes {
         0 => format!("Imported {new} into {tree}."),
-        all if all == in_file => {
+        all if all == plan.nodes => {
             format!("Nothing to add: {tree} already has these {}.", content(all, plan.events))
         }
         some => {

@@ -8,6 +8,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use rootline_client::Client;
 use rootline_protocol::{Keys, Leaves, NodeId, PathQuery, PathsQuery};
 
+use crate::births::Births;
 use crate::filter::{FilterArgs, check_kinds, keeps_only_matching};
 use crate::nodes::{ManyNodes, Numbers, with_ids};
 use crate::output::{NodeFormat, OutputArgs, Shape, count, note};
@@ -124,7 +125,7 @@ pub async fn run(client: Client, args: Args) -> Result<()> {
     let payloads = parts.iter().flat_map(|rows| rows.payloads.iter());
     let events = (is_text && (output.is_terminal() || summary.rows == 0))
         .then(|| payloads.flat_map(|payload| payload.raw_events()).count());
-    output.write_nodes(parts, Shape::Path, shows_names)?;
+    output.write_nodes(parts, shape(&client, &tree, &output, false).await?, shows_names)?;
     if let Some(events) = events {
         note(format!(
             "{} on a path of {}.",
@@ -145,5 +146,12 @@ pub async fn union(client: Client, args: UnionArgs) -> Result<()> {
     };
     let parts = with_ids(&client, &tree, &names, leaves.numbers(), read).await?;
     check_kinds(&client, &tree, &path.filter, &Vec::from_iter(&parts)).await?;
-    output.write_nodes(parts, Shape::Forest, true)
+    output.write_nodes(parts, shape(&client, &tree, &output, true).await?, true)
+}
+
+/// Text cannot be imported, so it has no births.
+async fn shape(client: &Client, tree: &str, output: &OutputArgs, has_parents: bool) -> Result<Shape> {
+    let births =
+        if output.format() == NodeFormat::Text { None } else { Births::for_output(client, tree).await? };
+    Ok(Shape { has_parents, births })
 }

@@ -4,19 +4,17 @@ use std::mem::replace;
 
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{NodeId, Payloads, limits};
-use rustc_hash::FxHashSet;
 use tokio::runtime::Handle;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::gathered::Gathered;
 use super::options::Roots;
 use super::order::{Fault, NONE};
-use super::plan::Parent;
 use super::source::Row;
 use super::spelling::{is_null_word, whole_float};
 use super::spill::{DAMAGED, Records, Sorter, Spool};
-use super::target::{DRAWN_IDS, recorded_paths};
-use super::{Lookup, Memory, Options, Plan, Progress};
+use super::{Lookup, Memory, Options, Progress};
+use crate::births::{DRAWN_IDS, Name, TreeName};
 
 /// The buffers have room for a node up to this size. A larger one is copied this often on its way.
 const SMALL_NODE_BYTES: usize = 4 << 20;
@@ -37,23 +35,26 @@ pub struct Nodes {
     pub largest: usize,
     /// Each one's id in its source. An edge list has none.
     pub ids: Vec<NodeId>,
+    /// It ends with the last node that has one.
+    pub births: Vec<Option<Name>>,
     /// They are named by ids of another tree, and not by keys.
     is_export: bool,
     /// From name to payload.
     payloads: Records,
     /// The same for the roots that have no row, which are numbered last.
     unlisted: Option<Records>,
-    /// After those, the saved ancestors of a later export's nodes.
-    pub ancestors: Option<Plan>,
     place: &'static str,
 }
 
 /// By node number.
+#[derive(Default)]
 pub struct Links {
     /// [`NONE`] for a root, and for a child of a saved node.
     pub parents: Vec<u32>,
     /// Those children, each with its parent's id.
     pub saved_parents: Vec<(u32, NodeId)>,
+    /// For an export, each such parent's id in the source, and in the tree.
+    pub outside: Vec<(NodeId, NodeId)>,
 }
 
 impl Nodes {
@@ -67,7 +68,7 @@ impl Nodes {
             is_export: true,
             payloads,
             unlisted: None,
-            ancestors: None,
+            births: Vec::new(),
             place: "node",
         }
     }
@@ -81,7 +82,7 @@ impl Nodes {
         progress: &Progress,
     ) -> Result<(Nodes, Sorter)> {
         let (mut rows, mut payloads, mut children) = (rows.read()?, Spool::new()?, Sorter::new());
-        let (mut count, mut ids, mut current) = (0u32, Vec::new(), None::<Gathered>);
+        let (mut count, mut ids, mut births, mut current) = (0u32, Vec::new(), Vec::new(), None::<Gathered>);
         let (mut largest, mut checked_bytes, mut events, mut is_export) = (0, SMALL_NODE_BYTES, 0, false);
         loop {
             let next = rows.take()?.map(|(key, row)| (unnumbered(key), row));
@@ -101,6 +102,10 @@ impl Nodes {
                     )?;
                 }
                 ids.extend(is_export.then(|| id_of(&node.name)));
+                if node.birth.is_some() {
+                    births.resize(count as usize, None);
+                    births.push(node.birth);
+                }
                 count += 1;
             }
             let Some(((_, number), encoded)) = next else { break };
@@ -118,22 +123,43 @@ impl Nodes {
         }
         let payloads = payloads.finish()?;
         if ids.len() < count as usize {
-            ids.clear(); // An edge list was joined to the export.
+            // An edge list was joined to the export.
+            ensure!(
+                births.is_empty(),
+                "it has both an export and an edge list; import them one after the other"
+            );
+            ids.clear();
         }
         Ok((
-            Nodes {
-                count,
-                events,
-                largest,
-                ids,
-                is_export,
-                payloads,
-                unlisted: None,
-                ancestors: None,
-                place,
-            },
+            Nodes { count, events, largest, ids, is_export, payloads, unlisted: None, births, place },
             children,
         ))
+    }
+
+    /// The tree of their ids.
+    pub fn tree(&self) -> TreeName {
+        let births =
+            self.births.iter().zip(&self.ids).filter_map(|(birth, &id)| birth.filter(|birth| birth.id == id));
+        let mut trees = births
+            .filter(|birth| birth.tree.is_real() && DRAWN_IDS.contains(&birth.id))
+            .map(|birth| birth.tree);
+        // The exports of several trees may have been joined.
+        trees.next().filter(|&first| trees.all(|tree| tree == first)).unwrap_or(TreeName::UNKNOWN)
+    }
+
+    pub fn refuse_shared_births(&self) -> Result<()> {
+        let births = (0..).zip(&self.births).filter_map(|(node, &birth)| Some((birth?, node)));
+        let mut births = Vec::from_iter(births.filter(|(birth, _)| birth.tree.is_real()));
+        births.sort_unstable();
+        match births.windows(2).find(|pair| pair[0].0 == pair[1].0) {
+            Some(pair) => bail!(
+                "the nodes {:?} and {:?} have the same birth. If the exports of a tree and of its copy were joined, \
+                 import them one after the other. If one is a new node, leave its birth empty",
+                self.name(pair[0].1)?,
+                self.name(pair[1].1)?
+            ),
+            None => Ok(()),
+        }
     }
 
     /// Each node's parent, in the file or else in the `tree`. A name is taken as written if a node has it, so `1.0` and
@@ -146,7 +172,7 @@ impl Nodes {
         progress: &Progress,
     ) -> Result<Links> {
         let outside = Outside { tree: tree.filter(|_| !self.is_export), options, progress };
-        let mut links = Links { parents: vec![NONE; self.count as usize], saved_parents: Vec::new() };
+        let mut links = Links { parents: vec![NONE; self.count as usize], ..Links::default() };
         let (mut respelled, mut longer_names, mut further_names) =
             (Sorter::new(), Sorter::new(), Sorter::new());
         self.find_parents(children, &mut links, outside, |cell, child, place, origin| {
@@ -172,7 +198,7 @@ impl Nodes {
             respelled
                 .push(&numbered(&parent, child.into()), &[&place.to_be_bytes(), written.as_bytes()].concat())
         })?;
-        let (mut orphans, mut outsiders, mut refusal) = (Sorter::new(), Vec::new(), None);
+        let (mut orphans, mut outsiders) = (Sorter::new(), Vec::new());
         self.find_parents(respelled, &mut links, outside, |parent, child, place, written| match &options.roots {
             Some(Roots::Parent(none)) if parent == none => Ok(()),
             Some(Roots::Unlisted) => {
@@ -185,18 +211,15 @@ impl Nodes {
                 );
                 orphans.push(&numbered(parent, child.into()), written.as_bytes())
             }
-            _ if !self.ids.is_empty() => {
-                refusal.get_or_insert_with(|| (parent.to_owned(), child, place));
-                outsiders.push((id_of(parent), child));
+            _ if !self.ids.is_empty() && tree.is_some() && id_of(parent) < DRAWN_IDS.end => {
+                outsiders.push((id_of(parent), child, place));
                 Ok(())
             }
             _ => self.refuse_missing(parent, child, place),
         })?;
         self.add_unlisted(orphans, &mut links.parents)?;
-        if let Some((parent, child, place)) = refusal
-            && !self.add_ancestors(outsiders, tree, &mut links.parents, progress)?
-        {
-            self.refuse_missing(&parent, child, place)?;
+        if let Some(tree) = tree.filter(|_| !outsiders.is_empty()) {
+            self.link_outside(outsiders, tree, &mut links)?;
         }
         self.check_cuts(longer_names, further_names, outside)?;
         if options.roots == Some(Roots::OwnParent) {
@@ -211,7 +234,7 @@ impl Nodes {
     fn refuse_missing(&self, parent: &str, child: u32, place: u64) -> Result<()> {
         let advice = match self.is_export {
             true if DRAWN_IDS.contains(&id_of(parent)) => {
-                ", and the tree lacks a record of it or of another parent; first import the exports that came before, or a whole export".into()
+                ", and the tree lacks a record of it; first import the exports that came before, or a whole export".into()
             }
             true => format!("; {}", advice_on_missing(parent)),
             false => format!(", and the tree has no node with that key; {}", advice_on_missing(parent)),
@@ -223,36 +246,25 @@ impl Nodes {
         )
     }
 
-    /// Makes the file whole with the `tree`'s paths to the parents of the `outsiders`, if it has them all.
-    fn add_ancestors(
-        &mut self,
-        mut outsiders: Vec<(NodeId, u32)>,
-        tree: Option<&Lookup>,
-        parents: &mut Vec<u32>,
-        progress: &Progress,
-    ) -> Result<bool> {
+    /// Finds the parents that a later export only names. Each of the `outsiders` is such an id, a child and its place.
+    fn link_outside(
+        &self,
+        mut outsiders: Vec<(NodeId, u32, u64)>,
+        tree: &Lookup,
+        links: &mut Links,
+    ) -> Result<()> {
         outsiders.sort_unstable();
         let families = || outsiders.chunk_by(|a, b| a.0 == b.0);
-        let leaves = Vec::from_iter(families().map(|family| family[0].0));
-        let paths = tree.map(|tree| Handle::current().block_on(recorded_paths(tree, &leaves, progress)));
-        let Some(paths) = paths.transpose()?.flatten() else { return Ok(false) };
-        let ancestors = FxHashSet::from_iter(&paths.plan.ids);
-        // A later export has no gaps.
-        if self.ids.iter().any(|id| ancestors.contains(id)) {
-            return Ok(false);
+        let parents = Vec::from_iter(families().map(|family| family[0].0));
+        for (family, saved) in
+            families().zip(Handle::current().block_on(tree.recorded(self.tree(), &parents))?)
+        {
+            let (parent, child, place) = family[0];
+            let Some(saved) = saved else { return self.refuse_missing(&parent.to_string(), child, place) };
+            links.outside.push((parent, saved));
+            links.saved_parents.extend(family.iter().map(|&(_, child, _)| (child, saved)));
         }
-        let first = self.count;
-        self.count = first.checked_add(paths.plan.nodes).context("it has too many nodes")?;
-        for (family, leaf) in families().zip(paths.leaves) {
-            family.iter().for_each(|&(_, child)| parents[child as usize] = first + leaf);
-        }
-        paths.plan.for_each(|node| {
-            parents.push(if let Parent::Planned(position) = node.parent { first + position } else { NONE });
-            Ok(())
-        })?;
-        self.ids.extend(&paths.plan.ids);
-        self.ancestors = Some(paths.plan);
-        Ok(true)
+        Ok(())
     }
 
     /// Adds a root for each parent of the `orphans`. Its key is as they spell it, or the plain number if they differ.
@@ -367,7 +379,7 @@ impl Nodes {
                 visit(payload)?;
             }
         }
-        self.ancestors.iter().try_for_each(|plan| plan.for_each(|node| visit(node.payload.as_bytes())))
+        Ok(())
     }
 
     pub fn explain(&self, fault: Fault) -> Result<String> {

@@ -7,11 +7,13 @@ use rootline_protocol::{Event, Payloads, limits};
 
 use super::Options;
 use super::source::Row;
+use crate::births::Name;
 
 pub struct Gathered {
     pub name: String,
     /// Only where it is not the name, as in an export.
     other_key: Option<Option<String>>,
+    pub birth: Option<Name>,
     pub parent: String,
     pub has_parent_list: bool,
     /// Of its first row.
@@ -33,6 +35,7 @@ impl Gathered {
         Gathered {
             name: row.name.into(),
             other_key: (row.key() != Some(row.name)).then(|| row.key().map(String::from)),
+            birth: row.birth,
             parent: row.parent.into(),
             has_parent_list: row.has_parent_list,
             place: row.place,
@@ -65,6 +68,14 @@ impl Gathered {
             );
         }
         self.check_same(row.key() == self.key())?;
+        // A placeholder gives way to the true birth once that is known.
+        let births = [self.birth, row.birth].map(|birth| birth.filter(|birth| birth.tree.is_real()));
+        ensure!(
+            births.contains(&None) || births[0] == births[1],
+            "the id {key} comes again with another birth. If it has lost digits in a spreadsheet, load id and parent as \
+             text. If the exports of several trees were joined, import them one after the other"
+        );
+        self.birth = births[0].or(births[1]).or(self.birth).or(row.birth);
         self.has_other_parents |= row.parent != self.parent;
         let begins_part = std::mem::replace(&mut self.part, row.part) != row.part;
         self.has_other_parts |= begins_part;

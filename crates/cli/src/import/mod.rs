@@ -17,7 +17,7 @@ mod spill;
 mod target;
 
 pub use memory::Memory;
-pub use options::Options;
+pub use options::{Options, SourceArgs};
 pub use paths::Paths;
 pub use plan::Plan;
 pub use progress::Progress;

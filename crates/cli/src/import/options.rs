@@ -32,16 +32,29 @@ pub struct Options {
     /// The word for an empty cell in a text table, or '' if there is none
     #[arg(long, value_name = "WORD")]
     pub null: Option<String>,
-    /// Whether an export is of the tree that the saved nodes came from
-    #[arg(long, value_name = "WHICH")]
-    pub source: Option<SourceTree>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
-pub enum SourceTree {
-    /// A node with another id is another node, however it looks
+#[derive(Clone, Copy, clap::Args)]
+pub struct SourceArgs {
+    /// Add a node beside a saved one that looks like it, if the birth of either is unknown
+    #[arg(long, value_name = "WHICH")]
+    source: Option<SourceTree>,
+}
+
+impl SourceArgs {
+    pub fn settles_doubts(self) -> bool {
+        matches!(self.source, Some(SourceTree::Same | SourceTree::Unrelated))
+    }
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum SourceTree {
+    /// The nodes are from the tree that the saved ones came from
     Same,
-    /// A copy or another tree, whose roots are taken for the saved ones that look like them
+    /// They are from a tree that shares no node with the saved ones
+    Unrelated,
+    /// They may be from a copy, which only births can settle
+    #[value(hide = true)]
     Other,
 }
 

@@ -7,7 +7,6 @@ use std::cell::RefCell;
 
 use anyhow::{Context, Result, anyhow};
 use rootline_client::Client;
-use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Code, Leaves, NodeId, PathQuery, PathsQuery, Rows, limits};
 use tokio::task::block_in_place;
 
@@ -16,11 +15,11 @@ use super::order::{self, NONE};
 use super::plan::MEMORY_PER_ID;
 use super::spill::{DAMAGED, Sorter, Spool};
 use super::{Memory, Plan, Progress};
+use crate::births::Births;
 
 pub struct Paths {
     pub plan: Plan,
     pub(super) tree: String,
-    pub(super) source: Incarnation,
     /// Their positions, in the order given.
     pub leaves: Vec<u32>,
 }
@@ -28,7 +27,7 @@ pub struct Paths {
 impl Paths {
     pub async fn read(client: &Client, tree: &str, leaves: &[NodeId], progress: &Progress) -> Result<Paths> {
         progress.begin("Reading", leaves.len() as u64);
-        let (source, fetched) = (client.origin(tree).await?, RefCell::new(Ok(Sorter::new())));
+        let (origin, fetched) = (client.origin(tree).await?, RefCell::new(Ok(Sorter::new())));
         let (mut unread, mut at_once) = (leaves, limits::UNION_PATHS);
         while !unread.is_empty() {
             let (group, rest) = unread.split_at(at_once.min(unread.len()));
@@ -42,7 +41,11 @@ impl Paths {
                 }
             }
         }
-        block_in_place(|| plan(tree, source, fetched.into_inner()?, leaves, progress))
+        let births = Births::read(client, tree, origin).await?;
+        let mut paths = block_in_place(|| plan(tree, fetched.into_inner()?, leaves, progress))?;
+        paths.plan.tree = origin.into();
+        paths.plan.births = paths.plan.ids.iter().map(|&id| Some(births.of(id))).collect();
+        Ok(paths)
     }
 }
 
@@ -63,13 +66,7 @@ impl Extend<Rows> for Fetched<'_> {
     }
 }
 
-fn plan(
-    tree: &str,
-    source: Incarnation,
-    fetched: Sorter,
-    leaves: &[NodeId],
-    progress: &Progress,
-) -> Result<Paths> {
+fn plan(tree: &str, fetched: Sorter, leaves: &[NodeId], progress: &Progress) -> Result<Paths> {
     let (mut fetched, mut payloads) = (fetched.finish()?.read()?, Spool::new()?);
     let (mut ids, mut old_parents, mut largest, memory) = (Vec::new(), Vec::new(), 0, Memory::of_machine());
     while let Some((id, value)) = fetched.take()? {
@@ -95,8 +92,7 @@ fn plan(
     let leaves = leaves.iter().map(|&leaf| Ok(positions[number(leaf)?])).collect::<Result<_>>()?;
     let nodes = Nodes::numbered(ids, largest, payloads.finish()?);
     Ok(Paths {
-        plan: Plan::of_nodes(&nodes, Links { parents, saved_parents: Vec::new() }, &positions, progress)?,
-        source,
+        plan: Plan::of_nodes(&nodes, Links { parents, ..Links::default() }, &positions, progress)?,
         tree: tree.into(),
         leaves,
     })

@@ -13,26 +13,28 @@ use super::order::{self, NONE};
 use super::source::{self, Row, Rows};
 use super::spill::{Cursor, DAMAGED, Records, Sorter};
 use super::{Lookup, Memory, Options, Progress};
+use crate::births::{DRAWN_IDS, Name, TreeName};
 use crate::output::count;
 
 /// Ordering takes five numbers for each node.
 const MEMORY_PER_NODE: u64 = 20;
-/// A node's ids in both trees, what the target has for it, and its part of the record.
-pub(super) const MEMORY_PER_ID: u64 = 64;
+/// A node's birth and its ids in both trees, what the target has for it, and its part of the record.
+pub(super) const MEMORY_PER_ID: u64 = 112;
 
 /// Nodes by position, each after its parent.
 pub struct Plan {
     pub nodes: u32,
-    /// Those of them that are not the file's, but their saved ancestors.
-    pub ancestors: u32,
     pub events: u64,
     /// The bytes of its payload.
     pub largest_node: usize,
     /// The source's id for each position. An edge list has none.
     pub(super) ids: Vec<NodeId>,
-    pub(super) is_a_path_file: bool,
-    /// See [`Rows::is_a_later_export`].
-    pub(super) is_a_later_export: bool,
+    /// The tree of those ids, which a file shows only if one of its nodes was born there.
+    pub(super) tree: TreeName,
+    /// For each position, unless no node has one.
+    pub(super) births: Vec<Option<Name>>,
+    /// The parents that a later export only names: each one's id in the source, and in the target.
+    pub(super) outside: Vec<(NodeId, NodeId)>,
     /// See [`Rows::has_exponents`].
     pub(super) has_exponents: bool,
     /// From position and parent to payload.
@@ -73,8 +75,7 @@ impl Plan {
         };
         let mut reader = Rows::new(options, memory, &mut add);
         let place = source::read(file, &progress.bar, &mut reader)?;
-        let (is_a_path_file, has_exponents) = (reader.are_a_path(), reader.has_exponents);
-        let is_a_later_export = reader.is_a_later_export;
+        let has_exponents = reader.has_exponents;
 
         let check_memory = |nodes: &Nodes| {
             let doing = format!("ordering its {}", count(nodes.count.into(), "node"));
@@ -84,18 +85,16 @@ impl Plan {
         progress.begin("Gathering", row_count);
         let (mut nodes, children) = Nodes::gather(rows.finish()?, place, options, memory, progress)?;
         check_memory(&nodes)?;
+        nodes.refuse_shared_births()?;
         progress.begin("Linking", nodes.count.into());
         let (listed, links) = (nodes.count, nodes.link(children, tree, options, progress)?);
         if nodes.count > listed {
             check_memory(&nodes)?;
         }
         match order::positions(&links.parents, limits::PATH_NODES) {
-            Ok(positions) => Ok(Plan {
-                is_a_path_file,
-                is_a_later_export,
-                has_exponents,
-                ..Plan::of_nodes(&nodes, links, &positions, progress)?
-            }),
+            Ok(positions) => {
+                Ok(Plan { has_exponents, ..Plan::of_nodes(&nodes, links, &positions, progress)? })
+            }
             Err(fault) => bail!(nodes.explain(fault)?),
         }
     }
@@ -107,7 +106,7 @@ impl Plan {
         progress: &Progress,
     ) -> Result<Plan> {
         progress.begin("Ordering", nodes.count.into());
-        let Links { parents, mut saved_parents } = links;
+        let Links { parents, mut saved_parents, outside } = links;
         saved_parents.sort_unstable();
         let mut saved_parents = saved_parents.into_iter().peekable();
         let (mut placed, mut node, mut link) = (Sorter::new(), 0, Vec::new());
@@ -125,17 +124,39 @@ impl Plan {
         })?;
         let mut ids = vec![0; nodes.ids.len()];
         nodes.ids.iter().zip(positions).for_each(|(&id, &position)| ids[position as usize] = id);
+        let mut births = vec![None; if nodes.births.is_empty() { 0 } else { positions.len() }];
+        nodes.births.iter().zip(positions).for_each(|(&birth, &position)| births[position as usize] = birth);
         Ok(Plan {
             ids,
+            tree: nodes.tree(),
+            births,
+            outside,
             nodes: nodes.count,
-            ancestors: nodes.ancestors.as_ref().map_or(0, |plan| plan.nodes),
             events: nodes.events,
             largest_node: nodes.largest,
-            is_a_path_file: false,
-            is_a_later_export: false,
             has_exponents: false,
             placed: placed.finish()?,
         })
+    }
+
+    /// It may be a [placeholder](TreeName).
+    pub(super) fn birth(&self, position: usize) -> Option<Name> {
+        *self.births.get(position)?
+    }
+
+    pub(super) fn true_birth(&self, position: usize) -> Option<Name> {
+        self.birth(position).filter(|birth| birth.tree.is_real())
+    }
+
+    /// Its birth, and its id in the source.
+    pub(super) fn names(&self, position: usize) -> impl Iterator<Item = Name> + use<> {
+        let (birth, own) = (self.birth(position), Name { tree: self.tree, id: self.ids[position] });
+        birth.filter(|&birth| birth != own).into_iter().chain([own])
+    }
+
+    /// Whether it has no id that a tree gave it.
+    pub(super) fn goes_by_key(&self, position: usize) -> bool {
+        self.birth(position).is_none() && !self.ids.get(position).is_some_and(|id| DRAWN_IDS.contains(id))
     }
 
     pub fn read(&self) -> Result<PlanCursor> {

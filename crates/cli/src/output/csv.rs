@@ -7,15 +7,14 @@ use rootline_protocol::Rows;
 use super::Shape;
 use super::escape::{Escaped, needs_apostrophe};
 
-/// `parent` is last, so that the other columns are where a path has them.
+/// `parent` and `birth` are last, so that the other columns are always in the same places.
 ///
 /// Quotes tell `import` that no other program has escaped the backslashes. They also show the quoting to readers that
 /// guess it from the first rows.
-pub fn heading(shape: Shape, is_quoted: bool) -> String {
-    let names = format!(
-        "depth,id,key,kind,time,body,body_base64{}",
-        if shape == Shape::Forest { ",parent" } else { "" }
-    );
+pub fn heading(shape: &Shape, is_quoted: bool) -> String {
+    let parent = if shape.has_parents { ",parent" } else { "" };
+    let birth = if shape.births.is_some() { ",birth" } else { "" };
+    let names = format!("depth,id,key,kind,time,body,body_base64{parent}{birth}");
     if is_quoted { format!("\"{}\"\n", names.replace(',', "\",\"")) } else { names + "\n" }
 }
 
@@ -34,16 +33,22 @@ pub fn has_backslash(pieces: &[Rows]) -> bool {
 }
 
 /// A root is its own parent, since pandas would round all the ids of a column with an empty cell.
-pub fn rows(rows: &Rows, shape: Shape, is_terminal: bool) -> Vec<u8> {
+pub fn rows(rows: &Rows, shape: &Shape, is_terminal: bool) -> Vec<u8> {
     let new = |bytes| Cells { bytes: Vec::with_capacity(bytes), is_terminal };
     let (mut out, mut start, mut end) = (new(64 * rows.len() + 2 * rows.payloads.byte_len()), new(0), new(0));
     for (node, payload) in rows.payloads.iter().enumerate() {
         start.bytes.clear();
         start.number(rows.depths[node]).comma().number(rows.ids[node]).comma();
-        start.name(payload.raw_key().unwrap_or_default()).comma();
+        match payload.raw_key() {
+            Some([]) => start.raw(b"\"\","),
+            key => start.name(key.unwrap_or_default()).comma(),
+        };
         end.bytes.clear();
-        if shape == Shape::Forest {
+        if shape.has_parents {
             end.comma().number(rows.parents[node].unwrap_or(rows.ids[node]));
+        }
+        if let Some(births) = &shape.births {
+            end.comma().raw(&births.of(rows.ids[node]).text());
         }
         end.raw(b"\n");
         let before = out.bytes.len();
@@ -130,7 +135,9 @@ mod tests {
     fn control_characters_are_escaped_only_for_a_terminal() {
         let mut nodes = Rows { depths: vec![0], ids: vec![7], ..Rows::default() };
         nodes.payloads.push(Some("a\x07"), [Event { kind: "log", time: None, body: b"\x1b[2J" }]);
-        let row = |is_terminal| String::from_utf8(rows(&nodes, Shape::Path, is_terminal)).unwrap();
+        let row = |is_terminal| {
+            String::from_utf8(rows(&nodes, &Shape { has_parents: false, births: None }, is_terminal)).unwrap()
+        };
         assert_eq!(row(false), "0,7,a\x07,log,,\x1b[2J,\n");
         assert_eq!(row(true), "0,7,a\\x07,log,,\\x1b[2J,\n");
     }

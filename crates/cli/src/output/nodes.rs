@@ -57,18 +57,18 @@ impl NodeWriter {
                 } else if had_nodes && !pieces.is_empty() {
                     out.write_all(&reply::separator(Format::Json))?;
                 }
-                export::write_json_items(out, &pieces)?;
+                export::write_json_items(out, &pieces, shape)?;
             }
             NodeFormat::Jsonl => {
-                threads.in_order(&pieces, export::json_lines, |text| out.write_all(&text))?
+                threads.in_order(&pieces, |rows| shape.json_lines(rows), |text| out.write_all(&text))?
             }
             NodeFormat::Csv => {
                 if is_first {
-                    out.write_all(csv::heading(*shape, csv::has_backslash(&pieces)).as_bytes())?;
+                    out.write_all(csv::heading(shape, csv::has_backslash(&pieces)).as_bytes())?;
                 }
                 threads.in_order(
                     &pieces,
-                    |rows| csv::rows(rows, *shape, *is_terminal),
+                    |rows| csv::rows(rows, shape, *is_terminal),
                     |text| out.write_all(&text),
                 )?;
             }

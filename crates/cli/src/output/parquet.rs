@@ -12,7 +12,6 @@ use parquet::arrow::arrow_writer::{
 };
 use parquet::basic::{Compression, Encoding, ZstdLevel};
 use parquet::errors::ParquetError;
-use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
@@ -22,8 +21,6 @@ use super::export::{Shape, parts};
 use super::parallel::Threads;
 use super::times::{Times, as_decimals};
 
-/// In the metadata of a file that leaves out what an earlier export had.
-pub const EXPORTED_SINCE: &str = "rootline.exported_since";
 /// Readers share a file out among their threads by row groups.
 const GROUP_NODES: usize = 512 << 10;
 const GROUP_BYTES: usize = 128 << 20;
@@ -44,14 +41,14 @@ pub struct Columns {
     layout: Layout,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Layout {
     shape: Shape,
     has_decimals: bool,
 }
 
 impl Layout {
-    fn record_batch(self, rows: &Rows) -> Result<RecordBatch> {
+    fn record_batch(&self, rows: &Rows) -> Result<RecordBatch> {
         let batch = self.shape.record_batch(rows);
         Ok(if self.has_decimals { as_decimals(&batch)? } else { batch })
     }
@@ -80,10 +77,6 @@ impl<Out: Write + Send> ParquetFile<Out> {
             times: Times::default(),
             columns: Columns { factory: factory.into(), layout },
         })
-    }
-
-    pub fn note_since(&mut self, token: &str) {
-        self.file.append_key_value_metadata(KeyValue::new(EXPORTED_SINCE.into(), token.to_owned()));
     }
 
     pub fn columns(&self) -> Columns {
@@ -117,6 +110,7 @@ fn properties() -> WriterProperties {
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
         .set_dictionary_enabled(false)
         .set_statistics_enabled(EnabledStatistics::Chunk)
+        .set_column_encoding("birth".into(), Encoding::DELTA_BYTE_ARRAY)
         .set_column_dictionary_enabled(of_event("kind"), true)
         .set_column_statistics_enabled(of_event("body"), EnabledStatistics::None);
     let numbers = ["depth", "id", "parent"].map(ColumnPath::from).into_iter();

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 
 use rootline_protocol::Rows;
 
-use super::export::json_lines;
+use super::Shape;
 
 #[derive(Default)]
 pub struct Samples {
@@ -50,8 +50,8 @@ impl Samples {
     }
 
     /// Moves the file's first lines to its end. The samples take their place, with spaces for what is left of it.
-    pub fn put_first(self, mut file: &File) -> io::Result<()> {
-        let (mut samples, mut first) = (json_lines(&self.rows), Vec::new());
+    pub fn put_first(self, mut file: &File, shape: &Shape) -> io::Result<()> {
+        let (mut samples, mut first) = (shape.json_lines(&self.rows), Vec::new());
         file.rewind()?;
         let mut lines = BufReader::new(file);
         while first.len() < samples.len() && lines.read_until(b'\n', &mut first)? > 0 {}

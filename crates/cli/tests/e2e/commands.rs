@@ -90,8 +90,8 @@ async fn path_exports_hold_every_node_of_the_reply() {
         (&["--from-depth", "1", "--to-depth", "2", "--kinds", "log"], "from_depth=1&to_depth=2&kinds=log"),
     ];
     for (options, query) in cases {
-        let (args, reply) =
-            ([&["path", "t", &leaf], options].concat(), http.path("t", first + 4, query).await.ok());
+        let args = [&["path", "t", &leaf], options].concat();
+        let reply = http.with_births("t", http.path("t", first + 4, query).await.ok()).await;
         assert_eq!(program.json(&args).await, reply);
         let lines = program.ok(&[&args[..], &["--format", "jsonl"]].concat()).await;
         assert_eq!(
@@ -102,10 +102,14 @@ async fn path_exports_hold_every_node_of_the_reply() {
 
     let [root, quiet, fork, slow, crashed] =
         [0, 1, 2, 3, 4].map(|depth| format!("{depth},{}", first + depth));
+    let origin = http.get("t/incarnation").await["origin"].take();
+    let [a, b, c, d, e] =
+        [0, 1, 2, 3, 4].map(|depth| format!("{}-{:019}", origin.as_str().unwrap(), first + depth));
     let expected = format!(
-        "depth,id,key,kind,time,body,body_base64\n{root},root,log,1,boot,\n{quiet},quiet,,,,\n\
-         {fork},fork,fault,20,'=1+1,\n{fork},fork,log,,\"a\n\x1b[2J\"\"b\"\",c\",\n{slow},slow,fault,-300,slow disk,\n\
-         {crashed},crashed,crash,400,lost write,\n{crashed},crashed,dump,,,/wA=\n"
+        "depth,id,key,kind,time,body,body_base64,birth\n{root},root,log,1,boot,,{a}\n{quiet},quiet,,,,,{b}\n\
+         {fork},fork,fault,20,'=1+1,,{c}\n{fork},fork,log,,\"a\n\x1b[2J\"\"b\"\",c\",,{c}\n\
+         {slow},slow,fault,-300,slow disk,,{d}\n\
+         {crashed},crashed,crash,400,lost write,,{e}\n{crashed},crashed,dump,,,/wA=,{e}\n"
     );
     assert_eq!(program.ok(&["path", "t", &leaf, "--format", "csv"]).await, expected);
 
@@ -124,7 +128,7 @@ async fn a_closed_pipe_is_quiet_and_a_failure_leaves_no_partial_file() {
     let leaf = (first + 39_999).to_string();
     assert_eq!(
         program.json(&["path", "t", &leaf]).await,
-        world.http().path("t", first + 39_999, "").await.ok()
+        world.http().with_births("t", world.http().path("t", first + 39_999, "").await.ok()).await
     );
     for format in ["text", "json", "jsonl", "csv", "parquet"] {
         let mut child = program.command(&["path", "t", &leaf, "--format", format]).spawn().unwrap();

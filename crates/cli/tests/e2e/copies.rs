@@ -70,7 +70,7 @@ async fn copies_that_race_add_each_node_once() {
 }
 
 #[tokio::test]
-async fn what_came_another_way_is_known_by_its_look() {
+async fn what_came_another_way_is_known_by_its_birth() {
     let world = World::start().await;
     let (program, first) = (world.program(), alike(&world, &TWINS).await);
     program.ok(&["export", "t", "-o", "file"]).await;
@@ -109,22 +109,36 @@ async fn a_killed_copy_is_continued_by_any_other_while_its_batches_land() {
 }
 
 #[tokio::test]
-async fn a_node_is_not_taken_for_one_below_its_parents_twin() {
+async fn a_key_that_comes_to_name_two_nodes_gets_a_warning() {
     let world = World::start().await;
     let program = world.program();
-    world.write("file", "key,parent_key\nr,\na,r\nb,r\n");
-    program.ok(&["import", "t", "file"]).await;
-    world.write("file", "depth,id,parent,key\n0,1,,r\n1,2,1,a\n0,3,,r\n1,4,3,b\n");
-    program.ok(&["import", "kept", "file"]).await;
-    for (leaf, nodes) in [("r", 4), ("b", 4), ("a", 5)] {
-        let ended = program.command(&["copy-paths", "t", "kept", leaf]).output().await.unwrap();
-        let has_warned = String::from_utf8_lossy(&ended.stderr).contains(r#"such as "a""#);
-        assert_eq!((ended.status.success(), has_warned), (true, leaf == "a"));
-        assert_eq!(size(&world, "kept").await, nodes, "{leaf}");
+    world.write("file", "key,parent_key\nr,\na,r\n");
+    for (night, nodes) in [("monday", 2), ("tuesday", 4)] {
+        program.ok(&["import", night, "file"]).await;
+        let ended = program.run(&["copy-paths", night, "kept", "a"]).await;
+        assert_eq!((ended.code, ended.stderr.contains(r#"such as "r""#)), (Some(0), night == "tuesday"));
+        assert_eq!(size(&world, "kept").await, nodes);
     }
-    let copies = program.ok(&["copy-paths", "t", "kept", "a", "b"]).await;
-    let paths = join_all(copies.lines().map(|id| path(&world, "kept", id.parse().unwrap()))).await;
-    assert_eq!((paths[0][0], size(&world, "kept").await), (paths[1][0], json!(5)));
+    // An edge list may have been written from any tree.
+    program.fails(&["copy-paths", "monday", "tuesday", "a"], 1, &["--source unrelated"]).await;
+    program.ok(&["copy-paths", "monday", "tuesday", "a", "--source", "unrelated"]).await;
+    assert_eq!(size(&world, "tuesday").await, 4);
+}
+
+#[tokio::test]
+async fn turns_go_on_after_the_stream_of_their_records_is_sealed() {
+    let world = World::start().await;
+    let (http, first, records) = (world.http(), alike(&world, &TWINS).await, "kept--rootline-copies");
+    let (leaves, mut copies) = ([6, 12, 8, 13, 7, 10, 9, 11].map(|leaf| first + leaf), Vec::new());
+    for group in leaves.chunks(3) {
+        copies.extend(join_all(group.chunks(1).map(|leaf| copy(&world, "t", "kept", leaf))).await.concat());
+        let mut ids = ids_of(&http.get(&format!("{records}/export")).await);
+        ids.sort_unstable();
+        for stream in ids.chunk_by(|a, b| a + 1 == *b) {
+            http.seal(records, stream[0]).await;
+        }
+    }
+    assert_same_shape(&world, "kept", &leaves, &copies).await;
 }
 
 #[tokio::test]

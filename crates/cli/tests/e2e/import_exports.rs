@@ -130,11 +130,15 @@ async fn an_empty_key_is_not_a_missing_one() {
     let mut nodes = [node(first, None, &[]), node(first + 1, Some(first), &[])];
     nodes[0]["key"] = json!("");
     world.http().append("t", &nodes).await.assert_ok();
-    for format in ["parquet", "jsonl"] {
+    for format in ["parquet", "jsonl", "csv"] {
         program.ok(&["export", "t", "--format", format, "-o", "file"]).await;
         program.ok(&["import", format, "file"]).await;
         assert_eq!(lineages(&world, format).await, lineages(&world, "t").await, "{format}");
     }
+    // A program that quotes every cell writes a missing key as an export writes an empty one.
+    world.write("file", "depth,id,key,birth\n0,7,\"\",\"00000001000000aa-0000000000000000007\"\n");
+    program.ok(&["import", "quoted", "file"]).await;
+    assert_eq!(lineages(&world, "quoted").await, ["/null[]"]);
 }
 
 #[tokio::test]

@@ -121,7 +121,9 @@ async fn an_export_that_has_grown_adds_its_new_nodes_whatever_keys_they_have() {
             format!("{EXPORT}{}", String::from_iter(rows.iter().map(row)))
         };
         import(&world, &file(&[(1, "", "r"), (2, "1", "twin"), (3, "2", "a")]), &[]).await;
-        let grown = file(&[(9, "", "r"), (8, "9", "twin"), (7, "9", "twin"), (6, "7", "a"), (5, "8", "b")]);
+        let renumbered = file(&[(9, "", "r"), (8, "9", "twin"), (7, "9", "twin"), (6, "7", "a")]);
+        assert_refused(&world, &renumbered, &[], &["cannot be told apart"]).await;
+        let grown = file(&[(1, "", "r"), (2, "1", "twin"), (3, "2", "a"), (4, "1", "twin"), (5, "4", "b")]);
         assert!(import(&world, &grown, &[]).await.starts_with("Imported 2 nodes"));
         assert!(import(&world, &grown, &[]).await.starts_with("Nothing to add"));
         let found = world.program().json(&["search", "t", "--regex", "^[ab]$"]).await;

@@ -295,14 +295,14 @@ async fn nodes_that_a_stream_has_in_another_order_are_not_saved_again() {
     let (client, program) = (Client::new(world.cluster.url()).unwrap(), world.program());
     // Each node's parent and key. The twins 1 and 2 differ only in their children.
     let few = |parent_of_b| {
-        vec![(None, ""), (Some(0), ""), (Some(0), ""), (Some(1), "a"), (Some(parent_of_b), "b"), (None, "")]
+        vec![(None, ""), (Some(0), ""), (Some(0), ""), (Some(1), "a"), (Some(parent_of_b), "b"), (None, "s")]
     };
     let keys = Vec::from_iter((0..MANY).map(|key| key.to_string()));
     let many = |last| {
         let child = |node: u64| (Some(node / 3), keys[node as usize].as_str());
         Vec::from_iter([(None, "r")].into_iter().chain((0..MANY).map(child)).chain([(None, last)]))
     };
-    let cases = [(few(2), few(1), None), (many("s"), many("r"), Some("Imported 1 node "))];
+    let cases = [(few(2), few(1), None), (many("s"), many("t"), Some("Imported 1 node "))];
     for (number, (saved, other, of_other)) in cases.into_iter().enumerate() {
         let tree = &format!("t{number}");
         client.create_tree(tree, None).await.unwrap();
@@ -320,7 +320,7 @@ async fn nodes_that_a_stream_has_in_another_order_are_not_saved_again() {
             let rows = String::from_iter(nodes.into_iter().enumerate().map(row));
             world.write("file", format!("depth,id,parent,key\n{rows}"));
             let Some(says) = says else {
-                program.fails(&["import", tree, "file"], 1, &["cannot be told apart"]).await;
+                program.fails(&["import", tree, "file"], 1, &["another parent"]).await;
                 continue;
             };
             let said = program.ok(&["import", tree, "file"]).await;

@@ -163,9 +163,9 @@ async fn copies_of_copies_keep_the_shape_of_a_tree_that_gains_roots() {
         let (mut source, random) = (Source::new(here, &trees[0].1), &mut StdRng::seed_from_u64(seed));
         for format in ["parquet", "csv", "jsonl", "json", "parquet"] {
             source.grow_roots(random).await;
-            for (mirror, options) in mirrors.iter_mut().zip([&[][..], &["--source", "same"], &[]]) {
+            for mirror in &mut mirrors {
                 mirror.since.take_if(|_| random.random_bool(0.2));
-                mirror.carry_over(format, options).await;
+                mirror.carry_over(format, &[]).await;
             }
         }
         for (mirror, options) in mirrors.into_iter().zip([&[][..], &["--source", "other"], &[]]) {
@@ -173,31 +173,6 @@ async fn copies_of_copies_keep_the_shape_of_a_tree_that_gains_roots() {
         }
     };
     join_all((0..6).map(run)).await;
-}
-
-#[tokio::test]
-async fn a_root_that_may_be_new_or_a_copys_is_refused_and_named() {
-    let world = &World::start().await;
-    let [mut source, mut sibling, mut unrecorded] =
-        ["s", "sibling", "u"].map(|tree| Source::new(world, tree));
-    for tree in [&mut source, &mut sibling, &mut unrecorded] {
-        tree.add([(None, true), (Some(0), true)]).await;
-    }
-    sibling.import("of-sibling", &[]).await;
-    let mut mirror = Mirror { from: (world, "s".into()), to: (world, "t".into()), since: None };
-    mirror.carry_over("csv", &[]).await;
-    source.add([(None, true), (Some(2), false)]).await;
-    let (file, root) = (&mirror.export("csv").await, &source.ids(&[2])[0]);
-    let assert_refused = async |target| {
-        world.program().fails(&["import", target, file], 1, &[root, "--source same"]).await;
-        assert_eq!(shape(world, target).await, source.shape(&[1]));
-    };
-    assert_refused("of-sibling").await;
-    assert_refused("u").await;
-    world.program().ok(&["drop", "s"]).await;
-    assert_refused("t").await;
-    world.program().ok(&["import", "t", file, "--source", "same"]).await;
-    assert_eq!(shape(world, "t").await, source.shape(&[1, 3]));
 }
 
 #[tokio::test]
@@ -212,55 +187,9 @@ async fn subtrees_without_their_events_are_known_by_their_ids() {
     assert_eq!(world.http().get("t").await["nodes"], 4);
 }
 
-/// As after an import by 0.8.0, which recorded no ids.
-#[tokio::test]
-async fn a_target_without_records_grows_into_the_same_tree() {
-    let world = &World::start().await;
-    let run = async |seed: u64| {
-        let [mut source, mut target] = ["s", "t"].map(|side| Source::new(world, &format!("{side}{seed}")));
-        for (tree, rounds) in [(&mut target, 2), (&mut source, 3 + seed)] {
-            let mut random = StdRng::seed_from_u64(seed);
-            for _ in 0..rounds {
-                tree.grow(&mut random).await;
-            }
-        }
-        source.import(&target.tree, &[]).await;
-        assert_eq!(shape(world, &target.tree).await, shape(world, &source.tree).await, "seed {seed}");
-    };
-    join_all((0..4).map(run)).await;
-}
-
 /// A root with twins, of which each has another leaf.
 const TWINS: [(Option<usize>, bool); 5] =
     [(None, true), (Some(0), true), (Some(0), true), (Some(1), true), (Some(2), false)];
-
-#[tokio::test]
-async fn twins_that_cannot_be_told_apart_are_named_and_a_whole_export_settles_them() {
-    let world = &World::start().await;
-    let [mut source, mut target] = ["s", "t"].map(|tree| Source::new(world, tree));
-    target.add(TWINS).await;
-    source.add(TWINS.into_iter().chain([(Some(2), true), (Some(5), true)])).await;
-    let (leaf, twins) = (source.ids(&[6]), [target.ids(&[1, 2]), source.ids(&[2])].concat());
-    world.program().fails(&["copy-paths", "s", "t", &leaf[0]], 1, &[&twins[0], &twins[1], &twins[2]]).await;
-    assert_eq!(shape(world, "t").await, source.shape(&[3, 4]));
-    source.import("t", &[]).await;
-    source.copy("t", &[6]).await;
-    assert_eq!(shape(world, "t").await, shape(world, "s").await);
-}
-
-#[tokio::test]
-async fn another_campaigns_twin_is_added_beside_those_that_are_recorded() {
-    let world = &World::start().await;
-    let [mut monday, mut tuesday] = ["monday", "tuesday"].map(|tree| Source::new(world, tree));
-    monday.add(TWINS).await;
-    tuesday.add([None, Some(0), Some(1), Some(2)].map(|parent| (parent, true))).await;
-    monday.copy("t", &[3, 4]).await;
-    monday.add([0, 5, 6].map(|parent| (Some(parent), true))).await;
-    for _ in 0..2 {
-        tuesday.copy("t", &[3]).await;
-        assert_eq!(shape(world, "t").await, shape(world, "monday").await);
-    }
-}
 
 #[tokio::test]
 async fn a_copy_knows_a_new_root_from_an_imported_one() {
@@ -386,20 +315,8 @@ async fn paths_that_come_through_other_copies_keep_their_shape() {
     join_all((0..8).map(run)).await;
 }
 
-/// Imports before 0.8.0 took no turns, so what they sent cannot be told from what a writer has appended.
 #[tokio::test]
-async fn a_copy_that_is_older_than_its_records_is_not_doubled() {
-    let world = &World::start().await;
-    let [mut source, mut target] = ["s", "t"].map(|tree| Source::new(world, tree));
-    target.add(TWINS).await;
-    source.add(TWINS.into_iter().chain([(None, false)])).await;
-    source.copy("t", &[5]).await;
-    source.import("t", &[]).await;
-    assert_eq!(shape(world, "t").await, shape(world, "s").await);
-}
-
-#[tokio::test]
-async fn copies_of_unrelated_trees_share_what_looks_alike_and_each_keeps_its_own_forks() {
+async fn copies_of_unrelated_trees_share_no_node_and_each_keeps_its_own_forks() {
     let world = &World::start().await;
     let path =
         async |tree: &str, leaf: &str| ids_of(&world.http().get(&format!("{tree}/nodes/{leaf}/path")).await);
@@ -422,7 +339,7 @@ async fn copies_of_unrelated_trees_share_what_looks_alike_and_each_keeps_its_own
             assert_eq!((pairs.len(), copies.len()), (night.nodes.len(), night.nodes.len()));
         }
     }
-    assert!(world.http().get("t").await["nodes"].as_u64() < Some((pairs[0].len() + pairs[1].len()) as u64));
+    assert_eq!(world.http().get("t").await["nodes"], pairs[0].len() + pairs[1].len());
 }
 
 #[tokio::test]
@@ -433,46 +350,91 @@ async fn a_later_export_from_another_cluster_does_not_merge_roots_with_one_key()
         let mut root = node(first, None, &[event("fault", None, "boot")]);
         root["key"] = "boot".into();
         here.http().append(tree, &[root, node(first + 1, Some(first), &events)]).await.assert_ok();
-        first.to_string()
     };
     let mirror = |tree: &str| Mirror { from: (here, tree.into()), to: (there, "t".into()), since: None };
     let mut nightly = mirror("s");
     add_run("s", "a").await;
     nightly.carry_over("parquet", &[]).await;
-    let (root, file) = (add_run("s", "b").await, nightly.export("parquet").await);
-    there.program().fails(&["import", "t", &file], 1, &[&root, "--source same"]).await;
-    there.program().ok(&["import", "t", &file, "--source", "same"]).await;
+    add_run("s", "b").await;
+    nightly.carry_over("csv", &[]).await;
     assert_eq!(shape(there, "t").await, "boot(a())boot(b())");
 
     for (tree, look) in [("monday", "a"), ("tuesday", "b")] {
         add_run(tree, look).await;
         there.program().ok(&["import", "archive", &mirror(tree).export("parquet").await]).await;
     }
-    assert_eq!(shape(there, "archive").await, "boot(a()b())");
+    assert_eq!(shape(there, "archive").await, "boot(a())boot(b())");
+}
+
+/// Writes the file as 0.9.0 did.
+fn cut_births(file: &str) {
+    let cut = |line: &str| format!("{}\n", line.rsplit_once(',').unwrap().0);
+    std::fs::write(file, String::from_iter(std::fs::read_to_string(file).unwrap().lines().map(cut))).unwrap();
 }
 
 #[tokio::test]
-async fn single_paths_of_several_trees_are_gathered_below_one_root() {
-    let world = &World::start().await;
-    for (tree, look) in [("monday", true), ("tuesday", false)] {
-        let mut night = Source::new(world, tree);
-        night.add([(None, true), (Some(0), look), (Some(0), !look)]).await;
-        night.run(&["path", tree, "-o", "path.csv", "--id"], &[1]).await;
-        night.run(&["import", "t", "path.csv"], &[]).await;
+async fn a_root_without_a_birth_is_new_if_its_tree_or_the_user_says_so() {
+    let (here, there) = &tokio::join!(World::start(), World::start());
+    let mut source = Source::new(here, "s");
+    let mut mirror = Mirror { from: (here, "s".into()), to: (here, "t".into()), since: None };
+    for root in [0, 2] {
+        source.add([(None, true), (Some(root), root == 0)]).await;
+        let file = &mirror.export("csv").await;
+        cut_births(file);
+        here.program().ok(&["import", "t", file]).await;
+        if root > 0 {
+            there
+                .program()
+                .fails(&["import", "t", file], 1, &[&source.ids(&[root])[0], "--source same"])
+                .await;
+            there.program().ok(&["import", "t", file, "--source", "same"]).await;
+        }
+        there.program().ok(&["import", "t", file]).await;
     }
-    assert_eq!(shape(world, "t").await, "true(false()true())");
+    for world in [here, there] {
+        assert_eq!(shape(world, "t").await, shape(here, "s").await);
+    }
+    // A new export gives the saved nodes their births, and so ends all doubt.
+    mirror = Mirror { to: (there, "t".into()), since: None, ..mirror };
+    for _ in 0..2 {
+        mirror.carry_over("parquet", &[]).await;
+        source.add([(None, true)]).await;
+    }
 }
 
 #[tokio::test]
-async fn a_copy_does_not_take_a_lone_saved_node_for_its_twin() {
+async fn a_saved_node_that_comes_again_with_other_events_or_another_parent_is_refused() {
     let world = &World::start().await;
-    let [mut source, mut target] = ["s", "t"].map(|tree| Source::new(world, tree));
-    target.add([None, Some(0), Some(1)].map(|parent| (parent, true))).await;
+    let (mut source, program) = (Source::new(world, "s"), world.program());
     source.add(TWINS).await;
-    world
-        .program()
-        .fails(&["copy-paths", "s", "t", &source.ids(&[4])[0]], 1, &["cannot be told apart"])
-        .await;
-    source.import("t", &[]).await;
-    assert_eq!(shape(world, "t").await, shape(world, "s").await);
+    let top = &source.ids(&[1])[0];
+    program.ok(&["export", "s", "-o", "whole"]).await;
+    for (target, narrowing, cause) in
+        [("a", ["--kinds", ""], "other events"), ("b", ["--under", top], "another parent")]
+    {
+        program.ok(&[&["export", "s", "-o", "part"], &narrowing[..]].concat()).await;
+        program.ok(&["import", target, "part"]).await;
+        program.fails(&["import", target, "whole"], 1, &[cause, narrowing[0]]).await;
+    }
+    program.ok(&["import", "c", "whole"]).await;
+    assert!(program.ok(&["import", "c", "part"]).await.starts_with("Nothing to add"));
+}
+
+#[tokio::test]
+async fn a_birth_that_is_cut_or_given_to_two_nodes_is_refused() {
+    let world = &World::start().await;
+    let (mut source, program) = (Source::new(world, "s"), world.program());
+    source.add(TWINS).await;
+    source.import("copy", &[]).await;
+    let export = async |tree| program.ok(&["export", tree, "-f", "csv", "-o", "-"]).await;
+    let (csv, of_copy) = (export("s").await, export("copy").await);
+    for (file, cause) in [
+        (format!("{csv}{of_copy}"), "the same birth"),
+        (csv[..csv.len() - 2].into(), "cut short"),
+        (csv[..csv.len() - 37].into(), "cut short"),
+        (csv[..csv.len() - 38].into(), "cut short"),
+    ] {
+        world.write("file", file);
+        program.fails(&["import", "t", "file"], 1, &[cause]).await;
+    }
 }

@@ -4,6 +4,7 @@
 
 mod across;
 mod appends;
+mod births;
 mod bugs;
 mod commands;
 mod copies;

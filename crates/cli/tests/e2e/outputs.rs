@@ -183,6 +183,7 @@ async fn a_long_path_is_written_in_order_with_aligned_text() {
         world.http().append("t", &Vec::from_iter((start..start + 20_000).map(noisy))).await.assert_ok();
     }
     let (leaf, reply) = (first + 59_999, world.http().path("t", first + 59_999, "").await.ok());
+    let reply = world.http().with_births("t", reply).await;
     let (path, nodes) = (["path", "t", &leaf.to_string(), "-f"], reply["nodes"].as_array().unwrap());
     let printed = async |format| program.ok(&[&path[..], &[format]].concat()).await;
     assert!(printed("json").await.parse::<Value>().unwrap() == reply);
@@ -191,7 +192,9 @@ async fn a_long_path_is_written_in_order_with_aligned_text() {
     assert!(
         printed("text").await.lines().eq(bodies().map(|(at, body)| format!("{at:5}  {at:5}  log   {body}")))
     );
-    let rows = bodies().map(|(at, body)| format!("{at},{},,log,{at},{body},", first + at as u64));
+    let birth = |at: usize| nodes[at]["birth"].as_str().unwrap();
+    let rows =
+        bodies().map(|(at, body)| format!("{at},{},,log,{at},{body},,{}", first + at as u64, birth(at)));
     assert!(printed("csv").await.lines().skip(1).eq(rows));
     program.ok(&[&path[..], &["parquet", "-o", "file"]].concat()).await;
     program.ok(&["import", "again", "file"]).await;
@@ -205,7 +208,7 @@ async fn in_lines_of_text_a_root_is_its_own_parent() {
     world.http().append("t", &chain(root..root + 2, None)).await.assert_ok();
     for command in [&["export", "t", "-o", "-"][..], &["paths", "t", &(root + 1).to_string()]] {
         let csv = program.ok(&[command, &["-f", "csv"]].concat()).await;
-        assert!(csv.lines().skip(1).all(|row| row.ends_with(&format!(",{root}"))), "{csv}");
+        assert!(csv.lines().skip(1).all(|row| row.rsplit(',').nth(1) == Some(&root.to_string())), "{csv}");
         let lines = program.ok(&[command, &["-f", "jsonl"]].concat()).await;
         assert_eq!(lines.matches(&format!(r#""parent":"{root}""#)).count(), 2, "{lines}");
         assert!(program.ok(&[command, &["-f", "json"]].concat()).await.contains(r#""parent":null"#));

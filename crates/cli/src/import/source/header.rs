@@ -17,22 +17,35 @@ pub enum Column {
     BodyBase64,
     /// A list of events, each with a kind, a time and a body.
     Events,
-    // Only an export has these three.
+    // Only an export has these four.
     Depth,
     Id,
     Parent,
+    Birth,
 }
 
 use Column::*;
 
 impl Column {
-    pub const ALL: [Column; 10] = [Key, ParentKey, Kind, Time, Body, BodyBase64, Events, Depth, Id, Parent];
+    pub const ALL: [Column; 11] =
+        [Key, ParentKey, Kind, Time, Body, BodyBase64, Events, Depth, Id, Parent, Birth];
     const OF_EVENT: [Column; 4] = [Kind, Time, Body, BodyBase64];
-    const OF_EXPORT: [Column; 3] = [Depth, Id, Parent];
+    const OF_EXPORT: [Column; 4] = [Depth, Id, Parent, Birth];
 
     pub fn name(self) -> &'static str {
-        ["key", "parent_key", "kind", "time", "body", "body_base64", "events", "depth", "id", "parent"]
-            [self as usize]
+        [
+            "key",
+            "parent_key",
+            "kind",
+            "time",
+            "body",
+            "body_base64",
+            "events",
+            "depth",
+            "id",
+            "parent",
+            "birth",
+        ][self as usize]
     }
 }
 

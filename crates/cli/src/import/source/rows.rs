@@ -7,6 +7,7 @@ use rootline_protocol::{Event, limits};
 use serde::{Deserialize, Serialize};
 
 use super::header::{Column, Header, Links};
+use crate::births::Name;
 use crate::import::{Memory, Options, spelling};
 
 /// One row as written. A null or absent cell is empty.
@@ -72,6 +73,7 @@ pub struct Row<'a> {
     pub part: u64,
     /// Each part of an export that has a node has all of it.
     pub is_export: bool,
+    pub birth: Option<Name>,
     #[serde(borrow)]
     key: RowKey<'a>,
     kind: &'a str,
@@ -107,8 +109,6 @@ pub struct Rows<'a> {
     path: PathEnd,
     /// Some key is a number of JSON with an exponent, and so is not read as it is written.
     pub has_exponents: bool,
-    /// The file says that `export --since` wrote it, which only Parquet has room for.
-    pub is_a_later_export: bool,
 }
 
 /// How far an exported path has come.
@@ -142,19 +142,7 @@ impl PathEnd {
 
 impl<'a> Rows<'a> {
     pub fn new(options: &'a Options, memory: Memory, sink: &'a mut dyn FnMut(Row<'_>) -> Result<()>) -> Self {
-        Rows {
-            options,
-            memory,
-            sink,
-            path: PathEnd::default(),
-            has_exponents: false,
-            is_a_later_export: false,
-        }
-    }
-
-    /// Whether they were what `rootline path` writes.
-    pub fn are_a_path(&self) -> bool {
-        self.path.nodes > 0
+        Rows { options, memory, sink, path: PathEnd::default(), has_exponents: false }
     }
 
     /// Checks the row and passes it on, unless it is blank.
@@ -224,6 +212,10 @@ impl<'a> Row<'a> {
             has_parent_list: cells.has_parent_list,
             part: cells.part,
             is_export: links != Links::Keys,
+            birth: Some(text(Column::Birth)?.trim())
+                .filter(|birth| !birth.is_empty())
+                .map(str::parse)
+                .transpose()?,
             key,
             kind,
             time,

@@ -20,7 +20,7 @@ pub struct Lookup {
     pub(super) client: Client,
     pub(super) tree: String,
     pub(super) nodes: u64,
-    origin: Incarnation,
+    pub(super) origin: Incarnation,
 }
 
 /// The tree's index is in this order. So a batch of neighbouring keys reads a slice of it, and all batches read it once.

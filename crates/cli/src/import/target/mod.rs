@@ -1,52 +1,42 @@
 //! Adds the nodes of a plan that a tree lacks.
 //!
-//! Imports and copies into one tree take turns, and each [records](records) its stream before it sends any node:
+//! Imports and copies into one tree take turns, and each [records](Records) its stream before it sends any node:
 //!
 //! 1. Read the last record. Wait until its stream is whole, or seal it if it stands still.
-//! 2. [Compare](overlap) the plan with the tree, to which no earlier turn can add now.
+//! 2. [Compare](comparison) the plan with the tree, to which no earlier turn can add now.
 //! 3. Write the next record. If another process has written it first, go to 1.
 //! 4. Send what is missing. If another process has sealed the stream, go to 1.
 //!
 //! So no node is chosen from a view that lacks an earlier turn's nodes, wherever that turn was stopped.
 
-mod ancestors;
-mod appended;
-mod candidates;
-mod fitting;
-mod lineage;
+mod by_key;
+mod by_name;
+mod comparison;
+mod doubts;
 mod lookup;
-mod origins;
-mod overlap;
-mod pairing;
-mod records;
 mod refusals;
 mod respelled;
-mod roots;
-mod side;
-mod sources;
-mod translation;
-mod unseen;
+mod saved;
 mod upload;
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use rootline_client::Client;
 use rootline_protocol::identity::Incarnation;
 use rootline_protocol::{Code, NodeId};
-use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep};
 
-pub(super) use self::ancestors::recorded_paths;
+use self::by_name::Changed;
+use self::comparison::Comparison;
 pub use self::lookup::Lookup;
-pub(super) use self::origins::DRAWN_IDS;
-use self::origins::Origins;
-use self::overlap::Overlap;
-use self::records::{Record, Records, Sequel, file_source, runs_of_pairs, saved_nodes};
-use self::roots::Likeness;
-use super::options::SourceTree;
-use super::{Options, Paths, Plan, Progress};
+use self::refusals::{Refusal, Why};
+use self::saved::count_saved;
+use super::{Options, Paths, Plan, Progress, SourceArgs};
+use crate::births::{DRAWN_IDS, Name, Provenance, Record, Records, TreeName};
 use crate::exit::has_code;
+use crate::output::note;
 
 /// How long another turn may save nothing before it is taken for stopped. It doubles with each turn that is lost, so
 /// that slow processes do not stop one another for ever.
@@ -57,14 +47,13 @@ const POLL: Duration = Duration::from_millis(200);
 pub struct Target<'a> {
     pub client: &'a Client,
     pub tree: &'a str,
+    pub stated: SourceArgs,
     pub progress: &'a Progress,
 }
 
 #[derive(Clone, Copy)]
 pub enum Source<'a> {
-    /// Its keys name its nodes, so one that the tree has with other content is refused.
     File(&'a Plan, &'a Options),
-    /// Its ids name its nodes.
     Tree(&'a Paths),
 }
 
@@ -83,63 +72,81 @@ pub struct Added {
     pub nodes: u32,
     pub events: u64,
     /// An added key that also names another node.
-    pub shared_key: Option<String>,
+    shared_key: Option<String>,
 }
 
-#[derive(Default)]
-struct Turn {
-    number: u32,
-    /// The tree, once all earlier turns have ended.
+impl Added {
+    pub fn warn_of_shared_key(&self, tree: &str) {
+        if let Some(key) = &self.shared_key {
+            note(format!(
+                "warning: {tree} also has other nodes with these nodes' keys, such as {key:?}; name such nodes by id"
+            ));
+        }
+    }
+}
+
+struct Turn<'a> {
+    origin: Incarnation,
+    /// Of the earlier turns, with the id of the last.
+    records: Records<'a>,
+    last: Option<NodeId>,
+    /// The tree, once those have ended.
     saved: Option<Lookup>,
 }
 
-impl Target<'_> {
+/// What the tree has of a plan.
+struct Found {
+    /// By position.
+    partners: Vec<Option<NodeId>>,
+    /// See [`Comparison::source`].
+    source: Option<TreeName>,
+    shared_key: Option<String>,
+}
+
+impl<'a> Target<'a> {
     /// Creates the tree if need be.
     pub async fn add(&self, source: Source<'_>) -> Result<Added> {
         let Target { client, tree, .. } = *self;
-        Records::tree_of(tree)?;
+        let records_tree = Records::tree_of(tree)?;
         client.create_tree(tree, None).await?;
-        let (records, saved) = tokio::try_join!(Records::open(client, tree), Lookup::open(client, tree))?;
-        // An empty tree has most likely had no turn. If it has, the first record is taken.
-        let mut turn =
-            if saved.is_none() { Turn::default() } else { self.await_turn(&records, FIRST_PATIENCE).await? };
-        let mut patience = FIRST_PATIENCE;
+        let (origin, ()) = tokio::try_join!(client.origin(tree), client.create_tree(&records_tree, None))?;
+        let (mut turn, mut patience) = (self.await_turn(origin, FIRST_PATIENCE).await?, FIRST_PATIENCE);
         loop {
-            let lost = turn.number;
-            match self.take_turn(source, turn, &records).await {
+            let lost = turn.records.count();
+            match self.take_turn(source, turn).await {
                 Err(error) if has_code(&error, Code::Conflict) => {}
                 added => return added,
             }
-            turn = self.await_turn(&records, patience).await?;
+            turn = self.await_turn(origin, patience).await?;
             ensure!(
-                turn.number > lost,
-                "the tree {} has lost records of earlier turns, as after a failover; run the same command again",
-                records.tree
+                turn.records.count() > lost,
+                "the tree {records_tree} has lost records of earlier turns, as after a failover; run the same command again"
             );
             patience = LONGEST_PATIENCE.min(patience * 2);
         }
     }
 
-    async fn await_turn(&self, records: &Records<'_>, patience: Duration) -> Result<Turn> {
-        let number = records.count().await?;
-        let last = records.read(number.saturating_sub(1)..number).await?;
-        if let Some((first_id, nodes)) = last.first().and_then(|last| last.stream) {
-            self.settle(first_id, nodes, patience).await?;
+    async fn await_turn(&self, origin: Incarnation, patience: Duration) -> Result<Turn<'a>> {
+        let records = Records::list(self.client, self.tree, origin).await?;
+        let last = records.last().await?;
+        if let Some((first_id, nodes)) = last.as_ref().and_then(|(_, record)| record.stream) {
+            self.settle(first_id, nodes as usize, patience).await?;
         }
-        Ok(Turn { number, saved: Lookup::open(self.client, self.tree).await? })
+        let saved = Lookup::open(self.client, self.tree).await?;
+        Ok(Turn { origin, records, last: last.map(|(id, _)| id), saved })
     }
 
     /// Returns once an earlier turn's stream can take no more nodes.
-    async fn settle(&self, first_id: NodeId, nodes: u32, patience: Duration) -> Result<()> {
-        self.progress.begin("Waiting", nodes.into());
+    async fn settle(&self, first_id: NodeId, nodes: usize, patience: Duration) -> Result<()> {
+        self.progress.begin("Waiting", nodes as u64);
         let (mut saved, mut since) = (0, Instant::now());
         while since.elapsed() < patience {
-            match saved_nodes(self.client, self.tree, first_id, nodes).await? {
+            match count_saved(self.client, self.tree, nodes, |place| first_id + place as u64).await? {
                 all if all == nodes => return Ok(()),
                 more if more > saved => (saved, since) = (more, Instant::now()),
                 _ => {}
             }
-            self.progress.bar.set_position(saved.into());
+            self.progress.bar.set_position(saved as u64);
             sleep(POLL).await;
         }
         match self.client.seal(self.tree, first_id).await {
@@ -150,148 +157,103 @@ impl Target<'_> {
     }
 
     /// Fails with a conflict if another process has taken this turn, or has ended it.
-    async fn take_turn(&self, source: Source<'_>, turn: Turn, records: &Records<'_>) -> Result<Added> {
-        let (plan, mut origins) = (source.plan(), Origins::default());
-        if turn.saved.is_some() && !plan.ids.is_empty() {
-            origins = Origins::read(self.client, self.tree, records.read(0..turn.number).await?).await?;
-        }
-        let overlap = self.compare(source, &turn, &mut origins).await?;
+    async fn take_turn(&self, source: Source<'_>, turn: Turn<'_>) -> Result<Added> {
+        let (plan, number) = (source.plan(), turn.records.count());
+        let needs_records = turn.saved.is_some() && !plan.ids.is_empty();
+        let records = if needs_records { turn.records.read_all().await? } else { Vec::new() };
+        let provenance = Provenance::new(turn.origin, &records);
+        drop(records);
         // Unless it writes a record, it must see that no later turn has been sending while it looked.
         let check_turn = async || {
             let taken = Code::Conflict.error("another process has taken this turn");
-            ensure!(records.count().await? == turn.number, taken);
+            ensure!(Records::list(self.client, self.tree, turn.origin).await?.count() == number, taken);
             Ok(())
         };
-        if let Some(refusal) = self.refusal(source, &turn, &overlap).await? {
+        let found = match &turn.saved {
+            Some(tree) => self.compare(tree, &provenance, source).await,
+            None => Ok(Found { partners: vec![None; plan.nodes as usize], source: None, shared_key: None }),
+        };
+        if found.as_ref().is_err_and(|error| error.is::<Refusal>()) {
             check_turn().await?;
-            bail!(refusal);
         }
+        let Found { partners, source, shared_key } = found?;
 
-        let nodes = plan.nodes - overlap.saved.len() as u32;
+        let nodes = partners.iter().filter(|partner| partner.is_none()).count() as u32;
         // A closed tree opens no stream.
         let first_id = if nodes > 0 { self.client.open_stream(self.tree).await? } else { 0 };
-        let ids = number(plan.nodes, overlap.saved, first_id);
-        let mut record = Record::new((nodes > 0).then_some((first_id, nodes)));
-        let pairs = || {
-            let mut skipped = overlap.skip_record.iter().copied().peekable();
-            let pairs = (0..).zip(ids.iter().copied().zip(plan.ids.iter().copied()));
-            pairs.filter(move |(position, _)| skipped.next_if_eq(position).is_none()).map(|(_, pair)| pair)
+        let (mut new_ids, sent) = (first_id.., first_id..first_id + u64::from(nodes));
+        let ids =
+            Vec::from_iter(partners.into_iter().filter_map(|partner| partner.or_else(|| new_ids.next())));
+        let source = Some(plan.tree).filter(|tree| tree.is_real()).or(source);
+        let source = source.unwrap_or_else(|| provenance.tree().of_file_in(number.into()));
+        let record = Record {
+            turn: number,
+            stream: (nodes > 0).then_some((first_id, nodes)),
+            ..new_names(plan, source, &ids, &sent, &provenance)
         };
-        record.note_origins(overlap.source.unwrap_or(file_source(turn.number)), pairs());
-        let begins_copy = turn.number == 0 && turn.saved.is_none() && !plan.ids.is_empty();
-        let copies_original = origins.source_is_original();
-        let sent = first_id..first_id + u64::from(nodes);
-        let appended = runs_of_pairs(
-            pairs().filter(|(id, own)| sent.contains(id) && origins.was_appended_to_copy(*own)),
-        );
-        record.sequel =
-            Sequel { begins_copy, copies_original, appended, inherited: origins.inherit(pairs()) };
-        drop(origins);
         if !record.is_empty() {
-            records.write(turn.number, &record).await?;
+            turn.records.write(&record, turn.last).await?;
         } else if !plan.ids.is_empty() {
             check_turn().await?;
         }
+        drop((record, provenance));
         let events = self.send(plan, &ids, sent).await?;
-        Ok(Added { ids, nodes, events, shared_key: overlap.clash.map(|clash| clash.key) })
+        Ok(Added { ids, nodes, events, shared_key })
     }
 
-    async fn compare(&self, source: Source<'_>, turn: &Turn, origins: &mut Origins) -> Result<Overlap> {
-        let paths = if let Source::Tree(paths) = source { Some(paths) } else { None };
-        let (plan, copied) = (source.plan(), paths.map(|paths| paths.source));
-        if let Some(paths) = paths {
-            origins.relate_to(self.client, self.tree, paths).await?;
+    async fn compare(&self, tree: &Lookup, provenance: &Provenance, source: Source<'_>) -> Result<Found> {
+        let plan = source.plan();
+        let mut comparison = Comparison::new(tree, provenance, plan, self.progress)?;
+        let changed = comparison.pair_by_name().await?;
+        comparison.pair_by_key().await?;
+        if !self.stated.settles_doubts() {
+            let copied = if let Source::Tree(paths) = source { Some(&paths.tree[..]) } else { None };
+            comparison.refuse_doubts(copied).await?;
         }
-        let Some(tree) = &turn.saved else { return Ok(Overlap { source: copied, ..Overlap::default() }) };
-        match source {
-            Source::File(_, options) => self.compare_file(tree, plan, origins, options.source).await,
-            Source::Tree(paths) => {
-                let mut overlap = self.overlap(tree, plan, origins, copied).await?;
-                if overlap.is_unrelated {
-                    overlap.record_foreign_guesses();
-                }
-                if overlap.twins.is_none() {
-                    overlap.twins = unseen::find(self.client, paths, &overlap.by_look, self.progress).await?;
-                }
-                Ok(overlap)
-            }
+        // This comes after the doubts, since a node whose parent is in doubt seems to have another.
+        if let Some(Changed { position, id, difference }) = changed {
+            return comparison.refuse(position, id, Why::SameNode(difference));
         }
-    }
-
-    /// Where the file alone leaves a doubt, its source is asked.
-    async fn compare_file(
-        &self,
-        tree: &Lookup,
-        plan: &Plan,
-        origins: &mut Origins,
-        stated: Option<SourceTree>,
-    ) -> Result<Overlap> {
-        if stated == Some(SourceTree::Same) {
-            origins.take_all_for_ours();
+        if let Source::File(_, options) = source
+            && plan.births.is_empty()
+            && let Some(respelled) =
+                respelled::find(tree, plan, &comparison.partners, options, self.progress).await?
+        {
+            bail!(Refusal::respelled(self.tree, &respelled));
         }
-        let mut overlap = self.overlap(tree, plan, origins, None).await?;
-        let mut roots_go_by_look = stated == Some(SourceTree::Other);
-        // A key names a node, unless the file is known to leave out the roots that its tree had before.
-        let mut roots_go_by_key = !plan.is_a_later_export;
-        if stated.is_none() && overlap.is_in_doubt() {
-            let sources = sources::find(self.client, plan).await?;
-            if !sources.is_empty() && origins.identify(self.client, self.tree, &sources).await? {
-                drop(overlap);
-                overlap = self.overlap(tree, plan, origins, None).await?;
-            }
-            roots_go_by_look = sources::are_whole_in(self.client, &sources, plan).await?;
-            // What tells the saved twins apart is then not the source's.
-            if roots_go_by_look && origins.source_is_original() {
-                overlap.record_foreign_guesses();
-            }
-            roots_go_by_key |= !sources.is_empty();
-        }
-        // Single paths of many trees are often gathered in one.
-        roots_go_by_look |= plan.is_a_path_file;
-        overlap
-            .roots
-            .take_if(|(likeness, _)| roots_go_by_look || (roots_go_by_key && *likeness == Likeness::SameKey));
-        Ok(overlap)
-    }
-
-    async fn overlap(
-        &self,
-        tree: &Lookup,
-        plan: &Plan,
-        origins: &Origins,
-        copied: Option<Incarnation>,
-    ) -> Result<Overlap> {
-        let find = |candidates| block_in_place(|| overlap::find(plan, candidates, origins, copied));
-        let candidates = candidates::find(tree, plan, self.progress).await?;
-        match (candidates.is_whole, find(candidates)?) {
-            (
-                false,
-                Overlap { twins: Some(_), .. } | Overlap { roots: Some((Likeness::Unrecorded, _)), .. },
-            ) => find(candidates::scan(tree, plan, true, self.progress).await?),
-            (_, overlap) => Ok(overlap),
-        }
-    }
-
-    async fn refusal(&self, source: Source<'_>, turn: &Turn, overlap: &Overlap) -> Result<Option<String>> {
-        let (tree, plan) = (self.tree, source.plan());
-        Ok(match (overlap, source, &turn.saved) {
-            (Overlap { clash: Some(clash), .. }, Source::File(..), _) => {
-                Some(refusals::clash(tree, plan, clash))
-            }
-            (Overlap { twins: Some(twins), .. }, ..) => Some(refusals::twins(tree, plan, twins)),
-            (Overlap { roots: Some((_, roots)), .. }, ..) => Some(refusals::roots(tree, plan, roots)),
-            (_, Source::File(_, options), Some(saved)) => {
-                let found = respelled::find(saved, plan, &overlap.saved, options, self.progress).await?;
-                found.map(|respelled| refusals::respelled(tree, &respelled))
-            }
-            _ => None,
-        })
+        let shared_key = if plan.ids.is_empty() { None } else { comparison.shared_key().await? };
+        Ok(Found { partners: comparison.partners, source: comparison.source, shared_key })
     }
 }
 
-/// The id for each position. Those that are not `saved` count up from `first_id`.
-fn number(nodes: u32, saved: Vec<(u32, NodeId)>, first_id: NodeId) -> Vec<NodeId> {
-    let (mut saved, mut new_ids) = (saved.into_iter().peekable(), first_id..);
-    let id = |position| saved.next_if(|&(at, _)| at == position).map(|(_, id)| id).or_else(|| new_ids.next());
-    (0..nodes).filter_map(id).collect()
+/// The births and aliases of the plan's nodes that the tree has yet to record. They have the `ids` there, and the
+/// plan's own ids are those of the `source`.
+fn new_names(
+    plan: &Plan,
+    source: TreeName,
+    ids: &[NodeId],
+    sent: &Range<NodeId>,
+    known: &Provenance,
+) -> Record {
+    let mut record = Record::default();
+    let is_new = |id, name| known.names_of(id).all(|other| other != name);
+    for (position, (&own_id, &id)) in plan.ids.iter().zip(ids).enumerate() {
+        let (own, is_sent) = (Name { tree: source, id: own_id }, sent.contains(&id));
+        let earliest =
+            (is_sent && DRAWN_IDS.contains(&own_id)).then(|| Name { tree: source.placeholder(), ..own });
+        let birth = plan.birth(position).or(earliest);
+        if let Some(birth) = birth {
+            if is_sent || (birth.tree.is_real() && !known.births.of(id).tree.is_real()) {
+                record.births.push(id, birth);
+            } else if is_new(id, birth) {
+                record.aliases.push(id, birth);
+            }
+        }
+        if birth != Some(own) && is_new(id, own) {
+            record.aliases.push(id, own);
+        }
+    }
+    let parents = plan.outside.iter().map(|&(own_id, id)| (id, Name { tree: source, id: own_id }));
+    parents.filter(|&(id, own)| is_new(id, own)).for_each(|(id, own)| record.aliases.push(id, own));
+    record
 }

@@ -1,63 +1,98 @@
 //! Says why a plan cannot be added to a tree, and what to do.
 
+use std::fmt;
+
 use rootline_protocol::NodeId;
 
-use super::DRAWN_IDS;
-use super::overlap::{Clash, Twins};
 use super::respelled::Respelled;
-use crate::import::Plan;
 
-const TWINS_NAMED: usize = 5;
-
-pub fn clash(tree: &str, plan: &Plan, Clash { key, id, has_same_events }: &Clash) -> String {
-    let difference = if *has_same_events { "another parent" } else { "other events" };
-    let for_exports = match plan.ids.first() {
-        Some(id) if DRAWN_IDS.contains(id) => {
-            ". If these are two nodes of one tree, whose earlier exports are imported, add --source same"
-        }
-        _ => "",
-    };
-    format!(
-        "{tree} already has the key {key:?} with {difference}, as `rootline path {tree} --id {id} --last 2 --nodes all` \
-         shows. Saved nodes never change: read the file with the options that it was imported with, give a changed \
-         node a new key, or import into another tree{for_exports}"
-    )
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Difference {
+    Key,
+    Events,
+    Parent,
 }
 
-pub fn respelled(tree: &str, Respelled { id, saved_key, new_key }: &Respelled) -> String {
-    let new_key = new_key.as_ref().map_or("no key".into(), |key| format!("the key {key:?}"));
-    format!(
-        "{tree} already has the key {saved_key:?} on node {id}, and the file has a node with the same parent and events \
-         and {new_key}. If that is the same node, spell its key as it was saved. If not, put both in the file"
-    )
+pub enum Why {
+    /// It has the saved node's birth or id.
+    SameNode(Difference),
+    SameKey(Difference),
+    /// Several saved nodes have its key, events and parent.
+    SharedKey,
+    LooksAlike(Lack),
 }
 
-pub fn twins(tree: &str, plan: &Plan, twins: &Twins) -> String {
-    format!(
-        "siblings that look alike cannot be told apart: {}. No record says which is which, and what lies below them \
-         does not settle it, or takes too long to compare. Use another target, or if only some paths were given, first \
-         import a whole export of their tree",
-        name(tree, plan, twins)
-    )
+/// What would tell two nodes apart.
+pub enum Lack {
+    SourcesBirth,
+    SavedBirth,
+    /// The saved node has not even a recorded id, by which an export could give it its birth.
+    SavedId,
 }
 
-pub fn roots(tree: &str, plan: &Plan, roots: &Twins) -> String {
-    format!(
-        "roots that look alike cannot be told apart: {}. If the saved ones came from the same tree as this file, add \
-         --source same, and the file's are added beside them. That needs their ids, which the import of a whole export \
-         records. To take them for the same roots, as in a whole export of a copy, add --source other",
-        name(tree, plan, roots)
-    )
+#[derive(Debug)]
+pub struct Refusal(String);
+
+impl Refusal {
+    /// `key` and `id` are those of the plan's node.
+    pub fn new(tree: &str, saved: NodeId, key: Option<String>, id: Option<NodeId>, why: Why) -> Refusal {
+        let (key, id) = (key.unwrap_or_default(), id.unwrap_or_default());
+        let shown = format!("as `rootline path {tree} --id {saved} --last 2 --nodes all` shows");
+        Refusal(match why {
+            Why::SameNode(difference) => format!(
+                "{tree} already has the source's node {id} with {difference}, {shown}. Saved nodes never change: export \
+                 and read it with the options that were used before, such as --kinds and --under, or use another target"
+            ),
+            Why::SameKey(difference) => format!(
+                "{tree} already has the key {key:?} with {difference}, {shown}. Saved nodes never change: read the file \
+                 with the options that it was imported with, give a changed node a new key, or import into another tree"
+            ),
+            Why::SharedKey => format!(
+                "several nodes of {tree} have the key {key:?} with the same events and parent, such as {saved}, and \
+                 cannot be told apart. Give the file rows for a saved node below the right one"
+            ),
+            Why::LooksAlike(lack) => {
+                let cure = match lack {
+                    Lack::SourcesBirth => {
+                        "The source's birth is unknown: export anew the tree that it was appended to, or"
+                    }
+                    Lack::SavedBirth => {
+                        "The saved one's birth is unknown: first import a new export of its source, or"
+                    }
+                    Lack::SavedId => "The saved one came without a tree's id, as from an edge list, so",
+                };
+                format!(
+                    "the source's node {id} and node {saved} of {tree} look alike, and cannot be told apart. {cure} use \
+                     another target. If they are two nodes, add --source same for the tree that the saved nodes came \
+                     from, or --source unrelated for a tree that shares no node with them"
+                )
+            }
+        })
+    }
+
+    pub fn respelled(tree: &str, Respelled { id, saved_key, new_key }: &Respelled) -> Refusal {
+        let new_key = new_key.as_ref().map_or("no key".into(), |key| format!("the key {key:?}"));
+        Refusal(format!(
+            "{tree} already has the key {saved_key:?} on node {id}, and the file has a node with the same parent and \
+             events and {new_key}. If that is the same node, spell its key as it was saved. If not, put both in the file"
+        ))
+    }
 }
 
-fn name(tree: &str, plan: &Plan, Twins { positions, ids }: &Twins) -> String {
-    let ours =
-        Vec::from_iter(positions.iter().filter_map(|&position| plan.ids.get(position as usize).copied()));
-    let ours = if ours.is_empty() { "the node with their key".into() } else { list(&ours) };
-    format!("{} in {tree}, and {ours} in the source", list(ids))
+impl fmt::Display for Difference {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Difference::Key => "another key",
+            Difference::Events => "other events",
+            Difference::Parent => "another parent",
+        })
+    }
 }
 
-fn list(ids: &[NodeId]) -> String {
-    let named = Vec::from_iter(ids.iter().take(TWINS_NAMED).map(NodeId::to_string)).join(", ");
-    if ids.len() > TWINS_NAMED { format!("{named} and {} more", ids.len() - TWINS_NAMED) } else { named }
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
 }
+
+impl std::error::Error for Refusal {}

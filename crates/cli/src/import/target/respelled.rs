@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::task::block_in_place;
 
 use super::Lookup;
-use super::candidates::content_hash;
+use super::saved::Content;
 use crate::import::plan::Parent;
 use crate::import::{Options, Plan, Progress};
 
@@ -21,15 +21,15 @@ pub struct Respelled {
     pub new_key: Option<String>,
 }
 
-/// `saved` has the plan's saved positions in order, with their ids.
+/// `saved` has each position's id, if the tree has it.
 pub async fn find(
     tree: &Lookup,
     plan: &Plan,
-    saved: &[(u32, NodeId)],
+    saved: &[Option<NodeId>],
     options: &Options,
     progress: &Progress,
 ) -> Result<Option<Respelled>> {
-    if saved.len() == plan.nodes as usize {
+    if saved.iter().all(Option::is_some) {
         return Ok(None);
     }
     let mut keys = tree.new_keys();
@@ -43,17 +43,20 @@ pub async fn find(
         if matches.of(&key).len() > 0 {
             let mut respelled = Payloads::default();
             respelled.push_with_key(Some(&key), payload);
-            sought.insert((parent, content_hash(respelled.get(0))), (key, payload.key().map(String::from)));
+            sought.insert(
+                (parent, Content::of(respelled.get(0)).whole),
+                (key, payload.key().map(String::from)),
+            );
         }
         Ok(())
     })?;
-    let (mut ids, in_plan) = (matches.into_ids(), FxHashSet::from_iter(saved.iter().map(|&(_, id)| id)));
+    let (mut ids, in_plan) = (matches.into_ids(), FxHashSet::from_iter(saved.iter().flatten()));
     ids.retain(|id| !in_plan.contains(id));
     let mut replies = pin!(tree.read(&ids, Vec::<Rows>::new));
     while let Some(reply) = replies.try_next().await? {
         for rows in reply {
             for ((&id, &parent), payload) in rows.ids.iter().zip(&rows.parents).zip(rows.payloads.iter()) {
-                if let Some((saved_key, new_key)) = sought.remove(&(parent, content_hash(payload))) {
+                if let Some((saved_key, new_key)) = sought.remove(&(parent, Content::of(payload).whole)) {
                     return Ok(Some(Respelled { id, saved_key, new_key }));
                 }
             }
@@ -65,11 +68,11 @@ pub async fn find(
 /// `visit` gets each new node that is a root or has a saved parent, once for each other spelling of its key.
 fn for_each_spelling(
     plan: &Plan,
-    saved: &[(u32, NodeId)],
+    saved: &[Option<NodeId>],
     options: &Options,
     mut visit: impl FnMut(Option<NodeId>, Payload<'_>, String) -> Result<()>,
 ) -> Result<()> {
-    let id_at = |position| Some(saved[saved.binary_search_by_key(&position, |&(at, _)| at).ok()?].1);
+    let id_at = |position: u32| saved[position as usize];
     block_in_place(|| {
         plan.for_each(|node| {
             let mut others = match node.payload.key() {

@@ -26,7 +26,7 @@ const BYTES_IN_FLIGHT: usize = 32 << 20;
 impl Target<'_> {
     /// Sends the nodes whose `ids` are `new`, and returns how many events they have.
     pub(super) async fn send(&self, plan: &Plan, ids: &[NodeId], new: Range<NodeId>) -> Result<u64> {
-        let Target { client, tree, progress } = self;
+        let Target { client, tree, progress, .. } = self;
         progress.begin("Sending", new.end - new.start);
         let most = (BYTES_IN_FLIGHT / plan.largest_node.max(1)).clamp(1, BATCHES_IN_FLIGHT);
         let mut batches = Batches { cursor: plan.read()?, ids, unsent: new, events: 0 };

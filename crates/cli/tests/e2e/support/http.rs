@@ -84,6 +84,15 @@ impl Http {
         self.call("GET", &format!("{tree}/nodes/{leaf}/path?{query}")).await
     }
 
+    /// A reply about nodes that were appended to the tree, as the command line writes it.
+    pub async fn with_births(&self, tree: &str, mut reply: Value) -> Value {
+        let origin = self.get(&format!("{tree}/incarnation")).await["origin"].take();
+        for node in reply["nodes"].as_array_mut().unwrap() {
+            node["birth"] = format!("{}-{:019}", origin.as_str().unwrap(), id(&node["id"])).into();
+        }
+        reply
+    }
+
     /// Checks that the path is exactly these ids, with the content that [`chain`] gives them.
     pub async fn assert_path(&self, tree: &str, ids: impl IntoIterator<Item = u64>) {
         let row = |(depth, id): (usize, u64)| json!({"depth": depth, "id": id.to_string(), "events": events_of(id)});

@@ -1,5 +1,6 @@
 //! Starts clusters for the tests.
 
+mod gateway;
 mod http;
 mod minio;
 mod program;
@@ -11,6 +12,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
+pub use gateway::failing_gateway;
 pub use http::{Http, chain, event, ids_of, node};
 pub use program::{Ended, PROGRAM, Program};
 

@@ -196,6 +196,11 @@ impl Table {
             }
             cells.set(column, cell.as_bytes());
         }
+        // An export writes an empty key as "". A program that quotes all text writes a missing one so, and quotes the birth.
+        let place = |column| self.header.columns.iter().position(|&other| other == Some(column));
+        if let Some((key, birth)) = place(Column::Key).zip(place(Column::Birth)) {
+            cells.has_key = quoted.contains(&key) && record[key].is_empty() && !quoted.contains(&birth);
+        }
         rows.emit(&cells, links, line)
     }
 
@@ -208,6 +213,7 @@ impl Table {
         (is_short && [Column::Kind, Column::Time, Column::Body].into_iter().any(has))
             || match columns.last() {
                 Some(Some(Column::Parent)) => !has(Column::Parent) && cell(Column::Depth) != Some(b"0"),
+                Some(Some(Column::Birth)) => !has(Column::Birth),
                 Some(Some(Column::BodyBase64)) => {
                     self.header.links != Links::Keys && has(Column::Kind) && !has(Column::Body)
                 }

@@ -26,7 +26,6 @@ use self::text::Texts;
 use super::header::{Column, Header, RowNumbers, is_asked_to_skip, would_be_lost};
 use super::rows::{Cells, Rows};
 use crate::import::Options;
-use crate::output::parquet::EXPORTED_SINCE;
 
 const DAMAGED: &str = "it is damaged or cut short";
 /// Few, because each row may hold megabytes.
@@ -41,8 +40,6 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
     let (schema, options) = (builder.parquet_schema(), rows.options);
     let header = Header::of_table(&names(builder.schema().fields()), options)?;
     index::check(builder.metadata().file_metadata(), &names(builder.schema().fields()), options)?;
-    let mut notes = builder.metadata().file_metadata().key_value_metadata().into_iter().flatten();
-    rows.is_a_later_export = notes.any(|note| note.key == EXPORTED_SINCE);
     for &index in &header.row_numbers {
         let alone = ParquetRecordBatchReaderBuilder::new_with_metadata(file.try_clone()?, footer.clone());
         let (name, mut row_numbers) = (builder.schema().field(index).name(), RowNumbers::default());

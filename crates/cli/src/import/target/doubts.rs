@@ -1,0 +1,132 @@
+//! A node without a partner is new if its birth and those of the saved nodes are known.
+//!
+//! Files of 0.9.0 and of other programs have no births, and neither have the nodes that came from them. Such a node may
+//! be any that has the same parent, key and events. The two are surely different only if they have different ids in
+//! one tree. Otherwise the plan is refused.
+
+use anyhow::Result;
+use futures::{StreamExt, stream};
+use rootline_client::Client;
+use rootline_protocol::{Code, NodeId, PathQuery};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::comparison::Comparison;
+use super::refusals::{Lack, Why};
+use super::saved::{Content, Saved};
+use crate::births::{DRAWN_IDS, READS_IN_FLIGHT, TreeName};
+use crate::exit::is_retryable;
+
+impl Comparison<'_> {
+    /// `source` is the tree that the plan was read from, unless it is a file.
+    pub async fn refuse_doubts(&mut self, source: Option<&str>) -> Result<()> {
+        let (plan, provenance) = (self.plan, self.provenance);
+        // Nodes below a new one are new too.
+        let place = |position: u32| {
+            let at = position as usize;
+            let is_decided = provenance.knows_all_births && plan.true_birth(at).is_some();
+            let parent = self.saved_parent(at).filter(|_| self.partners[at].is_none() && !is_decided)?;
+            (!plan.ids.is_empty()).then(|| self.contents[at].below(parent))
+        };
+        let saved = self.tree.like(plan, place, self.progress).await?;
+        // The nodes of one place and one tree of birth are all in the same doubt.
+        let mut places = FxHashMap::<u64, FxHashMap<Option<TreeName>, usize>>::default();
+        for (position, place) in
+            (0..plan.nodes).filter_map(|position| Some((position as usize, place(position)?)))
+        {
+            places
+                .entry(place)
+                .or_default()
+                .entry(plan.birth(position).map(|birth| birth.tree))
+                .or_insert(position);
+        }
+        let (mut sources, mut asked) = (source.map(|tree| vec![tree.to_owned()]), FxHashSet::default());
+        for node in saved.0.iter().filter(|node| !self.taken.contains(&node.id)) {
+            for &position in
+                places.get(&node.content.below(node.parent)).into_iter().flat_map(|all| all.values())
+            {
+                if self.are_two(position, node.id) {
+                    continue;
+                }
+                let trees = match &sources {
+                    Some(trees) => trees,
+                    None => {
+                        sources.insert(trees_with(&self.tree.client, plan.ids[position], node.content).await?)
+                    }
+                };
+                let found = self.other_names_of(trees, node, &mut asked).await?;
+                self.synonyms.extend(found.into_iter().map(|name| (plan.tree, name)));
+                if !self.are_two(position, node.id) {
+                    return self.refuse(position, node.id, Why::LooksAlike(self.lack_of(node.id)));
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn lack_of(&self, saved: NodeId) -> Lack {
+        let has_id =
+            || self.provenance.names_of(saved).any(|name| name.id != saved && DRAWN_IDS.contains(&name.id));
+        match self.provenance.knows_birth_of(saved) {
+            true => Lack::SourcesBirth,
+            false if has_id() => Lack::SavedBirth,
+            false => Lack::SavedId,
+        }
+    }
+
+    /// For nodes that no name has paired.
+    fn are_two(&self, position: usize, saved: NodeId) -> bool {
+        let have_one_tree =
+            |ours: TreeName, theirs: TreeName| ours == theirs || self.synonyms.contains(&(ours, theirs));
+        (self.plan.true_birth(position).is_some() && self.provenance.knows_birth_of(saved))
+            || (self.provenance.names_of(saved))
+                .any(|theirs| self.plan.names(position).any(|ours| have_one_tree(ours.tree, theirs.tree)))
+    }
+
+    /// What the records call the plan's source, which is one of the `trees`, as far as this node's ids show that.
+    async fn other_names_of(
+        &self,
+        trees: &[String],
+        node: &Saved,
+        asked: &mut FxHashSet<TreeName>,
+    ) -> Result<Vec<TreeName>> {
+        let mut found = Vec::new();
+        for name in self.provenance.names_of(node.id).filter(|name| asked.insert(name.tree)) {
+            for tree in trees {
+                found.extend(has(&self.tree.client, tree, name.id, node.content).await?.then_some(name.tree));
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// The cluster's trees that have a file's node. There are several if one was restored under another name.
+async fn trees_with(client: &Client, id: NodeId, content: Content) -> Result<Vec<String>> {
+    let ask = async |tree: String| (has(client, &tree, id, content).await, tree);
+    let mut answers = stream::iter(client.list_trees().await?).map(ask).buffer_unordered(READS_IN_FLIGHT);
+    let (mut trees, mut unanswered) = (Vec::new(), None);
+    while let Some((answer, tree)) = answers.next().await {
+        match answer {
+            Ok(true) => trees.push(tree),
+            Err(error) if is_retryable(&error) => unanswered = Some((error, tree)),
+            // A tree that is dropped or damaged counts as one in another cluster.
+            _ => {}
+        }
+    }
+    match unanswered.filter(|_| trees.is_empty()) {
+        Some((error, tree)) => Err(error.context(format!("cannot tell whether the file is from {tree}"))),
+        None => Ok(trees),
+    }
+}
+
+/// Whether the tree has drawn this id. Only the key is compared, since an export may leave events out.
+async fn has(client: &Client, tree: &str, id: NodeId, content: Content) -> Result<bool> {
+    if !DRAWN_IDS.contains(&id) {
+        return Ok(false);
+    }
+    match client.path(tree, id, &PathQuery { last: Some(1), ..PathQuery::default() }).await {
+        Err(error) if matches!(error.code, Code::UnknownNode | Code::Removed) => {
+            Ok(error.code == Code::Removed)
+        }
+        path => Ok(Content::of(path?.rows.payloads.get(0)).key == content.key),
+    }
+}
