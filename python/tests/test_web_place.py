@@ -31,11 +31,11 @@ def hold(page: Page, pattern: str) -> Callable[[], Route]:
     return request
 
 
-@pytest.mark.parametrize("view", ["", "/groups", "/path/{leaf}"])
+@pytest.mark.parametrize("view", ["", "/groups"])
 def test_typing_goes_on_while_the_filter_is_applied(visit: Visit, tree: rootline.Tree, view: str) -> None:
     with tree.writer() as w:
-        leaf = w.append(None, [("crash", "kill r2")])
-    page = visit(tree.name + view.format(leaf=leaf))
+        w.append(None, [("crash", "kill r2")])
+    page = visit(tree.name + view)
     box, pattern = page.get_by_label("Text in the body"), page.get_by_label("Regular expression", exact=True)
     box.click()
     page.keyboard.type("kill\n")
@@ -55,6 +55,26 @@ def test_typing_goes_on_while_the_filter_is_applied(visit: Visit, tree: rootline
     expect(pattern).to_have_attribute("aria-pressed", "true")
     page.go_back()
     expect(box).to_have_value("")
+
+
+@pytest.mark.parametrize(("box", "text"), [("Text in the body", "kill"), ("Add a kind", "fault")])
+def test_after_enter_in_a_paths_filter_the_keys_step_through_the_matches(
+    visit: Visit, tree: rootline.Tree, box: str, text: str
+) -> None:
+    with tree.writer() as w:
+        leaf = None
+        for event in [("log", "boot"), ("fault", "kill r1"), ("log", "vote"), ("fault", "kill r2")]:
+            leaf = w.append(leaf, [event])
+    page = visit(f"{tree.name}/path/{leaf}")
+    page.get_by_label(box).click()
+    page.keyboard.type(f"{text}\n")
+    expect(page.locator(".scroller .body")).to_have_text(["kill r1", "kill r2"])
+    for depth in ("1", "3"):
+        page.keyboard.press("n")
+        expect(page.locator(".marked")).to_have_attribute("data-depth", depth)
+    page.keyboard.press("/")
+    page.keyboard.type("r2\n")
+    expect(page.locator(".scroller .body")).to_have_text(["kill r2"])
 
 
 @pytest.mark.parametrize("gained", [1000, 19_000])

@@ -1,7 +1,7 @@
 // The whole state of a view is in the address's fragment, so that any view can be shared.
-// docs/guides/web.md lists the addresses.
+// docs/guides/web.md lists the addresses. Every link is made here, and takes along what lasts within a tree.
 
-import { parseFilter } from "./filter.js";
+import { parseFilter, splitKinds } from "./filter.js";
 
 const ROUTE =
   /^#\/([a-z0-9][a-z0-9_-]*)(?:\/(groups|bugs)|\/bugs\/([0-9a-f]{16})|\/path\/(\d+)|\/diff\/(\d+)\/(\d+))?\/?$/;
@@ -38,13 +38,28 @@ export const forgetVisits = () => visits.clear();
 /** The route for a view that is about to be built. The view may put into `kept` what it needs on the way back. */
 export function enterRoute() {
   [shown, places] = [location.hash, []];
+  return { ...readRoute(), kept: currentVisit() };
+}
+
+function readRoute() {
   const [place, params] = splitAddress();
   const [, tree, list, signature, ...captured] = ROUTE.exec(place) ?? [];
   const ids = captured.filter(Boolean);
   const ofTree = signature ? "causes" : (list ?? ["search", "path", "diff"][ids.length]);
   const view = tree ? ofTree : /^#?\/?$/.test(place) ? "trees" : "unknown";
   const filter = parseFilter(params, { selects: ids.length === 0 });
-  return { view, tree, signature, ids, params, filter, kept: currentVisit() };
+  return { view, tree, signature, ids, params, filter };
+}
+
+/**
+ * How the user has set up the list of a tree's bugs. It lasts through all views of that tree, and ends with the tree.
+ * The other views have `kinds` of their own, so their addresses carry the list's as `bug_kinds`.
+ */
+export function bugChoice(ofTree) {
+  const { view, tree, params } = readRoute();
+  if (tree !== ofTree) return { kinds: [], against: null, hide: null };
+  const kinds = splitKinds(params.get(["bugs", "causes"].includes(view) ? "kinds" : "bug_kinds"));
+  return { kinds, against: params.get("against"), hide: params.get("hide") };
 }
 
 function link(place, values = {}) {
@@ -53,17 +68,25 @@ function link(place, values = {}) {
   return query ? `${place}?${query}` : place;
 }
 
-export const treeLink = (tree, values) => link(`#/${tree}`, values);
-export const bugsLink = (tree, values) => link(`#/${tree}/bugs`, values);
-export const causesLink = (tree, signature, values) => link(`#/${tree}/bugs/${signature}`, values);
-export const groupsLink = (tree, values) => link(`#/${tree}/groups`, values);
-export const pathLink = (tree, id, values) => link(`#/${tree}/path/${id}`, values);
-export const diffLink = (tree, a, b, values) => link(`#/${tree}/diff/${a}/${b}`, values);
+function linkWithin(tree, place, values, nameOfKinds = "bug_kinds") {
+  const { kinds, ...comparison } = bugChoice(tree);
+  return link(`#/${tree}${place}`, { [nameOfKinds]: kinds, ...comparison, ...values });
+}
+
+export const bugsLink = (tree, values) => linkWithin(tree, "/bugs", values, "kinds");
+export const causesLink = (tree, signature, values) => linkWithin(tree, `/bugs/${signature}`, values, "kinds");
+export const treeLink = (tree, values) => linkWithin(tree, "", values);
+export const groupsLink = (tree, values) => linkWithin(tree, "/groups", values);
+export const pathLink = (tree, id, values) => linkWithin(tree, `/path/${id}`, values);
+export const diffLink = (tree, a, b, values) => linkWithin(tree, `/diff/${a}/${b}`, values);
 
 /** The current address with some parameters changed. An empty value removes one. */
 export function changedLink(values) {
   const [place, params] = splitAddress();
-  return link(place, { ...Object.fromEntries(params), ...values });
+  // Kinds that the user chooses on one tab replace those that any tab had before.
+  const isChoice = "kinds" in values && ["groups", "search"].includes(readRoute().view);
+  const replaced = isChoice && { implied: null, bug_kinds: null };
+  return link(place, { ...Object.fromEntries(params), ...replaced, ...values });
 }
 
 /** Shows an address. Asking for the one that is shown asks the server again. */

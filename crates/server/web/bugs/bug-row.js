@@ -2,11 +2,12 @@
 
 import { age, h, number, percent, put, visible } from "../dom.js";
 import { causesLink, pathLink, treeLink } from "../links.js";
+import { asFailures, wordsFor } from "../parts/kinds.js";
 import { leadsTo } from "../tree/results.js";
 
 /** A row lasts while its figures change, so that following disturbs no selection or focus. */
 export class BugRow {
-  #amount = h("a", { title: "List its crashes" });
+  #amount = h("a");
   #share = h("meter", { "aria-hidden": "true" });
   #text;
   #badges = h("span", { class: "badges" });
@@ -27,17 +28,17 @@ export class BugRow {
     leadsTo(this.element, () => this.#text.getAttribute("href"));
   }
 
-  /** A bug that only the earlier tree has leads there. */
   update(bug, total, crashKinds) {
-    const { kinds, against } = this.query;
+    const { tree } = this;
+    const { kinds } = this.query;
     const isHere = bug.count > 0;
-    const tree = isHere ? this.tree : against;
     this.element.classList.toggle("absent", !isHere);
     this.#amount.textContent = number(bug.count);
-    this.#amount.href = treeLink(this.tree, { kinds: crashKinds, signature: bug.signature });
-    this.#text.href = causesLink(tree, bug.signature, { kinds, against: isHere ? against : null });
+    this.#amount.title = `List its ${wordsFor(crashKinds).many}`;
+    this.#amount.href = treeLink(tree, { kinds: crashKinds, signature: bug.signature, bug_kinds: kinds });
+    this.#text.href = causesLink(tree, bug.signature, { kinds });
     Object.assign(this.#share, { value: bug.count / total || 0, title: percent(bug.count / total || 0) });
-    const shown = JSON.stringify([bug.trend, bug.status, bug.returned, bug.link, bug.doubt]);
+    const shown = JSON.stringify([bug.trend, bug.status, bug.returned, bug.link, bug.doubt, bug.isUncompared]);
     if (this.#badges.dataset.shown !== shown) put(this.#badges, badges(bug)).dataset.shown = shown;
     if (!isHere) return;
     this.#shallowest.textContent = bug.shallowest ? `depth ${number(bug.shallowest_depth)}` : "removed";
@@ -48,17 +49,18 @@ export class BugRow {
 }
 
 /** A pruning may have removed the node. */
-function linkToPath(link, tree, node, crash) {
-  if (node) link.href = pathLink(tree, node, { crash });
+function linkToPath(link, tree, node, kinds) {
+  if (node) link.href = pathLink(tree, node, { crash: asFailures(kinds) });
   else link.removeAttribute("href");
 }
 
 export const bugText = ({ text }) => (text ? visible(text) : h("i", { class: "muted" }, "no message"));
 
-export function badges({ trend, status = "none", returned, link, doubt }) {
+export function badges({ trend, status = "none", returned, link, doubt, isUncompared }) {
   const names = [trend, returned ? "returned" : status !== "none" && status].filter(Boolean);
   return [
     names.map((name) => h("span", { class: `badge ${name}` }, name)),
+    isUncompared && h("span", { class: "badge" }, "not compared"),
     Boolean(doubt) && h("span", { class: "badge new", title: doubt }, "may be new"),
     /^https?:\/\//.test(link) && h("a", { class: "ticket", href: link, rel: "noreferrer" }, visible(link)),
   ];

@@ -5,8 +5,8 @@ import { badges } from "./bug-row.js";
 
 const MOST_HUES = 7;
 
-/** `pathTo(cause)` is the address of its shortest path. */
-export function causeCard(cause, at, sampled, pathTo) {
+/** `pathTo(cause)` is the address of its shortest path. `words` name the events that it explains. */
+export function causeCard(cause, at, sampled, pathTo, words) {
   const shortest = `Shortest path: ${count(cause.example_depth, "step")}`;
   return h(
     "article",
@@ -20,22 +20,22 @@ export function causeCard(cause, at, sampled, pathTo) {
         ? h("a", { class: "shortest", href: pathTo(cause) }, shortest)
         : h("span", { class: "shortest muted" }, "Its shortest path was removed by pruning"),
     ),
-    chain(cause),
+    chain(cause, words),
     h(
       "div",
       { class: "rates" },
-      rate("Crashes that it explains", cause.crashes / sampled, `${number(cause.crashes)} of ${number(sampled)}`),
+      rate(`Of the ${words.many}, it explains`, cause.crashes / sampled, `${number(cause.crashes)} of ${number(sampled)}`),
       rate("Before nodes at such depths", cause.base_rate, ""),
     ),
     2 * cause.unrelated < cause.crashes &&
-      h("div", { class: "muted" }, `Most of those crashes share these very faults, so they count as only ${cause.unrelated}.`),
+      h("div", { class: "muted" }, `Most of those ${words.many} share these very faults, so they count as only ${cause.unrelated}.`),
   );
 }
 
 export const causeClass = (at) => `hue-${at % MOST_HUES}`;
 
 /** The faults in a frame that says how they belong together, and an arrow from that to the crash. */
-function chain({ events, ordered, same_target, span, within }) {
+function chain({ events, ordered, same_target, span, within }, words) {
   const joint = () => h("span", { class: ordered ? "joint arrow" : "joint" }, ordered ? "then" : "and");
   const steps = events.map((text, at) => [at > 0 && joint(), h("span", { class: "step" }, visible(text))]);
   const bonds = [
@@ -53,7 +53,7 @@ function chain({ events, ordered, same_target, span, within }) {
       events.length > 1 && h("figcaption", {}, bonds.filter(Boolean).join(", ")),
     ),
     h("span", { class: "joint arrow lag" }, `within ${count(within, "step")}`),
-    h("span", { class: "step hue-crash" }, "crash"),
+    h("span", { class: "step hue-crash" }, words.one),
   );
 }
 

@@ -16,8 +16,9 @@ let previous = null;
 /**
  * Returns the bar, and `showKinds(description, chosen)` to fill it with the tree's kinds.
  * `extras` stand at its end, and a change of filter also sets the parameters in `resets`.
+ * With `leavesOnEnter`, the keys that follow Enter go to the view and not into the box.
  */
-export function filterBar({ view, tree, ids, filter }, { extras = null, resets = {} } = {}) {
+export function filterBar({ view, tree, ids, filter }, { extras = null, resets = {}, leavesOnEnter = false } = {}) {
   let kinds = filter.kinds;
   const place = String([view, tree, ids]);
   const draft = previous?.place === place && previous.element.isConnected ? previous.draft(filter) : null;
@@ -27,8 +28,7 @@ export function filterBar({ view, tree, ids, filter }, { extras = null, resets =
   const change = (values) => {
     asked = values;
     notePlace();
-    // Kinds that the user has chosen are no longer those that a view chose by itself.
-    go(changedLink({ ...resets, ...("kinds" in values && { implied: null }), ...values }));
+    go(changedLink({ ...resets, ...values }));
   };
   const apply = (values) => {
     const typed = fromBox(text.value, given);
@@ -98,6 +98,7 @@ export function filterBar({ view, tree, ids, filter }, { extras = null, resets =
   const submit = () => {
     const added = typedKinds(other.value);
     other.value = "";
+    if (leavesOnEnter) document.activeElement.blur();
     apply(added.length > 0 && { kinds: [...new Set([...kinds, ...added])] });
   };
   const element = h(

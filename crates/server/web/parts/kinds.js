@@ -1,7 +1,7 @@
 // Whether a kind ends a run, as the server has said, and its colour, which is the same wherever it appears.
 
 import { meaningOf } from "../api.js";
-import { compact, count, h, visible } from "../dom.js";
+import { compact, count, crashes, h, visible } from "../dom.js";
 import { splitKinds } from "../filter.js";
 
 const HUES = 7;
@@ -9,6 +9,19 @@ const HUES = 7;
 export const soundsLikePass = (kind) => meaningOf(kind) === "pass";
 
 export const soundsLikeCrash = (kind) => meaningOf(kind) === "crash";
+
+const soundsLikeLog = (kind) => /^(log|debug|trace|info)$/i.test(kind);
+
+/** Those of the kinds, which the user has grouped by, that may be how runs fail, whatever their names. */
+export const asFailures = (kinds) =>
+  kinds.filter((kind) => !soundsLikeLog(kind) && !["pass", "fault"].includes(meaningOf(kind)));
+
+/** What to call the events of these kinds, and those of them that share a signature. */
+export function wordsFor(kinds) {
+  return kinds.every((kind) => kind === "crash" || soundsLikeCrash(kind))
+    ? { one: "crash", many: "crashes", counted: crashes, group: "bug" }
+    : { one: "event", many: "events", counted: (amount) => count(amount, "event"), group: "signature" };
+}
 
 export const ALL_CRASHES = "@crash";
 
@@ -27,17 +40,16 @@ export const isThinned = ({ pruned }, kind) => Boolean(pruned) && !pruned.keep.k
 
 /**
  * The kinds that end a run badly and well: those that the address names, or else the server's.
- * A pruned tree can count only the kinds that it has kept whole. If those are no crashes, the server will say so.
+ * A pruned tree can count only the kinds that it has kept whole. Its other kinds of crash are `removed`.
  */
 export function outcomeKinds(description, params = new URLSearchParams()) {
   const { events_by_kind, meanings } = description;
   const ranked = (kinds) => byInterest(kinds.map((kind) => [kind, events_by_kind[kind] ?? 0])).map(([kind]) => kind);
   const isWhole = (kind) => !isThinned(description, kind);
-  const crashes = meanings.crash.some(isWhole) ? meanings.crash.filter(isWhole) : meanings.crash;
-  const chosen = (name, kinds) => (params.has(name) ? splitKinds(params.get(name)) : ranked(kinds));
-  const crash = chosen("crash", crashes).flatMap((kind) => (kind === ALL_CRASHES ? crashes : kind));
-  const pass = chosen("pass", meanings.pass.filter(isWhole)).filter((kind) => !crash.includes(kind));
-  return { crash, pass };
+  const chosen = (name) => (params.has(name) ? splitKinds(params.get(name)) : ranked(meanings[name]));
+  const failing = chosen("crash").flatMap((kind) => (kind === ALL_CRASHES ? meanings.crash : kind));
+  const pass = chosen("pass").filter((kind) => isWhole(kind) && !failing.includes(kind));
+  return { crash: failing.filter(isWhole), pass, removed: failing.filter((kind) => !isWhole(kind)) };
 }
 
 /** A kind's figure on a chip, and what it means. */
@@ -54,7 +66,7 @@ export function kindClass(kind) {
   if (meaningOf(kind) === "fault" || /^warn/i.test(kind)) return "hue-fault";
   if (soundsLikePass(kind)) return "hue-pass";
   if (/^verdict/i.test(kind)) return "hue-3";
-  if (/^(log|debug|trace|info)$/i.test(kind)) return "hue-log";
+  if (soundsLikeLog(kind)) return "hue-log";
   return `hue-${[...kind].reduce((hash, letter) => (hash * 31 + letter.codePointAt(0)) % 65521, 0) % HUES}`;
 }
 

@@ -86,9 +86,23 @@ const KINDS_NAMED = 8;
 export const someKinds = (kinds) =>
   kinds.slice(0, KINDS_NAMED).map(visible).join(", ") + (kinds.length > KINDS_NAMED ? ", …" : "");
 
-/** For kinds that the server has chosen. */
-export const sameCommand = (kinds, command) =>
-  h("p", { class: "muted kinds-shown" }, `This counts the kinds ${someKinds(kinds)}, as `, h("code", {}, command), " does.");
+const shellWord = (text) => (/^[\w@,.:/+-]+$/.test(text) ? text : `'${text.replaceAll("'", "'\\''")}'`);
+
+/** For kinds that the server has chosen. The command gets those of the `options` that are set. */
+export function sameCommand(kinds, words, options) {
+  const given = Object.entries(options).filter(([, value]) => String(value ?? ""));
+  const all = ["rootline", ...words, ...given.flatMap(([name, value]) => [`--${name}`, String(value)])];
+  const command = h("code", {}, visible(all.map(shellWord).join(" ")));
+  return h("p", { class: "muted kinds-shown" }, `This counts the kinds ${someKinds(kinds)}, as `, command, " does.");
+}
+
+export const uncomparedNotice = (against, kinds) =>
+  kinds.length > 0 &&
+  h(
+    "div",
+    { class: "notice warning", role: "status" },
+    `A pruning of ${against} has removed its crashes of these kinds, so their bugs may be new: ${someKinds(kinds)}.`,
+  );
 
 export const removedKindsNotice = (kinds) =>
   kinds.length > 0 &&

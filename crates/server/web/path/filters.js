@@ -21,7 +21,8 @@ export async function addFilters(root, route, signal) {
     },
     "In context",
   );
-  const bar = filterBar(route, hasText(filter) ? { extras: context } : { resets: { context: null } });
+  const options = hasText(filter) ? { extras: context } : { resets: { context: null } };
+  const bar = filterBar(route, { ...options, leavesOnEnter: true });
   root.append(bar.element);
   const [description, unknown] = await Promise.all([
     describeTree(tree, signal),

@@ -120,12 +120,12 @@ export class PathPane {
       readNode(tree, leaf, signal),
     ]);
     const kinds = outcomeKinds(description, params);
-    if (kinds.crash.length === 0 || depth < firstDepth) return null;
+    if (kinds.crash.length === 0 || depth < firstDepth) return { removed: kinds.removed };
     this.#outcomes = await loadOutcomes(tree, leaf, kinds, description.events_by_kind, signal);
     for (const row of this.#list.rows)
       row.querySelector(".forks").replaceWith(this.#forks(this.#nodes.get(row)));
     this.#showMark();
-    return { outcomes: this.#outcomes, nodes: depth + 1 };
+    return { outcomes: this.#outcomes, nodes: depth + 1, removed: kinds.removed };
   }
 
   #forks(node) {

@@ -4,7 +4,7 @@ import { readOutline } from "../api.js";
 import { h, put, sum, visible } from "../dom.js";
 import { hasText } from "../filter.js";
 import { byInterest, kindBadge, kindClass } from "../parts/kinds.js";
-import { loadInto } from "../parts/notices.js";
+import { loadInto, someKinds } from "../parts/notices.js";
 import { eventLane, Scale } from "./lane.js";
 import { outcomeLane } from "./outcome-lane.js";
 
@@ -80,15 +80,17 @@ export class Strip {
     });
   }
 
-  /** `read()` resolves to the outcomes and the path's length, or to null if the tree has no crashes. */
+  /** `read()` resolves to the `removed` kinds of crash. If others can be counted, it adds the `outcomes` and the path's `nodes`. */
   loadOutcomes(read) {
     loadInto(this.#ofOutcomes, "Counting the runs below…", async () => {
       const answer = await read();
-      if (answer === null) return put(this.#ofOutcomes);
+      const left = `The share of crashes cannot count ${someKinds(answer.removed)}, which a pruning has not kept whole.`;
+      put(this.#finding, answer.removed.length > 0 && h("p", { class: "no-finding" }, left));
+      if (!answer.outcomes) return put(this.#ofOutcomes);
       this.#scale = new Scale(this.#pane.source.firstDepth, answer.nodes);
       this.#outcomeLane = outcomeLane(answer.outcomes, this.#scale, this.#pane);
       put(this.#ofOutcomes, this.#outcomeLane.element);
-      put(this.#finding, this.#outcomeLane.finding);
+      put(this.#finding, this.#outcomeLane.finding, ...this.#finding.children);
       this.showPosition();
     });
   }

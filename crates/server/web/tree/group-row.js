@@ -4,7 +4,7 @@ import { age, h, number, percent, put } from "../dom.js";
 import { bodyFilter, filterValues } from "../filter.js";
 import { pathLink, treeLink } from "../links.js";
 import { eventBody } from "../parts/body.js";
-import { kindBadge, kindClass, soundsLikeCrash, soundsLikePass } from "../parts/kinds.js";
+import { asFailures, kindBadge, kindClass, soundsLikeCrash } from "../parts/kinds.js";
 import { verdicts } from "../parts/verdicts.js";
 import { leadsTo } from "./results.js";
 
@@ -49,8 +49,7 @@ export class GroupRow {
 
   update(group, total) {
     const { tree, countBefore, signal } = this;
-    // A kind that the user groups by is how these runs end, whatever its name.
-    const ending = soundsLikeCrash(group.kind) || soundsLikePass(group.kind) ? {} : { crash: group.kind };
+    const ending = soundsLikeCrash(group.kind) ? {} : { crash: asFailures([group.kind]) };
     const added = group.count - countBefore;
     this.#amount.textContent = number(group.count);
     this.#added.textContent = added === 0 ? "" : countBefore === 0 ? "new" : `+${number(added)}`;

@@ -3,7 +3,7 @@
 import { describeTree } from "../api.js";
 import { form, h, put, shortId } from "../dom.js";
 import { filterValues, hasSelection, SELECTION, typedKinds } from "../filter.js";
-import { bugsLink, causesLink, changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
+import { bugChoice, bugsLink, causesLink, changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
 import { filterBar } from "../parts/filter-bar.js";
 import { ALL_CRASHES, bugKinds, outcomeKinds, spelledOut } from "../parts/kinds.js";
 import { afterClick } from "../parts/pointer.js";
@@ -112,13 +112,14 @@ export class TreeHead {
 
   #showTabs() {
     const { view, tree, filter, params } = this.#route;
-    const lasting = { against: params.get("against"), hide: params.get("hide"), follow: this.#isFollowing ? 1 : null };
-    const values = { ...filterValues(filter), ...lasting };
+    const follow = this.#isFollowing ? 1 : null;
+    const values = { ...filterValues(filter), follow };
     // Nodes must name the kinds that By message chose by itself. `implied` has the way back leave them open again.
     const isImplied = ["", ALL_CRASHES].includes(String(filter.kinds)) || this.isOfAllCrashes;
+    const chosen = isImplied ? null : this.#kinds;
     const tabs = [
-      ["bugs", "Bugs", bugsLink(tree, { kinds: isImplied ? null : filter.kinds, ...lasting })],
-      ["groups", "By message", groupsLink(tree, { ...values, kinds: isImplied ? null : filter.kinds })],
+      ["bugs", "Bugs", bugsLink(tree, { follow, ...(bugChoice(tree).kinds.length === 0 && { kinds: chosen }) })],
+      ["groups", "By message", groupsLink(tree, { ...values, kinds: chosen })],
       [
         "search",
         "Nodes",

@@ -55,6 +55,9 @@ export function nothingFound(tree, filter) {
   return emptyState("No event matches", kindsSearched(tree, filter) ?? advice);
 }
 
+export const removedCrashes = (tree) =>
+  emptyState("A pruning has removed the crashes", h("a", { href: treeLink(tree) }, "List the nodes that are left"));
+
 /** A crash is told only by its kind's name, so among other events there may be some. */
 export function noCrashes(tree, hasEvents) {
   return emptyState(

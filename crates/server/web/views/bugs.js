@@ -1,15 +1,24 @@
 // A tree's crashes, grouped into bugs by their signatures.
 
-import { describeTree, listBugs, listTrees } from "../api.js";
+import { describeTree, listTrees } from "../api.js";
 import { BugRow } from "../bugs/bug-row.js";
-import { count, crashes, h, number, put } from "../dom.js";
-import { changedLink, go } from "../links.js";
-import { ALL_CRASHES, bugKinds, otherCrashes } from "../parts/kinds.js";
-import { emptyState, loadInto, removedKindsNotice, sameCommand, someKinds, unknownKindNotices } from "../parts/notices.js";
+import { compareBugs } from "../bugs/comparison.js";
+import { count, h, number, put } from "../dom.js";
+import { bugChoice, changedLink, go } from "../links.js";
+import { ALL_CRASHES, bugKinds, otherCrashes, wordsFor } from "../parts/kinds.js";
+import {
+  emptyState,
+  loadInto,
+  removedKindsNotice,
+  sameCommand,
+  someKinds,
+  uncomparedNotice,
+  unknownKindNotices,
+} from "../parts/notices.js";
 import { afterClick } from "../parts/pointer.js";
 import { TreeHead } from "../tree/head.js";
 import { ListPlace, PAGE_ROWS } from "../tree/place.js";
-import { noCrashes } from "../tree/results.js";
+import { noCrashes, nothingFound, removedCrashes } from "../tree/results.js";
 
 /** Marks, rules and the earlier tree change with no sign in this tree's description. */
 const RELOAD_EVERY_MS = 8_000;
@@ -38,8 +47,8 @@ class Bugs {
   #wanted;
 
   constructor(results, head, route, signal) {
-    const { tree, filter, params } = route;
-    const query = { kinds: filter.kinds, against: params.get("against"), hide: params.get("hide") };
+    const { tree, filter } = route;
+    const query = bugChoice(tree);
     Object.assign(this, { tree, filter, query, head, signal, place: new ListPlace(results, this.#list, route, signal) });
     this.#wanted = this.place.rows;
     results.append(this.#top, this.#list, this.#footer);
@@ -83,26 +92,27 @@ class Bugs {
   async #load() {
     const { tree, query, signal } = this;
     const counted = this.#events;
-    const found = await listBugs(tree, query, signal);
+    const found = await compareBugs(tree, query, signal);
     await afterClick(signal);
     [this.#found, this.#counted, this.#loadedAt] = [found, counted, performance.now()];
     const unknown = !query.kinds.includes(ALL_CRASHES) && unknownKindNotices(found.unknown_kinds, query);
-    put(this.#warnings, unknown, removedKindsNotice(found.removed_kinds), this.#whichKinds());
+    const pruned = [removedKindsNotice(found.removed_kinds), uncomparedNotice(query.against, found.uncompared_kinds)];
+    put(this.#warnings, unknown, pruned, this.#whichKinds());
     this.#show();
   }
 
   #whichKinds() {
     const { tree, filter, query } = this;
     if (String(query.kinds) === ALL_CRASHES)
-      return this.#found.kinds.length > 1 && sameCommand(this.#found.kinds, `rootline bugs ${tree} --kinds ${ALL_CRASHES}`);
+      return this.#found.kinds.length > 1 && sameCommand(this.#found.kinds, ["bugs", tree], query);
     const others = otherCrashes(this.#description);
-    if (filter.kinds.length > 0 || others.length === 0) return null;
+    if (!["", "crash"].includes(String(filter.kinds)) || others.length === 0) return null;
     const all = h("a", { href: changedLink({ kinds: ALL_CRASHES }) }, "Count them too");
     return h("p", { class: "muted kinds-shown" }, `Other kinds are named like crashes: ${someKinds(others)}. `, all);
   }
 
   #show() {
-    const { total, total_bugs, new_bugs, bugs } = this.#found;
+    const { total, total_bugs, new_bugs, uncompared_bugs, bugs } = this.#found;
     const rows = new Map();
     for (const bug of bugs.slice(0, this.#wanted)) {
       const row = this.#rows.get(bug.signature) ?? new BugRow(this.tree, this.query, bug);
@@ -116,14 +126,16 @@ class Bugs {
 
     const marked = bugs.filter((bug) => bug.trend === "new" && bug.status !== "none" && !bug.returned).length;
     const fresh = this.query.against ? `, ${number(new_bugs + marked)} new${marked ? `, ${number(marked)} of them marked` : ""}` : "";
-    this.#summary.textContent = `${crashes(total)}, ${count(total_bugs ?? 0, "bug")}${fresh}`;
+    const uncompared = uncompared_bugs > 0 ? `, ${number(uncompared_bugs)} not compared` : "";
+    const { counted, group } = wordsFor(this.#kinds);
+    this.#summary.textContent = `${counted(total)}, ${count(total_bugs, group)}${fresh}${uncompared}`;
     this.#top.hidden = total === 0 && bugs.length === 0;
     put(this.#footer, this.#rest());
     this.place.restore();
   }
 
   #rest() {
-    const { total, bugs } = this.#found;
+    const { total, bugs, removed_kinds } = this.#found;
     const showMore = () => {
       this.#wanted += PAGE_ROWS;
       this.#show();
@@ -132,6 +144,9 @@ class Bugs {
       return [`${number(this.#rows.size)} of ${number(bugs.length)}`, h("button", { onclick: showMore }, "Show more")];
     if (bugs.length > 0) return null;
     if (total > 0) return emptyState("Every bug is known or fixed");
+    if (removed_kinds.some((kind) => this.#kinds.includes(kind))) return removedCrashes(this.tree);
+    const { kinds } = this.filter;
+    if (kinds.length > 0 && !kinds.includes(ALL_CRASHES)) return nothingFound(this.tree, { kinds });
     return noCrashes(this.tree, this.#kinds.length === 0 && this.#description.nodes > 0);
   }
 }

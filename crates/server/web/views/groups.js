@@ -1,10 +1,10 @@
 // A tree's crashes, or the events of other kinds, grouped by their message.
 
 import { countEvents, searchEvents } from "../api.js";
-import { count, crashes, h, number, put } from "../dom.js";
+import { count, h, number, put } from "../dom.js";
 import { digestOf, hasText } from "../filter.js";
 import { remember } from "../links.js";
-import { soundsLikeCrash } from "../parts/kinds.js";
+import { wordsFor } from "../parts/kinds.js";
 import { loadInto, removedKindsNotice, unknownKindNotices } from "../parts/notices.js";
 import { afterClick } from "../parts/pointer.js";
 import { saveButton } from "../save/button.js";
@@ -12,7 +12,7 @@ import { GROUPS } from "../save/formats.js";
 import { GroupRow } from "../tree/group-row.js";
 import { TreeHead } from "../tree/head.js";
 import { ListPlace, MOST_ROWS, PAGE_ROWS } from "../tree/place.js";
-import { kindsSearched, noCrashes, nothingFound } from "../tree/results.js";
+import { kindsSearched, noCrashes, nothingFound, removedCrashes } from "../tree/results.js";
 
 /** Events of one commit share a time. The server takes the highest id among them as the newest. */
 const newestFirst = (a, b) => b.newest_ms - a.newest_ms || Number(BigInt(b.newest) - BigInt(a.newest));
@@ -161,8 +161,7 @@ class Groups {
     while (this.#list.childElementCount > rows.size) this.#list.lastChild.remove();
     this.#rows = rows;
 
-    const areCrashes = groups.every((group) => soundsLikeCrash(group.kind));
-    const events = areCrashes ? crashes(total) : count(total, "event");
+    const events = wordsFor(groups.map((group) => group.kind)).counted(total);
     this.#summary.textContent = `${events}, ${count(groups.length, "message")}`;
     for (const button of this.#orders.children) button.ariaPressed = button.value === this.#order;
     this.#top.hidden = total === 0;
@@ -175,11 +174,12 @@ class Groups {
       `${number(rows.size)} of ${number(groups.length)}`,
       h("button", { onclick: showMore }, "Show more"),
     ];
-    if (total === 0)
-      put(
-        this.#footer,
-        this.#isAimless ? noCrashes(this.tree, this.#hasEvents) : nothingFound(this.tree, this.filter),
-      );
+    if (total === 0) put(this.#footer, this.#empty());
     else put(this.#footer, rows.size < groups.length && more, kindsSearched(this.tree, this.filter));
+  }
+
+  #empty() {
+    if (!this.#isAimless) return nothingFound(this.tree, this.filter);
+    return this.#removedKinds.length > 0 ? removedCrashes(this.tree) : noCrashes(this.tree, this.#hasEvents);
   }
 }
