@@ -40,6 +40,12 @@ groups:
         annotations:
           summary: "A recovery has given up appends to {{ $labels.tree }}. `rootline status` says which."
 
+      - alert: RootlineTreeDue
+        expr: min by (tree) (rootline_tree_due_seconds)
+        labels: { severity: warning }
+        annotations:
+          summary: "Its policy prunes or drops {{ $labels.tree }} in {{ $value | humanizeDuration }}. `rootline retain {{ $labels.tree }} --forever` keeps it."
+
       - alert: RootlineRequestsFailing
         expr: |
           sum by (instance) (rate(rootline_http_requests_total{route=~"/v1/.*", status=~"5.."}[5m]))

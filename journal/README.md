@@ -71,9 +71,12 @@ Each file records one design decision: the problem, the options with their numbe
 - [Which faults does a bug need?](causes.md)
 - [Letting campaigns end: close, prune and retain](retention.md)
 - [Holding retention policies when the store may have gone back](held-policies.md)
+- [A tree is due before its policy removes it](due-trees.md)
+- [Recording a drop on a full store](ballast.md)
 - [Revisions: a late change undoes nothing newer](revisions.md)
 - [Triage from the clients](triage-clients.md)
 - [The page as a tool for triage](web-triage.md)
+- [One place for what lasts between the page's views](web-state.md)
 - [What counts as a crash](what-counts-as-a-crash.md)
 - [Showing a 400,000-node path in a browser](web-path-list.md)
 

@@ -219,15 +219,13 @@ def test_a_drop_whose_reply_is_lost_succeeds(tree: Tree, proxy: Proxy) -> None:
         Client(proxy.url).drop_tree(tree.name)
 
 
-def test_a_drop_that_may_have_begun_outlasts_a_later_change(tree: Tree, proxy: Proxy) -> None:
+def test_a_drop_that_has_met_a_full_store_still_yields_to_a_later_change(tree: Tree, proxy: Proxy) -> None:
     full = Answer(503, {}, b'{"error": {"code": "unavailable", "message": "the object store is full"}}')
-    refusals = [refusal(503, "unavailable"), refusal(500, "corrupt"), full, refusal(500, "corrupt")]
+    refusals = [full, refusal(500, "corrupt")]
     proxy.rule = lambda call: refusals.pop(0) if "revision=" in call.target else call.forward()
     with pytest.raises(rootline.Corrupt):
         Client(proxy.url).drop_tree(tree.name)
     assert tree.name in Client(proxy.url).trees()
-    Client(proxy.url).drop_tree(tree.name)
-    assert tree.name not in Client(proxy.url).trees()
 
 
 def test_bad_settings_are_refused_before_anything_is_sent(client: Client) -> None:

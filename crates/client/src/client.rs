@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use http::Method;
 use rootline_protocol::identity::{Incarnation, Seen, TreeIncarnation};
-use rootline_protocol::{ClusterStatus, Code, CommonAncestor, Error, NodeId, Result};
+use rootline_protocol::{ClusterStatus, Code, CommonAncestor, NodeId, Result};
 use rootline_protocol::{TreeDescription, TreeStatus};
 use rootline_protocol::{json, query_string, validate_tree_name};
 use serde::de::DeserializeOwned;
@@ -114,25 +114,13 @@ impl Client {
         self.drop_as_seen(tree, self.with_revision(tree, seen.into()).await?).await
     }
 
-    async fn drop_as_seen(&self, tree: &str, mut seen: Seen) -> Result<()> {
-        // Only a node's word shows that: an attempt without a reply may have reached none.
-        let has_begun = |setback: &Error| setback.message.contains("store is full");
-        let mut is_repeated = false;
-        loop {
-            let request = on_tree(Method::DELETE, tree, "")?.with_query(&query_string::format_seen(seen));
-            let Outcome { result, retries, setbacks } =
-                self.bytes(Request { is_quick: false, ..request }).await;
-            is_repeated |= retries > 0;
-            match result {
-                // An earlier attempt may have dropped it and lost its reply.
-                Err(error) if error.code == Code::UnknownTree && is_repeated => return Ok(()),
-                // On a full store it may have deleted files, and then no later change can keep the tree.
-                Err(error)
-                    if error.code == Code::Corrupt
-                        && setbacks.iter().any(has_begun)
-                        && seen.revision.take().is_some() => {}
-                result => return result.map(drop),
-            }
+    async fn drop_as_seen(&self, tree: &str, seen: Seen) -> Result<()> {
+        let request = on_tree(Method::DELETE, tree, "")?.with_query(&query_string::format_seen(seen));
+        let Outcome { result, retries } = self.bytes(Request { is_quick: false, ..request }).await;
+        match result {
+            // An earlier attempt may have dropped it and lost its reply.
+            Err(error) if error.code == Code::UnknownTree && retries > 0 => Ok(()),
+            result => result.map(drop),
         }
     }
 

@@ -65,6 +65,12 @@ pub struct TreeDescription {
     /// The policy does nothing until it is set again, since the store may have gone back to an older copy.
     #[serde(default)]
     pub policy_held: bool,
+    /// The policy's time has passed. Only an append or a change of the policy keeps the tree as it is.
+    #[serde(default)]
+    pub policy_due: bool,
+    /// About how many more seconds the tree is due. Null if it is not.
+    #[serde(default)]
+    pub policy_due_s: Option<u64>,
     /// The last pruning that has removed nodes.
     pub pruned: Option<PruneStatus>,
     /// Why the last pruning has left the tree as it was.

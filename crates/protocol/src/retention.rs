@@ -67,7 +67,8 @@ pub struct PruneResult {
     pub bytes_kept: u64,
 }
 
-/// Closes a tree that has had no append for `after_s` seconds, and then drops or prunes it.
+/// A tree that has had no append for `after_s` seconds is due. After as long again, or a day if that is less, it is closed
+/// and then dropped or pruned.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Policy {

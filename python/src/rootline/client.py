@@ -12,7 +12,7 @@ from urllib.parse import urlsplit
 from rootline import tokens
 from rootline.batch import exact_text
 from rootline.bell import sleep
-from rootline.errors import BadRequest, Conflict, Corrupt, RetryableError, UnknownTree
+from rootline.errors import BadRequest, Conflict, RetryableError, UnknownTree
 from rootline.filters import Kinds, kind_names
 from rootline.held import HeldPaths
 from rootline.reports import MemberStatus, PruneResult, from_json
@@ -74,19 +74,11 @@ class Client:
         """Deletes the tree that has this name now. However late a request arrives, it drops no later one."""
         path, seen = self._identify(name)
         setbacks: list[RetryableError] = []
-        while True:
-            try:
-                self._transport.call(Request("DELETE", path, seen), Reply.json, setbacks=setbacks)
-            except UnknownTree:
-                if not setbacks:  # Otherwise an earlier attempt may have dropped it and lost its reply.
-                    raise
-            except Corrupt:
-                # On a full store it may have deleted files, and then no later change can keep the tree.
-                # Only a node's word shows that: an attempt without a reply may have reached none.
-                if "store is full" in str(setbacks) and seen.pop("revision", None):
-                    continue
+        try:
+            self._transport.call(Request("DELETE", path, seen), Reply.json, setbacks=setbacks)
+        except UnknownTree:
+            if not setbacks:  # Otherwise an earlier attempt may have dropped it and lost its reply.
                 raise
-            return
 
     def close_tree(self, name: str) -> None:
         """Ends the tree's appends for good. It keeps what was acknowledged, and new nodes raise `Closed`."""
@@ -133,6 +125,7 @@ class Client:
     ) -> None:
         """Has the cluster drop or prune the tree once it has had no append for so long. `None`: never.
 
+        The tree is first due for as long again, or for a day if that is less. An append still keeps it.
         Raises `Conflict` if, during the call, someone sets another policy or the last one prunes the tree.
         """
         path, seen = self._identify(name)

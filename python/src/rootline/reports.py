@@ -43,6 +43,10 @@ class TreeDescription:
     prune_failure: str | None = None
     #: The policy does nothing until it is set again, since the store may have gone back to an older copy.
     policy_held: bool = False
+    #: The policy's time has passed. Only an append or a change of the policy keeps the tree as it is.
+    policy_due: bool = False
+    #: About how many more seconds the tree is due.
+    policy_due_s: int | None = None
 
 
 @dataclass(frozen=True)

@@ -13,6 +13,8 @@ runs = f"trees/{incarnation()}/0/data/"
 assert objects(store, runs)
 link = Proxy(store)
 behind = Node("query", "s3://rootline", link.url)
-link.answer = lambda method, *_: FULL if method == "PUT" and objects(store, runs) else None
+used = lambda: sum(objects(store).values())
+room = used() - 10_000
+link.answer = lambda method, *_: FULL if method == "PUT" and used() > room else None
 status = final(behind.url, "DELETE", f"/v1/trees/t?incarnation={first}")[0]
 verdict(status != 200 and described(url)["state"] != "dropped", f"the drop gets {status} for 90 s")

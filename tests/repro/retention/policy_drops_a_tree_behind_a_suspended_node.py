@@ -20,7 +20,7 @@ reroute(c, "query1", proxy.url)
 restart(c, "query1")
 ids = campaign(url)
 parent = stream(url, "t") if CONTROL else ids[0]
-do("retain", "t", "--after", f"{AFTER}s", "--drop", "--url", url)
+do("retain", "t", "--after", acting_after(AFTER), "--drop", "--url", url)
 if not CONTROL:
     proxy.answer = lambda *_: s3_error(503, "ServiceUnavailable", "no way to the store")
 

@@ -18,7 +18,7 @@ url = c.url("ingest0")
 ids = campaign(url)
 parent, child = stream(url, "t"), stream(url, "t")
 batch = {"nodes": [node(child + 1, ids[0]) if CONTROL else node(child, parent)]}
-do("retain", "t", "--after", f"{AFTER}s", "--drop", "--url", url)
+do("retain", "t", "--after", acting_after(AFTER), "--drop", "--url", url)
 
 began, codes = time.monotonic(), []
 while time.monotonic() - began < 3 * AFTER and "unknown_tree" not in codes:

@@ -39,7 +39,7 @@ def upload(next_id):
 
 for first in [stream(url, "other") for _ in range(UPLOADS)]:
     threading.Thread(target=upload, args=[first], daemon=True).start()
-do("retain", "t", "--after", f"{AFTER}s", "--drop", "--url", query)
+do("retain", "t", "--after", acting_after(AFTER), "--drop", "--url", query)
 began, statuses = time.monotonic(), []
 while time.monotonic() - began < 4 * AFTER and 404 not in statuses:
     batch = {"nodes": [node(ids[-1] + 1, ids[0], ("log", "x" * 4_000_000))]}

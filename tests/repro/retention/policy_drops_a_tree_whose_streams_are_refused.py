@@ -19,7 +19,7 @@ proxy, url = Proxy(c.url("store0")), c.url("query0")
 reroute(c, "ingest0", proxy.url)
 restart(c, "ingest0")
 ids = campaign(url)
-do("retain", "t", "--after", f"{AFTER}s", "--drop", "--url", url)
+do("retain", "t", "--after", acting_after(AFTER), "--drop", "--url", url)
 slow_down = s3_error(503, "SlowDown", "Please reduce your request rate.")
 proxy.answer = lambda method, path, _: slow_down if is_slot_write(method, path) else None
 request = ("nodes", {"nodes": [node(ids[-1] + 1, ids[0])]}) if CONTROL else ("streams", None)

@@ -15,7 +15,7 @@ AFTER = 16
 c = small_cluster()
 url = c.url("query0")
 ids = campaign(url)
-do("retain", "t", "--after", f"{AFTER}s", "--drop", "--url", url)
+do("retain", "t", "--after", acting_after(AFTER), "--drop", "--url", url)
 time.sleep(AFTER - 5)
 began = time.monotonic()
 first = stream(url, "t")

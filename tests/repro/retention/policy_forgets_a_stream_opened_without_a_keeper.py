@@ -14,7 +14,7 @@ AFTER_S = 30
 c = small_cluster()
 url = c.url("query0")
 ids = campaign(url)
-do("retain", "t", "--after", f"{AFTER_S}s", "--drop", "--url", url)
+do("retain", "t", "--after", acting_after(AFTER_S), "--drop", "--url", url)
 assert not watch_for_loss(url, len(ids), time.monotonic() + AFTER_S - 6)
 
 c.stop("compact0", signal.SIGTERM)

@@ -21,7 +21,7 @@ proxy, url, door = Proxy(c.url("store0")), c.url("query0"), c.url("query1")
 reroute(c, "query1", proxy.url)
 restart(c, "query1")
 ids = campaign(url)
-do("retain", "t", "--after", f"{AFTER}s", "--drop", "--url", url)
+do("retain", "t", "--after", acting_after(AFTER), "--drop", "--url", url)
 proxy.answer = lambda *_: s3_error(503, "ServiceUnavailable", "no way to the store")
 refused = []
 

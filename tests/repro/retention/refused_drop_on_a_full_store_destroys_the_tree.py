@@ -14,11 +14,12 @@ only slow.
 from rig_drops import *
 
 t, is_writing, is_kept = Doomed(), threading.Event(), threading.Event()
+assert objects(t.store, "ballast/")
 
 
 def answer(method, path, _):
     if is_descriptor_write(method, path):
-        if t.files() and not CONTROL:
+        if t.files() and objects(t.store, "ballast/") and not CONTROL:
             return FULL
         is_writing.set()
         is_kept.wait()

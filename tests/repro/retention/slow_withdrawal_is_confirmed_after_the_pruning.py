@@ -16,7 +16,7 @@ url = c.url("query0")
 ids = campaign(url)
 is_pruned = lambda: described(url)["state"] == "pruned"
 gateway = Delay(url, lambda *_: not CONTROL)
-do("retain", "t", "--after", "4s", "--keep", "crash", "--url", url)
+do("retain", "t", "--after", acting_after(4), "--keep", "crash", "--url", url)
 withdrawal = ThreadPoolExecutor(1).submit(run, "retain", "t", "--forever", "--url", gateway.url)
 assert wait_for(lambda: gateway.late or withdrawal.done(), 10, 0.02)
 assert described(url)["nodes"] == len(ids), "the command began too late"

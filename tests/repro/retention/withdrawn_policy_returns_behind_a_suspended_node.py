@@ -19,7 +19,7 @@ proxy, url = Proxy(c.url("store0")), c.url("query0")
 reroute(c, "query1", proxy.url)
 restart(c, "query1")
 ids = campaign(url)
-do("retain", "t", "--after", f"{AFTER}s", "--drop", "--url", url)
+do("retain", "t", "--after", acting_after(AFTER), "--drop", "--url", url)
 
 
 def confirm_and_lose(method, path, _):

@@ -1,4 +1,4 @@
-//! A policy closes a tree, and then drops or prunes it, only after its time has passed with no append, and never once it is withdrawn.
+//! A policy closes a tree, and then drops or prunes it, only after its time has passed twice with no append, and never once it is withdrawn.
 
 use super::model::{NEVER, Tree};
 use super::promises::{Findings, Line, Promise};
@@ -6,6 +6,11 @@ use crate::history::{Call, Fault, Harm, Micros, Outcome, SECOND};
 
 /// A silent node keeps its seat for so long.
 const SEAT: Micros = 60 * SECOND;
+
+/// The tree is first due for as long again. No policy here is as long as a day.
+fn idle_time(after_s: u64) -> Micros {
+    2 * after_s * SECOND
+}
 
 /// The earliest times at which the policy may act.
 pub struct Expiry {
@@ -18,7 +23,7 @@ impl Expiry {
     pub fn of(tree: &Tree) -> Option<Self> {
         let may_be_set = tree.lines.iter().filter(|line| !matches!(line.outcome, Outcome::Failed(_)));
         let policies = may_be_set.filter_map(|line| match line.call {
-            Call::Retain { after_s } | Call::PruneAfter { after_s } => Some((line.start, after_s * SECOND)),
+            Call::Retain { after_s } | Call::PruneAfter { after_s } => Some((line.start, idle_time(after_s))),
             _ => None,
         });
         let (set, after) = policies.min()?;
@@ -95,7 +100,7 @@ pub fn may_be_too_late(tree: &Tree, withdrawal: Line) -> bool {
     let last_withdrawn = earlier.filter(is_written).map(|line| line.start).max();
     let may_have_pruned = |set: &Line| match set.call {
         Call::PruneAfter { after_s } if !matches!(set.outcome, Outcome::Failed(_)) => {
-            set.start + after_s * SECOND < withdrawal.end && last_withdrawn <= Some(end(set))
+            set.start + idle_time(after_s) < withdrawal.end && last_withdrawn <= Some(end(set))
         }
         _ => false,
     };

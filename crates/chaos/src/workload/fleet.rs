@@ -54,14 +54,14 @@ impl Client {
                 return;
             }
             self.turn_to(format!("{prefix}-p{number}"), Vec::new());
-            let after_s = self.rng.random_range(1..=4);
+            let after_s = self.rng.random_range(1..=2);
             self.api.insist(self.request(Call::Create { partitions: 2 })).await.ok();
             let created = self.api.insist(self.request(Call::Incarnation)).await;
             self.api.insist(self.request(Call::Retain { after_s })).await.ok();
             let stop = self.stop.child_token();
             let mut helper = || Client { stop: stop.clone(), ..self.fork() };
             let clients = [tokio::spawn(helper().write()), tokio::spawn(helper().read())];
-            self.rest(Duration::from_secs(3 * after_s)).await;
+            self.rest(Duration::from_secs(6 * after_s)).await;
             stop.cancel();
             super::join(clients).await;
             // A create that was delayed may bring the name back, with no policy.

@@ -31,7 +31,7 @@ impl Client {
                 tokio::spawn(Client { stop: stop.clone(), ..self.fork() }.ask_through_a_pruning(is_campaign));
             if self.rng.random_bool(0.5) {
                 // The request that follows may come first, join the policy's pruning, or find it done.
-                let (after_s, time) = (self.rng.random_range(2..=5), self.rng.random_range(0..12_000));
+                let (after_s, time) = (self.rng.random_range(1..=3), self.rng.random_range(0..12_000));
                 self.api.insist(self.request(Call::PruneAfter { after_s })).await.ok();
                 self.rest(Duration::from_millis(time)).await;
             }

@@ -19,8 +19,8 @@ impl Client {
             self.api.insist(self.request(Call::Create { partitions: 1 })).await.ok();
             self.grow_deep_trunks(1, 1).await;
             let seen = self.api.insist(self.request(Call::Incarnation)).await;
-            let (after_s, prunes) = (self.rng.random_range(1..=3), number % 2 == 1);
-            let time = Duration::from_millis(self.rng.random_range(0..2_000 * after_s));
+            let (after_s, prunes) = (self.rng.random_range(1..=2), number % 2 == 1);
+            let time = Duration::from_millis(self.rng.random_range(0..4_000 * after_s));
             // A renewal after the pruning would be a new policy, and its withdrawal no proof of anything.
             for _ in 0..if prunes { 1 } else { self.rng.random_range(1..=2) } {
                 let policy = if prunes { Call::PruneAfter { after_s } } else { Call::Retain { after_s } };

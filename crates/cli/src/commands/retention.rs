@@ -107,7 +107,8 @@ fn report(
 pub struct RetainArgs {
     #[arg(required_unless_present = "all")]
     tree: Option<String>,
-    /// The time without an append, counted from now, such as 36h or 7d
+    /// The time without an append, counted from now, such as 36h or 7d. The tree is then due for as long again, or for a
+    /// day if that is less, before anything is removed
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, required_unless_present_any = ["forever", "resume"])]
     after: Option<Duration>,
     /// Drop the tree then
@@ -140,7 +141,7 @@ pub async fn retain(
     let seen = client.look_at(&tree).await?;
     let keep = (!drop).then(|| kinds.try_into()).transpose()?;
     let policy = after.map(|after| Policy { after_s: after.as_secs_f64().ceil() as u64, drop, keep });
-    let plan = describe_policy(policy.as_ref(), false);
+    let plan = describe_policy(policy.as_ref());
     if let Some(policy) = &policy {
         policy.validate()?;
         if let Some(Keep { kinds, sample }) = &policy.keep {
@@ -185,9 +186,8 @@ async fn resume_policies(client: &Client, only: Option<String>, yes: bool) -> Re
         }
     }
     // A reader such as `head` must not end the command before its work.
-    let _fails_again_below = print_table(
-        held.iter().map(|(tree, (_, policy))| [tree.to_string(), describe_policy(Some(policy), false)]),
-    );
+    let _fails_again_below =
+        print_table(held.iter().map(|(tree, (_, policy))| [tree.to_string(), describe_policy(Some(policy))]));
     let question = "Let the cluster delete nodes of these trees for good?";
     ensure!(held.is_empty() || yes || !is_interactive() || is_confirmed(question)?, "no policy was resumed");
     let mut resumed = 0;
@@ -207,10 +207,22 @@ async fn resume_policies(client: &Client, only: Option<String>, yes: bool) -> Re
 pub const WHY_HELD: &str = "warning: a held policy does nothing, since a failover or a restore may have undone a change to it. \
     If it is still right, run `rootline retain TREE --resume`, or use --all for TREE";
 
-pub fn describe_policy(policy: Option<&Policy>, is_held: bool) -> String {
-    if is_held {
-        return format!("held: {}", describe_policy(policy, false));
+pub const WHY_DUE: &str = "warning: a due tree is about to lose nodes to its policy. \
+    To keep it, run `rootline retain TREE --forever`";
+
+/// With whether it is held, or for how long the tree is still due.
+pub fn describe_policy_at_work(policy: Option<&Policy>, is_held: bool, due_s: Option<u64>) -> String {
+    let plan = describe_policy(policy);
+    match due_s {
+        _ if is_held => format!("held: {plan}"),
+        Some(due_s) => {
+            format!("due: {plan}, {} left", humantime::format_duration(Duration::from_secs(due_s)))
+        }
+        None => plan,
     }
+}
+
+fn describe_policy(policy: Option<&Policy>) -> String {
     let Some(Policy { after_s, keep, .. }) = policy else { return "keep".to_owned() };
     let after = humantime::format_duration(Duration::from_secs(*after_s));
     let Some(Keep { kinds, sample }) = keep else { return format!("drop after {after}") };

@@ -10,7 +10,7 @@ use rootline_client::Client;
 use rootline_protocol::json::TreeList;
 use rootline_protocol::{Code, Policy, TreeDescription, TreeState};
 
-use super::retention::{WHY_HELD, describe_policy, is_confirmed, is_interactive};
+use super::retention::{WHY_DUE, WHY_HELD, describe_policy_at_work, is_confirmed, is_interactive};
 use crate::output::{ReportFormat, note, print, print_headed, print_json, print_table, seconds};
 
 pub const DESCRIPTIONS_AT_ONCE: usize = 16;
@@ -50,6 +50,8 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
                 state,
                 policy,
                 policy_held,
+                policy_due,
+                policy_due_s,
                 prune_failure,
                 ..
             }) => {
@@ -64,6 +66,8 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
                     state,
                     policy,
                     policy_held,
+                    policy_due,
+                    policy_due_s,
                 })
             }
             Err(error) if error.code == Code::UnknownTree => {}
@@ -83,7 +87,7 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
             time(tree.created_ms),
             time(tree.last_write_ms),
             tree.state.name(),
-            describe_policy(tree.policy.as_ref(), tree.policy_held),
+            describe_policy_at_work(tree.policy.as_ref(), tree.policy_held, tree.policy_due_s),
         ]
     };
     let titles = ["tree", "nodes", "size", "created", "last write", "state", "policy"];
@@ -93,6 +97,9 @@ async fn list_with_sizes(client: &Client, trees: Vec<String>, format: ReportForm
     }
     if listed.iter().any(|tree| tree.policy_held) {
         note(WHY_HELD);
+    }
+    if listed.iter().any(|tree| tree.policy_due) {
+        note(WHY_DUE);
     }
     failure.map_or(Ok(()), |error| Err(error.into()))
 }
@@ -112,6 +119,8 @@ struct Listed {
     state: TreeState,
     policy: Option<Policy>,
     policy_held: bool,
+    policy_due: bool,
+    policy_due_s: Option<u64>,
 }
 
 #[derive(clap::Args)]
@@ -136,7 +145,14 @@ pub async fn describe(client: Client, DescribeArgs { tree, format }: DescribeArg
         ("size", HumanBytes(description.bytes).to_string()),
         ("created", time(description.created_ms)),
         ("state", description.state.name()),
-        ("policy", describe_policy(description.policy.as_ref(), description.policy_held)),
+        (
+            "policy",
+            describe_policy_at_work(
+                description.policy.as_ref(),
+                description.policy_held,
+                description.policy_due_s,
+            ),
+        ),
         ("merge lag", seconds(description.merge_lag_s)),
         ("pack lag", seconds(description.pack_lag_s)),
     ];
@@ -148,6 +164,9 @@ pub async fn describe(client: Client, DescribeArgs { tree, format }: DescribeArg
     print_headed(["kind", "events"], kinds)?;
     if description.policy_held {
         note(WHY_HELD);
+    }
+    if description.policy_due {
+        note(WHY_DUE);
     }
     if description.kinds_truncated {
         note("The tree has more kinds than are listed.");

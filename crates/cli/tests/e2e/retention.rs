@@ -1,6 +1,8 @@
 //! Campaigns end.
 
-use crate::support::{World, chain, eventually};
+use rootline_local::Role;
+
+use crate::support::{Http, World, chain, eventually};
 
 #[tokio::test]
 async fn a_closed_tree_refuses_new_nodes_at_every_node_and_is_still_read() {
@@ -73,6 +75,28 @@ async fn a_policy_is_listed_can_be_removed_and_drops_an_idle_tree() {
     assert!(http.get("t").await["policy"].is_null());
     program.ok(&["retain", "t", "--after", "2s", "--drop"]).await;
     eventually("the tree is dropped", async || http.call("GET", "t").await.status == 404).await;
+}
+
+#[tokio::test]
+async fn a_due_tree_shows_in_the_list_and_the_metrics_until_its_policy_is_withdrawn() {
+    let world = World::start().await;
+    let (http, program) = (world.http(), world.program());
+    http.open("t").await;
+    program.ok(&["retain", "t", "--after", "15s", "--drop"]).await;
+    assert_eq!(http.get("t").await["policy_due"], false);
+    let is_alerted = async || {
+        let mut metrics = String::new();
+        for url in world.cluster.urls(Role::Compact) {
+            let node = Http::new(&url);
+            metrics += &node.send(node.request("GET", "/metrics")).await.text();
+        }
+        metrics.contains(r#"rootline_tree_due_seconds{tree="t"}"#)
+    };
+    let is_listed = async || program.ok(&["trees", "--long"]).await.contains("due: drop after 15s");
+    eventually("the tree is due", async || is_alerted().await && is_listed().await).await;
+    program.ok(&["retain", "t", "--forever"]).await;
+    eventually("it no longer is", async || !is_alerted().await && !is_listed().await).await;
+    assert_eq!(http.get("t").await["state"], "open");
 }
 
 #[tokio::test]

@@ -114,7 +114,8 @@ async fn a_long_listing_has_each_trees_size_and_last_write() {
     assert_eq!(
         before[0],
         json!({"name": "empty", "nodes": 0, "bytes": 0, "last_write_ms": null, "created_ms": created_ms,
-               "state": "open", "policy": null, "policy_held": false})
+               "state": "open", "policy": null, "policy_held": false,
+               "policy_due": false, "policy_due_s": null})
     );
     assert!(before[1]["nodes"] == 2 && before[1]["bytes"].as_u64() > Some(0), "{before}");
 

@@ -97,8 +97,6 @@ impl Request {
 pub(crate) struct Outcome<T> {
     pub result: Result<T>,
     pub retries: u32,
-    /// The errors of those, without repeats in a row.
-    pub setbacks: Vec<Error>,
 }
 
 type RetryObserver = Arc<dyn Fn(&Error, Duration) + Send + Sync>;
@@ -180,7 +178,6 @@ impl Transport {
         let mut started = Instant::now();
         let mut unused_haste = self.may_ask_twice(request).then(|| Haste::new(self.timeout));
         let (mut retries, place) = (0, request.ids.as_ref().map(|ids| self.window.enter(ids.start)));
-        let mut setbacks = Vec::new();
         let held = || place.as_ref().filter(|place| place.is_held());
         loop {
             while let Some(place) = held() {
@@ -200,11 +197,11 @@ impl Transport {
                     result => {
                         let saved = request.ids.iter().filter(|_| result.is_ok());
                         saved.for_each(|ids| self.window.widen(ids, sent.elapsed()));
-                        return Outcome { result, retries, setbacks };
+                        return Outcome { result, retries };
                     }
                 };
             if let Some(loss) = self.find_loss(request, &error).await {
-                return Outcome { result: Err(loss), retries, setbacks };
+                return Outcome { result: Err(loss), retries };
             }
             // Another node would only forward an append to the same busy owner.
             if error.code == Code::Unavailable || (error.code == Code::Overloaded && !request.follows_hint) {
@@ -216,7 +213,7 @@ impl Transport {
             }
             let pause = pause_before_retry(&error, retries);
             if started.elapsed() + pause >= self.deadline {
-                return Outcome { result: Err(error), retries, setbacks };
+                return Outcome { result: Err(error), retries };
             }
             self.on_retry.iter().for_each(|observe| observe(&error, sent.elapsed()));
             if (error.code == Code::Overloaded || sent.elapsed() >= SLOW_FAILURE) && place.is_some() {
@@ -226,9 +223,6 @@ impl Transport {
                 sleep(pause).await;
             }
             retries += 1;
-            if setbacks.last() != Some(&error) {
-                setbacks.push(error);
-            }
         }
     }
 

@@ -13,7 +13,7 @@ use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
 };
 use rootline_protocol::{
-    ClusterStatus, Code, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
+    ClusterStatus, CommonAncestor, Error, Format, MemberStatus, NodeId, PathQuery, Result, Role,
 };
 use rootline_protocol::{
     Received, SearchPage, SearchQuery, StoreCost, TreeDescription, TreeStatus, copies_tree,
@@ -39,7 +39,7 @@ use crate::query::path::homes;
 use crate::query::{Fold, PathReply};
 use crate::query::{Queries, across, ancestor, describe, keys, kinds, path};
 use crate::retention::Retention;
-use crate::store::{Cache, is_full};
+use crate::store::{Ballast, Cache, is_full};
 use crate::triage::Triage;
 
 mod entry;
@@ -63,6 +63,7 @@ struct Parts {
     queries: Arc<Queries>,
     triage: Arc<Triage>,
     retention: Arc<Retention>,
+    ballast: Arc<Ballast>,
     /// Held during automatic recoveries.
     recovering: Arc<tokio::sync::Mutex<()>>,
 }
@@ -114,6 +115,7 @@ impl Node {
                 triage.clone(),
                 compactor.memory_of_levels(),
             ),
+            ballast: Ballast::new(storage.store.clone(), storage.settings.ballast_pieces),
             triage,
             queries,
             role,
@@ -214,29 +216,21 @@ impl Node {
 
     /// Drops its records of copies too. A tree of another incarnation than the one `seen` is left alone, and counts as unknown.
     #[boxed]
-    pub async fn drop_tree(&self, tree: &str, mut seen: Option<Seen>) -> Result<()> {
+    pub async fn drop_tree(&self, tree: &str, seen: Option<Seen>) -> Result<()> {
         validate_tree_name(tree)?;
+        let Parts { storage, ballast, .. } = &*self.0;
+        let mut release = None;
         loop {
-            let mut outcome = self.try_to_drop(tree, seen).await;
-            if outcome.as_ref().is_err_and(is_full) {
-                // Clients take the error of a full store to mean that the drop was admitted, and may have begun.
-                match collect::make_room_to_drop(&self.0.storage, tree, &mut seen).await {
-                    Ok(true) => continue,
-                    Ok(false) => {}
-                    Err(error) => outcome = Err(error),
-                }
+            let outcome = self.try_to_drop(tree, seen).await;
+            if !outcome.as_ref().is_err_and(is_full) {
+                return outcome;
             }
-            return match outcome {
-                Err(error)
-                    if error.code == Code::Conflict
-                        && collect::may_have_made_room(&self.0.storage, tree).await? =>
-                {
-                    Err(Code::Corrupt.error(format!(
-                        "another change has come first, so {tree} stays, but it lacks files; if a drop began on a full store, drop it again"
-                    )))
-                }
-                outcome => outcome,
-            };
+            // Until the drop is written, only the ballast can make room for it.
+            if !collect::make_room_to_collect(storage, tree).await?
+                && !release.get_or_insert_with(|| ballast.release()).make_room().await?
+            {
+                return outcome;
+            }
         }
     }
 
@@ -637,6 +631,7 @@ impl Node {
                 catalog.opened(folder.tree()).inspect(|tree| outbox.nudge(tree, Some(number)));
             }
             self.0.retention.keep_up();
+            self.0.ballast.keep_up();
             if self.0.role == Role::Compact {
                 compactor.tell_of_work();
                 self.0.triage.keep_up(catalog.all_opened(), membership);

@@ -24,7 +24,7 @@ export function causeCard(cause, at, sampled, pathTo, words) {
     h(
       "div",
       { class: "rates" },
-      rate(`Of the ${words.many}, it explains`, cause.crashes / sampled, `${number(cause.crashes)} of ${number(sampled)}`),
+      rate(`${words.many[0].toUpperCase()}${words.many.slice(1)} that it explains`, cause.crashes / sampled, `${number(cause.crashes)} of ${number(sampled)}`),
       rate("Before nodes at such depths", cause.base_rate, ""),
     ),
     2 * cause.unrelated < cause.crashes &&

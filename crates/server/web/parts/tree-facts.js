@@ -2,7 +2,9 @@
 
 import { byteSize, count, h, number } from "../dom.js";
 
-export function treeFacts({ nodes, max_depth, bytes, state }) {
+export function treeFacts({ nodes, max_depth, bytes, state, policy, policy_due }) {
   const facts = [count(nodes, "node"), `depth ${number(max_depth)}`, byteSize(bytes)];
-  return (state === "open" ? facts : [...facts, state]).map((fact) => h("span", {}, fact));
+  if (state !== "open") facts.push(state);
+  if (policy_due) facts.push(`due to be ${policy.drop ? "dropped" : "pruned"}`);
+  return facts.map((fact) => h("span", {}, fact));
 }

@@ -89,10 +89,10 @@ function treeCard(tree, signal) {
   let [shown, changedAt, readAt] = [null, 0, 0];
   const read = async () => {
     const description = await describeTree(tree, signal);
-    const { nodes, bytes } = description;
+    const now = String([description.nodes, description.bytes, description.state, description.policy_due]);
     readAt = performance.now();
-    if (shown === `${nodes} ${bytes}`) return;
-    [shown, changedAt] = [`${nodes} ${bytes}`, readAt];
+    if (shown === now) return;
+    [shown, changedAt] = [now, readAt];
     const kinds = byInterest(Object.entries(description.events_by_kind));
     link.href = (description.meanings.crash.length > 0 ? bugsLink : treeLink)(tree);
     put(

@@ -16,7 +16,7 @@ use crate::world::Verb;
 use crate::{Cluster, Tree, persist};
 
 const NAME: &str = "ended";
-/// Of a policy that is withdrawn before the store goes back, and long before it is due.
+/// Of a policy that is withdrawn before the store goes back, and long before it would drop the tree after this time.
 const WITHDRAWN: Duration = Duration::from_secs(120);
 
 pub(super) struct Campaign {
@@ -60,7 +60,7 @@ impl Campaign {
         }
     }
 
-    /// A renewal and one last append come about when the policy is due. After either, nothing may be deleted for a period.
+    /// A renewal and one last append come about when the policy would act. After either, nothing may be deleted for twice its time.
     async fn expire(&self) {
         let (tree, cluster, dice) = (&self.tree, &self.tree.cluster, self.tree.dice());
         let (after_s, drop) = (dice.roll(1..=4), dice.chance(0.3));
@@ -80,14 +80,14 @@ impl Campaign {
         let seen = tree.look().await;
         tree.set_policy(policy.clone()).await;
         if dice.chance(0.5) {
-            sleep(dice.delay(1000 * after_s + 1000)).await;
+            sleep(dice.delay(2000 * after_s + 1000)).await;
             self.send_late_drop(seen).await;
             let sent = Instant::now();
             if self.renew(policy).await {
                 idle_since = sent;
             }
         }
-        sleep(dice.delay(1000 * after_s + 2000)).await;
+        sleep(dice.delay(2000 * after_s + 2000)).await;
         let append = || async {
             tree.append(&cluster.any(), last..last + 1).await.map_err(|error| tree.until_put_back(error))
         };
@@ -99,7 +99,7 @@ impl Campaign {
             assert!(idle_since.elapsed() < PATIENCE, "the policy is never carried out");
             sleep(Duration::from_millis(200)).await;
         }
-        assert!(idle_since.elapsed().as_secs() >= after_s, "the policy was carried out early");
+        assert!(idle_since.elapsed().as_secs() >= 2 * after_s, "the policy was carried out early");
         if drop { tree.drop_tree().await } else { self.prune().await }
     }
 
@@ -155,7 +155,7 @@ impl Campaign {
         if cluster.world.dice.chance(0.3) {
             campaign
                 .tree
-                .set_policy(Some(Policy { after_s: WITHDRAWN.as_secs(), drop: true, keep: None }))
+                .set_policy(Some(Policy { after_s: WITHDRAWN.as_secs() / 2, drop: true, keep: None }))
                 .await;
         }
         campaign

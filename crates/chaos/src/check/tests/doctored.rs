@@ -314,7 +314,7 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Policies, "held for no reason", |s| totals_with(s, |totals| totals.policy_held = true)),
     (Prunes, "before its policy's time", |s| {
         s.call(Call::Close, DONE)
-            .call(Call::PruneAfter { after_s: 5 }, DONE)
+            .call(Call::PruneAfter { after_s: 3 }, DONE)
             .wait(4 * SECOND)
             .call(path(204), removed())
     }),

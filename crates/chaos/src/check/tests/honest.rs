@@ -212,7 +212,7 @@ fn a_mark_in_doubt_may_be_set_at_any_later_time() {
 fn a_policy_may_act_once_its_time_has_passed() {
     allowed(|s| {
         with_policy(s)
-            .wait(5 * SECOND)
+            .wait(6 * SECOND)
             .call(chain(111..112, Some(110)), closed())
             .call(Call::Describe, unknown_tree())
     });
@@ -222,7 +222,7 @@ fn a_policy_may_act_once_its_time_has_passed() {
 fn a_withdrawal_may_come_after_the_close_or_before_a_late_policy() {
     allowed(|s| with_policy(s).wait(9 * SECOND).call(Call::Withdraw, DONE).call(Call::Open, closed()));
     allowed(|s| {
-        s.call(Call::Retain { after_s: 5 }, timed_out()).call(Call::Withdraw, DONE);
+        s.call(Call::Retain { after_s: 3 }, timed_out()).call(Call::Withdraw, DONE);
         s.wait(9 * SECOND).call(Call::Describe, unknown_tree())
     });
 }

@@ -226,9 +226,9 @@ pub fn version(version: u64) -> Outcome {
     Outcome::Ok(Reply::Version(version))
 }
 
-/// The tree is to end after 5 s without appends, and has one after 4 s.
+/// The tree is to end after 6 s without appends, and has one after 4 s.
 pub fn with_policy(s: &mut Story) -> &mut Story {
-    s.call(Call::Retain { after_s: 5 }, DONE).wait(4 * SECOND).call(chain(110..111, Some(109)), DONE)
+    s.call(Call::Retain { after_s: 3 }, DONE).wait(4 * SECOND).call(chain(110..111, Some(109)), DONE)
 }
 
 /// A token is taken before or after an append that the store then loses, and is tried much later.
@@ -347,7 +347,7 @@ pub fn opening_totals() -> Totals {
 }
 
 pub fn with_pruning_policy(s: &mut Story) -> &mut Story {
-    s.call(Call::Close, DONE).call(Call::PruneAfter { after_s: 5 }, DONE)
+    s.call(Call::Close, DONE).call(Call::PruneAfter { after_s: 3 }, DONE)
 }
 
 pub fn too_late() -> Outcome {

@@ -14,10 +14,10 @@ use rootline_protocol::{Error, Result, Role};
 use tokio::time::Instant;
 
 use super::Retention;
-use super::policy::WAIT;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::cluster::{Attendance, Reply, Request};
+use crate::format::life::POLICY_WAIT;
 use crate::format::roster::Member;
 
 pub(super) struct Shifts {
@@ -38,7 +38,7 @@ impl Shifts {
             let start = self.on_duty.pop_back_if(|last| last.end == since).map_or(since, |last| last.start);
             self.on_duty.push_back(start..now);
         }
-        self.on_duty.pop_front_if(|first| now - first.end > WAIT.end);
+        self.on_duty.pop_front_if(|first| now - first.end > POLICY_WAIT.end);
     }
 
     fn time_within(&self, last: Duration) -> Duration {

@@ -40,6 +40,7 @@ use rootline_protocol::Result;
 pub use thinning::{thin_unstamped, truncate};
 use tokio::sync::Semaphore;
 
+use crate::base::metrics::tree_label;
 use crate::base::{Budget, Stage, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::cluster::Membership;
@@ -65,6 +66,8 @@ pub struct Retention {
     chores: Chores<(String, u64)>,
     /// Each tree with work and the keeper that this node has told of it, and each held policy that it has logged.
     told: Mutex<BTreeSet<(u64, MemberId)>>,
+    /// The trees that the metrics show as due.
+    due: Mutex<BTreeSet<String>>,
     shifts: Mutex<Shifts>,
     pub batches: LastBatches,
     /// The calls that have set a policy and are not answered yet, as if they were batches.
@@ -92,6 +95,7 @@ impl Retention {
             sweeps,
             chores,
             told: Mutex::default(),
+            due: Mutex::default(),
             shifts: Shifts::new().into(),
             batches: LastBatches::new(),
             settings: LastBatches::new(),
@@ -112,6 +116,7 @@ impl Retention {
                 tracing::warn!(tree = tree.name, "a policy is held until `rootline retain --resume`");
             }
         }
+        self.report_due(&opened);
         let is_counted =
             |tree: &Arc<Tree>| tree.life().active_policy(up_since_ms).is_some() && !tree.is_closed();
         // guard keepers-collect-batches: if $ && false
@@ -136,6 +141,22 @@ impl Retention {
         }
     }
 
+    /// Gives each due tree that this node keeps a series in the metrics, and a line in the log.
+    fn report_due(&self, opened: &[Arc<Tree>]) {
+        let (gauges, up_since_ms) = (&self.storage.metrics.tree_due_seconds, self.membership.up_since_ms());
+        let mut due = self.due.lock();
+        let mut no_longer_due = std::mem::take(&mut *due);
+        for tree in opened {
+            let Some(left) = tree.life().due_for(up_since_ms).filter(|_| self.keeps(tree)) else { continue };
+            let left_s = left.as_secs() as i64;
+            gauges.get_or_create(&tree_label(&tree.name)).set(left_s);
+            if due.insert(tree.name.clone()) && !no_longer_due.remove(&tree.name) {
+                tracing::warn!(tree = tree.name, left_s, "a tree is due, and its policy will remove nodes");
+            }
+        }
+        no_longer_due.iter().for_each(|name| _ = gauges.remove(&tree_label(name)));
+    }
+
     fn keeps(&self, tree: &Tree) -> bool {
         self.membership.is_me(self.membership.roster().tree_keeper(&tree.name))
     }
@@ -154,7 +175,8 @@ impl Retention {
             self.lead(&tree, pruning.clone()).await
         } else if let Some(policy) = life.active_policy(up_since_ms) {
             match policy.phase {
-                Phase::Due => self.expire(&tree, policy).await,
+                // 0.9.0 entered this phase as soon as the tree was due.
+                Phase::Expiring if policy.idle.ms >= policy.removal_ms() => self.expire(&tree, policy).await,
                 _ => self.count_idle_time(&tree, policy).await,
             }
         } else {

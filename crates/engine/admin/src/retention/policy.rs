@@ -5,9 +5,12 @@
 //! loses one wait, so errors only delay.
 //!
 //! ```text
-//! Counting ─ the time is up ─► Due ─ no epoch is open, and no node has come ─► dropped, or closed and Pruning
-//!     ▲─ a takeover, or a node ─┘
+//! Counting ─ the time is up ─► Expiring ─ no epoch is open, and no node has come ─► dropped, or closed and Pruning
+//!     ▲─── a takeover, or a node ───┘
 //! ```
+//!
+//! The count goes on past the policy's own time, to [`Policy::removal_ms`]. In between the tree is **due**: it is as usable
+//! as before, but its description and a metric tell of what is to come.
 //!
 //! Each arrow is a swap that must find the policy as the keeper left it. So a new setting, a withdrawal or a writer either
 //! comes first and wins, or learns that it is too late.
@@ -30,18 +33,14 @@ use crate::format::descriptor::{Descriptor, State};
 use crate::format::life::{Appends, Idle, Phase, Policy, Pruning, Step};
 use crate::format::tally::Tally;
 
-/// A policy's time is counted in so many waits, each of which costs a write.
-const WAITS: u32 = 64;
-pub(super) const WAIT: std::ops::Range<Duration> = Duration::from_secs(2)..Duration::from_secs(3600);
-
 impl Retention {
     #[boxed]
     pub(super) async fn count_idle_time(&self, tree: &Arc<Tree>, policy: &Policy) -> Result<()> {
-        let (nodes, after) = (count_nodes(tree).await?, Duration::from_millis(policy.after_ms));
+        let (nodes, removal) = (count_nodes(tree).await?, Duration::from_millis(policy.removal_ms()));
         // guard appends-end-idle-time: `policy.idle.nodes == nodes` -> `true`
         let counted = Duration::from_millis(if policy.idle.nodes == nodes { policy.idle.ms } else { 0 });
         let (began, life) = (Instant::now(), tree.life());
-        let wait = (after / WAITS).clamp(WAIT.start, WAIT.end).min(after.saturating_sub(counted));
+        let wait = policy.next_wait(counted);
         while began.elapsed() < wait
             && tree.life() == life
             && life.policy.as_ref() == Some(policy)
@@ -63,8 +62,8 @@ impl Retention {
             return Ok(());
         }
         // guard outages-are-no-idle-time: `on_duty` -> `wait.max($)`
-        let idle = (counted + on_duty).min(since_last_batch.unwrap_or(after));
-        let phase = if idle < after { Phase::Counting } else { Phase::Due };
+        let idle = (counted + on_duty).min(since_last_batch.unwrap_or(removal));
+        let phase = if idle < removal { Phase::Counting } else { Phase::Expiring };
         // Of two nodes that have waited side by side, only the first adds its time.
         replace(
             tree,
@@ -74,11 +73,11 @@ impl Retention {
         .await
     }
 
-    /// For one that is due.
+    /// For one that has been due for all of its time.
     #[boxed]
     pub(super) async fn expire(self: &Arc<Self>, tree: &Arc<Tree>, policy: &Policy) -> Result<()> {
         let quiet_ms = self.time_since_any_batch(tree).await?.map(|time| time.as_millis() as u64);
-        if let Some(ms) = quiet_ms.filter(|&ms| ms < policy.after_ms) {
+        if let Some(ms) = quiet_ms.filter(|&ms| ms < policy.removal_ms()) {
             let (idle, anew) =
                 (Idle { ms, ..policy.idle }, policy.started_anew(self.storage.runtime.random()));
             return replace(tree, policy, Policy { idle, ..anew }).await;
@@ -142,8 +141,8 @@ impl Retention {
     pub(super) async fn confirm_uptime(self: Arc<Self>, tree: Arc<Tree>, up_since_ms: u64) -> Result<()> {
         // guard policies-ask-every-member: `self.time_since_any_batch(&tree).await?` -> `None::<Duration>`
         let quiet = self.time_since_any_batch(&tree).await?;
-        let after = tree.life().policy.as_ref().map(|policy| Duration::from_millis(policy.after_ms));
-        if quiet.is_some() && quiet < after {
+        let removal = tree.life().policy.as_ref().map(|policy| Duration::from_millis(policy.removal_ms()));
+        if quiet.is_some() && quiet < removal {
             return Err(Error::unavailable("a writer has come back"));
         }
         // guard policies-look-first: `confirmed_up_since_ms().await?` -> `up_since_ms()`

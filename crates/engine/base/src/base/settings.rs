@@ -81,6 +81,8 @@ pub struct Settings {
     pub backlog_pieces: usize,
     /// How long a replaced file stays, so that running queries need not look for its replacement.
     pub collection_grace: Duration,
+    /// The most pieces of ballast, which a drop deletes to make room in a full store.
+    pub ballast_pieces: u64,
     /// How much older a copy may be that the store fails over to. A delete on its way lands in that copy, so a
     /// partition's garbage stays for this long too. Zero says that there is none. The server sets it.
     pub replica_lag: Duration,
@@ -240,6 +242,7 @@ impl Settings {
             backlog_files: 768,
             backlog_pieces: (bytes / 5 / PIECE_BYTES).min(MOST_PIECES) as usize,
             collection_grace: Duration::from_secs(12),
+            ballast_pieces: 17,
             replica_lag: Duration::ZERO,
             auto_recover: false,
             orphan_search_interval: Duration::from_secs(60),
@@ -309,6 +312,7 @@ impl Settings {
             full_run_files: 3,
             recent_run_bytes: 0,
             collection_grace: Duration::ZERO,
+            ballast_pieces: 0,
             anchor_spacing: 4,
             dense_trail: 128,
             stored_levels: [2, 4, 6, 7],

@@ -1,12 +1,20 @@
 //! The part of a descriptor that says how far its tree has come: created, closed, pruned, and what is to follow.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
+use std::time::Duration;
 
 use rootline_protocol::{Keep, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::changes::Changes;
 use crate::base::id::mix;
+
+/// A tree is due for as long again as its policy's time, up to this.
+const LONGEST_DUE_MS: u64 = 86_400_000;
+/// A policy's time is counted in so many waits, each of which costs a write.
+const WAITS: u64 = 64;
+pub const POLICY_WAIT: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(3600);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Life {
@@ -60,9 +68,10 @@ pub struct Policy {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Phase {
+    /// Also while the tree is due.
     Counting,
     /// The keeper is ending the epochs, to count the nodes a last time. A takeover must first start the time anew.
-    Due,
+    Expiring,
     /// The pruning that is under way is this policy's, and ends with it.
     Pruning,
 }
@@ -133,6 +142,31 @@ impl Policy {
         Policy::new(self.after_ms, self.keep.clone(), period)
     }
 
+    /// The idle time after which the tree is removed. From `after_ms` until then it is **due**, so that its owner can object.
+    pub fn removal_ms(&self) -> u64 {
+        self.after_ms + self.after_ms.min(LONGEST_DUE_MS)
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.idle.ms >= self.after_ms
+    }
+
+    /// How long to wait before more is added to the time that is `counted`. A wait ends where the tree becomes due, so
+    /// that all of that time shows.
+    pub fn next_wait(&self, counted: Duration) -> Duration {
+        let [after, removal] = [self.after_ms, self.removal_ms()].map(Duration::from_millis);
+        let end = if counted < after { after } else { removal };
+        Duration::from_millis(self.after_ms / WAITS)
+            .clamp(POLICY_WAIT.start, POLICY_WAIT.end)
+            .min(end.saturating_sub(counted))
+    }
+
+    /// Until the removal, if the wait that is under way ends now.
+    pub fn time_left(&self) -> Duration {
+        let counted = Duration::from_millis(self.idle.ms);
+        Duration::from_millis(self.removal_ms()).saturating_sub(counted + self.next_wait(counted))
+    }
+
     /// What its owner has asked for.
     pub fn terms(&self) -> (u64, Option<&KeptKinds>) {
         (self.after_ms, self.keep.as_ref())
@@ -154,6 +188,11 @@ impl Life {
     pub fn active_policy(&self, up_since_ms: u64) -> Option<&Policy> {
         // guard held-policies: `self.policy_uptime ==` -> `true || $`
         self.policy.as_ref().filter(|_| self.policy_uptime == Some(up_since_ms))
+    }
+
+    /// The time that is left, if the tree is due.
+    pub fn due_for(&self, up_since_ms: u64) -> Option<Duration> {
+        self.active_policy(up_since_ms).filter(|policy| policy.is_due()).map(Policy::time_left)
     }
 
     pub fn is_policy_held(&self, up_since_ms: u64) -> bool {
@@ -231,5 +270,22 @@ impl From<&KeptKinds> for Keep {
         let sample =
             sampled.into_iter().map(|(kind, share)| (kind, f64::from(share) / f64::from(KeptKinds::ALL)));
         Keep { kinds: whole.into_keys().collect(), sample: sample.collect() }
+    }
+}
+
+#[test]
+fn a_tree_is_due_for_as_long_again_or_for_a_day() {
+    const DAY: u64 = 86_400;
+    for (after_s, due_s) in [(1, 1), (5, 5), (3600, 3600), (DAY, DAY), (DAY + 1, DAY), (365 * DAY, DAY)] {
+        let (mut policy, mut due) = (Policy::new(1000 * after_s, None, 0), Duration::ZERO);
+        while policy.idle.ms < policy.removal_ms() {
+            let wait_ms = policy.next_wait(Duration::from_millis(policy.idle.ms)).as_millis() as u64;
+            if policy.is_due() {
+                due += Duration::from_millis(wait_ms);
+                assert_eq!(due + policy.time_left(), Duration::from_secs(due_s));
+            }
+            policy.idle.ms += wait_ms;
+        }
+        assert_eq!(due, Duration::from_secs(due_s));
     }
 }

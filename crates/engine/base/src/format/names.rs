@@ -20,6 +20,7 @@ pub const FILES_IN_FLIGHT: usize = 8;
 
 pub const ACKS: &str = "acks";
 pub const BACKUPS: &str = "backups";
+pub const BALLAST: &str = "ballast";
 pub const BACKUP_RECORD: &str = "snapshot";
 /// Beside the files of a first backup until that has its record.
 pub const UNFINISHED_BACKUP: &str = "unfinished";

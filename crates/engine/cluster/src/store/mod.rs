@@ -1,6 +1,7 @@
 //! The object store as the engine needs it: reads that are verified and retried, creates that know
 //! whether they won, and swaps.
 
+mod ballast;
 mod cache;
 mod listing;
 mod liveness;
@@ -18,9 +19,10 @@ mod witness;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+pub use ballast::Ballast;
 use bytes::Bytes;
 pub use cache::{Cache, Cached, Stored};
 use futures::future::{BoxFuture, ready};
@@ -77,6 +79,8 @@ struct Inner {
     listed: Refreshers<Path, bool>,
     suspects: Suspects,
     written_late: Mutex<BTreeSet<Folder>>,
+    /// Of the writes that the store has taken.
+    stored_bytes: AtomicU64,
 }
 
 #[derive(Clone)]
@@ -102,6 +106,7 @@ impl Store {
             listed: Refreshers::with_patience(SHARED_READ_PATIENCE),
             suspects: Suspects::default(),
             written_late: Mutex::default(),
+            stored_bytes: 0.into(),
         }))
     }
 
@@ -539,7 +544,8 @@ impl Store {
     #[boxed]
     async fn put_version(self, path: Path, bytes: Bytes, mode: PutMode) -> Attempt<Option<UpdateVersion>> {
         self.metrics().count_request(Verb::Put);
-        self.metrics().count_written_bytes(bytes.len());
+        let length = bytes.len();
+        self.metrics().count_written_bytes(length);
         let written = match written(self.0.objects.put_opts(&path, bytes.into(), mode.into()).await) {
             // Whoever has had the name's turn may have changed it, and a write whose condition fails would waste the next.
             Err(refusal) if self.is_names_limit(&refusal) && self.0.traffic.pacer.retry_at_once(&path) => {
@@ -548,6 +554,7 @@ impl Store {
             }
             written => written?,
         };
+        self.0.stored_bytes.fetch_add(if written.is_some() { length as u64 } else { 0 }, SeqCst);
         // guard late-losers: if $ && false
         if written.is_some() && traffic::has_lost_its_race() {
             self.0.written_late.lock().extend(Folder::of_file(&path));

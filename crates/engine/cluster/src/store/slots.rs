@@ -93,9 +93,13 @@ impl Store {
     /// One request. False if the key is taken, or if it clashed with another write.
     async fn try_create(self, path: Path, payload: PutPayload) -> Attempt<bool> {
         self.metrics().count_request(Verb::Put);
-        self.metrics().count_written_bytes(payload.content_length());
+        let length = payload.content_length();
+        self.metrics().count_written_bytes(length);
         match self.0.objects.put_opts(&path, payload, PutMode::Create.into()).await {
-            Ok(_) => Ok(true),
+            Ok(_) => {
+                self.0.stored_bytes.fetch_add(length as u64, std::sync::atomic::Ordering::SeqCst);
+                Ok(true)
+            }
             Err(StoreError::AlreadyExists { .. } | StoreError::Precondition { .. }) => Ok(false),
             Err(error) => Err(error.into()),
         }

@@ -23,17 +23,21 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
     let admission = queries.limits.admission(Class::Scan);
     // First, so that the counts of a closed tree are final.
     let life = tree.life();
-    let policy_held = match tree.storage.membership.get().and_then(Weak::upgrade) {
+    let (policy_held, due_for) = match tree.storage.membership.get().and_then(Weak::upgrade) {
         Some(membership) if life.policy.is_some() => {
-            life.is_policy_held(membership.settled_up_since_ms().await)
+            let up_since_ms = membership.settled_up_since_ms().await;
+            (life.is_policy_held(up_since_ms), life.due_for(up_since_ms))
         }
-        _ => false,
+        _ => (false, None),
     };
     let (views, levels) = prove_with_levels(&tree, trace).await?;
     tree.check_ties(&views, &Cut::of(&views), trace).await?;
     let (views, kinds) = kinds::count(&admission, &tree, &views, trace).await?;
     let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
     let tally = total(&views);
+    // An append has started the time anew, even if the keeper has not noticed yet.
+    let due_for =
+        due_for.filter(|_| life.policy.as_ref().is_some_and(|policy| policy.idle.nodes == tally.nodes()));
     Ok(TreeDescription {
         nodes: tally.nodes(),
         max_depth: tally.max_depth,
@@ -54,6 +58,8 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
             keep: policy.keep.as_ref().map(Into::into),
         }),
         policy_held,
+        policy_due: due_for.is_some(),
+        policy_due_s: due_for.map(|left| left.as_secs()),
         pruned: life.pruned.last().map(|pruned| prune_status(&pruned.keep, false, Some(pruned.sizes))),
         prune_failure: match life.pruning.as_ref().map(|pruning| &pruning.step) {
             Some(Step::Failed { message, .. }) => Some(message.clone()),

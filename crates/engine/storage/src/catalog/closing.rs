@@ -35,7 +35,7 @@ impl Tree {
     pub async fn confirm_open(self: Arc<Self>) -> Result<()> {
         self.clone().confirm().await?;
         // guard writers-put-a-due-policy-off: if $ && false
-        if self.life().policy_is(Phase::Due) && !self.is_closed() {
+        if self.life().policy_is(Phase::Expiring) && !self.is_closed() {
             self.put_policy_off().await?;
         }
         // guard takeovers-of-closed-trees: if $ && false
@@ -45,7 +45,7 @@ impl Tree {
     #[boxed]
     async fn put_policy_off(&self) -> Result<()> {
         self.change(|Descriptor { life, .. }| {
-            if let Some(policy) = life.policy.as_mut().filter(|policy| policy.phase == Phase::Due) {
+            if let Some(policy) = life.policy.as_mut().filter(|policy| policy.phase == Phase::Expiring) {
                 *policy = policy.started_anew(self.storage.runtime.random());
             }
             Ok(())
@@ -81,9 +81,9 @@ impl Tree {
         Ok(())
     }
 
-    /// Step 2. It stops early if the policy that was due no longer is.
+    /// Step 2. It stops early if the policy that was expiring no longer is.
     pub async fn end_epochs(&self) -> Result<()> {
-        let is_ending = || self.is_closed() || self.life().policy_is(Phase::Due);
+        let is_ending = || self.is_closed() || self.life().policy_is(Phase::Expiring);
         let began = Instant::now();
         let end = async |number| {
             let partition = self.partition(number);

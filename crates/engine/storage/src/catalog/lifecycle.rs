@@ -158,25 +158,12 @@ pub async fn begin_drop(storage: &Storage, name: &str, seen: Option<Seen>) -> Re
         if descriptor.version == 0 {
             return Err(lost_descriptor(name));
         } else if descriptor.state == State::Live && descriptor.is_or_was(found.current.id) {
-            admit_drop(&mut descriptor.life, request)?;
+            descriptor.life.changes.admit(request, Subject::Drop, |later| later != Some(&Subject::Expiry))?;
             descriptor.state = State::Dropping;
         }
         Ok(())
     };
     storage.store.swap(&path, change).await
-}
-
-fn admit_drop(life: &mut Life, request: Change) -> Result<bool> {
-    life.changes.admit(request, Subject::Drop, |later| later != Some(&Subject::Expiry))
-}
-
-/// Gives the error that step 1 would meet on this descriptor.
-pub fn check_drop(live: &Descriptor, name: &str, seen: Option<Seen>) -> Result<()> {
-    let Some(Seen { incarnation, revision }) = seen else { return Ok(()) };
-    if !live.is_or_was(incarnation.0) {
-        return Err(unknown_tree(name));
-    }
-    admit_drop(&mut live.life.clone(), Change::new(revision, &Subject::Drop, 0)).map(drop)
 }
 
 /// Steps 2 and 3, if the descriptor is in the middle of a drop.

@@ -2,9 +2,8 @@
 //!
 //! Only a descriptor that lists an incarnation as retired gets its manifests closed, and only a closed manifest
 //! gets anything deleted. That a descriptor does not show it live proves nothing, since one can be lost.
-//! The exception is a store that is full, where a drop must [`make_room`] before it can write at all.
+//! On a full store, the descriptor's record of the drop is enough to [`make_room_to_collect`].
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,14 +13,12 @@ use itertools::Itertools;
 use object_store::ObjectMeta;
 use object_store::path::Path;
 use rootline_macros::boxed;
-use rootline_protocol::identity::Seen;
 use rootline_protocol::{Error, Result};
 use tokio::time::sleep;
 
 use super::gate::Gate;
 use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::catalog::{lifecycle, unknown_tree};
 use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::file::{Extent, Index, SlotKind};
 use crate::format::manifest::Manifest;
@@ -66,70 +63,14 @@ pub async fn collect_dropped(storage: &Arc<Storage>, name: &str, key: PartitionK
     empty(storage, key).await.map(|()| had_claims)
 }
 
-/// For a drop that a full store keeps from writing. Deletes a page of the files of the name's tree, or of an earlier
-/// one that is not collected yet, and says whether any were left.
-///
-/// A live tree is left alone if the drop would be refused now, and that is the error. Its first delete decides
-/// the drop, which from then on names no revision, so that no later change refuses it.
-#[boxed]
-pub async fn make_room_to_drop(storage: &Storage, name: &str, seen: &mut Option<Seen>) -> Result<bool> {
-    if make_room_to_collect(storage, name).await? {
-        return Ok(true);
-    }
-    let is_doomed = |live: &Descriptor| lifecycle::check_drop(live, name, *seen).map(|()| true);
-    let has_deleted = make_room(storage, name, is_doomed).await?;
-    seen.iter_mut().for_each(|seen| _ = seen.revision.take_if(|_| has_deleted));
-    Ok(has_deleted)
-}
-
-/// The same for trees whose drop is written.
+/// For a full store, which takes none of the writes that collecting needs. Deletes a page of the files of this name's trees
+/// whose drop is written, and says whether any were left. Slots stay, but for their spare copies, until writers are stopped.
 #[boxed]
 pub async fn make_room_to_collect(storage: &Storage, name: &str) -> Result<bool> {
-    make_room(storage, name, |_| Ok(false)).await
-}
-
-/// Whether the live tree lacks files. A full store takes no record of a drop that has begun, so that is its only trace.
-/// They may also be lost, so it lets no drop through.
-#[boxed]
-pub async fn may_have_made_room(storage: &Storage, name: &str) -> Result<bool> {
-    let (store, path) = (&storage.store, names::descriptor(name));
-    let Descriptor { current, .. } = store.load(&path, &Trace::default()).await?;
-    let look = |number| lacks_files(storage, PartitionKey { tree: current.id, number });
-    let lacks_any = try_join_all((0..current.partitions).map(look)).await?.contains(&true);
-    // The attempt that has begun may still be running.
-    let now: Descriptor = store.load(&path, &Trace::default()).await?;
-    if now.state == State::Live && now.is_or_was(current.id) {
-        Ok(lacks_any)
-    } else {
-        Err(unknown_tree(name))
-    }
-}
-
-async fn lacks_files(storage: &Storage, key: PartitionKey) -> Result<bool> {
-    let (store, trace) = (&storage.store, &Trace::default());
-    let before: Manifest = store.load(&key.manifest(), trace).await?;
-    let listed = store.list(&key.folder().path().join("data")).await?;
-    let listed = BTreeSet::from_iter(listed.into_iter().map(|object| object.location));
-    let after: Manifest = store.load(&key.manifest(), trace).await?;
-    let is_gone = |file| {
-        !listed.contains(&FileKey { folder: key.folder(), name: FileName::Data(file) }.path())
-            && after.named_files().contains(&file)
-    };
-    // The archive's files are only counted.
-    Ok(before.named_files().any(is_gone) || (listed.len() as u64) < before.stored().0.min(after.stored().0))
-}
-
-/// The levels go first, since they are derived. A tree without some of its runs gives `corrupt` and no wrong answer,
-/// which a tree without its last slots might. So those stay until the drop is written.
-async fn make_room(
-    storage: &Storage,
-    name: &str,
-    is_doomed: impl Fn(&Descriptor) -> Result<bool>,
-) -> Result<bool> {
     storage.witness.confirm(Duration::ZERO, &Trace::default()).await?;
-    let found: Descriptor = storage.store.load(&names::descriptor(name), &Trace::default()).await?;
-    let Descriptor { state, current, mut retired, .. } = found.clone();
-    if state == State::Dropping || state == State::Live && is_doomed(&found)? {
+    let Descriptor { state, current, mut retired, .. } =
+        storage.store.load(&names::descriptor(name), &Trace::default()).await?;
+    if state == State::Dropping {
         retired.push(current);
     }
     for &Incarnation { id: tree, partitions } in &retired {
@@ -139,7 +80,7 @@ async fn make_room(
             let page = storage.store.list_page(&data, &data, PAGE_OBJECTS).await?;
             let files = page.into_iter().map(|object| object.location).collect_vec();
             if !files.is_empty() {
-                tracing::warn!(%folder, "the object store is full, so a drop begins by deleting files");
+                tracing::warn!(%folder, "the object store is full, so a dropped tree's files go at once");
                 return storage.store.delete(&files).await.map(|()| true);
             }
         }
@@ -163,7 +104,7 @@ async fn delete_spare_copies(storage: &Storage, doomed: &[Incarnation]) -> Resul
             spare.extend(directory.entries.iter().all(is_doomed).then(|| directory.place.path(1)));
         }
         if !spare.is_empty() {
-            tracing::warn!(%log, "the object store is full, so a drop begins by deleting copies of slots");
+            tracing::warn!(%log, "the object store is full, so a dropped tree's spare slots go at once");
             return storage.store.delete(&spare).await.map(|()| true);
         }
     }

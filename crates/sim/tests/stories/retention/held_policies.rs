@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use rootline_protocol::{Code, Policy, Result, TreeDescription, TreeState};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Mishap, World};
+use rootline_sim::world::{Mishap, Trap, World};
 use rootline_sim::{Cluster, Tree, persist};
 
 use crate::kit::*;
@@ -18,11 +18,21 @@ pub fn drop_after(after_s: u64) -> Option<Policy> {
     Some(Policy { after_s, drop: true, keep: None })
 }
 
-pub async fn scene_with_policy(world: &Arc<World>, after_s: u64) -> (Arc<Cluster>, Arc<Tree>) {
+/// One that drops the tree once it has been idle for so long, and makes it due halfway.
+pub fn drop_at(idle_s: u64) -> Option<Policy> {
+    drop_after(idle_s / 2)
+}
+
+/// Of a policy of 1 or 2 s. The write that makes the tree due comes before the first step.
+pub fn trap_removal(world: &World, mishap: Mishap, step: usize) -> Trap {
+    trap_step(world, mishap, 1 + step)
+}
+
+pub async fn scene_with_policy(world: &Arc<World>, drop_at_s: u64) -> (Arc<Cluster>, Arc<Tree>) {
     let (cluster, tree) = scene(world, [1, 1, 1]).await;
     Pen::start(&tree, 5).await;
     fall_silent(&cluster).await;
-    tree.set_policy(drop_after(after_s)).await;
+    tree.set_policy(drop_at(drop_at_s)).await;
     cluster.excuses_stops.store(true, Relaxed);
     (cluster, tree)
 }
@@ -56,7 +66,7 @@ async fn restart_each_that_stops(cluster: &Cluster) {
 
 #[test]
 fn a_failover_revives_no_policy_whether_or_not_a_node_runs_through_it() {
-    for (stops_first, later) in [(false, None), (true, None), (false, drop_after(3600))] {
+    for (stops_first, later) in [(false, None), (true, None), (false, drop_at(3600))] {
         story(|world| async {
             let (world, later) = (world, later.clone());
             let (cluster, tree) = scene_with_policy(&world, 40).await;
@@ -75,7 +85,7 @@ fn a_failover_revives_no_policy_whether_or_not_a_node_runs_through_it() {
             }
             assert_held(&cluster, TreeState::Open).await;
 
-            tree.set_policy(drop_after(40)).await;
+            tree.set_policy(drop_at(40)).await;
             wait(38.0).await;
             assert!(!describe(&cluster).await.unwrap().policy_held);
             assert_dropped_within(&cluster, 30.0).await;
@@ -149,7 +159,7 @@ fn lose_a_change_and_its_node(after_s: Option<u64>) {
         wait(10.0 + world.dice.delay(1500).as_secs_f64()).await;
         cluster.kill("compact-0");
         let copy = world.store.bucket.lock().clone();
-        let later = after_s.and_then(drop_after);
+        let later = after_s.and_then(drop_at);
         cluster
             .call(&via, |node| async move { node.set_policy("main", None, later.as_ref()).await })
             .await
@@ -247,8 +257,8 @@ fn a_keeper_that_wakes_first_from_a_long_pause_of_all_nodes_drops_nothing() {
     story(|world| async move {
         let (cluster, tree) = scene_with_policy(&world, 3600).await;
         tree.close().await;
-        let drop = trap_step(&world, Mishap::Error, 1);
-        tree.set_policy(drop_after(2)).await;
+        let drop = trap_removal(&world, Mishap::Error, 1);
+        tree.set_policy(drop_at(2)).await;
         drop.sprung().await;
         NODES.iter().for_each(|name| cluster.pause(name));
         drop.release();
@@ -261,14 +271,14 @@ fn a_keeper_that_wakes_first_from_a_long_pause_of_all_nodes_drops_nothing() {
     });
 }
 
-/// The keeper never learns of it, and is due before the node that took the withdrawal reads it back.
+/// The keeper never learns of it, and would drop the tree before the node that took the withdrawal reads it back.
 #[test]
 fn a_withdrawal_that_is_lost_at_the_last_moment_is_noticed() {
     story(|world| async move {
         let (cluster, tree) = scene_with_policy(&world, 3600).await;
-        let due = trap_step(&world, Mishap::SlowReply, 0);
-        tree.set_policy(drop_after(2)).await;
-        let key = due.sprung().await.key;
+        let last_count = trap_removal(&world, Mishap::SlowReply, 0);
+        tree.set_policy(drop_at(2)).await;
+        let key = last_count.sprung().await.key;
         let blind = hold(&world, "compact-0", |request| request.reads(Object::Descriptor));
         wait(0.1).await;
         let (_, before) = world.store.bucket.lock().get(key.as_ref()).unwrap();
@@ -278,7 +288,7 @@ fn a_withdrawal_that_is_lost_at_the_last_moment_is_noticed() {
             .unwrap();
         world.store.bucket.lock().put(&key, before, &Default::default(), world.unix_ms()).unwrap();
         blind.release();
-        due.release();
+        last_count.release();
         restart_each_that_stops(&cluster).await;
         assert_held(&cluster, TreeState::Open).await;
     });
@@ -289,7 +299,7 @@ fn a_keeper_that_has_not_noticed_a_failover_drops_nothing() {
     story(|world| async move {
         let (cluster, tree) = scene_with_policy(&world, 3600).await;
         tree.close().await;
-        tree.set_policy(drop_after(10)).await;
+        tree.set_policy(drop_at(10)).await;
         wait(5.0).await;
         let dark = keep_in_the_dark(&world, "compact-0");
         let outage = world.store.trap_all(Mishap::Error, |request| request.is_from("compact-0"));
@@ -322,7 +332,7 @@ fn restarts_one_by_one_and_a_short_outage_hold_no_policy() {
     stories(0..8, |world| async move {
         let (cluster, tree) = scene_with_policy(&world, 3600).await;
         cluster.restart_all().await;
-        tree.set_policy(drop_after(100)).await;
+        tree.set_policy(drop_at(100)).await;
         for name in NODES.into_iter().chain(NODES) {
             wait(5.0).await;
             if world.dice.chance(0.5) {

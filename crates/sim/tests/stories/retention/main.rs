@@ -4,6 +4,7 @@
 mod kit;
 
 mod closing;
+mod due_trees;
 mod held_policies;
 mod late_changes;
 mod policies;

@@ -8,9 +8,11 @@ use rootline_sim::Cluster;
 use rootline_sim::layout::Object;
 use rootline_sim::world::{Mishap, World, simulate_for};
 
-use crate::held_policies::{NODES, assert_dropped_within, describe, drop_after, scene_with_policy};
+use crate::held_policies::{
+    NODES, assert_dropped_within, describe, drop_after, drop_at, scene_with_policy, trap_removal,
+};
 use crate::kit::*;
-use crate::pruning::{campaign, trap_step};
+use crate::pruning::campaign;
 
 async fn assert_open_for(cluster: &Cluster, seconds: f64) {
     wait(seconds).await;
@@ -26,7 +28,7 @@ fn each_setting_starts_the_time_anew_whatever_the_keeper_has_missed() {
             if is_paused {
                 cluster.pause("compact-0");
             }
-            for policy in [None, drop_after(640)].into_iter().skip(usize::from(!is_withdrawn)) {
+            for policy in [None, drop_at(640)].into_iter().skip(usize::from(!is_withdrawn)) {
                 let name = tree.name;
                 let set = cluster.call("query-0", move |node| async move {
                     node.set_policy(name, None, policy.as_ref()).await
@@ -89,8 +91,8 @@ fn nor_is_a_time_in_which_the_owner_cannot_write() {
 
 #[test]
 fn an_outage_within_one_long_wait_is_taken_off() {
-    stories(0..2, |world| async move {
-        let (cluster, _) = scene_with_policy(&world, 2560).await;
+    let outlast = |world| async move {
+        let (cluster, _) = scene_with_policy(&world, 2 * 2560).await;
         for _ in 0..10 {
             wait(10.0).await;
             cluster.pause("ingest-0");
@@ -98,9 +100,12 @@ fn an_outage_within_one_long_wait_is_taken_off() {
             cluster.resume("ingest-0");
             wait(20.0).await;
         }
-        assert_open_for(&cluster, 2200.0).await;
+        assert_open_for(&cluster, 2200.0 + 2560.0).await;
         assert_dropped_within(&cluster, 500.0).await;
-    });
+    };
+    for seed in 0..2 {
+        simulate_for(Duration::from_hours(2), seed, outlast).unwrap_or_else(|failure| panic!("{failure}"));
+    }
 }
 
 #[test]
@@ -122,14 +127,14 @@ fn a_tree_is_not_idle_while_its_writer_is_refused() {
 
 #[test]
 fn a_writer_that_comes_back_at_the_last_moment_keeps_its_tree_open() {
-    // The first write makes the policy due, and the second drops the tree.
+    // The first write ends the count, and the second drops the tree.
     for (mishap, step) in
         [(Mishap::SlowRequest, 0), (Mishap::SlowReply, 0), (Mishap::SlowRequest, 1), (Mishap::LandsLate, 1)]
     {
         story(|world| async move {
             let (cluster, tree) = scene(&world, [1, 1, 1]).await;
-            let (mut pen, write) = (Pen::start(&tree, 5).await, trap_step(&world, mishap, step));
-            tree.set_policy(drop_after(2)).await;
+            let (mut pen, write) = (Pen::start(&tree, 5).await, trap_removal(&world, mishap, step));
+            tree.set_policy(drop_at(2)).await;
             write.sprung().await;
             wait(0.1).await;
             pen.write(1).await;
@@ -148,7 +153,7 @@ fn a_policys_pruning_ends_at_any_step_if_the_policy_is_withdrawn_replaced_or_hel
         stories(0..6, |world| async move {
             let (cluster, tree) = campaign(&world, rootline_engine::Settings::tiny()).await;
             let is_held = world.dice.chance(0.3);
-            let write = trap_step(&world, if is_held { Mishap::Error } else { Mishap::SlowRequest }, step);
+            let write = trap_removal(&world, if is_held { Mishap::Error } else { Mishap::SlowRequest }, step);
             tree.set_policy(Some(Policy { after_s: 2, drop: false, keep: Some(keep("crash")) })).await;
             write.sprung().await;
             assert_eq!(describe(&cluster).await.unwrap().state, TreeState::Pruning);
@@ -189,7 +194,7 @@ fn a_node_that_is_gone_for_good_delays_a_policy_only_by_a_minute() {
         stories(0..2, |world| async move {
             let (cluster, tree) = scene(&world, [1, query_nodes, 1]).await;
             wait(5.0).await;
-            tree.set_policy(drop_after(10)).await;
+            tree.set_policy(drop_at(10)).await;
             cluster.kill("query-0");
             wait(80.0).await;
             let found = cluster.call("ingest-0", |node| async move { node.describe_tree("main").await });
@@ -248,7 +253,7 @@ fn a_policy_that_replaces_another_counts_from_its_reply() {
             tree.close().await;
         }
         tree.set_policy(drop_after(1)).await;
-        wait(0.8).await;
+        wait(1.8).await;
         describe(&cluster).await.expect("the policy has dropped the tree");
         assert_dropped_within(&cluster, 10.0).await;
     });

@@ -363,7 +363,7 @@ fn a_second_pruning_keeps_a_sample_of_the_first() {
 fn a_policy_waits_out_its_time_after_the_last_append_whatever_the_clocks_say() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 2]).await;
-        let (mut pen, policy) = (Pen::start(&tree, 5).await, Policy { after_s: 40, drop: true, keep: None });
+        let (mut pen, policy) = (Pen::start(&tree, 5).await, Policy { after_s: 20, drop: true, keep: None });
         tree.set_policy(Some(policy.clone())).await;
         wait(30.0).await;
         tree.set_policy(None).await;
@@ -438,8 +438,8 @@ fn a_policy_that_is_withdrawn_at_the_last_moment_drops_nothing() {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         Pen::start(&tree, 5).await;
         tree.close().await;
-        // The first write adds the idle time, and the second drops the tree.
-        let write = trap_step(&world, Mishap::SlowRequest, 1);
+        // Two writes add the idle time, and the third drops the tree.
+        let write = trap_step(&world, Mishap::SlowRequest, 2);
         tree.set_policy(Some(Policy { after_s: 1, drop: true, keep: None })).await;
         write.sprung().await;
         tree.set_policy(None).await;

@@ -1,6 +1,6 @@
 //! An administrator and a writer act at random, while requests and writes come late and nodes are paused or restarted.
 //!
-//! No tree may lose a node before its last confirmed policy's time has passed since both that setting and the last append.
+//! No tree may lose a node before its last confirmed policy's time has passed twice since both that setting and the last append.
 //! None of these faults may hold a policy.
 
 use std::sync::Arc;
@@ -38,7 +38,7 @@ impl Owner {
         };
         let allows = |(sent, policy): &(Instant, Option<Policy>)| {
             let idle_s = self.appended.max(*sent).elapsed().as_secs();
-            policy.as_ref().is_some_and(|policy| policy.drop == is_dropped && idle_s >= policy.after_s)
+            policy.as_ref().is_some_and(|policy| policy.drop == is_dropped && idle_s >= 2 * policy.after_s)
         };
         assert!(self.in_force.iter().any(allows), "nodes were removed too early under {:?}", self.in_force);
         true
@@ -90,7 +90,7 @@ impl Owner {
             } else if dice.chance(0.4) && !self.requests.is_empty() {
                 let _nobody_waits_for_it = self.send(dice.pick(&self.requests)).await;
             } else {
-                let (after_s, drop) = (dice.pick(&[2, 4, 6, 12]), dice.chance(0.5));
+                let (after_s, drop) = (dice.pick(&[1, 2, 3, 6]), dice.chance(0.5));
                 let policy = Policy { after_s, drop, keep: (!drop).then(|| keep("log")) };
                 self.set(dice.chance(0.7).then_some(policy), dice.chance(0.25)).await;
             }
