@@ -86,6 +86,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One scheme for the store's traffic](store-traffic.md)
 - [Throttling, and one write a second to a name](throttling.md)
 - [Hot objects, and a full store](hot-objects.md)
+- [Stores, gateways and machines that differ from ours](outside-faults.md)
 - [What requests cost](requests.md)
 - [A doubt is not an absence](doubt.md)
 

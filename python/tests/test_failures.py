@@ -3,6 +3,7 @@ import pickle
 import signal
 import socket
 import ssl
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -95,6 +96,24 @@ def test_another_kind_of_server_is_a_final_error(proxy: Proxy, status: int) -> N
     for call in calls:
         with pytest.raises(rootline.UnexpectedReply, match=proxy.url):
             call()
+
+
+@pytest.mark.parametrize("status", [200, 302, 404])
+def test_a_gateways_page_is_an_outage_once_the_cluster_has_answered(
+    tree: Tree, proxy: Proxy, status: int
+) -> None:
+    pages: list[Answer] = []
+    proxy.rule = lambda call: pages.pop() if pages else call.forward()
+    behind = Client(proxy.url).tree(tree.name)
+    with behind.writer() as w:
+        pages += [Answer(status, {}, b"<html>Back soon</html>")] * 2
+        append_chain(w, None, 3)
+    assert not pages
+    pages.append(Answer(status, {}, b"<html>Back soon</html>"))
+    assert pickle.loads(pickle.dumps(behind)).describe().nodes == 3
+    pages.append(Answer(400, {}, b"<html>Bad header</html>"))
+    with pytest.raises(rootline.UnexpectedReply):
+        behind.describe()
 
 
 @pytest.mark.parametrize(
@@ -272,6 +291,32 @@ def test_tls_needs_a_trusted_certificate(cluster: Cluster, tmp_path: Path) -> No
         assert Client([other_name, url], ca_file=tmp_path / "CA").trees() == ["secure"]
         with pytest.raises(rootline.TlsError):
             Client([other_name, url]).trees()
+
+
+def test_an_authority_that_nodes_take_is_taken_by_every_python(
+    cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def as_in_3_13(cafile: str) -> ssl.SSLContext:
+        context = default(cafile=cafile)
+        context.verify_flags |= ssl.VERIFY_X509_STRICT
+        return context
+
+    def issue(name: str, options: str) -> None:
+        words = f"openssl req -x509 -newkey rsa:2048 -nodes -keyout {name}.key -out {name} -subj /CN={name}"
+        subprocess.run(f"{words} {options}".split(), cwd=tmp_path, check=True, capture_output=True)
+
+    default, tls = ssl.create_default_context, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    monkeypatch.setattr(host.ssl, "create_default_context", as_in_3_13)
+    issue("root", "")
+    issue("ca", "-CA root -CAkey root.key")
+    issue(
+        "cert", "-CA ca -CAkey ca.key -addext basicConstraints=CA:FALSE -addext subjectAltName=IP:127.0.0.1"
+    )
+    tls.load_cert_chain(tmp_path / "cert", tmp_path / "cert.key")
+    with Proxy(cluster.urls("query")[0], tls) as secure:
+        Client(secure.url, ca_file=tmp_path / "ca").trees()
+        with pytest.raises(rootline.TlsError):
+            Client(secure.url, ca_file=tmp_path / "root").trees()
 
 
 def test_a_thread_rests_only_while_it_is_outside_openssl(

@@ -3,7 +3,7 @@
 use std::any::Any;
 use std::num::NonZero;
 use std::sync::{Arc, LazyLock, OnceLock};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -120,10 +120,25 @@ impl Host for Machine {
         used / self.cores + self.stolen.read(&std::fs::read_to_string("/proc/stat").unwrap_or_default())
     }
 
+    fn time_asleep(&self) -> Duration {
+        static BEGAN: LazyLock<(Duration, Instant)> = LazyLock::new(|| (time_since_boot(), Instant::now()));
+        let (since_boot, instant) = *BEGAN;
+        time_since_boot().saturating_sub(since_boot + instant.elapsed())
+    }
+
     fn unix_ms(&self) -> u64 {
         let now = SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64);
         now.saturating_add_signed(CLOCK_ERROR_SECONDS.saturating_mul(1000))
     }
+}
+
+/// With the time in suspension.
+fn time_since_boot() -> Duration {
+    #[cfg(target_os = "linux")]
+    let clock = ClockId::Boottime;
+    #[cfg(not(target_os = "linux"))]
+    let clock = ClockId::Monotonic;
+    Duration::try_from(clock_gettime(clock)).unwrap_or_default()
 }
 
 /// The time for which a virtual machine's cores had work while its host ran others. A node that loses much of it

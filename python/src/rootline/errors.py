@@ -135,7 +135,7 @@ class TlsError(FinalError):
 
 
 class UnexpectedReply(FinalError):
-    """What answered does not speak Rootline's protocol."""
+    """What answered does not speak Rootline's protocol. Once a call has succeeded, that is `Unavailable`."""
 
     code = "unexpected_reply"
 

@@ -137,6 +137,7 @@ class Transport:
         ca_file: str | None,
         retry_for: float,
         token_name: str = "",
+        has_worked: bool = False,
     ) -> None:
         """A pickle gives `token_name` in place of the header `Authorization`."""
         self.retry_for = retry_for
@@ -150,13 +151,15 @@ class Transport:
         if ca_file:  # A bad file fails here, and not in a retry.
             with forks.held_back():
                 self._tls()
+        #: Whether any call has succeeded, which shows that the URLs are a cluster's.
+        self._has_worked = has_worked
         self._failed_at: dict[str, float] = {}
         self._untrusted: set[str] = set()
         self._by_process: dict[int, _Connections] = {}
 
     def __reduce__(self) -> tuple[type[Self], tuple[object, ...]]:
         name = self._token_name if self._is_unpickled else tokens.name_of(self._token)
-        return type(self), (self._urls, self._headers, self._ca_file, self.retry_for, name)
+        return type(self), (self._urls, self._headers, self._ca_file, self.retry_for, name, self._has_worked)
 
     def json(self, method: str, path: str, **query: str | bytes | int | None) -> Any:
         return self.call(Request(method, path, query), Reply.json)
@@ -267,9 +270,17 @@ class Transport:
         def check_and_read(response: Response) -> T:
             reply = Reply(url, {name.title(): value for name, value in response.getheaders()}, response)
             self._untrusted.discard(url)
-            if response.status != 200:
-                raise errors.from_reply(url, response.status, reply.headers, reply.body())
-            return read(reply)
+            try:
+                if response.status != 200:
+                    raise errors.from_reply(url, response.status, reply.headers, reply.body())
+                answer = read(reply)
+            except errors.UnexpectedReply as page:
+                # A gateway that has no node to send to may answer 404, redirect, or show a page.
+                if self._has_worked and response.status != 400:
+                    raise errors.Unavailable(str(page)) from None
+                raise
+            self._has_worked = True
+            return answer
 
         headers = {"User-Agent": "rootline-python", **self._headers, **request.headers}
         # Not looked up earlier: a spawned worker gets its settings only after its arguments are unpickled.

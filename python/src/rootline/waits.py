@@ -11,6 +11,9 @@ R = TypeVar("R")
 
 def tls_context(ca_file: str | None) -> ssl.SSLContext:
     context = ssl.create_default_context(cafile=ca_file)
+    # As the nodes do, and whatever this Python's defaults are: any certificate in the file is an authority,
+    # also one without the `keyUsage` that `openssl req -x509` leaves out.
+    context.verify_flags = context.verify_flags & ~ssl.VERIFY_X509_STRICT | ssl.VERIFY_X509_PARTIAL_CHAIN
     context.sslsocket_class = _SecureSocket
     return context
 

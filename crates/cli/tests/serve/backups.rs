@@ -1,6 +1,6 @@
 //! `rootline backup`, `restore` and `verify --repair`, on stores of their own.
 
-use super::mock::Guarded;
+use super::mock::{Guarded, forward, mock};
 use super::*;
 
 async fn success(command: &mut Command) -> String {
@@ -158,6 +158,41 @@ async fn verify_changes_damaged_levels_only_when_it_is_asked_to() {
     let said = success(&mut rootline("verify t --repair", &[store])).await;
     assert!(said.starts_with("repair: ") && !said.contains("note: "), "{said}");
     assert!(success(&mut rootline("verify t", &[store])).await.starts_with("t is sound: 120 nodes"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_store_that_lists_out_of_order_takes_no_backup_and_gives_no_partial_restore() {
+    let (first, backups, second) = &(store().await, store().await, store().await);
+    let behind = backups.url().to_owned();
+    let backwards = mock(move |request| {
+        let ((head, body), behind) = (request.into_parts(), behind.clone());
+        async move {
+            let is_listing = head.uri.query().is_some_and(|query| query.contains("list-type"));
+            let (head, body) = forward(&behind, head, body).await.into_parts();
+            let mut body = axum::body::to_bytes(body, usize::MAX).await.unwrap();
+            let page = String::from_utf8_lossy(&body).into_owned();
+            if is_listing && let Some((start, end)) = page.find("<Contents>").zip(page.rfind("</Contents>")) {
+                let end = end + "</Contents>".len();
+                let keys = String::from_iter(
+                    Vec::from_iter(page[start..end].split_inclusive("</Contents>")).into_iter().rev(),
+                );
+                body = [&page[..start], &keys, &page[end..]].concat().into();
+            }
+            axum::response::Response::from_parts(head, body.into())
+        }
+    })
+    .await;
+    let words = |verb, url: &str| format!("{verb} --all --backups s3://bucket --backups-endpoint {url}");
+    let mut node = Node::spawn(&mut serve(&[first])).await;
+    node.started().await;
+    node.save_path(3).await;
+    Client::new(&node.url).unwrap().create_tree("a", None).await.unwrap();
+    success(&mut rootline(&words("backup", backups.url()), &[first])).await;
+
+    let [mut backup, mut restore] = [("backup", first), ("restore", second)]
+        .map(|(verb, store)| rootline(&words(verb, &backwards), &[store]));
+    let (backup, restore) = tokio::join!(failure(&mut backup), failure(&mut restore));
+    assert!(backup.contains("out of order") && restore.contains("out of order"), "{backup} {restore}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

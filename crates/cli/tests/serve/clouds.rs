@@ -91,14 +91,49 @@ async fn a_cluster_works_on_google_with_the_machines_role() {
     exercise(|words| on_store(words, "gs://bucket/prefix", &url, &variables)).await;
 }
 
+/// Its tokens are signed on the spot, with no request.
+fn google_key_file() -> String {
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_RSA_SHA256).unwrap().serialize_pem();
+    json!({"type": "service_account", "private_key": key, "private_key_id": "1", "client_email": "a@example.com"})
+        .to_string()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn googles_machine_role_is_used_whatever_login_the_home_folder_has() {
+    let shown = Arc::new(Mutex::new(Vec::new()));
+    let record = shown.clone();
+    let url = mock(move |request| {
+        std::future::ready(if request.uri().path().starts_with("/computeMetadata/") {
+            json!({"access_token": "of.the.instance", "expires_in": 3600}).to_string().into_response()
+        } else {
+            record.lock().unwrap().push(header(request.headers(), "authorization").to_owned());
+            StatusCode::FORBIDDEN.into_response()
+        })
+    })
+    .await;
+    let (home, host) = (tempfile::tempdir().unwrap(), url.strip_prefix("http://").unwrap());
+    let gcloud = home.path().join(".config/gcloud");
+    std::fs::create_dir_all(&gcloud).unwrap();
+    for login in [google_key_file(), "damaged".to_owned()] {
+        std::fs::write(gcloud.join("application_default_credentials.json"), login).unwrap();
+        let variables = [
+            ("ROOTLINE_CREDENTIALS", "instance"),
+            ("GCE_METADATA_HOST", host),
+            ("GCE_METADATA_IP", host),
+            ("HOME", home.path().to_str().unwrap()),
+        ];
+        let said = failure(&mut on_store("verify t", "gs://bucket", &url, &variables)).await;
+        assert!(said.contains("refuses these credentials"), "{said}");
+        assert!(shown.lock().unwrap().drain(..).all(|token| token == "Bearer of.the.instance"));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_on_google_takes_a_key_file_and_never_writes_a_name_twice_in_a_second() {
     let store = Standin::temporary(Profile::OneWriteASecond).await.unwrap();
     let url = start_google(&store).await;
-    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_RSA_SHA256).unwrap().serialize_pem();
-    let account = json!({"type": "service_account", "private_key": key, "private_key_id": "1", "client_email": "a@example.com"});
     let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, account.to_string()).unwrap();
+    std::fs::write(&file, google_key_file()).unwrap();
     let host = url.strip_prefix("http://").unwrap();
     let variables = [("GCE_METADATA_HOST", host), ("GCE_METADATA_IP", host)];
     let command = || on_store("serve --role ingest --listen 127.0.0.1:0", "gs://bucket", &url, &variables);

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{ACCEPT, AUTHORIZATION, CONTENT_TYPE};
+use http::header::{ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use http_body_util::Full;
 use parking_lot::Mutex;
@@ -130,7 +130,8 @@ pub(crate) struct Transport {
 impl Transport {
     pub fn new(urls: &str, options: &Options) -> Result<Transport> {
         let cluster = Cluster::new(urls, options)?;
-        let mut headers = HeaderMap::new();
+        // Without it, a gateway may compress replies.
+        let mut headers = HeaderMap::from_iter([(ACCEPT_ENCODING, HeaderValue::from_static("identity"))]);
         if let Some(token) = &options.token {
             let mut value = header_value("token", &format!("Bearer {}", token.trim()))?;
             value.set_sensitive(true);
@@ -195,6 +196,7 @@ impl Transport {
                 match async { read(Reply { haste, ..self.send(&node, request, age).await? }).await }.await {
                     Err(error) if request.is_retried_after(&error) => error,
                     result => {
+                        result.iter().for_each(|_| self.router.cluster.note_answer());
                         let saved = request.ids.iter().filter(|_| result.is_ok());
                         saved.for_each(|ids| self.window.widen(ids, sent.elapsed()));
                         return Outcome { result, retries };
@@ -330,7 +332,11 @@ impl Transport {
         }
         let (head, body) = response.into_parts();
         let reply = Reply { head, body, node: node.clone(), rival, timeout, haste: None };
-        if reply.head.status == StatusCode::OK { Ok(reply) } else { Err(reply.into_error().await) }
+        if reply.head.status == StatusCode::OK {
+            Ok(reply)
+        } else {
+            Err(reply.into_error(self.router.cluster.has_answered()).await)
+        }
     }
 }
 

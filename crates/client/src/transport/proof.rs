@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use http::Uri;
-use http::header::HOST;
+use http::header::{ACCEPT_ENCODING, HOST};
 use http_body_util::{BodyExt, Empty, Limited};
 use rootline_protocol::identity::Proof;
 use tokio::time::{Instant, timeout};
@@ -85,7 +85,9 @@ impl Challenge {
 
     async fn ask(&self, stream: &mut Stream) -> Result<Bytes, Failure> {
         let host = self.url.authority().map_or("", |authority| authority.as_str());
-        let request = http::Request::get(self.url.path()).header(HOST, host).body(Empty::<Bytes>::new())?;
+        let request =
+            http::Request::get(self.url.path()).header(HOST, host).header(ACCEPT_ENCODING, "identity");
+        let request = request.body(Empty::<Bytes>::new())?;
         let (mut sender, connection) = hyper::client::conn::http1::handshake(stream).await?;
         let answer = async {
             let body = sender.send_request(request).await?.into_body();

@@ -71,7 +71,9 @@ impl Reply {
     }
 
     /// The error that a reply other than 200 stands for. It may come from a load balancer.
-    pub(super) async fn into_error(self) -> Error {
+    ///
+    /// A gateway that has no node to send to may answer 404, or redirect. So may a wrong URL, but not one that `has_worked`.
+    pub(super) async fn into_error(self, has_worked: bool) -> Error {
         let (status, url) = (self.head.status, self.node.url.clone());
         let retry_after_ms = self.head.headers.get(RETRY_AFTER).and_then(milliseconds_to_wait);
         let body = match self.bytes().await {
@@ -85,6 +87,7 @@ impl Reply {
                 413 | 414 | 431 => Code::TooLarge,
                 429 => Code::Overloaded,
                 408 | 500.. => Code::Unavailable,
+                other if has_worked && other != 400 => Code::Unavailable,
                 _ => Code::BadRequest,
             };
             let error = code.error(format!("{url} answered {status}, and not as a Rootline node would"));

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use http::Uri;
@@ -28,6 +28,7 @@ pub(super) struct Cluster {
     /// The given nodes, and those named by `Rootline-Route`.
     known: Mutex<HashMap<String, Arc<Node>>>,
     routers: AtomicUsize,
+    has_answered: AtomicBool,
 }
 
 impl Cluster {
@@ -42,7 +43,23 @@ impl Cluster {
             return Err(Code::BadRequest.error("no URL was given"));
         }
         let known = Mutex::new(given.iter().map(|node| (node.url.clone(), node.clone())).collect());
-        Ok(Arc::new(Cluster { connector, probes, given, known, routers: AtomicUsize::new(0) }))
+        Ok(Arc::new(Cluster {
+            connector,
+            probes,
+            given,
+            known,
+            routers: 0.into(),
+            has_answered: false.into(),
+        }))
+    }
+
+    pub fn note_answer(&self) {
+        self.has_answered.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether any call has succeeded, which shows that the URLs are a cluster's.
+    pub fn has_answered(&self) -> bool {
+        self.has_answered.load(Ordering::Relaxed)
     }
 
     /// A refused certificate fails a call only if no given node is left.

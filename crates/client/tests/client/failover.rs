@@ -35,6 +35,28 @@ async fn a_retry_is_identical_and_waits_as_long_as_it_was_told() {
 }
 
 #[tokio::test]
+async fn a_gateways_page_is_an_outage_once_the_cluster_has_answered() {
+    for (status, is_outage) in [(404, true), (302, true), (421, true), (400, false), (403, false)] {
+        let gateway = Mock::answering(move |seen| match seen.number {
+            0 | 2 => (StatusCode::from_u16(status).unwrap(), "page not found").into_response(),
+            _ => saved(BATCH),
+        })
+        .await;
+        let client = gateway.client();
+        assert!(!append(&client).await.unwrap_err().is_retryable());
+        assert_eq!(append(&client).await, Ok(0));
+        assert_eq!(append(&client).await.ok(), is_outage.then_some(1), "{status}");
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_is_told_not_to_compress() {
+    let gateway = Mock::agreeable().await;
+    gateway.client().list_trees().await.unwrap();
+    assert_eq!(gateway.calls()[0].headers["accept-encoding"], "identity");
+}
+
+#[tokio::test]
 async fn batches_behind_one_that_an_overloaded_node_refused_wait_until_it_is_saved() {
     let node = Mock::answering(|seen| match u64::from(seen.body[0]) {
         _ if seen.number < 12 => refuse(Error { retry_after_ms: Some(1), ..Error::overloaded("busy") }),

@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use futures::TryFutureExt;
 use http_body_util::BodyExt;
 use hyper::Method;
+use hyper::header::{ACCEPT_ENCODING, HeaderValue};
 use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpResponseBody,
     HttpService,
@@ -82,6 +83,8 @@ impl Connector {
             .http1_only()
             // A redirect could lead to another host, or to plain text.
             .redirect(reqwest::redirect::Policy::none())
+            // Without it, a gateway may compress replies.
+            .default_headers([(ACCEPT_ENCODING, HeaderValue::from_static("identity"))].into_iter().collect())
             .no_gzip()
             .no_brotli()
             .no_zstd()

@@ -5,6 +5,7 @@ mod checkup;
 mod connector;
 mod diagnosis;
 mod dns;
+mod google;
 mod marker;
 mod pages;
 mod renewal;

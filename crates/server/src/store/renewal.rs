@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 /// Credentials that the library has handed out last at least this long.
-const SURELY_VALID: Duration = Duration::from_secs(4 * 60);
+pub const SURELY_VALID: Duration = Duration::from_secs(4 * 60);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 type Source<T> = Arc<dyn CredentialProvider<Credential = T>>;

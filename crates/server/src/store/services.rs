@@ -15,6 +15,7 @@ use reqwest::Url;
 
 use super::bucket::{Bucket, Service};
 use super::connector::Connector;
+use super::google::MachineToken;
 use super::renewal::Renewing;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, clap::ValueEnum)]
@@ -120,7 +121,7 @@ impl Client<'_> {
             Credentials::Static => {
                 builder.with_application_credentials(required_file("GOOGLE_APPLICATION_CREDENTIALS")?)
             }
-            Credentials::Instance => builder,
+            Credentials::Instance => builder.with_credentials(MachineToken::new(&self.connector)),
             _ => bail!("gs:// takes --credentials static or instance, which is also GKE's workload identity"),
         })
     }

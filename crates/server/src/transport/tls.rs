@@ -69,8 +69,8 @@ impl TlsArgs {
         let Err(error) = self.verify_own_chain(url) else { return true };
         if error.downcast_ref().is_some_and(is_an_authoritys) {
             tracing::warn!(
-                "--tls-cert is an authority's certificate, which other nodes refuse unless it is itself in their \
-                 --tls-ca: add it there, or issue it with basicConstraints=CA:FALSE"
+                "--tls-cert is an authority's certificate, which other nodes refuse unless it, or the one that \
+                 signed it, is in their --tls-ca: add it there, or issue it with basicConstraints=CA:FALSE"
             );
         }
         false

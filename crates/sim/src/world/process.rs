@@ -38,6 +38,7 @@ struct State {
     tasks: Vec<AbortHandle>,
     clock_error_ms: i64,
     busy_time: Duration,
+    time_asleep: Duration,
     steps: (Duration, u64),
     /// On a slow machine: what a step costs, and when its one core is next free.
     core: Option<(Duration, Instant)>,
@@ -113,6 +114,11 @@ impl Process {
     /// Otherwise computing takes no simulated time, so a story says how busy a process has been.
     pub fn add_busy_time(&self, time: Duration) {
         self.state.lock().busy_time += time;
+    }
+
+    /// As if the machine had just been suspended for this long, which its timers do not notice.
+    pub fn add_time_asleep(&self, time: Duration) {
+        self.state.lock().time_asleep += time;
     }
 
     fn start<T: Send + 'static>(&self, work: impl Future<Output = T> + Send + 'static) -> JoinHandle<T> {
@@ -191,6 +197,10 @@ impl Host for Process {
 
     fn busy_time(&self) -> Duration {
         self.state.lock().busy_time
+    }
+
+    fn time_asleep(&self) -> Duration {
+        self.state.lock().time_asleep
     }
 
     fn unix_ms(&self) -> u64 {

@@ -1,5 +1,6 @@
 //! One process's [`ObjectStore`]: each call becomes the requests that the S3 client would send.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
 
@@ -145,8 +146,16 @@ impl ObjectStore for StoreClient {
         self.pages(prefix, offset.to_string())
     }
 
-    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
-        Err(unused("list_with_delimiter"))
+    async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
+        let (listed, prefix) = (self.list(prefix), &prefix.cloned().unwrap_or_default());
+        let (mut folders, mut objects) = (BTreeSet::new(), Vec::new());
+        for object in listed.try_collect::<Vec<_>>().await? {
+            match &Vec::from_iter(object.location.prefix_match(prefix).into_iter().flatten())[..] {
+                [folder, _, ..] => _ = folders.insert(prefix.clone().join(folder.clone())),
+                _ => objects.push(object.clone()),
+            }
+        }
+        Ok(ListResult { common_prefixes: Vec::from_iter(folders), objects, extensions: Default::default() })
     }
 
     async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {

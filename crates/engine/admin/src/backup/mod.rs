@@ -36,7 +36,6 @@ use std::sync::Arc;
 pub use copier::copy_fences;
 pub use files::data_files;
 use object_store::ObjectStore;
-use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 pub use project::{back_up_project, restore_project};
 pub use records::{Records, back_up_with_records, restore_with_records};
@@ -50,6 +49,7 @@ use crate::catalog::Catalog;
 use crate::format::names;
 use crate::lsm::Storage;
 use crate::project::name_of;
+use crate::store::refuse_if_it_lists_badly;
 
 const MEMORY_BYTES: u64 = 1 << 30;
 /// Each needs only what was written during the one before, so they get shorter if copying is the faster.
@@ -102,15 +102,17 @@ pub async fn list_backups(environment: Environment, backups: Arc<dyn ObjectStore
     let environment = Environment { store: backups, stripes: 1, ..environment };
     let (storage, all) =
         (Storage::new(&environment, Settings::for_memory(MEMORY_BYTES), Role::Ingest), names::BACKUPS.into());
-    let (mut trees, mut after) = (Vec::new(), Path::from(names::BACKUPS));
-    while let Some(object) = storage.store.list_page(&all, &after, 1).await?.pop() {
-        after = object.location;
-        if let [_, tree, _, ..] = Vec::from_iter(after.as_ref().split('/'))[..]
-            && validate_tree_name(tree).is_ok()
+    let mut trees = Vec::new();
+    for folder in storage.store.list_folders(&all).await? {
+        if let Some(tree) = folder.filename().filter(|tree| validate_tree_name(tree).is_ok())
+            && !storage
+                .store
+                .list_page(&folder, &folder, 1)
+                .await
+                .map_err(refuse_if_it_lists_badly)?
+                .is_empty()
         {
             trees.push(tree.to_owned());
-            // Every key in its folder sorts before this, since a slash does before a 0.
-            after = names::backup_folder(&format!("{tree}0"));
         }
     }
     Ok(trees)

@@ -54,7 +54,7 @@ pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tre
 }
 
 async fn stage_incarnation(tree: Arc<Tree>, backup: Arc<Storage>) -> Result<Staged> {
-    backup.store.probe_conditional_writes().await?;
+    backup.store.check_fitness().await?;
     let (version, previous) = unfinished::load_unless_lost(&backup, &tree.name).await?;
     if previous.is_none() {
         unfinished::mark(&backup).await?;

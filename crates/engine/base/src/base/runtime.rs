@@ -15,6 +15,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use rootline_protocol::{Error, Result};
 use tokio::sync::{SetOnce, oneshot};
+use tokio::time::Instant;
 
 use super::clock::Clock;
 use super::metrics::Metrics;
@@ -78,6 +79,10 @@ pub trait Host: Send + Sync {
     }
     /// A first guess at the store's time. All waiting uses `tokio::time`.
     fn unix_ms(&self) -> u64;
+    /// How long the machine has been suspended in all. `tokio::time` stands still meanwhile.
+    fn time_asleep(&self) -> Duration {
+        Duration::ZERO
+    }
     /// The time that this process has used of each core, and that its machine's host has taken from them. Without
     /// it, no partition moves for load.
     fn busy_time(&self) -> Duration {
@@ -201,6 +206,11 @@ impl Runtime {
     /// The cluster's time, which never steps back, and is otherwise near the store's. No saved node depends on it.
     pub fn unix_ms(&self) -> u64 {
         self.clock.unix_ms()
+    }
+
+    /// A clock that goes on while the machine is suspended, for the age of what others may have changed meanwhile.
+    pub fn now_counting_sleep(&self) -> Instant {
+        Instant::now() + self.host.time_asleep()
     }
 
     pub fn cores(&self) -> usize {

@@ -7,6 +7,8 @@ mod listing;
 mod liveness;
 mod neighbours;
 mod probe;
+#[cfg(test)]
+mod quirks;
 mod replace;
 mod replies;
 mod slots;
@@ -27,7 +29,7 @@ use bytes::Bytes;
 pub use cache::{Cache, Cached, Stored};
 use futures::future::{BoxFuture, ready};
 use futures::{FutureExt, StreamExt, TryStreamExt};
-pub use listing::{PAGE_OBJECTS, note_next_page};
+pub use listing::{PAGE_OBJECTS, note_next_page, start_of};
 pub use liveness::{Exchange, PROBE_KEYS, PROBE_TIME, Stall};
 pub use neighbours::{BULK_GAP_BYTES, JOB_GAP_BYTES, neighbours};
 use object_store::path::Path;
@@ -35,7 +37,7 @@ use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, Object
 use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
 pub use replace::{Examined, Held};
-pub use replies::{FULL, Throttling, had_no_reply, is_full};
+pub use replies::{FULL, Throttling, had_no_reply, is_full, is_out_of_versions, refuse_if_it_lists_badly};
 use replies::{found, written};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};

@@ -3,9 +3,15 @@
 use std::error::Error;
 
 use object_store::{Error as StoreError, RetryError};
+use rootline_protocol::Code;
 
 pub const FULL: &str =
     "the object store is full, and takes no write until a tree is dropped or it is given more room";
+const OUT_OF_VERSIONS: &str = "an object has as many versions as the object store allows, and takes no write until \
+                               old ones are removed; give the bucket a rule that keeps only the newest";
+pub(super) const BAD_LISTING: &str = "the object store does not list as S3 does";
+/// S3's longest has about 50 letters.
+const CODE_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Throttling {
@@ -40,13 +46,49 @@ impl Throttling {
 }
 
 /// For a request that is given up after this `last` failure.
+///
+/// Any caller may get this error. So it has neither the request's URL nor the reply's body, which may repeat credentials.
 pub fn given_up(last: &(dyn Error + 'static)) -> rootline_protocol::Error {
+    tracing::debug!(%last, "a request to the object store is given up");
     let reply = causes(last).last().map(ToString::to_string).unwrap_or_default();
+    if is_bad_listing(&reply) {
+        return rootline_protocol::Error::unavailable(reply);
+    }
     // MinIO and Ceph say the second when a bucket has used its quota.
     let is_full =
         ["507 Insufficient Storage", "QuotaExceeded</Code>"].iter().any(|sign| reply.contains(sign));
-    let what = if is_full { FULL } else { "the object store does not answer" };
-    rootline_protocol::Error::unavailable(format!("{what}: {last}"))
+    let what = match code_in(&reply) {
+        _ if is_full => FULL,
+        Some("MaxVersionsExceeded") => OUT_OF_VERSIONS,
+        _ => "the object store does not answer",
+    };
+    let status = causes(last).find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
+    rootline_protocol::Error::unavailable(match (status, code_in(&reply)) {
+        (Some(status), Some(code)) => format!("{what}: {status}, {code}"),
+        (Some(status), None) => format!("{what}: {status}"),
+        (None, _) => format!("{what}: {reply}"),
+    })
+}
+
+/// The name that the stores give an error in their XML.
+fn code_in(reply: &str) -> Option<&str> {
+    let (code, _) = reply.split_once("<Code>")?.1.split_once("</Code>")?;
+    let is_name = code.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'.');
+    (is_name && code.len() <= CODE_BYTES).then_some(code)
+}
+
+/// Whether a write was [given up](given_up) for the store's limit on one object's versions.
+pub fn is_out_of_versions(error: &rootline_protocol::Error) -> bool {
+    error.message.contains(OUT_OF_VERSIONS)
+}
+
+/// For a check or a command. A bad listing has been asked for until its deadline, so it is no accident.
+pub fn refuse_if_it_lists_badly(error: rootline_protocol::Error) -> rootline_protocol::Error {
+    if is_bad_listing(&error) { Code::BadRequest.error(error.message) } else { error }
+}
+
+pub(super) fn is_bad_listing(failure: &impl ToString) -> bool {
+    failure.to_string().contains(BAD_LISTING)
 }
 
 /// Whether a write was [given up](given_up) for want of room.
@@ -106,8 +148,8 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn only_a_404_that_names_the_object_shows_it_absent() {
+    /// A read from a store that gives this reply.
+    async fn read(status: u16, body: &str) -> object_store::Result<object_store::GetResult> {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let store = AmazonS3Builder::new()
             .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -116,15 +158,36 @@ mod tests {
             .with_access_key_id("test")
             .with_secret_access_key("test");
         let (store, key) = (store.build().unwrap(), "key".into());
+        let reply = async {
+            let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
+            while !request.next_line().await.unwrap().unwrap().is_empty() {}
+            let reply = format!("HTTP/1.1 {status} Refused\r\nConnection: close\r\n\r\n{body}");
+            request.get_mut().write_all(reply.as_bytes()).await.unwrap();
+        };
+        tokio::join!(store.get(&key), reply).0
+    }
+
+    #[tokio::test]
+    async fn only_a_404_that_names_the_object_shows_it_absent() {
         for body in ["<Code>NoSuchKey</Code>", "<Code>NoSuchBucket</Code>", "<h1>Not Found</h1>"] {
-            let reply = async {
-                let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
-                while !request.next_line().await.unwrap().unwrap().is_empty() {}
-                let reply = format!("HTTP/1.1 404 Not Found\r\nConnection: close\r\n\r\n{body}");
-                request.get_mut().write_all(reply.as_bytes()).await.unwrap();
-            };
-            let (read, ()) = tokio::join!(store.get(&key), reply);
-            assert_eq!(matches!(found(read), Ok(None)), body.contains("NoSuchKey"), "{body}");
+            assert_eq!(
+                matches!(found(read(404, body).await), Ok(None)),
+                body.contains("NoSuchKey"),
+                "{body}"
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_caller_learns_only_the_status_and_the_code_of_a_refusal() {
+        for (status, body, said) in [
+            (400, "<Code>ExpiredToken</Code><Token-0>secret</Token-0>", "400 Bad Request, ExpiredToken"),
+            (403, "<html>Authorization: secret</html>", "403 Forbidden"),
+            (403, "<Code>no such token: secret</Code>", "403 Forbidden"),
+            (404, "<Code>NoSuchBucket</Code><BucketName>b</BucketName>", "404 Not Found, NoSuchBucket"),
+        ] {
+            let error = given_up(&read(status, body).await.unwrap_err());
+            assert_eq!(error.message, format!("the object store does not answer: {said}"));
         }
     }
 

@@ -40,7 +40,7 @@ pub async fn enter(
 
 async fn leave_a_trace(storage: &Storage, role: Role) -> Result<()> {
     // guard store-probe: drop
-    storage.store.probe_conditional_writes().await?;
+    storage.store.check_fitness().await?;
     storage.store.shut_earlier_releases_out().await?;
     storage.witness.start(role).await
 }

@@ -159,7 +159,7 @@ impl Catalog {
     pub async fn read(&self, name: &str, trace: &Trace) -> Result<(Descriptor, Option<Arc<Tree>>)> {
         let (Storage { store, witness, .. }, path) = (&*self.storage, names::descriptor(name));
         let (began, seen) =
-            (Instant::now(), self.open.lock().get(name).map_or(0, |opened| opened.tree.version()));
+            (self.now(), self.open.lock().get(name).map_or(0, |opened| opened.tree.version()));
         let (own, beside) = (trace.fork(), trace.fork());
         // Boxed, or every request that may come here would hold room for it.
         let reads = Box::pin(try_join(
@@ -247,7 +247,7 @@ impl Catalog {
     /// Keeps a tree that anything still holds, since only the catalog's copy learns that it has grown.
     pub fn forget_idle(&self) {
         let is_idle = |_: &String, opened: &mut Opened| {
-            opened.confirmed.elapsed() >= self.storage.settings.idle_after
+            self.now() - opened.confirmed >= self.storage.settings.idle_after
                 && Arc::strong_count(&opened.tree) == 1
         };
         let mut open = self.open.lock();
@@ -265,6 +265,11 @@ impl Catalog {
     /// The incarnation `id`, if this node has it open.
     pub fn opened(&self, id: u64) -> Option<Arc<Tree>> {
         self.open.lock().values().find_map(|opened| opened.tree.incarnation(id))
+    }
+
+    /// A tree may be dropped or pruned while this machine is suspended.
+    fn now(&self) -> Instant {
+        self.storage.runtime.now_counting_sleep()
     }
 
     fn install(&self, name: &str, descriptor: &Descriptor, began: Instant) -> Option<Arc<Tree>> {
@@ -286,7 +291,7 @@ impl Catalog {
             tree: tree.clone(),
             version: descriptor.version,
             confirmed: began,
-            answered: Instant::now(),
+            answered: self.now(),
             renewal: None,
         };
         open.insert(name.to_owned(), opened);
@@ -295,15 +300,15 @@ impl Catalog {
 
     /// Renews a tree in the background while it is in use, so that an idle tree costs no requests.
     fn cached(self: &Arc<Self>, name: &str, freshness: Freshness) -> Option<Arc<Tree>> {
-        let lifetime = self.storage.settings.descriptor_lifetime;
+        let (lifetime, now) = (self.storage.settings.descriptor_lifetime, self.now());
         let mut open = self.open.lock();
         let opened = open.get_mut(name)?;
         let is_renewing = opened.renewal.as_ref().is_some_and(|renewal| renewal.strong_count() > 0);
-        let is_only_slow = is_renewing || opened.answered.elapsed() < lifetime;
+        let is_only_slow = is_renewing || now - opened.answered < lifetime;
         let may_be_stale = freshness == Freshness::Commits && !opened.tree.is_closed() && is_only_slow;
-        if opened.confirmed.elapsed() >= lifetime && !may_be_stale {
+        if now - opened.confirmed >= lifetime && !may_be_stale {
             return None;
-        } else if opened.confirmed.elapsed() > lifetime * 2 / 3 && opened.renewal.is_none() {
+        } else if now - opened.confirmed > lifetime * 2 / 3 && opened.renewal.is_none() {
             let (catalog, name, renewal) = (self.clone(), name.to_owned(), Arc::new(()));
             opened.renewal = Some(Arc::downgrade(&renewal));
             self.storage

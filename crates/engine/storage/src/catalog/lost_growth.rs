@@ -11,6 +11,7 @@ use super::Tree;
 use super::lifecycle::change_open;
 use crate::format::life::Appends;
 use crate::format::names::{self, PartitionKey};
+use crate::store::start_of;
 
 /// The tree with those partitions, if it lacks any. A `dry_run` keeps them in memory.
 #[boxed]
@@ -41,7 +42,7 @@ pub async fn stored_partitions(tree: &Tree) -> Result<u16> {
     let mut searched_to = folder.clone();
     for start in unknown.iter().map(|key| key.folder().path()).sorted().collect_vec() {
         if start > searched_to {
-            let Some(next) = store.list_page(&folder, &start, 1).await?.pop() else { break };
+            let Some(next) = store.list_page(&folder, &start_of(&start), 1).await?.pop() else { break };
             searched_to = next.location.clone();
             found.push(next);
         }

@@ -17,7 +17,7 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::format::names::{self, LogId, Place};
 use crate::format::slot::{Directory, is_fence};
-use crate::store::PAGE_OBJECTS;
+use crate::store::{PAGE_OBJECTS, start_of};
 
 const READS_IN_FLIGHT: usize = 64;
 
@@ -83,7 +83,8 @@ impl Keys {
     pub async fn logs_with_slots(&self, writer: Option<u64>) -> Result<BTreeSet<LogId>> {
         let in_copy = async |copy| {
             let (folder, mut logs) = (names::logs(copy), BTreeSet::new());
-            let mut after = writer.map_or(folder.clone(), |writer| LogId { writer, serial: 0 }.folder(copy));
+            let mut after =
+                writer.map_or(folder.clone(), |writer| start_of(&LogId { writer, serial: 0 }.folder(copy)));
             loop {
                 let mut page = self.store.list_page(&folder, &after, PAGE_OBJECTS).await?;
                 page.retain(|object| {
@@ -106,7 +107,9 @@ impl Keys {
         let folder = names::ACKS.into();
         let keys = match writer {
             Some(writer) => {
-                self.store.list_page(&folder, &LogId { writer, serial: 0 }.acks(), PAGE_OBJECTS).await?
+                self.store
+                    .list_page(&folder, &start_of(&LogId { writer, serial: 0 }.acks()), PAGE_OBJECTS)
+                    .await?
             }
             None => self.store.list(&folder).await?,
         };

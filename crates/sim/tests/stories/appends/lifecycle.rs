@@ -51,6 +51,21 @@ fn a_draining_owner_fails_no_append() {
 }
 
 #[test]
+fn a_machine_that_wakes_from_suspension_reads_no_dropped_tree() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 2, 1], Settings::for_memory(256 << 20)).await;
+        let leaf = Pen::start(&tree, 5).await.leaf();
+        tree.path("query-1", leaf).await.unwrap();
+        cluster.pause("query-1");
+        tree.expect_drop();
+        cluster.call("query-0", |node| async move { node.drop_tree("main", None).await }).await.unwrap();
+        cluster.process("query-1").add_time_asleep(Duration::from_secs(20));
+        cluster.resume("query-1");
+        assert_eq!(tree.path("query-1", leaf).await.unwrap_err().code, Code::UnknownTree);
+    });
+}
+
+#[test]
 fn a_stalled_writer_cannot_revive_a_dropped_tree() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;

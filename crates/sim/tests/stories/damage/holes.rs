@@ -433,6 +433,8 @@ fn a_damaged_second_record_of_a_name_is_reported_and_mended_by_its_next_use() {
             let (cluster, _) = scene(&world, [1, 1, 0]).await;
             let open = |node: Node| async move { Ok(node.open_named_stream("main", "a").await?.value) };
             let first_id = persist(|| cluster.call("query-0", open)).await.unwrap();
+            // The owner is still noting its first use of the tree, and would mend the record before it is reported.
+            wait(1.0).await;
             let key = world.stored(object).remove(0);
             world.store.bucket.lock().damage(&key, |bytes| bytes[7] ^= 1);
             assert!(cluster.verify("main").await.unwrap().problems[0].contains(&key));

@@ -127,7 +127,9 @@ fn a_writer_finishes_a_close_whose_node_has_died() {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let mut pen = Pen::start(&tree, 5).await;
         tree.model.lock().close_requested = true;
-        let begun = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Descriptor));
+        let begun = world.store.trap_next(Mishap::SlowReply, |request| {
+            request.is_from("query-0") && request.writes(Object::Descriptor)
+        });
         let close = cluster.call("query-0", |node| async move { node.close_tree("main", None).await });
         let kill = async {
             begun.sprung().await;

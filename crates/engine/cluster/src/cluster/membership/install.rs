@@ -18,6 +18,7 @@ use crate::cluster::roster::last_resorts;
 use crate::cluster::timing::{FORGOTTEN_AFTER, HEARTBEAT, RENEWAL, SLOW_WINDOW};
 use crate::format::names::ROSTER;
 use crate::format::roster::{MemberId, StoredRoster};
+use crate::store::is_out_of_versions;
 
 /// A node that can be called has a seat well before this many.
 const UNSEATED_ROSTERS: u32 = 6;
@@ -53,13 +54,22 @@ impl Membership {
         }
     }
 
+    /// Fails while no member could replace another, although the store takes other writes.
+    pub fn check_roster_is_writable(&self) -> Result<()> {
+        self.state.lock().version_limit.clone().map_or(Ok(()), Err)
+    }
+
     /// Writes `next` unless the roster that it was made from has been replaced.
     pub(super) async fn write_roster(&self, next: StoredRoster) -> Result<()> {
         let up_since_ms = self.next_up_since_ms(&next).await;
         let next = StoredRoster { up_since_ms, written_ms: Some(self.runtime().unix_ms()), ..next };
         let gist = |state: &State| (state.stored.coordinator, state.stored.epoch, state.stored.pins.clone());
         let before = gist(&self.state.lock());
-        self.install_from_store(next.version, self.store.replace_roster(next).await?).await?;
+        let (version, written) = (next.version, self.store.replace_roster(next).await);
+        if let Some(refusal) = written.as_ref().err().filter(|error| is_out_of_versions(error)) {
+            self.state.lock().version_limit = Some(refusal.clone().at(ROSTER));
+        }
+        self.install_from_store(version, written?).await?;
         // While nodes disagree on a partition's owner, its appends wait.
         let state = self.state.lock();
         if state.coordinator.is_some() && gist(&state) != before {
@@ -144,7 +154,7 @@ impl Membership {
             .retain(|&id, due| stored.version < *due && stored.serving().any(|member| member.id == id));
         // guard breaks-end-the-uptime: `state.learned.elapsed() < FORGOTTEN_AFTER` -> `true || $`
         state.was_in_touch = state.learned.elapsed() < FORGOTTEN_AFTER;
-        (state.stored, state.learned) = (stored, Instant::now());
+        (state.stored, state.learned, state.version_limit) = (stored, Instant::now(), None);
         self.publish(&state.expected());
     }
 

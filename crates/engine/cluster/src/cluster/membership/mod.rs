@@ -92,7 +92,7 @@ impl Membership {
             busy: Mutex::new(Busy::new(runtime.busy_time())),
             failures: Mutex::default(),
             client_called: false.into(),
-            awake: Instant::now().into(),
+            awake: runtime.now_counting_sleep().into(),
             waking: Default::default(),
         });
         membership.read_roster().await?;
@@ -105,7 +105,7 @@ impl Membership {
         if self.state.lock().stored.coordinator.is_none() {
             self.stand().await?;
         }
-        *self.awake.lock() = Instant::now();
+        *self.awake.lock() = self.runtime().now_counting_sleep();
         self.runtime().spawn(self.clone().keep_beating());
         self.runtime().spawn(self.clone().keep_probing_store());
         self.runtime().spawn(self.clone().keep_connecting());

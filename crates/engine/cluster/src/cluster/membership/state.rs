@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use rootline_protocol::Error;
 use tokio::time::Instant;
 
 use super::progress::Probing;
@@ -37,6 +38,8 @@ pub struct State {
     pub report: Option<Report>,
     /// A task is writing the roster, or campaigning.
     pub is_at_store: bool,
+    /// Set if the store has refused the next version of `stored`, since it keeps no more of them.
+    pub version_limit: Option<Error>,
     pub has_had_seat: bool,
     pub plan: Plan,
     pub probing: Probing,
@@ -68,6 +71,7 @@ impl State {
             pulse: Pulse::gone(),
             report: None,
             is_at_store: false,
+            version_limit: None,
             has_had_seat: false,
             plan: Plan::Stay,
             probing: Probing::default(),

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::Membership;
 use crate::cluster::timing::HEARTBEAT;
@@ -25,7 +25,7 @@ impl Membership {
             let stored = found.filter(|found| found.version > known.version).unwrap_or(known);
             self.runtime().clock.catch_up(stored.written_ms.unwrap_or(0));
             self.ask_for_the_time(&stored).await;
-            *self.awake.lock() = Instant::now();
+            *self.awake.lock() = self.runtime().now_counting_sleep();
         }
     }
 
@@ -35,11 +35,11 @@ impl Membership {
             let membership = self.clone();
             self.runtime().spawn(async move { membership.wake_up().await });
         } else {
-            *self.awake.lock() = Instant::now();
+            *self.awake.lock() = self.runtime().now_counting_sleep();
         }
     }
 
     fn has_slept(&self) -> bool {
-        self.awake.lock().elapsed() > PAUSE
+        self.runtime().now_counting_sleep() - *self.awake.lock() > PAUSE
     }
 }
