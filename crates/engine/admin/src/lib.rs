@@ -1,16 +1,16 @@
-//! What operators ask for: checks, backups, pruning and recovery.
+//! What operators ask for: checks, backups, pruning and repairs.
 //!
 //! Each folder uses only those before it.
 //!
 //! | folder | job |
 //! |---|---|
-//! | `verify` | checking a whole tree |
+//! | `verify` | checking a whole tree, which writes nothing |
 //! | `backup` | copying a snapshot of a tree to another bucket, and back |
 //! | `retention` | pruning closed trees, and expiring idle ones |
-//! | `recover` | giving up appends that the store has lost |
+//! | `repair` | mending damage, and giving up appends that the store has lost |
 
 pub mod backup;
-pub mod recover;
+pub mod repair;
 pub mod retention;
 pub mod verify;
 

@@ -11,12 +11,12 @@
 //! | `levels` | the skiptree's stored levels |
 //! | `ingest` | appends and merges |
 //! | `query` | paths, searches and triage |
-//! | `admin` | checks, backups, pruning and recovery |
+//! | `admin` | checks, backups, pruning and repairs |
 //! | `node` | this crate: one of each part, behind the engine's public face |
 
 mod node;
 
-use rootline_engine_admin::{backup, recover, retention, verify};
+use rootline_engine_admin::{backup, repair, retention, verify};
 use rootline_engine_base::{admission, base, format};
 use rootline_engine_cluster::{cluster, store};
 use rootline_engine_ingest::{compact, ingest};
@@ -42,10 +42,10 @@ pub use node::Node;
 pub use project::Author;
 pub use query::across::Chunks;
 pub use query::{Fold, PathReply};
-pub use recover::{
-    GivenUp, RECOVERIES_AT_ONCE, Recovered, are_nodes_running, check_files, end_streams, recover,
-    recover_logs,
+pub use repair::{
+    GivenUp, RECOVERIES_AT_ONCE, Recovered, VerifyOptions, are_nodes_running, check_files, end_streams,
+    recover, recover_logs, verify,
 };
 pub use store::refuse_beside_another_release;
 pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, is_urgent, note_next_page};
-pub use verify::{Verification, VerifyOptions, verify};
+pub use verify::Verification;

@@ -81,9 +81,10 @@ impl Node {
         let storage = Storage::new(&environment, settings, role);
         let membership = entry::enter(&storage, &environment, role, url).await?;
         storage.membership.get_or_init(|| Arc::downgrade(&membership));
+        storage.repairs.get_or_init(|| Box::new(crate::repair::NodeRepairs));
         let recovering = Arc::default();
         if storage.settings.auto_recover {
-            storage.runtime.spawn(crate::recover::keep_recovering(
+            storage.runtime.spawn(crate::repair::keep_recovering(
                 storage.clone(),
                 environment,
                 Arc::clone(&recovering),

@@ -16,7 +16,6 @@ use crate::base::wire::unframe;
 use crate::catalog::Tree;
 use crate::format::epoch::LoggedEpoch;
 use crate::format::names::{self, LogId};
-use crate::format::record::Count;
 use crate::log::USUAL_ACK_KEYS;
 
 /// One that is absent may never have been written, by a node that was killed or of an earlier release. So that is only a note.
@@ -34,28 +33,8 @@ pub async fn check(tree: &Tree, found: &mut Verification) -> Result<()> {
     Ok(())
 }
 
-/// Returns what it has done.
-pub async fn repair(tree: &Tree) -> Result<Vec<String>> {
-    let mut done = Vec::new();
-    for (number, open) in open_logs(tree) {
-        let mut damage = faults(tree, open).await?;
-        damage.retain(|fault| matches!(fault, Fault::Damaged(_)));
-        if !damage.is_empty() {
-            // Its node's next log has the same birth. That only has to be there, and the lowest count stands in for nothing.
-            for [birth, _] in witnesses(tree, open.log) {
-                tree.storage.store.mend(&birth, &Count::ONE).await?;
-            }
-            tree.partition(number).fence_open_log().await?;
-        }
-        done.extend(
-            damage.iter().map(|fault| format!("{fault}; its log has been ended, and no longer needs it")),
-        );
-    }
-    Ok(done)
-}
-
 /// For each log, one of its epochs after that one's partition.
-fn open_logs(tree: &Tree) -> Vec<(u16, LoggedEpoch)> {
+pub fn open_logs(tree: &Tree) -> Vec<(u16, LoggedEpoch)> {
     let open = |number| Some((number, *tree.partition(number).known().manifest.log.open()?));
     let by_log =
         (0..tree.partition_count()).filter_map(open).map(|(number, open)| (open.log, (number, open)));
@@ -63,14 +42,14 @@ fn open_logs(tree: &Tree) -> Vec<(u16, LoggedEpoch)> {
 }
 
 /// Of the log's writer, in each store: the birth, and the witness itself.
-fn witnesses(tree: &Tree, log: LogId) -> Vec<[Path; 2]> {
+pub fn witnesses(tree: &Tree, log: LogId) -> Vec<[Path; 2]> {
     let stores = tree.storage.witness.stores();
     let witnesses = (0..stores).map(|stripe| names::witness_in(stripe, stores, log.writer));
     witnesses.map(|witness| [names::birth_of(&witness, stores), witness]).collect()
 }
 
 #[boxed]
-async fn faults(tree: &Tree, LoggedEpoch { log, anchor, .. }: LoggedEpoch) -> Result<Vec<Fault>> {
+pub async fn faults(tree: &Tree, LoggedEpoch { log, anchor, .. }: LoggedEpoch) -> Result<Vec<Fault>> {
     let (storage, reader, trace) = (&tree.storage, tree.storage.logs.reader(log), &Trace::default());
     reader.note_counted(anchor + 1);
     let end = match reader.find_end(trace).await {

@@ -1,27 +1,24 @@
 //! Checks a whole tree: every checksum, every link, the counts and the levels. It may run beside a live
-//! cluster, and writes nothing unless it is asked to repair.
+//! cluster. It only finds damage, and `repair` mends that.
 
 mod copies;
 mod excerpts;
 pub mod fences;
 mod levels;
 mod links;
-mod logs;
-mod lost_runs;
-mod records;
+pub mod logs;
+pub mod records;
 mod tables;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, RecoveryStatus, Result, Role};
+use rootline_protocol::{Code, Error, RecoveryStatus, Result};
 
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
-use crate::base::{Environment, Settings};
-use crate::catalog::{Catalog, Cut, Tree};
+use crate::catalog::{Cut, Tree};
 use crate::format::block::{Block, sum_nodes};
 use crate::format::contents::decode_body;
 use crate::format::file::{Extent, Item, PRELUDE_BYTES, Prelude};
@@ -36,8 +33,7 @@ use crate::lsm::{Partition, Source, View};
 use crate::store::Fetched;
 use crate::triage;
 
-const MEMORY_BYTES: u64 = 4 << 30;
-const PARTITIONS_IN_FLIGHT: usize = 8;
+pub const PARTITIONS_IN_FLIGHT: usize = 8;
 const RUNS_AT_ONCE: usize = 16;
 const FILES_IN_FLIGHT: usize = 4;
 const BLOCKS_IN_FLIGHT: usize = 64;
@@ -64,106 +60,7 @@ pub struct Verification {
     pub recoveries: Vec<RecoveryStatus>,
 }
 
-#[derive(Clone)]
-pub struct VerifyOptions {
-    pub repair: bool,
-    /// Takes the primary data for sound, which saves reading all that is not on a trunk.
-    pub levels_only: bool,
-    /// Those of the levels must be the cluster's.
-    pub settings: Settings,
-}
-
-impl Default for VerifyOptions {
-    fn default() -> Self {
-        VerifyOptions { repair: false, levels_only: false, settings: Settings::for_command(MEMORY_BYTES) }
-    }
-}
-
-#[boxed]
-pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions) -> Result<Verification> {
-    let catalog = Catalog::new(Storage::new(&environment, options.settings.clone(), Role::Ingest));
-    let mut tree = match catalog.open(tree, &Trace::default()).await {
-        Ok(tree) => tree,
-        Err(error) => {
-            return Ok(Verification { problems: vec![as_problem(error)?], ..Default::default() });
-        }
-    };
-    loop {
-        let found = verify_incarnation(environment.clone(), tree.clone(), &options).await;
-        if found.as_ref().is_ok_and(|found| found.problems.is_empty() && found.level_problems.is_empty()) {
-            return found;
-        }
-        // A pruning may have replaced it meanwhile.
-        match catalog.reopen(&tree.name, &Trace::default()).await {
-            Ok(pruned) if pruned.id != tree.id && pruned.descriptor().is_or_was(tree.id) => tree = pruned,
-            _ => return found,
-        }
-    }
-}
-
-async fn verify_incarnation(
-    environment: Environment,
-    tree: Arc<Tree>,
-    options: &VerifyOptions,
-) -> Result<Verification> {
-    let mut found = Verification::default();
-    if !options.levels_only {
-        let mut repairs = Vec::new();
-        if options.repair {
-            repairs = [records::repair(&tree).await?, repair_logs(&tree).await?, logs::repair(&tree).await?]
-                .concat();
-        }
-        found = verify_primary(&tree).await?;
-        let remade =
-            if options.repair { lost_runs::repair(&tree, &found.problems).await? } else { Vec::new() };
-        if !remade.is_empty() {
-            found = verify_primary(&tree).await?;
-        }
-        found.repairs = [repairs, remade].concat();
-    }
-    if found.problems.is_empty() {
-        // guard repair-only-when-asked: `options.repair` -> `true`
-        let repairer = options.repair.then(|| Repairer::new(tree.clone(), environment.peers));
-        if let Err(error) = levels::verify(&tree, repairer, &mut found).await {
-            let problem = as_problem(error)?;
-            let is_derived = problem.contains(&Folder::Levels(tree.id).to_string());
-            if is_derived { &mut found.level_problems } else { &mut found.problems }.push(problem);
-        }
-    }
-    if !options.levels_only {
-        verify_records(&tree, &mut found).await?;
-        found.problems.sort();
-        found.problems.dedup();
-    }
-    Ok(found)
-}
-
-async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
-    let repair = async |number| {
-        let partition = tree.partition(number);
-        if partition
-            .rebuild_or_assume_manifest(&tree.name, false)
-            .await
-            .or_else(|error| as_problem(error).map(|_| false))?
-        {
-            return Ok(vec![format!(
-                "the lost manifest {} has been written again",
-                partition.key.manifest()
-            )]);
-        }
-        let repaired = async {
-            let replaced = partition.replace_unmerged_fences(false).await?;
-            partition.prove(&Trace::default()).await?;
-            Ok([replaced, fences::repair(&partition).await?].concat())
-        }
-        .await;
-        // The check that follows names what is still damaged.
-        repaired.or_else(|error| as_problem(error).map(|_| Vec::new()))
-    };
-    stream::iter(0..tree.partition_count()).map(repair).buffered(PARTITIONS_IN_FLIGHT).try_concat().await
-}
-
-async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
+pub async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
     let check =
         |number| tree.storage.runtime.spawn_child(verify_partition(tree.clone(), tree.partition(number)));
     let mut partitions = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
@@ -185,7 +82,7 @@ async fn verify_primary(tree: &Arc<Tree>) -> Result<Verification> {
 }
 
 /// No node depends on these, so their damage does not keep the levels from being checked.
-async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()> {
+pub async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()> {
     let check = async |number| fences::problems(&tree.partition(number)).await;
     let of_fences = stream::iter(0..tree.partition_count()).map(check).buffered(PARTITIONS_IN_FLIGHT);
     found.problems.extend(of_fences.try_concat().await?);
@@ -198,7 +95,24 @@ async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()> {
         found.mendable.extend(flaw.is_mendable().then(|| flaw.problem.clone()));
         found.problems.push(flaw.problem);
     }
-    logs::check(tree, found).await
+    logs::check(tree, found).await?;
+    found.problems.sort();
+    found.problems.dedup();
+    Ok(())
+}
+
+/// The levels are derived, so a `repairer` only has to discard what is wrong. Compact nodes then build that again.
+pub async fn verify_levels(
+    tree: &Arc<Tree>,
+    repairer: Option<Repairer>,
+    found: &mut Verification,
+) -> Result<()> {
+    if let Err(error) = levels::verify(tree, repairer, found).await {
+        let problem = as_problem(error)?;
+        let is_derived = problem.contains(&Folder::Levels(tree.id).to_string());
+        if is_derived { &mut found.level_problems } else { &mut found.problems }.push(problem);
+    }
+    Ok(())
 }
 
 /// Damage is a finding. Any other error means that the check could not be made.

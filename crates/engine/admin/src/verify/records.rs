@@ -11,7 +11,7 @@ use rootline_protocol::Result;
 use super::{PARTITIONS_IN_FLIGHT, as_problem, copies};
 use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::catalog::{Tree, note_name};
+use crate::catalog::Tree;
 use crate::format::backup::RestoreClaim;
 use crate::format::manifest::Manifest;
 use crate::format::names;
@@ -28,10 +28,10 @@ const READS_IN_FLIGHT: usize = 64;
 
 pub struct Flaw {
     pub problem: String,
-    remedy: Option<Remedy>,
+    pub remedy: Option<Remedy>,
 }
 
-enum Remedy {
+pub enum Remedy {
     /// Unless the object has changed since it was found.
     Write(Path, Examined<Bytes>, Bytes),
     NoteName,
@@ -70,31 +70,6 @@ pub async fn flaws(tree: &Tree, with_absent: bool) -> Result<Vec<Flaw>> {
     let flaw = note.if_damaged_or(with_absent).and_then(|note| note.flaw(None));
     flaws.extend(flaw.map(|flaw| Flaw { remedy: Some(Remedy::NoteName), ..flaw }));
     Ok(flaws)
-}
-
-/// Returns what it has done. A log's end cannot be found until its watermark is mended, so it looks again.
-pub async fn repair(tree: &Tree) -> Result<Vec<String>> {
-    let (store, mut done) = (&tree.storage.store, Vec::new());
-    for _ in 0..2 {
-        for Flaw { problem, remedy } in flaws(tree, true).await? {
-            match remedy {
-                Some(Remedy::Write(path, found, sound)) => {
-                    let is_lost = matches!(found.content, Err(Fault::Missing(_)));
-                    if !is_lost && store.find_broken(&path).await?.is_none() {
-                        continue;
-                    }
-                    store.replace_unless_changed(&path, found, sound).await?;
-                }
-                Some(Remedy::NoteName) => note_name(&tree.storage, &tree.name, tree.id).await?,
-                None => continue,
-            }
-            done.push(format!("{problem}; it has been written again"));
-        }
-        if done.is_empty() {
-            break;
-        }
-    }
-    Ok(done)
 }
 
 struct Found {

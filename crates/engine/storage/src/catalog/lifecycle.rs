@@ -109,7 +109,7 @@ fn unless_closed(descriptor: &Descriptor, name: &str) -> Result<()> {
     if descriptor.life.appends == Appends::Open { Ok(()) } else { Err(closed(name)) }
 }
 
-pub(super) async fn change_open(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()> {
+pub async fn change_open(tree: &Tree, change: impl Fn(&mut Descriptor)) -> Result<()> {
     tree.change(|descriptor| unless_closed(descriptor, &tree.name).map(|()| change(descriptor))).await
 }
 

@@ -9,7 +9,6 @@ mod directory;
 mod dropping;
 mod latest;
 pub mod lifecycle;
-pub mod lost_growth;
 mod orphans;
 mod outdated_ties;
 mod pruned;

@@ -60,11 +60,7 @@ impl Keys {
     }
 
     /// The same from a place on.
-    pub(crate) async fn slots_from(
-        &self,
-        Place { log, slot }: Place,
-        trace: &Trace,
-    ) -> Result<BTreeSet<u64>> {
+    pub async fn slots_from(&self, Place { log, slot }: Place, trace: &Trace) -> Result<BTreeSet<u64>> {
         let listed =
             try_join_all((0..KEYS).map(|copy| self.list(log, copy, slot, usize::MAX, trace))).await?;
         Ok(listed.iter().flatten().filter(|key| !key.is_fence).map(|key| key.slot).collect())

@@ -277,7 +277,7 @@ impl Partition {
     }
 
     #[boxed]
-    pub(super) async fn list_slots_from(&self, first: u64, most: usize, trace: &Trace) -> Result<Vec<u64>> {
+    pub async fn list_slots_from(&self, first: u64, most: usize, trace: &Trace) -> Result<Vec<u64>> {
         trace.count_read();
         let after = first.checked_sub(1).map_or(self.key.log(), |slot| self.key.slot(slot).path());
         let listed = self.storage.store.list_page(&self.key.log(), &after, most).await?;

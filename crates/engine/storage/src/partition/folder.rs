@@ -32,7 +32,7 @@ pub struct StoredSlot {
 impl StoredSlot {
     /// No log has such a slot, and a late one may lie below the floor. Format 3's voids and a live tree's closing
     /// fence are part of their logs.
-    pub(super) fn is_a_repairs_void(&self) -> bool {
+    pub fn is_a_repairs_void(&self) -> bool {
         let stored = || Index::decode(&self.start).and_then(|index| index.slot);
         self.slot.header.epoch != Epoch::default() && stored().is_some_and(|slot| slot.kind == SlotKind::Void)
     }
@@ -136,7 +136,7 @@ impl Partition {
         self.is_live_as(name, trace).await
     }
 
-    pub(super) async fn is_live_as(&self, name: &str, trace: &Trace) -> Result<bool> {
+    pub async fn is_live_as(&self, name: &str, trace: &Trace) -> Result<bool> {
         let descriptor: Descriptor = self.storage.store.load(&names::descriptor(name), trace).await?;
         Ok(descriptor.state == State::Live && descriptor.current.id == self.key.tree)
     }

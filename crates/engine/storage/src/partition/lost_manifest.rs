@@ -12,13 +12,11 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use futures::future::try_join;
-use itertools::Itertools;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Result};
 use tokio::time::Instant;
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Partition, Storage, View};
 use crate::base::Trace;
@@ -27,11 +25,10 @@ use crate::format::descriptor::Descriptor;
 use crate::format::epoch::Epochs;
 use crate::format::file::SlotKind;
 use crate::format::manifest::Manifest;
-use crate::format::names::{self, FileName};
+use crate::format::names::{self};
 use crate::format::watermark::Watermark;
-use crate::store::PAGE_OBJECTS;
 
-/// The manifest as of now. A node writes a lost one again if it can.
+/// The manifest as of now.
 pub(super) async fn load(partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
     let seen = partition.known();
     let manifest = load_stored(partition, trace).await?;
@@ -93,11 +90,12 @@ async fn is_lost_alone(partition: &Partition, seen: &View, trace: &Trace) -> Res
     Ok(partition.storage.logs.keys.has(last, trace).await? || !partition.is_live_as(name, trace).await?)
 }
 
+/// A node has it written again if that is possible. A command only reports the loss.
 async fn rebuild(partition: &Partition) -> Result<bool> {
-    let (seen, is_node) = (partition.known(), partition.storage.membership.get().is_some());
-    // guard rebuilding-a-manifest: `is_node` -> `false && $`
-    Ok(is_node
-        && partition.rebuild_manifest(partition.tree_name.get().unwrap_or(&seen.manifest.log.tree)).await?)
+    let seen = partition.known();
+    // guard rebuilding-a-manifest: `.repairs.get()` -> `$.filter(|_| false)`
+    let Some(repairs) = partition.storage.repairs.get() else { return Ok(false) };
+    repairs.rebuild_manifest(partition, partition.tree_name.get().unwrap_or(&seen.manifest.log.tree)).await
 }
 
 async fn load_stored(partition: &Partition, trace: &Trace) -> Outcome<Manifest> {
@@ -199,7 +197,7 @@ impl Unwritten {
             *self.listed.lock() = Some(began);
             return Ok(Manifest::default());
         }
-        let is_whole = !rebuild(partition).await? && has_first_commit(partition, trace).await?;
+        let is_whole = !rebuild(partition).await? && partition.has_first_commit(trace).await?;
         let manifest: Manifest = storage.store.load(&key.manifest(), trace).await?;
         // guard lost-manifests: `manifest.version > 0` -> `true`
         if manifest.version > 0 || is_whole {
@@ -210,21 +208,21 @@ impl Unwritten {
     }
 }
 
-async fn has_first_commit(partition: &Partition, trace: &Trace) -> Outcome<bool> {
-    let mut number = 0;
-    while let Some(read) = partition.find_slot(number, trace).await? {
-        if read.slot.header.kind == SlotKind::Commit {
-            return Ok(true);
-        }
-        number += 1;
-    }
-    Ok(false)
-}
-
 impl Partition {
+    pub async fn has_first_commit(&self, trace: &Trace) -> Outcome<bool> {
+        let mut number = 0;
+        while let Some(read) = self.find_slot(number, trace).await? {
+            if read.slot.header.kind == SlotKind::Commit {
+                return Ok(true);
+            }
+            number += 1;
+        }
+        Ok(false)
+    }
+
     /// Whether the view has no manifest, although the descriptor says that the partition has been written.
     #[boxed]
-    pub(super) async fn lacks_manifest(&self, view: &View, trace: &Trace) -> Result<bool> {
+    pub async fn lacks_manifest(&self, view: &View, trace: &Trace) -> Result<bool> {
         let Some(name) = self.tree_name.get().filter(|_| view.manifest.version == 0) else {
             return Ok(false);
         };
@@ -232,45 +230,6 @@ impl Partition {
             Err(damage) if damage.code == Code::Corrupt => Ok(false),
             descriptor => Ok(descriptor?.is_written(self.key)),
         }
-    }
-
-    /// The data files of a partition that has nothing else, as when a merge's upload has landed in a copy of the
-    /// store from before the first append. A listing decides, since a store may list what it denies.
-    #[boxed]
-    pub async fn stray_files(&self) -> Result<Vec<Path>> {
-        let (storage, key, trace) = (&self.storage, self.key, &Trace::default());
-        let paths = listed(storage, key.folder().path(), PAGE_OBJECTS, trace).await?;
-        // Jobs that are numbered by the clock came with the watermark.
-        let is_upload = |path: &&Path| {
-            let name = key.folder().file_at(path).map(|file| file.name);
-            matches!(name, Some(FileName::Data(name)) if names::is_numbered_by_clock(name))
-        };
-        let (uploads, others): (Vec<_>, Vec<_>) = paths.iter().partition(is_upload);
-        if uploads.is_empty()
-            || paths.len() == PAGE_OBJECTS
-            || !others.into_iter().all(|path| *path == key.watermark() || path.prefix_matches(&key.log()))
-            || storage.store.load::<Watermark>(&key.watermark(), trace).await?.least > 0
-            || storage.store.lists(&key.log_end()).await?
-            || has_first_commit(self, trace).await?
-            || self.lacks_manifest(&self.known(), trace).await?
-        {
-            return Ok(Vec::new());
-        }
-        Ok(uploads.into_iter().cloned().collect())
-    }
-
-    /// Gives such a partition an empty manifest. Says whether it has.
-    #[boxed]
-    pub async fn give_up_stray_files(self: &Arc<Self>, uploads: &[Path], dry_run: bool) -> Result<bool> {
-        let (storage, key) = (&self.storage, self.key);
-        // The collector will take them for orphans.
-        for upload in uploads.iter().filter(|_| !dry_run).collect_vec() {
-            let bytes = storage.store.examine(upload, Some).await?.content?;
-            storage.store.upload(&key.set_aside(xxh3_64(&bytes)), bytes).await?;
-        }
-        let last_recovery = Some(self.known().recovery_from(0, storage.runtime.unix_ms(), 0));
-        let log = Epochs { folder_end: Some(0), last_recovery, ..Epochs::default() };
-        self.create_manifest(Manifest { version: 1, log, ..Manifest::default() }, dry_run).await
     }
 }
 

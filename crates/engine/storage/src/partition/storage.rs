@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use rootline_protocol::{NodeId, Role};
 
+use super::Repairs;
 use super::follower::Owners;
 use super::passes::Passes;
 use super::steady::Steadiness;
@@ -33,6 +34,8 @@ pub struct Storage {
     pub metrics: Metrics,
     /// The way to the logs' owners, in a node that has joined a cluster.
     pub membership: OnceLock<Weak<Membership>>,
+    /// Only a node has them.
+    pub repairs: OnceLock<Box<dyn Repairs>>,
     pub(super) recent_slots: Budget,
     /// Of an owner that merges its own logs.
     pub whole_slots: Option<Budget>,
@@ -64,6 +67,7 @@ impl Storage {
             witness,
             store,
             membership: OnceLock::new(),
+            repairs: OnceLock::new(),
             recent_slots: Budget::new(settings.memory_bytes / RECENT_SLOTS_SHARE),
             whole_slots: (shares.logs > 0).then(|| Budget::new(shares.logs)),
             spares: Budget::new(settings.memory_bytes / SPARES_SHARE),

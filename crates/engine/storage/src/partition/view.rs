@@ -4,10 +4,10 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rootline_protocol::NodeId;
+use rootline_protocol::{NodeId, RecoveryStatus};
 
 use crate::base::Reservation;
-use crate::format::epoch::{Epoch, Home, LoggedEpoch};
+use crate::format::epoch::{Epoch, Home, LoggedEpoch, Recovery};
 use crate::format::file::{BlockEntry, Extent, Index, Prelude, SlotHeader, SlotKind};
 use crate::format::manifest::Manifest;
 use crate::format::names::{FileKey, FileName, PartitionKey};
@@ -79,6 +79,12 @@ impl Slot {
 }
 
 impl View {
+    pub fn last_recovery(&self) -> Option<RecoveryStatus> {
+        let Recovery { unix_ms: at_ms, kept_until_ms, readable_nodes, .. } =
+            self.manifest.log.last_recovery?;
+        Some(RecoveryStatus { partition: self.key.number, at_ms, kept_until_ms, readable_nodes })
+    }
+
     /// The first slot that this view does not hold.
     pub fn end(&self) -> u64 {
         self.manifest.floor + self.tail.len() as u64

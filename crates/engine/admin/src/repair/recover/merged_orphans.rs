@@ -12,13 +12,14 @@ use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, NodeId, Result};
 
+use super::give_up::epoch_of_thinning;
+use super::lost_growth::stored_partitions;
 use super::plan::{Ending, cut_before_orphans, keeps_parent, kept_entry_up_to, stranded_behind};
 use super::survivors::{LOOKUPS_IN_FLIGHT, Survivors};
 use crate::base::fault::broken_links;
 use crate::base::limits::COMMAND_DEADLINE;
 use crate::base::{Trace, id};
 use crate::catalog::Tree;
-use crate::catalog::lost_growth::stored_partitions;
 use crate::format::epoch::Epoch;
 use crate::format::stamps::Stamp;
 use crate::lsm::{Region, RegionFile, StampedHead};
@@ -246,7 +247,7 @@ impl Search<'_> {
     }
 
     async fn loss_from(&self, Ending { view, .. }: &Ending, first: Stamp) -> Result<MergedLoss> {
-        let epoch = self.tree.partition(view.key.number).epoch_of_thinning(view, first.slot).await?;
+        let epoch = epoch_of_thinning(&self.tree.partition(view.key.number), view, first.slot).await?;
         let (mut given_up_nodes, mut kept_nodes) = (0, 0);
         let mut files = heads_in(self.tree, view.key.number, first.slot..view.manifest.floor);
         while let Some(heads) = files.try_next().await? {

@@ -7,7 +7,9 @@ use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result};
 
+use super::give_up::{epoch_after_cut, write_epoch};
 use super::plan::Ending;
+use super::stranded::{Stranded, StrandedPiece, blocks_of_stranded};
 use super::survivors::Survivors;
 use super::thinning::{self, Thinned};
 use crate::base::fault::broken_links;
@@ -16,7 +18,7 @@ use crate::format::epoch::{Epoch, LoggedEpoch};
 use crate::format::file::{File, FileWriter, Item, SlotHeader};
 use crate::format::rows::{Children, Row, Term, cut_epoch, mark};
 use crate::format::ties::Tie;
-use crate::partition::{PIECES_IN_FLIGHT, Stranded, StrandedPiece};
+use crate::partition::PIECES_IN_FLIGHT;
 use crate::retention::{Indexed, thin_unstamped};
 
 /// What follows one partition's cut.
@@ -64,7 +66,7 @@ impl<'a> Rewriter<'a> {
             let epochs = known.chain(pieces.iter().map(|piece| piece.header.epoch));
             let mut sequel = Sequel {
                 ending,
-                epoch: tree.partition(view.key.number).epoch_after_cut(view, *end),
+                epoch: epoch_after_cut(&tree.partition(view.key.number), view, *end),
                 earlier_cuts: pieces.iter().flat_map(|piece| &piece.cut_epochs).copied().collect(),
                 pieces: pieces.iter().filter(survives).collect(),
                 cut_epochs: epochs.map(|epoch| epoch.id).collect(),
@@ -104,13 +106,13 @@ impl<'a> Rewriter<'a> {
         let pieces = stream::iter(sequel.numbered_pieces().into_iter().map(make).collect_vec())
             .buffered(PIECES_IN_FLIGHT);
         let partition = self.tree.partition(sequel.ending.view.key.number);
-        partition.write_epoch(sequel.epoch, first.header.written_ms, pieces.boxed()).await.map(Some)
+        write_epoch(&partition, sequel.epoch, first.header.written_ms, pieces.boxed()).await.map(Some)
     }
 
     #[boxed]
     async fn make(&self, sequel: &Sequel<'a>, number: u64, old: &StrandedPiece) -> Result<File> {
         let (tree, own, epoch) = (self.tree, sequel.ending.view.key.number, sequel.epoch);
-        let mut blocks = tree.partition(own).blocks_of_stranded(old).await?.into_iter();
+        let mut blocks = blocks_of_stranded(&tree.partition(own), old).await?.into_iter();
         let mut index = Indexed::of(self.survivors.openings_of(old).map(|id| Term::STREAM.row(id)).collect());
         let (mut file, mut ties, mut marks) = (FileWriter::default(), Vec::new(), BTreeSet::new());
         for ids in self.survivors.entries_of(old) {

@@ -8,13 +8,14 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, NodeId, Result};
 
 use super::merged_orphans::MergedLoss;
+use super::stranded::{Stranded, stranded_from};
 use crate::base::Trace;
 use crate::catalog::{Tree, is_outdated};
 use crate::format::epoch::{Epoch, Recovery};
 use crate::format::file::BlockEntry;
 use crate::format::ties::Tie;
 use crate::lsm::{Partition, View};
-use crate::partition::Stranded;
+use crate::repair::cuts::{has_log_of, recovery_from};
 
 /// A partition as far as it can be read, and the first piece that it is not to keep.
 pub struct Ending {
@@ -35,7 +36,7 @@ impl Ending {
     }
 
     pub fn record(&self, unix_ms: u64, readable_nodes: u64) -> Recovery {
-        let of_log = self.view.recovery_from(self.end, unix_ms, readable_nodes);
+        let of_log = recovery_from(&self.view, self.end, unix_ms, readable_nodes);
         let Some(loss) = &self.merged else { return of_log };
         Recovery { first_piece: loss.epoch.start, kept_until_ms: Some(loss.since_ms), ..of_log }
     }
@@ -66,7 +67,7 @@ pub async fn stranded_behind<'a>(
 ) -> Result<Vec<(&'a Ending, Stranded)>> {
     let read = async |cut: &'a Ending| {
         let partition = tree.partition(cut.view.key.number);
-        Ok((cut, partition.stranded_from(&cut.view, cut.end, sets_aside).await?))
+        Ok((cut, stranded_from(&partition, &cut.view, cut.end, sets_aside).await?))
     };
     try_join_all(endings.iter().filter(|ending| ending.cause.is_some()).map(read).collect_vec()).await
 }
@@ -79,7 +80,7 @@ pub async fn still_holds(tree: &Tree, cuts: &[&Ending]) -> Result<bool> {
     for Ending { view, lost, .. } in cuts {
         let now = up_to_a_loss(tree.partition(view.key.number)).await?;
         // guard stale-recoveries: if false && ($)
-        if now.lost != *lost || !view.has_log_of(&now.view.manifest) {
+        if now.lost != *lost || !has_log_of(view, &now.view.manifest) {
             return Ok(false);
         }
     }

@@ -3,17 +3,22 @@
 //! 1. The `plan` cuts each partition before its first piece that is lost, or has a parent behind a cut.
 //! 2. The tree is frozen, so that it gains no more children of those nodes, and the plan is made again.
 //! 3. The `survivors` among the nodes behind the cuts get a `rewrite`, and runs with `merged_orphans` a `thinning`.
-//! 4. All the tree's streams are ended, so that no lost id is given out again. Each manifest then takes those in the place of its old pieces and runs, by one swap.
+//! 4. All streams are ended, so that no lost id is given out again. Each manifest then takes the new pieces and runs, by one swap.
 //! 5. The tree thaws once every node has had to notice. One that has seen the old pieces stops.
 //!
 //! It may run beside a live cluster.
 
 mod failover;
+mod freeze;
+mod give_up;
 mod later_runs;
+mod lost_growth;
 mod merged_orphans;
 mod plan;
 mod remains;
 mod rewrite;
+mod stranded;
+mod stray_files;
 mod survivors;
 mod thinning;
 
@@ -28,12 +33,17 @@ use tokio::time::sleep;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::failover::{are_nodes_running, end_streams};
+pub(super) use self::freeze::thaw_abandoned;
+use self::freeze::{Pulse, freeze, thaw};
+use self::give_up::{give_up_from, shut_out_late_receipt, tidy_after_cut, write_receipts_of_sequels};
 use self::plan::{Ending, plan, still_holds, stranded_behind};
 use self::rewrite::{Rewriter, Sequel};
+use self::stranded::Stranded;
+use self::stray_files::{give_up_stray_files, stray_files};
 use self::survivors::Survivors;
 use self::thinning::Thinned;
 use crate::base::{Environment, Settings, Trace};
-use crate::catalog::{Catalog, Tree, has_streams_to_end, lost_growth};
+use crate::catalog::{Catalog, Tree, has_streams_to_end};
 use crate::format::descriptor::Descriptor;
 use crate::format::epoch::LoggedEpoch;
 use crate::format::findings::StoredFindings;
@@ -42,9 +52,14 @@ use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::jobs::{note_manifest, nudge_from_outside};
 use crate::lsm::Storage;
-use crate::partition::{Pulse, Stranded};
+use crate::repair::fencing::fence_open_log;
+use crate::repair::mend::fences;
+use crate::repair::mend::manifests::{
+    add_lost_epochs, create_manifest, manifest_by_logs, rebuild_or_assume_manifest,
+};
+use crate::repair::mend::unmerged_fences::replace_unmerged_fences;
 use crate::triage::has_findings;
-use crate::verify::{as_problem, fences};
+use crate::verify::as_problem;
 
 const MEMORY_BYTES: u64 = 1 << 30;
 /// Writers may add children of what was given up, until their nodes notice.
@@ -216,7 +231,7 @@ async fn run_round(
     }
     try_join_all(cuts.iter().map(|cut| later_runs::rule_out(tree, cut)).collect_vec()).await?;
     if !dry_run && !is_frozen {
-        (progress.seals, progress.has_ended_streams) = (freeze(tree, &endings).await?, false);
+        (progress.seals, progress.has_ended_streams) = (freeze_all(tree, &endings).await?, false);
         return Ok(false);
     }
     give_up(tree, &endings, &cuts, dry_run, progress, done).await?;
@@ -234,20 +249,20 @@ async fn renew_ties(tree: &Tree) -> Result<()> {
 }
 
 /// Returns each partition's seal.
-async fn freeze(tree: &Tree, endings: &[Ending]) -> Result<Vec<u64>> {
-    let freeze = async |Ending { view, cause, .. }: &Ending| match view.manifest.version {
+async fn freeze_all(tree: &Tree, endings: &[Ending]) -> Result<Vec<u64>> {
+    let seal = async |Ending { view, cause, .. }: &Ending| match view.manifest.version {
         // Its manifest is lost, which keeps owners away too.
         0 if cause.is_some() => Ok(0),
-        _ => tree.partition(view.key.number).freeze(view).await,
+        _ => freeze(&tree.partition(view.key.number), view).await,
     };
-    let seals = try_join_all(endings.iter().map(freeze).collect_vec()).await?;
+    let seals = try_join_all(endings.iter().map(seal).collect_vec()).await?;
     // guard fences-before-the-cut: drop
     fence_open_logs(tree).await?;
     Ok(seals)
 }
 
 async fn fence_open_logs(tree: &Tree) -> Result<()> {
-    let fence = async |number| tree.partition(number).fence_open_log().await;
+    let fence = async |number| fence_open_log(&tree.partition(number)).await;
     try_join_all((0..tree.partition_count()).map(fence).collect_vec()).await.map(drop)
 }
 
@@ -289,8 +304,7 @@ async fn give_up(
         (progress.has_ended_streams, done.has_ended_streams) = (true, done.has_ended_streams || has_streams);
     }
     if thinned.iter().any(Option::is_some) {
-        // A thinned partition's thaw does that again, but another may thaw first.
-        tree.partition(0).discard_levels().await?;
+        // A thinned partition's thaw does that again, but another may thaw discard_levels(&first.tree.partition(0)).await?;
     }
     let all = itertools::izip!(&rewriter.sequels, epochs, &thinned).collect_vec();
     // What shows the loss goes last, so a recovery that is run again comes to the same result.
@@ -312,7 +326,7 @@ async fn give_up(
                 let number = sequel.ending.view.key.number;
                 (progress.seals[usize::from(number)], progress.has_cut) = (seal, Some(true));
                 done.note(sequel, "have been");
-                published.push(tidy_after_cut(tree, sequel.ending));
+                published.push(tidy_up(tree, sequel.ending));
             }
         }
         done.set_aside.extend(try_join_all(published).await?.concat());
@@ -337,17 +351,17 @@ async fn publish(
         .then(|| ending.record(now_ms, sequel.given_up_nodes + earlier_nodes));
     let thin = |manifest: &mut Manifest| thinned.is_none_or(|thinned| thinned.publish(manifest));
     forget_restores_past(tree, ending).await?;
-    tree.partition(view.key.number).give_up_from((view, *end), epoch, record, thin).await
+    give_up_from(&tree.partition(view.key.number), (view, *end), epoch, record, thin).await
 }
 
 /// A stray may be all that shows a loss, until the manifest records it. Returns what has been set aside.
 #[boxed]
-async fn tidy_after_cut(tree: &Tree, Ending { view, merged, .. }: &Ending) -> Result<Vec<String>> {
+async fn tidy_up(tree: &Tree, Ending { view, merged, .. }: &Ending) -> Result<Vec<String>> {
     if merged.is_some() {
         // The logs no longer give this manifest.
         note_manifest(&tree.storage, view.key, 1).await?;
     }
-    tree.partition(view.key.number).tidy_after_cut().await
+    tidy_after_cut(&tree.partition(view.key.number)).await
 }
 
 /// The loss of a manifest, of its last versions or of a fence costs no piece that the logs still have.
@@ -358,15 +372,15 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
     let mend = async |number| {
         let (partition, mut done) = (tree.partition(number), Recovered::default());
         let manifest = partition.key.manifest();
-        let mut is_rewritten = partition.rebuild_or_assume_manifest(&tree.name, dry_run).await?;
+        let mut is_rewritten = rebuild_or_assume_manifest(&partition, &tree.name, dry_run).await?;
         done.has_lost_objects = is_rewritten;
         // The files of a restore are no late uploads. Nor are those of a closed tree, which had all its manifests by then.
         let may_be_late = tree.life().appends != Appends::Closed && tree.past_restores(number) == 0;
-        let strays = if !is_rewritten && may_be_late { partition.stray_files().await? } else { Vec::new() };
+        let strays = if !is_rewritten && may_be_late { stray_files(&partition).await? } else { Vec::new() };
         if !strays.is_empty() {
             end_streams().await?;
             done.has_ended_streams = true;
-            if partition.give_up_stray_files(&strays, dry_run).await? {
+            if give_up_stray_files(&partition, &strays, dry_run).await? {
                 let cause = format!("{manifest} is missing, and only files of its merges are left");
                 done.given_up = vec![GivenUp {
                     partition: number,
@@ -379,14 +393,14 @@ async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
             }
         }
         if partition.has_a_loss().await? {
-            done.replaced = partition.replace_unmerged_fences(dry_run).await?;
+            done.replaced = replace_unmerged_fences(&partition, dry_run).await?;
             done.has_lost_objects |= !done.replaced.is_empty();
-            is_rewritten |= partition.add_lost_epochs(&tree.name, dry_run).await?;
+            is_rewritten |= add_lost_epochs(&partition, &tree.name, dry_run).await?;
         }
-        if let Some(rebuilt) = partition.manifest_by_logs(&tree.name).await? {
+        if let Some(rebuilt) = manifest_by_logs(&partition, &tree.name).await? {
             end_streams().await?;
             (done.has_ended_streams, done.has_lost_objects) = (true, true);
-            if partition.create_manifest(rebuilt, dry_run).await? {
+            if create_manifest(&partition, rebuilt, dry_run).await? {
                 is_rewritten = true;
                 done.in_doubt.push(number);
             }
@@ -467,12 +481,12 @@ async fn finish(
 ) -> Result<()> {
     let tidy = async |Ending { view, .. }: &Ending| {
         let partition = tree.partition(view.key.number);
-        let set_aside = partition.tidy_after_cut().await?;
-        partition.shut_out_late_receipt(view).await?;
+        let set_aside = tidy_after_cut(&partition).await?;
+        shut_out_late_receipt(&partition, view).await?;
         Result::<_>::Ok(set_aside)
     };
     done.set_aside.extend(try_join_all(endings.iter().map(tidy).collect_vec()).await?.concat());
-    let thaw = async |Ending { view, .. }: &Ending| tree.partition(view.key.number).thaw(view).await;
+    let thaw = async |Ending { view, .. }: &Ending| thaw(&tree.partition(view.key.number), view).await;
     for is_thinned in [true, false] {
         let due = endings.iter().filter(|ending| ending.view.manifest.is_thinned() == is_thinned);
         try_join_all(due.map(thaw).collect_vec()).await?;
@@ -485,7 +499,7 @@ async fn finish(
     let replace = async |number| {
         let partition = &tree.partition(number);
         let mut replaced = fences::repair(partition).await?;
-        partition.write_receipts_of_sequels().await?;
+        write_receipts_of_sequels(partition).await?;
         while let Some(one) = fences::replace_lost(partition).await? {
             replaced.push(one);
         }

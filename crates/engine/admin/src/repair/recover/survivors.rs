@@ -13,13 +13,13 @@ use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result};
 
 use super::plan::{Ending, kept_entry_up_to, tie_to_kept};
+use super::stranded::{Standing, Stranded, StrandedPiece};
 use crate::base::fault::broken_links;
 use crate::base::{Trace, id};
 use crate::catalog::Tree;
 use crate::format::file::BlockEntry;
 use crate::format::rows::Term;
 use crate::format::ties::Tie;
-use crate::partition::{Standing, Stranded, StrandedPiece};
 
 pub const LOOKUPS_IN_FLIGHT: usize = 128;
 /// The next id of a stream that nothing continues.

@@ -27,6 +27,7 @@ use crate::levels::read_marks;
 use crate::lsm::run_writer::RunWriter;
 use crate::lsm::table::Writer;
 use crate::lsm::{Source, View, scan};
+use crate::repair::cuts::has_log_of;
 use crate::retention::{Indexed, truncate};
 use crate::verify::fences;
 
@@ -112,7 +113,7 @@ impl Thinning<'_> {
                 .collect_vec()
         };
         let claim = |manifest: &mut Manifest| {
-            let is_as_seen = view.has_log_of(manifest)
+            let is_as_seen = has_log_of(view, manifest)
                 && (&manifest.runs, manifest.archive.end) == (&seen.runs, seen.archive.end);
             if is_as_seen && own(manifest).is_empty() {
                 manifest.jobs.revoke(|claim| claim.holder != HOLDER);

@@ -12,7 +12,6 @@ use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::Result;
 
-use super::{as_problem, fences};
 use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::Tree;
@@ -21,6 +20,7 @@ use crate::format::file::Extent;
 use crate::format::manifest::{Run, RunFile};
 use crate::format::names::job_of;
 use crate::lsm::{Partition, Slot, View};
+use crate::verify::{as_problem, fences};
 
 /// For the files that these `problems` call missing. Returns what it has done.
 #[boxed]

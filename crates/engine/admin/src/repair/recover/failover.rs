@@ -18,6 +18,7 @@ use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, has_streams_to_end};
 use crate::cluster::ABANDONED_AFTER;
 use crate::lsm::Storage;
+use crate::repair::fencing::fence_log;
 
 /// Whether nodes that were running before the call go on renewing the roster. They would have stopped if it had gone back.
 #[boxed]
@@ -57,6 +58,6 @@ pub async fn end_streams(environment: Environment, trees: &[String], dry_run: bo
     let (ended, logs): (_, Vec<Vec<_>>) = ends.try_collect::<Vec<_>>().await?.into_iter().flatten().unzip();
     // Running owners then take their partitions over again, and so learn of it. One log serves many trees.
     let logs = BTreeMap::from_iter(logs.into_iter().flatten());
-    try_join_all(logs.iter().map(|(&log, partition)| partition.fence_log(log)).collect_vec()).await?;
+    try_join_all(logs.iter().map(|(&log, partition)| fence_log(partition, log)).collect_vec()).await?;
     Ok(ended)
 }

@@ -11,6 +11,7 @@ use crate::catalog::Tree;
 use crate::format::epoch::Home;
 use crate::format::names::job_of;
 use crate::format::watermark::Watermark;
+use crate::repair::mend::merged_files::{list_data_files, rule_out_merges_from};
 
 /// Fails if a file that the manifest does not know has nodes that this `cut` takes for lost.
 #[boxed]
@@ -23,9 +24,9 @@ pub async fn rule_out(tree: &Tree, cut: &Ending) -> Result<()> {
     let is_later =
         |job| job >= manifest.jobs.next || manifest.jobs.claims.iter().any(|claim| claim.job == job);
     let partition = tree.partition(cut.view.key.number);
-    let mut files = partition.list_data_files().await?;
+    let mut files = list_data_files(&partition).await?;
     files.retain(|&file| is_later(job_of(file)));
-    partition.rule_out_merges_from(lost, files).await
+    rule_out_merges_from(&partition, lost, files).await
 }
 
 /// Otherwise such a file is an upload that has landed in an older copy of the store. A log loses its slots in order.

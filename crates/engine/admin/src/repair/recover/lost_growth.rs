@@ -7,8 +7,8 @@ use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Result, limits};
 
-use super::Tree;
-use super::lifecycle::change_open;
+use crate::catalog::Tree;
+use crate::catalog::lifecycle::change_open;
 use crate::format::life::Appends;
 use crate::format::names::{self, PartitionKey};
 use crate::store::start_of;

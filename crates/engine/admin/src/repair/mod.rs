@@ -1,0 +1,31 @@
+//! Repairs a tree that the store has damaged. Readers and `verify` only detect that.
+
+mod cuts;
+mod fencing;
+mod mend;
+mod recover;
+mod verify_command;
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use rootline_protocol::Result;
+
+pub use self::recover::{
+    GivenUp, RECOVERIES_AT_ONCE, Recovered, are_nodes_running, check_files, end_streams, keep_recovering,
+    recover, recover_logs,
+};
+pub use self::verify_command::{VerifyOptions, verify};
+use crate::partition::{Partition, Repairs, View};
+
+pub struct NodeRepairs;
+
+impl Repairs for NodeRepairs {
+    fn rebuild_manifest<'a>(&self, partition: &'a Partition, name: &'a str) -> BoxFuture<'a, Result<bool>> {
+        mend::manifests::rebuild_manifest(partition, name)
+    }
+
+    fn thaw_abandoned<'a>(&self, partition: &'a Arc<Partition>, view: &'a View) -> BoxFuture<'a, Result<()>> {
+        recover::thaw_abandoned(partition, view)
+    }
+}

@@ -1,0 +1,113 @@
+//! `rootline verify`: checks a tree, and with `--repair` mends it first.
+
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use rootline_macros::boxed;
+use rootline_protocol::{Result, Role};
+
+use super::mend::manifests::rebuild_or_assume_manifest;
+use super::mend::unmerged_fences::replace_unmerged_fences;
+use super::mend::{fences, lost_runs, open_logs, records};
+use crate::base::{Environment, Settings, Trace};
+use crate::catalog::{Catalog, Tree};
+use crate::levels::Repairer;
+use crate::lsm::Storage;
+use crate::verify::{
+    PARTITIONS_IN_FLIGHT, Verification, as_problem, verify_levels, verify_primary, verify_records,
+};
+
+const MEMORY_BYTES: u64 = 4 << 30;
+
+#[derive(Clone)]
+pub struct VerifyOptions {
+    pub repair: bool,
+    /// Takes the primary data for sound, which saves reading all that is not on a trunk.
+    pub levels_only: bool,
+    /// Those of the levels must be the cluster's.
+    pub settings: Settings,
+}
+
+impl Default for VerifyOptions {
+    fn default() -> Self {
+        VerifyOptions { repair: false, levels_only: false, settings: Settings::for_command(MEMORY_BYTES) }
+    }
+}
+
+#[boxed]
+pub async fn verify(environment: Environment, tree: &str, options: VerifyOptions) -> Result<Verification> {
+    let catalog = Catalog::new(Storage::new(&environment, options.settings.clone(), Role::Ingest));
+    let mut tree = match catalog.open(tree, &Trace::default()).await {
+        Ok(tree) => tree,
+        Err(error) => {
+            return Ok(Verification { problems: vec![as_problem(error)?], ..Default::default() });
+        }
+    };
+    loop {
+        let found = verify_incarnation(environment.clone(), tree.clone(), &options).await;
+        if found.as_ref().is_ok_and(|found| found.problems.is_empty() && found.level_problems.is_empty()) {
+            return found;
+        }
+        // A pruning may have replaced it meanwhile.
+        match catalog.reopen(&tree.name, &Trace::default()).await {
+            Ok(pruned) if pruned.id != tree.id && pruned.descriptor().is_or_was(tree.id) => tree = pruned,
+            _ => return found,
+        }
+    }
+}
+
+async fn verify_incarnation(
+    environment: Environment,
+    tree: Arc<Tree>,
+    options: &VerifyOptions,
+) -> Result<Verification> {
+    let mut found = Verification::default();
+    if !options.levels_only {
+        let mut repairs = Vec::new();
+        if options.repair {
+            repairs =
+                [records::repair(&tree).await?, repair_logs(&tree).await?, open_logs::repair(&tree).await?]
+                    .concat();
+        }
+        found = verify_primary(&tree).await?;
+        let remade =
+            if options.repair { lost_runs::repair(&tree, &found.problems).await? } else { Vec::new() };
+        if !remade.is_empty() {
+            found = verify_primary(&tree).await?;
+        }
+        found.repairs = [repairs, remade].concat();
+    }
+    if found.problems.is_empty() {
+        // guard repair-only-when-asked: `options.repair` -> `true`
+        let repairer = options.repair.then(|| Repairer::new(tree.clone(), environment.peers));
+        verify_levels(&tree, repairer, &mut found).await?;
+    }
+    if !options.levels_only {
+        verify_records(&tree, &mut found).await?;
+    }
+    Ok(found)
+}
+
+async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
+    let repair = async |number| {
+        let partition = tree.partition(number);
+        if rebuild_or_assume_manifest(&partition, &tree.name, false)
+            .await
+            .or_else(|error| as_problem(error).map(|_| false))?
+        {
+            return Ok(vec![format!(
+                "the lost manifest {} has been written again",
+                partition.key.manifest()
+            )]);
+        }
+        let repaired = async {
+            let replaced = replace_unmerged_fences(&partition, false).await?;
+            partition.prove(&Trace::default()).await?;
+            Ok([replaced, fences::repair(&partition).await?].concat())
+        }
+        .await;
+        // The check that follows names what is still damaged.
+        repaired.or_else(|error| as_problem(error).map(|_| Vec::new()))
+    };
+    stream::iter(0..tree.partition_count()).map(repair).buffered(PARTITIONS_IN_FLIGHT).try_concat().await
+}
