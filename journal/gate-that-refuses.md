@@ -58,6 +58,8 @@ The server could not tell a copy from a run.
 | The server decodes the records of copies | They are the command line's, compressed, and may have megabytes |
 | **Each record also names its copied ids in a small event** | Copies of 0.9.0 lack it |
 
+`copy-paths` always writes that event. `import` writes it only if the cluster has the trees of the file's births, since a campaign from another cluster is news here. The price is that the copy of a true return is none either. Its source shows it.
+
 The events are read only when a bug would be returned. The crashes are counted again, without the copies, only if such a bug's newest is one. So a true return behind a later copy still shows.
 
 ## Tests that changed

@@ -69,6 +69,7 @@ pub fn decode(bytes: &[u8], target: TreeName, earlier: &[Record]) -> Result<Reco
         births: Runs(births),
         aliases: Runs(aliases),
         is_old: true,
+        is_copy: false,
     })
 }
 

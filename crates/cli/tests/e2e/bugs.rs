@@ -115,3 +115,25 @@ async fn every_kind_that_is_named_like_a_crash_counts_until_a_pruning_removes_it
         .await;
     program.ok(&gate).await;
 }
+
+#[tokio::test]
+async fn a_copy_of_a_fixed_bugs_crash_is_no_return_unless_its_tree_is_unknown() {
+    let world = World::start().await;
+    let program = world.program();
+    world.write("1.csv", campaign(&[("lost write #", 2)]));
+    program.ok(&["import", "raft-1", "1.csv"]).await;
+    let bugs = program.json(&["bugs", "raft-1"]).await;
+    program
+        .ok(&["mark", "raft-1", bugs["bugs"][0]["signature"].as_str().unwrap(), "--status", "fixed"])
+        .await;
+
+    program.ok(&["copy-paths", "raft-1", "raft-copied", "c0"]).await;
+    program.ok(&["export", "raft-1", "-o", "1.parquet"]).await;
+    program.ok(&["import", "raft-imported", "1.parquet"]).await;
+    program.ok(&["import", "raft-2", "1.csv"]).await;
+    program.ok(&["drop", "raft-1", "--yes"]).await;
+    program.ok(&["import", "raft-foreign", "1.parquet"]).await;
+    for (tree, code) in [("raft-copied", 0), ("raft-imported", 0), ("raft-2", 1), ("raft-foreign", 1)] {
+        assert_eq!(program.run(&["bugs", tree, "--fail-on", "new"]).await.code, Some(code), "{tree}");
+    }
+}

@@ -9,6 +9,7 @@
 //!
 //! So no node is chosen from a view that lacks an earlier turn's nodes, wherever that turn was stopped.
 
+mod born_here;
 mod by_key;
 mod by_name;
 mod comparison;
@@ -176,6 +177,7 @@ impl<'a> Target<'a> {
         if found.as_ref().is_err_and(|error| error.is::<Refusal>()) {
             check_turn().await?;
         }
+        let is_of_a_tree = matches!(source, Source::Tree(_));
         let Found { partners, source, shared_key } = found?;
 
         let nodes = partners.iter().filter(|partner| partner.is_none()).count() as u32;
@@ -184,10 +186,12 @@ impl<'a> Target<'a> {
         let (mut new_ids, sent) = (first_id.., first_id..first_id + u64::from(nodes));
         let ids =
             Vec::from_iter(partners.into_iter().filter_map(|partner| partner.or_else(|| new_ids.next())));
+        let is_copy = is_of_a_tree || born_here::are_all(self.client, plan, &ids, &sent).await;
         let source = Some(plan.tree).filter(|tree| tree.is_real()).or(source);
         let source = source.unwrap_or_else(|| provenance.tree().of_file_in(number.into()));
         let record = Record {
             turn: number,
+            is_copy,
             stream: (nodes > 0).then_some((first_id, nodes)),
             ..new_names(plan, source, &ids, &sent, &provenance)
         };
