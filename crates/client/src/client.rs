@@ -42,6 +42,11 @@ impl Client {
         Client { transport: self.transport.fork(), held: self.held.clone() }
     }
 
+    /// A fork for another runtime. It shares nothing that waits for this one's, or goes by its clock.
+    pub(crate) fn detach(&self) -> Result<Client> {
+        Ok(Client { transport: self.transport.detach()?, held: None })
+    }
+
     pub fn with_caller(mut self, caller: &str) -> Result<Client> {
         self.transport.set_caller(caller)?;
         Ok(self)

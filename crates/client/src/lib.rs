@@ -42,4 +42,4 @@ pub use options::Options;
 pub use path::{Path, RawPath, check_whole};
 pub use rootline_protocol as protocol;
 pub use streams::{Appended, EncodedBatch};
-pub use writer::{Writer, WriterOptions};
+pub use writer::{BlockingWriter, Writer, WriterOptions};

@@ -9,7 +9,7 @@ mod simulator;
 #[path = "../../../client/examples/watch_crashes.rs"]
 mod watch_crashes;
 
-#[tokio::test]
+#[tokio::test(flavor = "multi_thread")]
 async fn the_guide_for_simulators_runs_in_rust() {
     let guide = include_str!("../../../../docs/start/simulators.md");
     assert!(guide.contains(include_str!("../../../client/examples/simulator.rs")));

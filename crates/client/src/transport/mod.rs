@@ -152,7 +152,14 @@ impl Transport {
     }
 
     pub fn fork(&self) -> Transport {
-        let cluster = self.router.cluster.clone();
+        self.fork_in(self.router.cluster.clone())
+    }
+
+    pub fn detach(&self) -> Result<Transport> {
+        Ok(self.fork_in(self.router.cluster.detach()?))
+    }
+
+    fn fork_in(&self, cluster: Arc<Cluster>) -> Transport {
         Transport {
             pools: Arc::new(Pools::new(&cluster).into()),
             router: Router::new(cluster).into(),

@@ -35,8 +35,24 @@ impl Cluster {
     pub fn new(urls: &str, options: &Options) -> Result<Arc<Cluster>> {
         let uses_tls = urls.to_ascii_lowercase().contains("https://");
         let connector = connections::connector(uses_tls, options.ca_file.as_deref())?;
+        Cluster::of(urls.split(',').map(str::trim).filter(|url| !url.is_empty()), connector, 0)
+    }
+
+    /// The same URLs, with no connection and nothing known of their health.
+    pub fn detach(&self) -> Result<Arc<Cluster>> {
+        let urls = self.given.iter().map(|node| node.url.as_str());
+        let detached =
+            Cluster::of(urls, self.connector.clone(), self.routers.fetch_add(1, Ordering::Relaxed))?;
+        detached.has_answered.store(self.has_answered(), Ordering::Relaxed);
+        Ok(detached)
+    }
+
+    fn of<'a>(
+        urls: impl Iterator<Item = &'a str>,
+        connector: Connector,
+        routers: usize,
+    ) -> Result<Arc<Cluster>> {
         let probes = connections::pool(&connector);
-        let urls = urls.split(',').map(str::trim).filter(|url| !url.is_empty());
         let given =
             urls.map(|url| Node::new(url, probes.clone(), Standing::Given)).collect::<Result<Vec<_>>>()?;
         if given.is_empty() {
@@ -48,7 +64,7 @@ impl Cluster {
             probes,
             given,
             known,
-            routers: 0.into(),
+            routers: routers.into(),
             has_answered: false.into(),
         }))
     }

@@ -1,5 +1,6 @@
 //! A writer: one stream, whose nodes it numbers, batches and sends in the background.
 
+mod blocking;
 mod ledger;
 mod sender;
 mod unsaved;
@@ -12,6 +13,7 @@ use rootline_protocol::identity::{Incarnation, Receipt};
 use rootline_protocol::{Code, Event, NodeId, Result, limits, validate_node};
 use tokio::sync::Notify;
 
+pub use self::blocking::BlockingWriter;
 use self::ledger::Ledger;
 use self::sender::Sender;
 use crate::streams::Destination;
@@ -107,13 +109,18 @@ impl Client {
     }
 
     pub async fn writer_with(&self, tree: &str, options: WriterOptions) -> Result<Writer> {
-        let client = self.fork();
-        let Receipt { tree, incarnation, ids } = client.open(tree).await?;
+        let (writer, sender) = self.fork().open_writer(tree, options).await?;
+        tokio::spawn(sender.run());
+        Ok(writer)
+    }
+
+    async fn open_writer(self, tree: &str, options: WriterOptions) -> Result<(Writer, Sender)> {
+        let Receipt { tree, incarnation, ids } = self.open(tree).await?;
         let first_id = ids.start;
         let ledger = Mutex::new(Ledger::new(first_id, options));
         let (news, progress) = (Notify::new(), Notify::new());
         let shared = Arc::new(Shared {
-            client,
+            client: self,
             tree,
             incarnation,
             waits_for_parents: options.wait_for_parents,
@@ -122,8 +129,7 @@ impl Client {
             progress,
         });
         let most_in_flight = options.in_flight.clamp(1, limits::STREAM_BATCHES_IN_FLIGHT);
-        tokio::spawn(Sender { shared: shared.clone(), most_in_flight }.run());
-        Ok(Writer { shared, first_id })
+        Ok((Writer { shared: shared.clone(), first_id }, Sender { shared, most_in_flight }))
     }
 }
 
@@ -144,6 +150,8 @@ impl Writer {
 
     /// Numbers a node and queues it; waits only while the buffer is full. The id can be a parent in
     /// this writer at once, and elsewhere once it is durable. A node past a limit is refused alone.
+    ///
+    /// A simulated clock runs on while this waits, so a deterministic simulation needs a [`BlockingWriter`].
     pub async fn append(
         &self,
         parent: Option<NodeId>,

@@ -321,3 +321,44 @@ async fn a_gap_before_acknowledged_nodes_ends_the_writer_only_if_a_query_proves_
         assert_eq!(error, is_lost.then_some((Code::Conflict, true)));
     }
 }
+
+#[test]
+fn a_blocking_writer_with_a_full_buffer_leaves_a_paused_clock_alone() {
+    let (cluster, stream) = (tokio::runtime::Runtime::new().unwrap(), Stream::default());
+    let node = cluster.block_on(stream.serve(|stream, seen| async move {
+        sleep(Duration::from_millis(2)).await;
+        stream.save(&seen)
+    }));
+    let mut simulation = tokio::runtime::Builder::new_current_thread();
+    simulation.enable_all().start_paused(true).build().unwrap().block_on(async {
+        // A batch that was opened by this clock would linger for a day.
+        sleep(Duration::from_secs(86_400)).await;
+        let began = tokio::time::Instant::now();
+        let options = WriterOptions { buffer_bytes: 10_000, ..WriterOptions::default() };
+        let writer = node.client().blocking_writer_with("t", options).unwrap();
+        for _ in 0..3 {
+            sleep(Duration::from_millis(1)).await;
+            // More than a task's budget.
+            (0..300).for_each(|_| _ = writer.append(None, None, &log(&[0; 1000])).unwrap());
+        }
+        writer.flush().unwrap();
+        let last = writer.append(None, None, &[]).unwrap();
+        let is_sent = || cluster.block_on(eventually(async || stream.end() > last));
+        std::thread::scope(|threads| threads.spawn(is_sent).join().unwrap());
+        assert_eq!(writer.close(), Ok(FIRST + 901));
+        assert_eq!(began.elapsed(), Duration::from_millis(3));
+    });
+}
+
+#[test]
+fn a_blocking_writer_needs_no_runtime_and_sends_what_it_holds_when_it_is_dropped() {
+    let (cluster, stream) = (tokio::runtime::Runtime::new().unwrap(), Stream::default());
+    let client = cluster.block_on(stream.serve_plainly()).client();
+    let options = WriterOptions { linger: NEVER, ..WriterOptions::default() };
+    let writer = client.blocking_writer_with("t", options).unwrap();
+    writer.wait_durable(writer.append(None, None, &[]).unwrap()).unwrap();
+    writer.append(None, None, &[]).unwrap();
+    drop(writer);
+    cluster.block_on(eventually(async || stream.end() == FIRST + 2));
+    assert_eq!(client.blocking_writer("no such name").err().map(|error| error.code), Some(Code::BadRequest));
+}
