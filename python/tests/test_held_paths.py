@@ -2,13 +2,16 @@
 
 import pickle
 import random
+import shutil
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pyarrow as pa
 import pytest
-from cluster import append_chain
+import urllib3
+from cluster import append_chain, cluster_up
 from proxy import Answer, Call, Proxy
 
 import rootline
@@ -75,7 +78,7 @@ def test_nothing_is_offered_while_the_paths_are_unrelated(tree: Tree, proxy: Pro
     watched = Client(proxy.url).tree(tree.name)
     for leaf in [*leaves, leaves[3], leaves[4]]:
         watched.path(leaf)
-    assert ["Rootline-Held" in call.headers for call in proxy.calls] == [
+    assert ["Rootline-Held-Tags" in call.headers for call in proxy.calls] == [
         False,
         True,
         True,
@@ -108,10 +111,10 @@ def test_every_table_is_what_a_client_without_a_cache_gets(
     cached, plain = (Client(proxy.url, cache_bytes=size).tree(tree.name) for size in (1 << 20, 0))
     with ThreadPoolExecutor(4) as threads:
         tables = list(threads.map(lambda each: cached.path(each[0], **each[1]), questions))
-    assert sum("Rootline-Held" in call.headers for call in proxy.calls) > 100
+    assert sum("Rootline-Held-Tags" in call.headers for call in proxy.calls) > 100
     proxy.calls.clear()
     assert tables == [plain.path(leaf, **where) for leaf, where in questions]
-    assert not any("Rootline-Held" in call.headers for call in proxy.calls)
+    assert not any("Rootline-Held-Tags" in call.headers for call in proxy.calls)
 
 
 def test_a_burst_fetches_its_trunk_once(
@@ -148,7 +151,7 @@ def test_a_node_that_ignores_what_is_held_gives_the_whole_path(
 ) -> None:
     watched = Client(proxy.url).tree(tree.name)
     whole = watched.path(trunk[-1])
-    proxy.rule = lambda call: call.forward() if call.headers.pop("Rootline-Held") else None
+    proxy.rule = lambda call: call.forward() if call.headers.pop("Rootline-Held-Tags") else None
     assert watched.path(trunk[-2]) == whole[:-1]
 
 
@@ -160,6 +163,52 @@ def test_a_held_path_of_a_dropped_tree_answers_nothing(client: Client, tree: Tre
     assert tree.path(ids[-1])["id"].to_pylist() == ids
     with pytest.raises(rootline.UnknownNode):
         tree.path(trunk[-1])
+
+
+def append_line(url: str, ids: range, parent: int | None, first_key: str) -> None:
+    """All but the first node look the same in every such line."""
+    nodes = [{"id": str(id), "parent": str(id - 1), "key": f"{id:100}"} for id in ids]
+    first = {**nodes[0], "parent": parent and str(parent), "key": first_key}
+    reply = urllib3.request(
+        "POST", f"{url}/v1/trees/t/nodes", json={"nodes": [first, *nodes[1:]]}, timeout=60
+    )
+    assert reply.status == 200, reply.data
+
+
+def test_a_path_of_another_history_with_the_same_ids_is_never_used(tmp_path: Path) -> None:
+    """Two copies of one store go on differently, in the same incarnation, stream and slots."""
+    with cluster_up(tmp_path / "a") as cluster:
+        Client(cluster.url).create_tree("t")
+        root = int(
+            urllib3.request("POST", f"{cluster.url}/v1/trees/t/streams", timeout=60).json()["first_id"]
+        )
+        append_line(cluster.url, range(root, root + TRUNK), None, "root")
+    (tmp_path / "a/cluster.json").unlink(missing_ok=True)
+    shutil.copytree(tmp_path / "a", tmp_path / "b")
+    fork, leaf = root + TRUNK, root + 2 * TRUNK - 1
+    with cluster_up(tmp_path / "a") as a, cluster_up(tmp_path / "b") as b, Proxy(a.url) as proxy:
+        for name, cluster in ("a", a), ("b", b):
+            append_line(cluster.url, range(fork, leaf + 1), fork - 1, name)
+        rows, watched = count_rows(proxy), Client(proxy.url).tree("t")
+        watched.path(fork - 1)
+        for name, cluster in ("a", a), ("b", b), ("a", a), ("b", b):
+            proxy.node = cluster.url
+            path = watched.path(leaf)
+            assert path["key"][TRUNK].as_py() == name
+            assert path == Client(cluster.url).tree("t").path(leaf)
+        assert rows[1] == TRUNK + 1
+        proxy.shutdown()
+
+
+def test_a_path_without_a_tag_is_not_held(tree: Tree, trunk: list[int], proxy: Proxy) -> None:
+    def as_an_older_node(call: Call) -> Answer:
+        answer = call.forward()
+        answer.headers.pop("rootline-path-tag", None)
+        return answer
+
+    proxy.rule, watched = as_an_older_node, Client(proxy.url).tree(tree.name)
+    assert watched.path(trunk[-1]) == watched.path(trunk[-1])
+    assert not any("Rootline-Held-Tags" in call.headers for call in proxy.calls)
 
 
 def test_the_held_paths_stay_within_their_size_and_out_of_pickles(tree: Tree, proxy: Proxy) -> None:

@@ -140,6 +140,20 @@ def test_a_200_acknowledges_only_with_a_receipt_for_this_tree_and_batch(
         proxy.rule = lambda call: call.forward()
 
 
+def test_a_receipt_of_another_incarnation_ends_the_writer(tree: Tree, proxy: Proxy) -> None:
+    def restore(call: Call) -> Answer:
+        answer = call.forward()
+        name, _, *ids = answer.headers["rootline-receipt"].split(" ")
+        answer.headers["rootline-receipt"] = " ".join([name, "0" * 16, *ids])
+        return answer
+
+    w = Client(proxy.url).tree(tree.name).writer()
+    proxy.rule = restore
+    with pytest.raises(rootline.Conflict, match="was restored"):
+        w.wait_durable(w.append(None))
+    assert w.durable_until == w.first_id
+
+
 def test_a_late_or_retried_drop_spares_the_next_tree(client: Client, tree: Tree, proxy: Proxy) -> None:
     def lose_the_reply_and_create_again(call: Call) -> Answer | None:
         answer = call.forward()

@@ -1,14 +1,16 @@
 //! The paths that a client holds, so that it fetches only the rest of the next one.
 //!
 //! A node never changes, and neither does its parent. So two paths that have one node in common are the same from the
-//! root down to it. The server starts its reply at the deepest such node, and the client checks that it holds that very node.
+//! root down to it. The server starts its reply at the deepest such node. But after a restore, or in another cluster, an id
+//! may name another node. So a path is held under the tag that the server gave it, and used only by a reply that confirms it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rootline_protocol::{NodeId, Rows};
+use rootline_protocol::Rows;
+use rootline_protocol::held::{PathTag, Tags};
 use tokio::sync::{OwnedRwLockWriteGuard, RwLock};
 use tokio::time::timeout;
 
@@ -38,10 +40,11 @@ struct State {
     sorts: HashMap<String, Sort>,
 }
 
+#[derive(Clone)]
 struct Held {
     /// The tree and the query. Only paths of one sort can stand in for one another.
     sort: String,
-    leaf: NodeId,
+    tag: PathTag,
     parts: Parts,
     bytes: usize,
 }
@@ -98,29 +101,31 @@ impl State {
 }
 
 impl Offer<'_> {
-    pub fn leaves(&self) -> Vec<NodeId> {
-        self.paths.iter().map(|path| path.leaf).collect()
+    pub fn tags(&self) -> Vec<PathTag> {
+        self.paths.iter().map(|path| path.tag).collect()
     }
 
-    /// The nodes above `rest`, if an offered path has its first one.
-    pub fn above(&self, rest: &Parts) -> Parts {
-        let Some((base, (part, row))) = self.base_of(rest) else { return Parts::new() };
+    /// The nodes above `rest`, if it continues an offered path.
+    pub fn above(&self, tags: Tags, rest: &Parts) -> Parts {
+        let Some((base, (part, row))) = self.base_of(tags, rest) else { return Parts::new() };
         let mut cut = Rows::default();
         cut.extend_from(&base.parts[part], 0..row);
         base.parts[..part].iter().cloned().chain((row > 0).then(|| cut.into())).collect()
     }
 
     /// Takes note of a path that has proved whole, and holds it if its `rest` has added enough.
-    pub fn end(self, leaf: NodeId, whole: &Parts, rest: &Parts) {
+    pub fn end(self, tags: Tags, whole: &Parts, rest: &Parts) {
         let bytes_of = |parts: &[Arc<Rows>]| parts.iter().map(|rows| rows.memory_bytes()).sum::<usize>();
-        let (base, sort) = (self.base_of(rest), self.sort.clone());
+        let (base, sort) = (self.base_of(tags, rest), self.sort.clone());
         let is_worth_holding = bytes_of(rest) >= WORTH_HOLDING_BYTES / if base.is_some() { 8 } else { 1 };
-        let new = is_worth_holding.then(|| Held { sort, leaf, parts: whole.clone(), bytes: bytes_of(whole) });
+        let new = tags.own.filter(|_| is_worth_holding);
+        let new = new.map(|tag| Held { sort, tag, parts: whole.clone(), bytes: bytes_of(whole) });
         let has_much_else = |(base, (part, row)): &(&Arc<Held>, (usize, usize))| {
             let shared = base.parts[*part].payloads.bytes_of(0..*row).len() + row * Rows::ROW_BYTES;
             bytes_of(&base.parts[*part..]) - shared >= WORTH_HOLDING_BYTES
         };
-        let used = base.filter(|base| new.is_none() || has_much_else(base)).map(|(base, _)| base.clone());
+        let used = base.filter(|base| new.is_none() || has_much_else(base)).zip(tags.continued);
+        let used = used.map(|((base, _), continued)| Held { tag: continued.renewed, ..Held::clone(base) });
 
         let state = &mut *self.all.state.lock();
         let middle = whole.iter().map(|rows| rows.len() as u32).sum::<u32>() / 2;
@@ -129,21 +134,24 @@ impl Offer<'_> {
         if let Some((sort, is_related)) = state.sorts.get_mut(&self.sort).zip(is_related) {
             sort.misses = if is_related { 0 } else { sort.misses.saturating_add(1) };
         }
-        state.paths.retain(|path| base.is_none_or(|(base, _)| !Arc::ptr_eq(base, path)));
-        state.paths.splice(0..0, new.map(Arc::new).into_iter().chain(used));
+        state
+            .paths
+            .retain(|path| base.is_none_or(|(base, _)| (base.tag, &base.sort) != (path.tag, &path.sort)));
+        for path in used.into_iter().chain(new) {
+            state.paths.retain(|other| (other.tag, &other.sort) != (path.tag, &path.sort));
+            state.paths.insert(0, path.into());
+        }
         let mut room = self.all.most_bytes;
         state.paths.retain(|path| room.checked_sub(path.bytes).map(|left| room = left).is_some());
     }
 
-    /// The offered path that has the first node of `rest`, and where.
-    fn base_of(&self, rest: &Parts) -> Option<(&Arc<Held>, (usize, usize))> {
+    /// The offered path that the server has confirmed, and where it has the first node of `rest`.
+    fn base_of(&self, tags: Tags, rest: &Parts) -> Option<(&Arc<Held>, (usize, usize))> {
         let first = rest.first().filter(|first| first.depths[0] > 0)?;
-        self.paths.iter().find_map(|path| {
-            let (part, row) = find(&path.parts, first.depths[0])?;
-            let held = &path.parts[part];
-            let is_same = (held.ids[row], held.payloads.get(row)) == (first.ids[0], first.payloads.get(0));
-            is_same.then_some((path, (part, row)))
-        })
+        let continued = tags.continued.filter(|continued| continued.depth == first.depths[0])?;
+        let path = self.paths.iter().find(|path| path.tag == continued.tag)?;
+        let (part, row) = find(&path.parts, continued.depth)?;
+        (path.parts[part].ids[row] == first.ids[0]).then_some((path, (part, row)))
     }
 }
 
@@ -162,7 +170,8 @@ async fn the_held_paths_stay_within_their_size() {
         let body = &[0; WORTH_HOLDING_BYTES];
         rows.payloads.push(None, [rootline_protocol::Event { kind: "log", time: None, body }]);
         let parts = vec![rows.into()];
-        held.offer(format!("t{}", leaf % 2)).await.end(leaf, &parts, &parts);
+        let tags = Tags { own: Some(PathTag { leaf, commit: 0, end: 0, epoch: 0 }), continued: None };
+        held.offer(format!("t{}", leaf % 2)).await.end(tags, &parts, &parts);
     }
-    assert_eq!(Vec::from_iter(held.state.lock().paths.iter().map(|path| path.leaf)), [11, 10, 9, 8]);
+    assert_eq!(Vec::from_iter(held.state.lock().paths.iter().map(|path| path.tag.leaf)), [11, 10, 9, 8]);
 }

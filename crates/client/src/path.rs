@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::Method;
+use rootline_protocol::held::Tags;
 use rootline_protocol::{Code, Format, NodeId, PathQuery, PathSummary, Result, Rows, reply};
 
 use crate::client::on_tree;
@@ -60,7 +61,7 @@ impl Client {
             Some(held) => Some(held.offer(format!("{tree}?{}", query.to_query_string())).await),
             None => None,
         };
-        let held = offer.as_ref().map(Offer::leaves).unwrap_or_default();
+        let held = offer.as_ref().map(Offer::tags).unwrap_or_default();
         let read = |reply: Reply| async {
             let (mut reply, mut rest) = (reply, Parts::new());
             let keep = |rows: Rows| {
@@ -69,16 +70,17 @@ impl Client {
             };
             read_rows(&mut reply, Cores::All, keep).await?;
             let mut summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
-            let mut whole = offer.as_ref().map(|offer| offer.above(&rest)).unwrap_or_default();
+            let tags = Tags::from_headers(&reply.head.headers);
+            let mut whole = offer.as_ref().map(|offer| offer.above(tags, &rest)).unwrap_or_default();
             let held_rows = whole.iter().map(|rows| rows.len() as u64).sum();
             summary.rows = summary.rows.saturating_add(held_rows);
             check_parts(&summary, held_rows, &Vec::from_iter(rest.iter().map(Arc::as_ref)), leaf, query)?;
             whole.extend_from_slice(&rest);
-            Ok((summary, whole, rest))
+            Ok((summary, tags, whole, rest))
         };
         let request = Request { held, ..request(tree, leaf, query, query.best_format())? };
-        let (summary, whole, rest) = self.transport.call(&request, read).await.result?;
-        offer.into_iter().for_each(|offer| offer.end(leaf, &whole, &rest));
+        let (summary, tags, whole, rest) = self.transport.call(&request, read).await.result?;
+        offer.into_iter().for_each(|offer| offer.end(tags, &whole, &rest));
         Ok((summary, whole))
     }
 

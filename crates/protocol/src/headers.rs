@@ -7,7 +7,7 @@ use http::{HeaderMap, HeaderName, HeaderValue};
 
 use crate::error::bad_request;
 use crate::identity::Receipt;
-use crate::{Code, Error, Format, NodeId, PathSummary, Result, StoreCost, limits, rules};
+use crate::{Code, Error, Format, PathSummary, Result, StoreCost};
 
 pub const NODES: HeaderName = HeaderName::from_static("rootline-nodes");
 pub const ROWS: HeaderName = HeaderName::from_static("rootline-rows");
@@ -29,13 +29,12 @@ pub const QUESTION: HeaderName = HeaderName::from_static("rootline-question");
 pub const AGE_MS: HeaderName = HeaderName::from_static("rootline-age-ms");
 /// On a request for a path: the leaves whose paths the caller holds already.
 pub const HELD: HeaderName = HeaderName::from_static("rootline-held");
-
-/// The ids in [`HELD`].
-pub fn held_leaves(headers: &HeaderMap) -> Result<Vec<NodeId>> {
-    let ids = || headers.get_all(HELD).iter().flat_map(|value| value.as_bytes().split(|&byte| byte == b','));
-    rules::at_most(ids().count(), limits::HELD_PATHS, "Rootline-Held", "ids")?;
-    ids().map(|id| rules::parse_id("Rootline-Held", String::from_utf8_lossy(id).trim())).collect()
-}
+/// The same by their [`crate::held::PathTag`]s, which the server confirms.
+pub const HELD_TAGS: HeaderName = HeaderName::from_static("rootline-held-tags");
+/// On a path: its tag.
+pub const PATH_TAG: HeaderName = HeaderName::from_static("rootline-path-tag");
+/// On a path: a [`crate::held::Continued`], written `TAG DEPTH RENEWED`.
+pub const CONTINUES: HeaderName = HeaderName::from_static("rootline-continues");
 
 impl PathSummary {
     /// # Panics

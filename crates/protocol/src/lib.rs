@@ -11,6 +11,7 @@ pub mod compression;
 mod copied;
 mod error;
 pub mod headers;
+pub mod held;
 pub mod hex;
 pub mod identity;
 pub mod json;

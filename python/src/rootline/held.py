@@ -1,13 +1,14 @@
 """The paths that a client holds, so that it fetches only the rest of the next one.
 
 A node never changes, and neither does its parent. So two paths that have one node in common are the same from
-the root down to it. The server finds the deepest such node and starts its reply there, and the client checks
-that it holds that very node.
+the root down to it. The server finds the deepest such node and starts its reply there. But after a restore,
+or in another cluster, an id may name another node. So a path is held under the tag that the server gave it,
+and used only by a reply that confirms it.
 """
 
 from collections.abc import Hashable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple, Self
 
 import pyarrow as pa
@@ -38,7 +39,7 @@ class Allocation(NamedTuple):
 class Held:
     #: The tree and the filter. Only paths of one sort can stand in for one another.
     sort: Hashable
-    leaf: int
+    tag: str
     nodes: pa.Table
     memory: list[Allocation]
     size: int
@@ -46,6 +47,14 @@ class Held:
     def has_middle_of(self, other: pa.Table) -> bool:
         middle = len(other) // 2
         return middle < len(self.nodes) and self.nodes["id"][middle] == other["id"][middle]
+
+
+class Continued(NamedTuple):
+    """A held path that the server has confirmed."""
+
+    base: Held
+    #: To be shown for it from now on.
+    renewed_tag: str
 
 
 class HeldPaths:
@@ -80,12 +89,14 @@ class HeldPaths:
                 self._first_until[sort] = 0
                 self._bell.ring()
 
-    def join(self, sort: Hashable, leaf: int, base: Held | None, rest: pa.Table) -> pa.Table:
-        """The whole path, read-only, which is held from now on if `rest` adds enough to `base`."""
+    def join(self, sort: Hashable, tag: str | None, continued: Continued | None, rest: pa.Table) -> pa.Table:
+        """The whole path, read-only, which is held from now on if it has a tag and `rest` adds enough."""
         if not self._most_bytes:
             return rest
-        rest_bytes, used = rest.get_total_buffer_size(), [base] if base else []
-        is_worth_holding = rest_bytes >= (WORTH_HOLDING_BYTES // 8 if base else WORTH_HOLDING_BYTES)
+        base = continued.base if continued else None
+        used = [replace(continued.base, tag=continued.renewed_tag)] if continued else []
+        rest_bytes = rest.get_total_buffer_size()
+        is_worth_holding = tag and rest_bytes >= (WORTH_HOLDING_BYTES // 8 if base else WORTH_HOLDING_BYTES)
         shared = rest["depth"][0].as_py()
         if is_worth_holding:
             rest = rest.combine_chunks() if base and rest_bytes < JOINED_BYTES else rest
@@ -98,9 +109,10 @@ class HeldPaths:
         if latest := self._latest(sort):
             is_related = shared > len(nodes) // 2 or any(path.has_middle_of(nodes) for path in latest)
             self._misses[sort] = 0 if is_related else self._misses.get(sort, 0) + 1
-        if is_worth_holding:
-            used.insert(0, Held(sort, leaf, nodes, memory, sum(each.size for each in memory)))
-        self._keep(used + [path for path in self._paths if path is not base])
+        if tag and is_worth_holding:
+            used.insert(0, Held(sort, tag, nodes, memory, sum(each.size for each in memory)))
+        replaced = {(sort, path.tag) for path in (*used, base) if path}
+        self._keep(used + [path for path in self._paths if (path.sort, path.tag) not in replaced])
         return nodes
 
     def _latest(self, sort: Hashable) -> list[Held]:

@@ -11,7 +11,7 @@ from rootline import tables
 from rootline.decoding import decode
 from rootline.errors import IncompleteReply, UnexpectedReply
 from rootline.filters import Parameters, exact_number
-from rootline.held import Held, HeldPaths
+from rootline.held import Continued, Held, HeldPaths
 from rootline.reports import PathSummary
 from rootline.transport import ARROW, Reply, Request, Transport
 
@@ -33,6 +33,15 @@ def narrowing(
     }
 
 
+def _continued(reply: Reply, offered: Sequence[Held], rest: pa.Table, start: int) -> Continued | None:
+    match reply.headers.get("Rootline-Continues", "").split(" "):
+        case [tag, depth, renewed_tag] if depth == str(start):
+            for path in offered:
+                if path.tag == tag and path.nodes.slice(start, 1) == rest[:1]:
+                    return Continued(path, renewed_tag)
+    return None
+
+
 @dataclass(frozen=True)
 class PathQuery:
     leaf: int
@@ -50,19 +59,21 @@ class PathQuery:
         if self.matching_only or any(
             each is not None for each in (self.from_depth, self.to_depth, self.last)
         ):
-            rest, summary, _ = transport.call(request, lambda reply: self._read(reply, []))
+            rest, summary, *_ = transport.call(request, lambda reply: self._read(reply, []))
             return tables.with_summary(rest, summary)
 
         sort = replace(request, path=tree_path).target()
         with held.offer(sort) as offered:
             if offered:
-                leaves = ",".join(str(path.leaf) for path in offered)
-                request = replace(request, headers={**request.headers, "Rootline-Held": leaves})
-            rest, summary, base = transport.call(request, lambda reply: self._read(reply, offered))
-            return tables.with_summary(held.join(sort, self.leaf, base, rest), summary)
+                tags = ",".join(path.tag for path in offered)
+                request = replace(request, headers={**request.headers, "Rootline-Held-Tags": tags})
+            rest, summary, tag, continued = transport.call(request, lambda reply: self._read(reply, offered))
+            return tables.with_summary(held.join(sort, tag, continued, rest), summary)
 
-    def _read(self, reply: Reply, offered: Sequence[Held]) -> tuple[pa.Table, PathSummary, Held | None]:
-        """Also gives the held path that the reply continues, if it does not start where it was asked to."""
+    def _read(
+        self, reply: Reply, offered: Sequence[Held]
+    ) -> tuple[pa.Table, PathSummary, str | None, Continued | None]:
+        """Also gives its tag, and the held path that it continues if it starts later than it was asked to."""
         try:
             rows, nodes, *cost = (
                 int(reply.headers[f"Rootline-{name}"])
@@ -78,11 +89,10 @@ class PathQuery:
         except IncompleteReply as error:
             raise IncompleteReply(f"the path from {reply.url} {error}") from error.__cause__
         start = nodes - rows
-        bases = (path for path in offered if start > 0 and path.nodes.slice(start, 1) == table[:1])
-        base = next(bases, None) if rows else None
-        if flaw := (replace(self, from_depth=start) if base else self).flaw(table, rows, nodes):
+        continued = _continued(reply, offered, table, start) if rows and start > 0 else None
+        if flaw := (replace(self, from_depth=start) if continued else self).flaw(table, rows, nodes):
             raise IncompleteReply(f"the path from {reply.url} {flaw}")
-        return table, summary, base
+        return table, summary, reply.headers.get("Rootline-Path-Tag"), continued
 
     def flaw(self, table: pa.Table, rows: int, nodes: int) -> str | None:
         from_depth, to_depth, last = map(exact_number, (self.from_depth, self.to_depth, self.last))

@@ -11,6 +11,7 @@ from rootline.transport import ARROW, Reply, Request, Transport
 SILENCE_S = 3.0
 #: Of one attempt, which must still be acknowledged within that silence.
 PARENT_WAIT_MS = int(SILENCE_S * 1000 / 2)
+INCARNATION_DIGITS = 16
 
 
 class Stream:
@@ -21,7 +22,7 @@ class Stream:
         self._route: str | None = None
 
         def read(reply: Reply) -> tuple[str, range]:
-            receipt = _receipt(reply, tree, lambda _, ids: not ids)
+            receipt = _receipt(reply, tree, lambda ids: not ids)
             self._route = transport.take_hint(tree, reply)
             return receipt
 
@@ -32,31 +33,18 @@ class Stream:
         """Returns once the batch is durable."""
 
         def read(reply: Reply) -> None:
-            _receipt(
-                reply, self.tree, lambda incarnation, ids: ids == batch.ids and self._is_ours(incarnation)
-            )
+            if _receipt(reply, self.tree, lambda ids: ids == batch.ids)[0] != self._incarnation:
+                # Only a tree that was made from ours has this stream.
+                raise Conflict(
+                    f"{self.tree} was restored after this writer was opened. tree.seal({self.first_id}) "
+                    "tells which of its nodes the tree has; append the others with a new writer"
+                )
             self._route = self.transport.take_hint(self.tree, reply)
 
         path = f"/v1/trees/{self.tree}/nodes"
         query = {"wait_for_parents_ms": PARENT_WAIT_MS if self.waits_for_parents else None}
         request = Request("POST", path, query, {"Content-Type": ARROW}, batch.body, SILENCE_S)
         self.transport.call(request, read, route=self._route, try_again=try_again)
-
-    def _is_ours(self, incarnation: str) -> bool:
-        """Another may be a stray server's. Only the given nodes' word proves that the tree was restored."""
-        if incarnation == self._incarnation:
-            return True
-        with suppress(RetryableError):
-            request = Request("GET", f"/v1/trees/{self.tree}/incarnation")
-            if (
-                self.transport.call(request, Reply.json, try_again=lambda _: False)["incarnation"]
-                == incarnation
-            ):
-                raise Conflict(
-                    f"{self.tree} was restored after this writer was opened. tree.seal({self.first_id}) "
-                    "tells which of its nodes the tree has; append the others with a new writer"
-                )
-        return False
 
     def fail_if_lost(self, acknowledged: int) -> None:
         """A gap may be stale news, as from a replaced owner. Only a query proves that a node is absent."""
@@ -73,18 +61,18 @@ class Stream:
 
 def seal(transport: Transport, tree: str, first_id: int) -> int:
     def read(reply: Reply) -> int:
-        return _receipt(reply, tree, lambda _, ids: ids.start == first_id)[1].stop
+        return _receipt(reply, tree, lambda ids: ids.start == first_id)[1].stop
 
     return transport.call(Request("POST", f"/v1/trees/{tree}/streams/{first_id}/seal"), read)
 
 
-def _receipt(reply: Reply, tree: str, is_expected: Callable[[str, range], bool]) -> tuple[str, range]:
+def _receipt(reply: Reply, tree: str, is_expected: Callable[[range], bool]) -> tuple[str, range]:
     """The incarnation and the ids. Another reply is retried: a load balancer may do better next time."""
     reply.body()
     match reply.headers.get("Rootline-Receipt", "").split(" "):
         case [name, incarnation, first_id, next_id] if first_id.isdecimal() and next_id.isdecimal():
             ids = range(int(first_id), int(next_id))
-            if name == tree and is_expected(incarnation, ids):
+            if name == tree and len(incarnation) == INCARNATION_DIGITS and is_expected(ids):
                 return incarnation, ids
     raise Unavailable(
         f"{reply.url} answered 200 without a receipt for this call: "

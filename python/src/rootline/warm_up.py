@@ -33,7 +33,7 @@ def _read(sent: pa.Table) -> None:
     for matching_only in (False, True):
         PathQuery(1, {}, matching_only, None, None, None).flaw(path, 2, 2)
     forest.warm_up(sent, narrowing(False, None, None, None, "all"))
-    tables.events(HeldPaths(1).join("", 1, None, path), text=True)
+    tables.events(HeldPaths(1).join("", "tag", None, path), text=True)
     tables.kinds_not_in(path, ["kind"])
 
 

@@ -18,6 +18,7 @@ use http::header::{ACCEPT, ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, Method, StatusCode};
 use http_body_util::Full;
 use parking_lot::Mutex;
+use rootline_protocol::held::PathTag;
 use rootline_protocol::{Code, Error, Format, NodeId, Result, headers, query_string};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -60,8 +61,8 @@ pub(crate) struct Request {
     pub retries_gaps: bool,
     /// Of a batch.
     pub ids: Option<Range<NodeId>>,
-    /// Of a path: the leaves whose paths the client holds.
-    pub held: Vec<NodeId>,
+    /// Of a path: those that the client holds.
+    pub held: Vec<PathTag>,
 }
 
 impl Request {
@@ -285,8 +286,8 @@ impl Transport {
             age.filter(|_| request.is_query).map(|age| (headers::AGE_MS, (age.as_millis() as u64).into())),
         );
         if !request.held.is_empty() {
-            let leaves = Vec::from_iter(request.held.iter().map(NodeId::to_string)).join(",");
-            sent.headers_mut().insert(headers::HELD, leaves.try_into().expect("ids are digits"));
+            let tags = Vec::from_iter(request.held.iter().map(PathTag::to_string)).join(",");
+            sent.headers_mut().insert(headers::HELD_TAGS, tags.try_into().expect("tags are printable"));
         }
         if request.body.is_empty() {
             sent.headers_mut().insert(http::header::TE, HeaderValue::from_static("trailers"));

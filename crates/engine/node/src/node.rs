@@ -8,6 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use prometheus_client::registry::Registry;
 use rootline_macros::boxed;
+use rootline_protocol::held::Held;
 use rootline_protocol::identity::{Incarnation, Seen, TreeIncarnation};
 use rootline_protocol::{
     ChildrenQuery, Counts, CountsQuery, ExportPlan, ExportQuery, Outcomes, OutcomesQuery, PathsQuery,
@@ -331,21 +332,24 @@ impl Node {
         self.rest_of_path(tree, leaf, &[], query, format).await
     }
 
-    /// For a caller that holds the paths to `held`. It starts at the deepest node that is on one of those.
+    /// For a caller that holds these paths. It starts at the deepest node that is on one of those.
     #[boxed]
     pub async fn rest_of_path(
         &self,
         tree: &str,
         leaf: NodeId,
-        held: &[NodeId],
+        held: &[Held],
         query: PathQuery,
         format: Format,
     ) -> Result<PathReply> {
         let (queries, trace) = (&self.0.queries, Trace::default());
         self.query(tree, Freshness::Refusals, &trace, |tree| async {
-            let shared = ancestor::deepest_held(queries, &tree, leaf, held, &trace).await?;
-            let from_depth = query.from_depth.max(shared.min(query.to_depth.or(shared)));
-            path::path(queries, tree, leaf, &PathQuery { from_depth, ..query.clone() }, format, &trace).await
+            let shared = path::held::deepest_held(queries, &tree, leaf, held, &trace).await?;
+            let start = shared.as_ref().map(|shared| shared.depth.min(query.to_depth.unwrap_or(u32::MAX)));
+            let rest = PathQuery { from_depth: query.from_depth.max(start), ..query.clone() };
+            let mut reply = path::path(queries, tree, leaf, &rest, format, &trace).await?;
+            reply.tags.continued = shared.and_then(|shared| shared.continued);
+            Ok(reply)
         })
         .await
     }

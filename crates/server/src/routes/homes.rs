@@ -11,6 +11,7 @@ use futures::stream::try_unfold;
 use http_body_util::{BodyExt, StreamBody};
 use parking_lot::Mutex;
 use rootline_engine::{Address, Node, PATIENCE};
+use rootline_protocol::held::Held;
 use rootline_protocol::{Code, Error, Format, NodeId, PathQuery, Result, StoreCost, headers};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
@@ -41,7 +42,7 @@ struct Question {
     address: Address,
     sender: String,
     leaf: NodeId,
-    held: Vec<NodeId>,
+    held: Vec<Held>,
     format: Format,
 }
 
@@ -57,7 +58,7 @@ impl Relay {
         node: &Node,
         home: String,
         leaf: NodeId,
-        held: &[NodeId],
+        held: &[Held],
     ) -> Option<Response> {
         self.shunned.lock().retain(|_, since| since.elapsed() < SHUNNED_FOR);
         let address = node.address_of(&home).filter(|_| !self.shunned.lock().contains_key(&home))?;

@@ -10,8 +10,9 @@ use futures::{StreamExt, TryStreamExt};
 use http_body::Frame;
 use http_body_util::StreamBody;
 use rootline_engine::{Caller, PathReply, Queue};
+use rootline_protocol::held::Held;
 use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, UnknownKinds, unpack, unpacked_len};
-use rootline_protocol::{Format, PathQuery, Result, StoreCost, headers, query_string};
+use rootline_protocol::{Format, PathQuery, Result, StoreCost, query_string};
 use tokio::time::Instant;
 
 use super::call::Call;
@@ -32,7 +33,8 @@ pub(super) const ID_BYTES: usize = 32;
     get, path = "/v1/trees/{tree}/nodes/{id}/path", tag = "reading",
     params(
         TreeName, ("id" = Id, Path), EventFilter, Narrowing,
-        ("Rootline-Held" = Option<String>, Header, description = "Leaves whose paths you hold, separated by commas")
+        ("Rootline-Held-Tags" = Option<String>, Header, description = "Tags of paths that you hold, separated by commas"),
+        ("Rootline-Held" = Option<String>, Header, description = "The same by their leaves, which nothing confirms")
     ),
     responses((
         status = 200,
@@ -41,6 +43,8 @@ pub(super) const ID_BYTES: usize = 32;
             ("Rootline-Nodes" = u64, description = "The whole path's length"),
             ("Rootline-Rows" = u64, description = "The nodes in this reply"),
             ("Rootline-Snapshot" = String, description = "Opaque"),
+            ("Rootline-Path-Tag" = String, description = "Opaque. Keep it with the path, if there is one"),
+            ("Rootline-Continues" = String, description = "The held path's tag, the depth that it shares, and its new tag"),
             ("Rootline-Store-Reads" = u64, description = "Reads issued to the object store"),
             ("Rootline-Store-Bytes" = u64, description = "Bytes read from the object store"),
             ("Rootline-Store-Rounds" = u32, description = "The longest chain of reads that waited for one another")
@@ -49,7 +53,7 @@ pub(super) const ID_BYTES: usize = 32;
 )]
 pub async fn path(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
-    let (format, held) = (call.streamed_format()?, headers::held_leaves(&call.headers)?);
+    let (format, held) = (call.streamed_format()?, Held::from_headers(&call.headers)?);
     let answer = async |query| {
         let (home, cost) = node.home_of_path(tree, leaf, &query, format).await?;
         if let Some(home) = home.filter(|home| *home != call.app.url)
@@ -77,12 +81,12 @@ pub(super) fn send_path(
     let ticket = Ticket { queue: queue.clone(), caller, since, is_queued: reply.is_queued };
     // On an error the connection closes without the last chunk of the chunked encoding.
     let chunks = in_turns(reply.body, Some(ticket)).map_ok(Frame::data);
-    let headers = [(CONTENT_TYPE, format.media_type()), (VARY, "accept, rootline-held")];
+    let headers = [(CONTENT_TYPE, format.media_type()), (VARY, "accept, rootline-held, rootline-held-tags")];
     let announced = reply.later_cost.is_some().then_some([(TRAILER, StoreCost::TRAILER)]);
     // They are sent only to a client that asks for them with `TE: trailers`.
     let trailers = iter(reply.later_cost).map(|cost| Ok(Frame::trailers(cost().to_headers())));
-    (reply.summary.to_headers(), headers, announced, Body::new(StreamBody::new(chunks.chain(trailers))))
-        .into_response()
+    let body = Body::new(StreamBody::new(chunks.chain(trailers)));
+    (reply.summary.to_headers(), reply.tags.to_headers(), headers, announced, body).into_response()
 }
 
 /// The nodes that have a key
@@ -192,6 +196,7 @@ mod tests {
             let permit = queries.admit(Caller::named(0), 1).unwrap();
             let reply = PathReply {
                 summary: PathSummary::default(),
+                tags: Default::default(),
                 body,
                 later_cost: None,
                 is_queued: Arc::default(),

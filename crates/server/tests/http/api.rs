@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use reqwest::Method;
+use rootline_protocol::held::{PathTag, Tags};
 use rootline_protocol::{Format, PathSummary, Role, reply};
 use rootline_server::{Config, Tokens};
 use serde_json::json;
@@ -70,6 +71,36 @@ async fn a_path_starts_at_the_deepest_node_that_the_caller_holds() {
     }
     assert!(refused(ask("seven", ""), 400, "bad_request").await.contains("Rootline-Held"));
     refused(ask("1,2,3,4,5,6,7,8,9", ""), 413, "too_large").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_path_continues_only_a_tag_of_its_own_history() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let first = rig.open_stream().await;
+    json(rig.append(Format::Arrow, &chain(first, 10, b""))).await;
+    let ask = async |leaf, tags: &str| {
+        let reply = rig.get(&path_to(leaf)).header("Rootline-Held-Tags", tags).send().await.unwrap();
+        (PathSummary::from_headers(reply.headers()).unwrap().rows, Tags::from_headers(reply.headers()))
+    };
+    let [shallow, deep] =
+        [ask(first + 3, "").await, ask(first + 7, "").await].map(|(_, tags)| tags.own.unwrap());
+
+    let stale = [
+        PathTag { commit: !deep.commit, ..deep }.to_string(),
+        PathTag { epoch: !deep.epoch, ..deep }.to_string(),
+        PathTag { end: u64::MAX, ..deep }.to_string(),
+        PathTag { leaf: first + 500, ..deep }.to_string(),
+        "of another release".to_owned(),
+    ];
+    let rest = async |tags: String| {
+        let (rows, tags) = ask(first + 9, &tags).await;
+        (rows, tags.continued.map(|continued| (continued.tag, continued.depth)))
+    };
+    assert_eq!(rest(format!("{shallow}, {deep}")).await, (3, Some((deep, 7))));
+    for stale in stale {
+        assert_eq!(rest(format!("{stale},{shallow}")).await, (7, Some((shallow, 3))), "{stale}");
+        assert_eq!(rest(stale).await, (10, None));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

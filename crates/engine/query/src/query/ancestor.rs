@@ -70,25 +70,6 @@ pub async fn common_ancestor(
     }
 }
 
-/// The depth of the deepest node on the path to `leaf` that is also on the path to one of `held`.
-pub async fn deepest_held(
-    queries: &Arc<Queries>,
-    tree: &Arc<Tree>,
-    leaf: NodeId,
-    held: &[NodeId],
-    trace: &Trace,
-) -> Result<Option<u32>> {
-    let depths = held.iter().map(|&other| (other, trace.fork())).map(|(other, trace)| async move {
-        match common_ancestor(queries, tree.clone(), &[leaf, other], &trace).await {
-            Ok(ancestor) => Ok(ancestor.map(|ancestor| ancestor.depth)),
-            Err(error) if error.is_retryable() => Err(error),
-            // A node that is held may be gone. If the fault is the leaf's, its path meets it again.
-            Err(_) => Ok(None),
-        }
-    });
-    Ok(try_join_all(depths).await?.into_iter().flatten().max())
-}
-
 struct Paths<'a> {
     queries: &'a Arc<Queries>,
     tree: &'a Arc<Tree>,

@@ -4,6 +4,7 @@
 //! `load`ed and made into a `part` by its `recipe`, while `reply` sends the earlier ones. No size of path is too large
 //! for either half. What `segments` has cached of earlier replies skips both.
 
+pub mod held;
 pub mod homes;
 pub(super) mod load;
 pub(super) mod part;
@@ -24,6 +25,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::pending;
 use futures::stream::BoxStream;
+use rootline_protocol::held::Tags;
 use rootline_protocol::reply::decode_arrow_part;
 use rootline_protocol::{Format, NodeId, PathQuery, PathSummary, Result, Rows, StoreCost};
 
@@ -48,6 +50,7 @@ const PRELOAD: Duration = Duration::from_secs(1);
 
 pub struct PathReply {
     pub summary: PathSummary,
+    pub tags: Tags,
     pub body: BoxStream<'static, Result<Bytes>>,
     /// Present if the body may need reads that the summary does not count. Gives the cost so far.
     pub later_cost: Option<Box<dyn Fn() -> StoreCost + Send>>,
@@ -107,10 +110,12 @@ pub async fn path(
         snapshot: format!("{:016x}-{}-{}-{}", tree.id, view.key.number, view.manifest.version, view.end()),
         cost: trace.cost(),
     };
+    let tags = Tags { own: held::tag(tree, &question.leaf, &view), continued: None };
     let later_cost = (!is_loaded).then(|| Box::new(move || trace.cost()) as _);
     let is_queued = Arc::<AtomicBool>::default();
     Ok(PathReply {
         summary,
+        tags,
         body: reply::body(question, pipeline, visit, is_queued.clone()),
         later_cost,
         is_queued,
