@@ -124,7 +124,10 @@ Each file records one design decision: the problem, the options with their numbe
 - [The main job through Python](python-read-path.md)
 - [A long path in the command line and the Rust client](paths-at-the-command-line.md)
 - [When the client retries](client-retries.md)
+- [The server confirms a held path](confirmed-paths.md)
+- [A Rust writer that blocks](blocking-writer.md)
 - [The Python writer](python-writer.md)
+- [What excuses a Python program's unsaved nodes](python-unsaved-nodes.md)
 - [The Python writer's callers hold no lock](python-writer-without-locks.md)
 - [Writers that are not closed, and handing nodes over](writers-that-are-not-closed.md)
 - [The Python client as a guest in a simulation](python-as-a-guest.md)

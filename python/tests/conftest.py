@@ -8,10 +8,19 @@ from cluster import Cluster, cluster_up, lone_node
 from proxy import Proxy
 
 import rootline
+from rootline import outbox
 
 # The tests must not pick up the URL or the tokens of a developer's own cluster.
 for name in [name for name in os.environ if name.startswith("ROOTLINE_") and name != "ROOTLINE_BIN"]:
     del os.environ[name]
+
+
+@pytest.fixture(autouse=True)
+def _abandon_writers() -> Iterator[None]:
+    """The nodes that a test has kept from being saved must not fail pytest's own process."""
+    yield
+    for each in outbox._open.copy():
+        each.abandon()
 
 
 @pytest.fixture(scope="session")

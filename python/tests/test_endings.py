@@ -1,4 +1,4 @@
-"""A program that has saved its nodes and handled its errors ends with 0, and any other with 1."""
+"""A program that has saved its nodes or given them up ends with 0, and any other with 1."""
 
 import gc
 import subprocess
@@ -167,6 +167,7 @@ def test_futures_end_when_close_gives_up_and_a_missed_hand_over_is_not_forgotten
     w.wait_durable(timeout=60)
     with pytest.raises(rootline.CallbackFailed):
         w.close()
+    w.abandon()
 
 
 def test_close_gives_up_on_a_node_that_a_callback_waits_for(program: Program, tree: Tree) -> None:
@@ -182,7 +183,7 @@ def test_close_gives_up_on_a_node_that_a_callback_waits_for(program: Program, tr
     try:
         w.close()
     except rootline.Unavailable:
-        sys.exit(7)
+        sys.exit(w.abandon() or 7)
     """
     assert (program.run(text)[0], tree.describe().nodes) == (7, 1)
 
@@ -228,8 +229,9 @@ def test_a_path_takes_any_added_column_into_pandas(tree: Tree) -> None:
 
 @pytest.mark.parametrize("block", ["w", "contextlib.nullcontext()"])
 @pytest.mark.parametrize("waiting", ["future.result()", "asyncio.run(saved(future))"])
-def test_a_refusal_that_a_future_raised_is_the_callers_to_judge(
-    program: Program, proxy: Proxy, waiting: str, block: str
+@pytest.mark.parametrize(("ending", "status"), [("pass", 1), ("w.abandon()", 0)])
+def test_a_refusal_that_a_future_raised_fails_the_program_unless_it_abandons_the_writer(
+    program: Program, proxy: Proxy, waiting: str, block: str, ending: str, status: int
 ) -> None:
     refuse_appends(proxy, 409, "conflict")
     text = f"""
@@ -240,8 +242,10 @@ def test_a_refusal_that_a_future_raised_is_the_callers_to_judge(
     with contextlib.suppress(rootline.Conflict), {block}:
         future = w.durable(ids[0])
         {waiting}
+    {ending}
     """
-    assert program.run(text) == (0, "")
+    ended, said = program.run(text)
+    assert (ended, bool(said)) == (status, bool(status)), said
 
 
 def test_a_refusal_that_only_a_callback_saw_fails_the_program(program: Program, proxy: Proxy) -> None:
@@ -255,7 +259,7 @@ def test_a_refusal_that_only_a_callback_saw_fails_the_program(program: Program, 
     assert program.run(text)[0] == 1
 
 
-@pytest.mark.parametrize(("before", "status"), [("pass", 1), ("w.close()", 0)])
+@pytest.mark.parametrize(("before", "status"), [("pass", 1), ("w.close()", 1), ("w.abandon()", 0)])
 def test_an_error_in_an_exit_hook_tells_nobody(
     program: Program, proxy: Proxy, before: str, status: int
 ) -> None:
@@ -270,11 +274,24 @@ def test_an_error_in_an_exit_hook_tells_nobody(
     assert program.run(text)[0] == status
 
 
-@pytest.mark.parametrize("closer", ["Recorder()", "weakref.finalize(set(), w.close)", "next(steps())"])
-def test_an_error_in_a_destructor_tells_nobody(program: Program, proxy: Proxy, closer: str) -> None:
+@pytest.mark.parametrize(
+    "closer",
+    [
+        "Recorder()",
+        "weakref.finalize(set(), w.close)",
+        "next(steps())",
+        "Log()",
+        "ThreadPoolExecutor().submit(w.close)",
+    ],
+)
+def test_an_error_that_nobody_sees_excuses_nothing(program: Program, proxy: Proxy, closer: str) -> None:
     refuse_appends(proxy, 409, "conflict")
     text = f"""
-    import weakref
+    import io, weakref
+    from concurrent.futures import ThreadPoolExecutor
+    class Log(io.TextIOBase):
+        def close(self):
+            w.close()
     class Recorder:
         def __del__(self):
             w.close()
@@ -450,9 +467,14 @@ def test_a_handler_that_puts_the_default_back_keeps_its_signal(program: Program,
 
 @pytest.mark.parametrize(
     ("ending", "status"),
-    [("pass", 0), ("w.wait_durable(timeout=60)", 1), ("w.wait_durable(w.first_id, timeout=60); del w", 1)],
+    [
+        ("w.abandon()", 0),
+        ("w._outbox._stream.transport.retry_for = 60", 1),
+        ("w.wait_durable(timeout=60)", 1),
+        ("w.wait_durable(w.first_id, timeout=60); del w", 1),
+    ],
 )
-def test_a_missed_hand_over_fails_a_program_that_learns_that_its_node_is_saved(
+def test_a_missed_hand_over_fails_a_program_whose_node_is_saved_after_all(
     program: Program, ending: str, status: int
 ) -> None:
     text = f"""
@@ -510,7 +532,7 @@ def test_a_worker_that_a_callback_forked_may_handle_a_refusal(program: Program) 
             with tree.writer() as w:
                 w.append(w.first_id - 1)
         except rootline.FinalError:
-            pass
+            w.abandon()
     worker = context.Process(target=explore)
     ids = work()
     w.durable(ids[0]).add_done_callback(lambda _: worker.start())

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 from proxy import Proxy, refusal
 
-from rootline import Tree, host
+from rootline import BadRequest, Conflict, Tree, host
 from rootline.bell import Bell
 
 START = """
@@ -86,10 +86,58 @@ def test_a_pools_worker_says_what_it_lost(script: Path, tree: Tree, proxy: Proxy
     assert "300 of its nodes" in run(script, POOL, proxy.url, tree)[1]
 
 
-def test_a_failure_that_was_raised_is_the_callers_to_judge(script: Path, tree: Tree, proxy: Proxy) -> None:
-    refuse_appends(proxy, 409, "conflict")
-    ending = "work()\n    with __import__('contextlib').suppress(rootline.Conflict): w.wait_durable()"
-    assert run(script, ending, proxy.url, tree) == (0, "")
+def handled(error: str, call: str) -> str:
+    return f"\n    with __import__('contextlib').suppress(rootline.{error}): {call}\n    "
+
+
+@pytest.mark.parametrize(
+    ("excuse", "status"),
+    [
+        ("pass", 1),
+        ("tree.seal(tree.writer().first_id)", 1),
+        ("w.abandon()", 0),
+        ("w.abandon(); w.close()", 0),
+        ("tree.seal(w.first_id)", 0),
+        ("first = w.first_id; del w; gc.collect(); time.sleep(0.5); tree.seal(first)", 0),
+        ("w.abandon(); os._exit(0)", 0),
+    ],
+)
+@pytest.mark.parametrize(("http_status", "code"), [(409, "conflict"), (503, "unavailable")])
+def test_only_abandoning_or_sealing_excuses_a_failure_that_was_raised(
+    script: Path, tree: Tree, proxy: Proxy, http_status: int, code: str, excuse: str, status: int
+) -> None:
+    refuse_appends(proxy, http_status, code)
+    ended, said = run(script, f"work(){handled('RootlineError', 'w.close()')}{excuse}", proxy.url, tree, 1)
+    assert ended == status, said
+    assert "del w" in excuse or ("300 of its nodes" in said) == bool(status), said
+
+
+def test_nodes_whose_close_has_timed_out_are_saved_at_the_end(script: Path, tree: Tree, proxy: Proxy) -> None:
+    outage = "from rootline.streams import Stream"
+    outage += "; is_back, append = __import__('threading').Event(), Stream.append"
+    outage += "; Stream.append = lambda *call: is_back.wait() and append(*call); work()"
+    ending = f"{outage}{handled('Unavailable', 'w.close()')}tree._transport.retry_for = 60; is_back.set()"
+    assert (run(script, ending, proxy.url, tree, 1), tree.describe().nodes) == ((0, ""), 300)
+
+
+@pytest.mark.parametrize(("excuse", "status"), [("pass", 1), ("w.close()", 1), ("w.abandon()", 0)])
+def test_only_abandoning_excuses_a_callback_that_has_failed(
+    script: Path, tree: Tree, proxy: Proxy, excuse: str, status: int
+) -> None:
+    start = "work(); w.durable(w.first_id).add_done_callback(lambda saved: 1 / 0)"
+    ended, said = run(script, f"{start}{handled('CallbackFailed', 'w.close()')}{excuse}", proxy.url, tree)
+    assert (ended, tree.describe().nodes) == (status, 300), said
+
+
+def test_a_writer_that_is_excused_takes_no_more_nodes(tree: Tree) -> None:
+    abandoned, sealed = tree.writer(linger=3600), tree.writer()
+    future = abandoned.durable(abandoned.append(None))
+    abandoned.abandon()
+    tree.seal(sealed.first_id)
+    assert isinstance(future.exception(60), BadRequest)
+    for w, error in (abandoned, BadRequest), (sealed, Conflict):
+        with pytest.raises(error):
+            w.append(None)
 
 
 @pytest.mark.parametrize(

@@ -57,6 +57,7 @@ def test_closing_raises_for_a_callback_that_failed_and_the_others_still_run(tree
     w.durable(w.append(None)).add_done_callback(lambda saved: last.put(saved.result()))
     with pytest.raises(rootline.CallbackFailed) as raised:
         w.close()
+    w.abandon()
     assert isinstance(raised.value.__cause__, queue.Full)
     assert (last.get_nowait(), w.durable_until) == (w.first_id + 2, w.first_id + 3)
 

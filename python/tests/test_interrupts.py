@@ -99,6 +99,7 @@ def test_an_id_is_its_nodes_wherever_the_writer_is_interrupted(tree: Tree, seed:
                 interrupted(w.close, rng.randint(1, 300), interrupt)
         with suppress(rootline.CallbackFailed):
             w.close()
+        w.abandon()
 
     without_hanging(search)
     rows = tree.export().read_all().to_pylist()

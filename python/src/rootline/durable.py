@@ -136,7 +136,7 @@ class Durable(Future[int]):
     """Gives the node's id once it is saved, or the error that ended its writer or its `close`.
 
     Waiting for it in any way sends the node's batch at once. A callback lets the batch fill.
-    What a callback raises fails the writer's `close`, or else the process.
+    What a callback raises fails the writer's `close`, and the process unless the writer is then abandoned.
     """
 
     # The methods ask the writer and not the base class, whose lock an interrupt could leave held. The base
@@ -177,18 +177,14 @@ class Durable(Future[int]):
 
     def result(self, timeout: float | None = None) -> int:
         if error := self.exception(timeout):
-            self._outbox.tell(error)
             raise error
         return self._node
 
     def add_done_callback(self, fn: Callable[[Future[int]], object]) -> None:
         def call() -> None:
-            was_told = self._outbox.is_told
             try:
                 fn(self)
             except BaseException as error:
-                if not self._outbox.is_in_callback():  # What was raised here has not reached the caller.
-                    self._outbox.is_told = was_told
                 is_echo = is_same(error, self._outcome.get(self._node))
                 self._outbox.callback_failed(self._node, error, is_echo=is_echo)
                 if isinstance(error, KeyboardInterrupt) and not self._outbox.is_in_callback():
@@ -210,11 +206,7 @@ class Durable(Future[int]):
 
         if self._outbox.is_in_callback():  # The callback that wakes the loop would wait behind this one.
             self.exception()
-        try:
-            return (yield from asyncio.wrap_future(self).__await__())
-        except Exception as error:
-            self._outbox.tell(error)
-            raise
+        return (yield from asyncio.wrap_future(self).__await__())
 
     def _complete(self) -> None:
         if self.done() and self.cancelled():

@@ -16,12 +16,10 @@ import functools
 import multiprocessing.util
 import os
 import sys
-import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from types import FrameType, ModuleType
+from types import ModuleType
 from typing import Any
-from weakref import finalize
 
 from rootline import c_exit, greenlets, host, lookout, notes, standstill, workers
 from rootline.errors import BadRequest
@@ -35,6 +33,7 @@ callback_steps = 0
 #: For each open writer, a call that returns once its nodes are saved or their loss is reported.
 _savers: set[Callable[[], None]] = set()
 _losses: set[str] = set()
+_printed: set[str] = set()
 #: Two threads that find one loss print it once, and neither ends the process before it is printed.
 _reporting = host.thread.RLock()
 #: When each ending that is under way began.
@@ -54,22 +53,6 @@ class Stopped(BadRequest):
 def _is_in_callback() -> bool:
     thread = host.current_thread()
     return thread is not None and thread.name == CALLBACK_THREAD
-
-
-def is_in_exit_hook() -> bool:
-    return workers.is_main_thread() and not threading.main_thread().is_alive()
-
-
-def is_in_destructor() -> bool:
-    """Python only prints what a destructor raises, or a generator that it closes."""
-    error, seen = sys.exception(), set[int]()
-    while not (error is None or isinstance(error, GeneratorExit) or id(error) in seen):
-        seen.add(id(error))
-        error = error.__context__
-    frame: FrameType | None = sys._getframe()
-    while frame and frame.f_code.co_name != "__del__" and frame.f_code is not finalize.__call__.__code__:
-        frame = frame.f_back
-    return isinstance(error, GeneratorExit) or frame is not None
 
 
 def is_ending() -> bool:
@@ -118,13 +101,20 @@ def _needs_sigterm() -> bool:
     return bool(_savers) and notes.is_worker()
 
 
+def print_loss(message: str) -> None:
+    with _reporting:
+        if message not in _printed:
+            _printed.add(message)
+            with suppress(OSError):
+                host.os.write(2, f"rootline: {message}\n".encode(errors="backslashreplace"))
+
+
 def report_loss(message: str) -> None:
-    """For a loss that no call can raise. The process will end with status 1."""
+    """For a loss that nothing can excuse any more. The process will end with status 1."""
     with _reporting:
         if message not in _losses:
             _losses.add(message)
-            with suppress(OSError):
-                host.os.write(2, f"rootline: {message}\n".encode(errors="backslashreplace"))
+            print_loss(message)
             notes.leave(notes.LOST)
 
 
@@ -291,6 +281,7 @@ def _forget_parent() -> None:
         _savers.clear()
         _endings.clear()
         _losses.clear()
+        _printed.clear()
         _reporting, _is_saving_over, _pid = host.thread.RLock(), False, host.os.getpid()
 
 

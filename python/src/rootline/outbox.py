@@ -5,7 +5,8 @@ raise. So callers hold no lock, and each of their changes is a single step:
 
 - A node gets its id by filling a batch's first free slot.
 - Closing puts the stream's end into that slot, and only once every node before it is saved.
-- Until then the writer stays with `exits`, whatever became of a call to `close`.
+- Until then the writer stays with `exits`, whatever became of a call to `close`. Nothing shows whether anyone
+  saw a raised error, so only `abandon` or a seal excuses unsaved nodes.
 
 While the window is full the open batch grows to its limit, and then `add` blocks: that bounds memory. The
 threads do not refer to the `Writer`, so that one can be collected while they finish its work.
@@ -19,7 +20,7 @@ from collections.abc import Callable
 from rootline import exits, greenlets, limits, standstill
 from rootline.batch import Batch, EventFields
 from rootline.durable import Agenda, Durable
-from rootline.errors import BadRequest, CallbackFailed, RetryableError, TooLarge, Unavailable, fresh, is_same
+from rootline.errors import BadRequest, CallbackFailed, Conflict, RetryableError, TooLarge, Unavailable, fresh
 from rootline.host import Thread, current_thread, os, time
 from rootline.keys import RecentKeys
 from rootline.senders import Senders
@@ -28,8 +29,13 @@ from rootline.streams import Stream
 #: Limited, since an interrupt inside `concurrent.futures.wait` can leave a future's lock held.
 COMPLETION_WAIT_S = 1.0
 
-#: This process's writers whose threads run.
+#: This process's writers whose threads run, or whose loss a seal may still excuse.
 _open: set["Outbox"] = set()
+
+
+def note_sealed(tree: str, first_id: int) -> None:
+    for outbox in _open.copy():
+        outbox.note_sealed(tree, first_id)
 
 
 class Outbox:
@@ -41,18 +47,20 @@ class Outbox:
         #: Two threads, so that a callback may take its time, append, and wait for another future.
         self.completions = Agenda(self._senders, "rootline-futures")
         self.callbacks = Agenda(self._senders, exits.CALLBACK_THREAD)
-        self._keeper = Thread(self._finish_if_abandoned, "rootline-keeper")
-        #: The first that a callback raised, until `close` raises it or it is reported.
+        self._keeper = Thread(self._finish_if_collected, "rootline-keeper")
+        #: The first that a callback raised, until it is reported or excused.
         self._callback_error: BaseException | None = None
+        #: `close` raises it only once.
+        self._raised_callback_error: BaseException | None = None
         #: By node, what callbacks raised since `close` had given it up. It counts once a later `close` or
         #: `wait_durable` says that the node is saved after all, as they have for those before `_confirmed`.
         self._missed_hand_overs: dict[int, BaseException] = {}
         self._confirmed: float = 0
-        self._is_closing = self._is_abandoned = False
-        #: The caller knows that nodes are unsaved: a call has raised the failure, or `close` has timed out.
-        self.is_told = False
+        self._is_closing = self._is_collected = self._is_abandoned = self._is_sealed = False
         #: The loss of nodes, or a callback that does not return, is printed.
         self._is_reported = self._is_stuck = False
+        #: The writer is collected and its threads have ended, with nodes unsaved.
+        self._is_kept_for_its_loss = False
 
     @property
     def durable_until(self) -> int:
@@ -86,8 +94,10 @@ class Outbox:
         while True:
             batch, slot, used = senders.tail()
             node = batch.first_id + slot
-            if senders.failure or batch.ends_stream or (self._is_closing and not self.is_in_callback()):
-                raise self._tell_failure() or BadRequest("the writer is closed")
+            if senders.failure or self._is_excused() or batch.ends_stream:
+                raise self._why_ended()
+            if self._is_closing and not self.is_in_callback():
+                raise self._why_ended()
             if node == stream_end:
                 raise TooLarge("the stream has no ids left; open a new writer")
             if parent is not None and node <= parent < stream_end:
@@ -126,8 +136,6 @@ class Outbox:
     def wait_durable(self, node: int | None = None, timeout: float | None = None) -> None:
         self._wait_until(end := self._end_of(node), timeout)
         self._confirmed = max(self._confirmed, end)
-        if self._senders.given_up and end == self._end_of(None) and self._can_tell():
-            self._confirmed, self.is_told = math.inf, False  # The caller takes the outage for over.
 
     def durable(self, node: int) -> Durable:
         self._end_of(node)
@@ -135,29 +143,45 @@ class Outbox:
 
     def close(self) -> None:
         self._check_process()
+        if self._is_abandoned:
+            return
         self._is_closing = True
-        if self._can_tell():
-            self.is_told = False
         try:
             self._finish(None)
         except RetryableError as error:
             self._senders.given_up = fresh(error)
             self._senders.bell.ring()
-            self.tell(error)
             raise
         if self.is_in_callback():
             return
         self.wait_for(self.completions.is_idle, COMPLETION_WAIT_S)
-        if failed := self._failed_callback():
-            if not self._can_tell():
+        if not (failed := self._failed_callback()):
+            exits.unwatch(self._save_at_exit)
+        elif failed is not self._raised_callback_error:
+            self._raised_callback_error = failed
+            if exits.is_ending():
                 self._report_callback_error()
-            self._callback_error = None
             raise CallbackFailed(f"a callback raised {failed!r}") from failed
-        exits.unwatch(self._save_at_exit)
 
     def abandon(self) -> None:
-        """The writer is collected. This may run on any thread at any point, so it does not wait."""
-        self._is_abandoned = True
+        self._check_process()
+        self._is_abandoned = self._senders.is_stopped = True
+        self._missed_hand_overs.clear()
+        self._callback_error = None
+        self._senders.notes.withdraw_before(math.inf)
+        self._senders.bell.ring()
+
+    def note_sealed(self, tree: str, first_id: int) -> None:
+        """The senders go on, so that the futures of the nodes that were saved in time still say so."""
+        if (tree, first_id) == (self._stream.tree, self.first_id) and not self.is_inherited():
+            self._is_sealed = True
+            self._senders.notes.withdraw_before(math.inf)
+            if self._is_kept_for_its_loss:
+                self._leave()
+
+    def note_collected(self) -> None:
+        """This may run on any thread at any point, so it does not wait."""
+        self._is_collected = True
         if not self.is_inherited():
             self._senders.bell.ring()
 
@@ -175,12 +199,6 @@ class Outbox:
             return None
         cause = self._senders.failure or self._senders.given_up
         return fresh(cause) if cause else BadRequest("the writer was given up before this was saved")
-
-    def tell(self, error: BaseException) -> None:
-        """For an error that is being raised. If it is the writer's, unsaved nodes are the caller's care."""
-        if is_same(error, self._senders.failure or self._senders.given_up) and self._can_tell():
-            self.is_told = True
-            self._senders.notes.withdraw_before(math.inf)
 
     def is_inherited(self) -> bool:
         """Whether this is a child that was forked after the writer was opened."""
@@ -241,29 +259,34 @@ class Outbox:
             raise Unavailable("a callback is under way, and cannot go on while gevent's hub is held up")
         self.wait_for(lambda: self.callbacks.is_idle() or self._senders.end_of_stream() > end, math.inf)
 
-    def _finish_if_abandoned(self) -> None:
+    def _finish_if_collected(self) -> None:
         senders = self._senders
-        self.wait_for(lambda: self._is_abandoned or senders.is_stopped, math.inf)
+        self.wait_for(lambda: self._is_collected or senders.is_stopped, math.inf)
         try:
-            if not self.is_told:
-                self._finish(math.inf)
+            self._finish(math.inf)
         except Exception as error:
-            self._report_loss(error)
+            if loss := self._loss(error):
+                exits.print_loss(loss)
         senders.is_stopped = True
         senders.bell.ring()
-        _open.discard(self)
         standstill.rest(self.callbacks.thread.join)
-        # A `close` may be about to raise the error.
+        # The caller may yet excuse the error.
         self.wait_for(
-            lambda: self._is_abandoned or not (self._callback_error or self._missed_hand_overs), math.inf
+            lambda: self._is_collected or not (self._callback_error or self._missed_hand_overs), math.inf
         )
         self._report_callback_error()
+        self._is_kept_for_its_loss = self.durable_until < senders.end_of_stream()
+        if self._is_excused() or not self._is_kept_for_its_loss:
+            self._leave()
+
+    def _leave(self) -> None:
+        _open.discard(self)
         exits.unwatch(self._save_at_exit)
 
     def _save_at_exit(self) -> None:
         """Later nodes are not waited for: from now on `add` does that, or `exits` calls this again."""
         try:
-            if not (self.is_told or self._is_reported):
+            if not (self._is_excused() or self._is_reported):
                 self.wait_durable()
         except Exception as error:
             self._report_loss(error)
@@ -303,23 +326,25 @@ class Outbox:
             self._callback_error = None
 
     def _report_loss(self, cause: BaseException) -> None:
-        if not self._is_reported and (count := self._end_of(None) - self.durable_until):
-            exits.report_loss(
-                f"a writer of {self._stream.tree} was not closed, and {count:,} of its nodes "
-                f"from id {self.durable_until} on may not be saved: {cause}"
-            )
+        if not self._is_reported and (loss := self._loss(cause)):
+            exits.report_loss(loss)
             self._is_reported = True
 
-    def _tell_failure(self) -> BaseException | None:
-        if failure := self._senders.failure:
-            self.tell(failure)
-        return failure and fresh(failure)
-
-    def _can_tell(self) -> bool:
-        """What is raised on a writer's thread, in a destructor or at the end cannot set the exit status."""
-        return not (
-            exits.is_ending() or exits.is_in_exit_hook() or current_thread() or exits.is_in_destructor()
+    def _loss(self, cause: BaseException) -> str | None:
+        if self._is_excused() or not (count := self._end_of(None) - self.durable_until):
+            return None
+        return (
+            f"a writer of {self._stream.tree} was neither closed nor abandoned, and {count:,} of its nodes "
+            f"from id {self.durable_until} on may not be saved: {cause}"
         )
+
+    def _is_excused(self) -> bool:
+        return self._is_abandoned or self._is_sealed
+
+    def _why_ended(self) -> BaseException:
+        if failure := self._senders.failure:
+            return fresh(failure)
+        return Conflict("the stream is sealed") if self._is_sealed else BadRequest("the writer is closed")
 
     def _is_on_sender(self) -> bool:
         """The garbage collector runs destructors on any thread."""
@@ -352,7 +377,7 @@ class Outbox:
             if is_met():
                 return
             if has_ended:
-                raise self._tell_failure() or BadRequest("the writer is closed")
+                raise self._why_ended()
             if sys.is_finalizing():
                 exits.put_libraries_back()
                 senders.send_without_threads(timeout)

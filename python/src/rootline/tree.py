@@ -18,7 +18,7 @@ from rootline.errors import AmbiguousKey, BadRequest, ThinnedWarning, UnknownKin
 from rootline.filters import Filter, Kinds, Selection, kind_names, of_filter, of_selection
 from rootline.held import HeldPaths
 from rootline.keys import NodeName, plain, resolve
-from rootline.outbox import Outbox
+from rootline.outbox import Outbox, note_sealed
 from rootline.pages import Follower, Pages
 from rootline.parallel import map_on_threads
 from rootline.path import Keys, PathQuery, narrowing
@@ -90,8 +90,14 @@ class Tree:
         return Writer(Outbox(stream, batch_bytes, in_flight, linger), self.node)
 
     def seal(self, first_id: SupportsIndex) -> int:
-        """Ends the stream that starts at `first_id` for good. Exactly its ids below the result are saved."""
-        return streams.seal(self._transport, self.name, check_id(first_id))
+        """Ends the stream that starts at `first_id` for good. Exactly its ids below the result are saved.
+
+        If this process has the stream's writer, its other nodes no longer fail the program.
+        """
+        first_id = check_id(first_id)
+        end = streams.seal(self._transport, self.name, first_id)
+        note_sealed(self.name, first_id)
+        return end
 
     def path(
         self,

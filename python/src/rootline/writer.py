@@ -18,15 +18,16 @@ class Writer:
     A retryable error from `append` or `wait_durable` loses nothing: the writer keeps resending, and the
     call can be repeated. A final error from the server ends the writer, and every later call raises it.
 
-    A writer that is collected, or is still open when its process ends, saves its nodes. If it cannot, and
-    no call has raised the failure, that is printed and the exit status is 1.
+    A writer that is collected, or is still open when its process ends, saves its nodes. If it cannot, that
+    is printed and the exit status is 1, even if a call has raised the failure. Only `abandon` or `Tree.seal`
+    excuses unsaved nodes.
     """
 
     def __init__(self, outbox: Outbox, find_node: Callable[[str], int]) -> None:
         self._outbox, self._find_node = outbox, find_node
         #: The stream's name, for `Tree.seal`, and the id of its first node.
         self.first_id = outbox.first_id
-        weakref.finalize(self, outbox.abandon).atexit = False
+        weakref.finalize(self, outbox.note_collected).atexit = False
         outbox.start()
 
     @property
@@ -52,7 +53,7 @@ class Writer:
         """A future that gives the id of `node` once it and all before it are saved. It does not block.
 
         Callbacks run one at a time on a thread of this writer, or at once if the future is done already.
-        If one raises, `close` raises `CallbackFailed`; without a `close`, the exit status is 1.
+        If one raises, `close` raises `CallbackFailed`, and the exit status is 1 unless `abandon` follows.
         """
         return self._outbox.durable(resolve(node, self._look_up))
 
@@ -70,6 +71,13 @@ class Writer:
         The futures of unsaved nodes give that retryable error.
         """
         self._outbox.close()
+
+    def abandon(self) -> None:
+        """Stops the writer at once. Its unsaved nodes and failed callbacks no longer fail the program.
+
+        It needs no cluster. Nodes from `durable_until` on may be saved or not, and `Tree.seal` tells which.
+        """
+        self._outbox.abandon()
 
     def __enter__(self) -> Self:
         return self

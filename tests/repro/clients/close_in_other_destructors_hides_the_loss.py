@@ -1,13 +1,11 @@
 """In an outage a writer is closed where Python ignores the error: by a file object that is collected, by `__del__ = close`, or by
 an asynchronous generator whose loop was left early. The node is lost and the status is 0. The file object prints nothing at all.
 
-Promise P8, docs/reference/python.md: "A call in a destructor, in an exit hook or in a generator that is being closed does not count".
-Cause: `is_in_destructor` in python/src/rootline/exits.py looks for a frame named `__del__`, or for `GeneratorExit`. The first two
+Promise P8, docs/reference/python.md: unsaved nodes fail the program unless it abandons the writer or seals its stream.
+Cause: a raised error excused them, unless the stack had a frame named `__del__`, or `GeneratorExit`. The first two
 have no such frame, and `asyncio.run` ends the third with `CancelledError`.
 Right: the status is 1. In the control nothing calls `close`.
 """
-
-# Open: some destructors and cancelled tasks hide a writer's loss
 
 from rig_clients import *
 

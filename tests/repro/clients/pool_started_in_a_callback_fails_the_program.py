@@ -2,8 +2,8 @@
 there meets a refusal, handles it, and saves its node with a new writer. The program still ends with status 1,
 "was not closed" and "may have lost nodes".
 
-Promise: P7, P8 (python.md: the status is 1 only for a writer that is not closed, and only if "no call has raised
-the failure").
+Promise: P7, P8 (python.md: the status is 1 only for a writer that is not closed, and only if it was
+not abandoned).
 Cause: `Outbox._can_tell` in outbox.py, and `count_callback_step` and `will_save_again` in exits.py, know a writer's
 threads by their names. A forked child's main thread keeps the name `rootline-callbacks`.
 Expected: status 0 and no message, as with 0.4.0's client.
@@ -22,6 +22,7 @@ def explore(parent):
         with tree.writer() as w:
             w.append(parent + 5000)
     except rootline.UnknownParent:
+        w.abandon()
         with tree.writer() as w:
             w.append(parent)
 

@@ -2,7 +2,7 @@
 and saves its node with a new writer, as the documents say. It still ends with status 1 and "was not closed".
 
 Promise: P7, P8 (python.md: leaving the `with` block calls `close`; the status is 1 only for a writer that is not
-closed, and only if "no call has raised the failure").
+closed, and only if it was not abandoned).
 Cause: writer.py, `Writer.__exit__` skips `close` when the error is the writer's failure, and `Durable.result` and
 `__await__` raise that failure without setting `Outbox._is_told`. 0.4.0's `__exit__` stopped the writer.
 Expected: status 0 and no message, as with `wait_durable`.
@@ -30,6 +30,7 @@ try:
         else:
             w.wait_durable(node)
 except rootline.UnknownParent:
+    w.abandon()
     with tree.writer() as w:
         w.append(root)
     print("handled")

@@ -29,8 +29,12 @@ class Simulation:
 
 def job(parent):
     states.add(state := Simulation())
-    with tree.writer() as w:
-        w.append(parent, [("log", repr(state))])
+    try:
+        with tree.writer() as w:
+            w.append(parent, [("log", repr(state))])
+    except rootline.UnknownParent:
+        w.abandon()
+        raise
 
 
 def left():

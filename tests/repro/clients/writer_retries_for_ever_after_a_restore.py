@@ -37,5 +37,6 @@ for _ in range(4):
     except rootline.FinalError:
         assert not CONTROL
         break
+w.abandon()
 print(errors[-1:])
 verdict(len(errors) == 4, f"`close` fails retryably for 20 s, with {count_of(url, 't')} of 2 nodes saved")

@@ -46,11 +46,13 @@ time.sleep(8)
 
 refusal = call(url, "POST", "/v1/trees/only-ours/streams")
 print("a stream in a tree that only the first cluster has:", refusal[0], refusal[1].decode())
+writer = None
 try:
     with rootline.Client(url, retry_for=8).tree("campaign").writer() as writer:
         id = writer.append(None, [("crash", b"assertion failed")])
 except rootline.RootlineError as error:
     print("the writer:", error)
+    writer and writer.abandon()
     verdict(refusal[0] == 404, "a tree that exists is unknown")
 ours_says, theirs_says = (
     call(c.url("query0"), "GET", f"/v1/trees/campaign/nodes/{id}/path") for c in (ours, theirs)

@@ -66,6 +66,7 @@ for writer, advice in [(early, "a new writer"), (late, "a new stream")]:
             defects.append(f"a writer says: {error}")
         with contextlib.suppress(rootline.RootlineError):
             writer.close()
+        writer.abandon()
 said = importing.communicate(timeout=300)[1]
 if importing.returncode or nodes("i") != ROWS:
     defects.append(f"the import has left {nodes('i')} nodes, and says: {said}")
