@@ -99,6 +99,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A recovery keeps what survives](keeping-what-survives.md)
 - [Giving up merged nodes](giving-up-merged-nodes.md)
 - [A cluster has one store](one-store.md)
+- [Code for old programs, and where the fault model ends](old-programs.md)
 - [Threats to each promise, and their tests](threats.md)
 - [Backups while appends go on](backups.md)
 - [One backup folder, several histories](backups-of-several-histories.md)

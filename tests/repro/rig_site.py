@@ -1,4 +1,4 @@
-"""Additions to rig.py: a cluster of mixed releases with tokens, a load with its model, and checks of what an operator keeps."""
+"""Additions to rig.py: a cluster of any release with tokens, a load with its model, and checks of what an operator keeps."""
 
 import random
 import socket

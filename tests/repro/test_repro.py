@@ -29,7 +29,7 @@ def mark(script: Path, name: str) -> str | None:
 
 def case(script: Path):
     marks = []
-    if bug := mark(script, "Open"):
+    if bug := mark(script, "Open") or mark(script, "Limit"):
         marks.append(pytest.mark.xfail(raises=Defect, reason=bug))
     if why := mark(script, "By hand"):
         marks.append(pytest.mark.by_hand)

@@ -144,7 +144,7 @@ impl Client {
             };
             let receipt = receipt.ok().filter(is_ours).ok_or_else(|| {
                 Error::unavailable(format!(
-                    "{url} answered 200 without a receipt for this call: it is another server, or a node older than 0.3.0"
+                    "{url} answered 200 without a receipt for this call: it is another server"
                 ))
             })?;
             self.transport.take_hint(to.tree, &reply);

@@ -63,7 +63,7 @@ hexadecimal! {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct TreeIncarnation {
     pub incarnation: Incarnation,
-    /// The one that it was created with, which every restore keeps. Nodes of 0.4.0 leave it out.
+    /// The one that it was created with, which every restore keeps. Null if the tree's descriptor is damaged.
     pub origin: Option<Incarnation>,
     /// Of its policy, close and prunings. Null if the tree's descriptor is damaged.
     pub revision: Option<Revision>,

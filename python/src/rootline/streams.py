@@ -74,7 +74,4 @@ def _receipt(reply: Reply, tree: str, is_expected: Callable[[range], bool]) -> t
             ids = range(int(first_id), int(next_id))
             if name == tree and len(incarnation) == INCARNATION_DIGITS and is_expected(ids):
                 return incarnation, ids
-    raise Unavailable(
-        f"{reply.url} answered 200 without a receipt for this call: "
-        "it is another server, or a node older than 0.3.0"
-    )
+    raise Unavailable(f"{reply.url} answered 200 without a receipt for this call: it is another server")

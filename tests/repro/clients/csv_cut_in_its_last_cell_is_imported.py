@@ -6,7 +6,7 @@ Expected: the file is refused.
 --control: the cell is in quotes.
 """
 
-# Open: `import` cannot see that a CSV file is cut inside the last cell of a row, unless that cell is in quotes.
+# Limit: `import` cannot see that a CSV file is cut inside the last cell of a row, unless that cell is in quotes.
 
 from rig import *
 

@@ -5,7 +5,7 @@ Expected: nothing is added. The tree does not hold the rows as written, so the e
 --control: both runs are of this release, and both succeed.
 """
 
-# Open: the unlisted root 1.0 is taken for the 1 that 0.4.0 saved, so nothing is added but the status is 0
+# Limit: the unlisted root 1.0 is taken for the 1 that 0.4.0 saved, so nothing is added but the status is 0
 # Needs: PREVIOUS_ROOTLINE
 
 import io

@@ -6,7 +6,7 @@ Cause: readers guess the fields from the first lines. An export puts nodes with 
 Expected: the time, which the option in docs/reference/limits.md must give. --control gives every node one.
 """
 
-# Open: Polars misses a field that comes late in the JSON Lines of a path
+# Limit: Polars misses a field that comes late in the JSON Lines of a path
 
 import polars
 from rig import *

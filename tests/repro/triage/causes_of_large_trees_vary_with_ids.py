@@ -5,7 +5,7 @@ Cause: a tree of over 4 million nodes, or of over 32 MiB of runs and faults, is 
 Right: equal figures. The control's trees are small.
 """
 
-# Open: the causes of large trees vary with their ids
+# Limit: the causes of large trees vary with their ids
 
 import random
 

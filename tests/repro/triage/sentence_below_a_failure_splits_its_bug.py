@@ -7,7 +7,7 @@ the pairs in `second_line_of_a_message_is_dropped.txt`, and in doubt it counts. 
 Right: each bug is one group. In the control the sentence does not vary.
 """
 
-# Open: a sentence that varies below a failure is a part of its signature
+# Limit: a sentence that varies below a failure is a part of its signature
 
 from rig_triage import CONTROL, java, judge, python
 

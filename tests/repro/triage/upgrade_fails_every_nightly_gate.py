@@ -7,7 +7,7 @@ commands that only add do the same. The advice, the status `none`, forgets the f
 Right: the gate passes. In the control the bug is marked only once.
 """
 
-# Open: a project of 0.8.0 that has marked a bug twice gets doubts for good
+# Limit: a project of 0.8.0 that has marked a bug twice gets doubts for good
 # Needs: RELEASE_0_8_0
 
 import os

@@ -81,7 +81,7 @@ async fn read_forest(mut reply: Reply, cores: Cores, mut take: impl FnMut(Rows) 
 fn check_parents(rows: &Rows) -> Result<()> {
     match rows.parents.len() == rows.len() {
         true => Ok(()),
-        false => Err(not_whole("its nodes have no parents; is the node older than 0.3.0?")),
+        false => Err(not_whole("its nodes have no parents")),
     }
 }
 

@@ -1,4 +1,4 @@
-//! Who has sent a forwarded command, and when. The call's query string says so, which earlier releases pass over.
+//! Who has sent a forwarded command, and when. The call's query string says so.
 
 use std::time::Duration;
 

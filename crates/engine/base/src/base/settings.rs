@@ -35,8 +35,6 @@ pub struct Settings {
     /// Keeps the head of a block small when every node has its parent elsewhere.
     pub block_topology_bytes: usize,
     pub page_rows: usize,
-    /// Writes keys' rows as 0.4.0 did, so that tests can read such rows.
-    pub short_key_rows: bool,
     /// A file is written by one request, and one object serves only so many reads a second.
     pub file_bytes: usize,
     /// A run's file has excerpts of its rarest kinds, up to one event for this many nodes. An event with its
@@ -208,7 +206,6 @@ impl Settings {
             block_bytes: rootline_protocol::BLOCK_BYTES,
             block_topology_bytes: 8 << 10,
             page_rows: 1024,
-            short_key_rows: false,
             file_bytes: 16 << 20,
             rare_kinds_share: 64,
             excerpt_bytes: 4 << 20,

@@ -63,10 +63,6 @@ impl StoredRoster {
         Some(is_at_most(u16::MAX)? && !is_at_most(Self::VERSION)?)
     }
 
-    pub fn is_before_format_8(bytes: &[u8]) -> bool {
-        unframe(bytes).is_some_and(|record| after_header(record, Self::MAGIC, 7).is_some())
-    }
-
     pub fn seat(&self, id: MemberId) -> Option<&Seat> {
         self.seats.iter().find(|seat| seat.member.id == id)
     }

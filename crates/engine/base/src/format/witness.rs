@@ -18,8 +18,8 @@ pub struct StoredWitness {
 }
 
 impl StoredWitness {
-    /// The version that an upgrade gives one, so that its node cannot read it.
-    pub const OF_AN_EARLIER_RELEASE: u16 = 9;
+    /// The version that 0.9.0 gave to the witnesses of earlier nodes, so that those could not read them.
+    const OF_AN_EARLIER_RELEASE: u16 = 9;
 }
 
 impl Record for StoredWitness {

@@ -129,14 +129,14 @@ impl Draft {
         batch.payloads.byte_len() / 2 + self.topologies.iter().map(Topology::byte_len).sum::<usize>()
     }
 
-    pub fn encode(self, salt: u64, short_key_rows: bool, batch: &Received) -> Entry {
+    pub fn encode(self, salt: u64, batch: &Received) -> Entry {
         let Draft { topologies, mut entry } = self;
         for topology in topologies {
             let ids = topology.ids();
             let nodes = (ids.start - batch.first_id) as usize..(ids.end - batch.first_id) as usize;
             for (id, node) in ids.clone().zip(nodes.clone()) {
                 let term = batch.payloads.get(node).raw_key().map(|key| Term::key(salt, key));
-                entry.rows.extend(term.map(|term| if short_key_rows { term.short() } else { term }.row(id)));
+                entry.rows.extend(term.map(|term| term.row(id)));
             }
             let (packed, parents) = (batch.packed_events(&nodes), &batch.parents[nodes.clone()]);
             let block = Block::encode_with(packed, topology, parents, &batch.payloads, nodes);

@@ -336,8 +336,7 @@ impl Owner {
 
         // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.
         let (salt, new) = (self.tree.salt, batch.clone());
-        let short_key_rows = storage.settings.short_key_rows;
-        let encode = move || Entry { memory: Some(memory), ties, ..draft.encode(salt, short_key_rows, &new) };
+        let encode = move || Entry { memory: Some(memory), ties, ..draft.encode(salt, &new) };
         let commit = self.pieces.push_unmade(bytes, size, sources, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(|_| place.note_saved(storage))

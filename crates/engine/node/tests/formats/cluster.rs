@@ -41,10 +41,15 @@ impl Cluster {
             "v6" => 15000,
             "v7" | "v7-accidents" => 30000,
             "v8-pruned" => 60000,
+            "v10-release" => 80000,
             _ => 50000,
         });
-        copy(&LocalFileSystem::new_with_prefix(format!("{BUCKETS}/{bucket}")).unwrap(), &cluster.store).await;
+        cluster.add_files(bucket).await;
         cluster
+    }
+
+    pub async fn add_files(&self, bucket: &str) {
+        copy(&LocalFileSystem::new_with_prefix(format!("{BUCKETS}/{bucket}")).unwrap(), &self.store).await;
     }
 
     pub async fn write_files(&self, bucket: &str) {

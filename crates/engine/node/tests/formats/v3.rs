@@ -87,38 +87,48 @@ async fn writing_and_compaction_go_on_where_they_stopped() {
     );
 }
 
+/// With this tree's salt, their hashes have the same first 62 bits. That is all of a key that 0.4.0 put in its rows.
+const TWINS: [&str; 2] = ["05143b1d844ec5d4", "093850d3795ea623"];
+
+/// Roots with the first twin's key, and then with both in turn.
+async fn append_twins(cluster: &Cluster, pairs: usize) {
+    let node = cluster.start_with(Role::Ingest, settings()).await;
+    let (first_id, mut payloads) = (node.open_stream(TREE).await.unwrap().value, Payloads::default());
+    let keys = [&TWINS[..1], &TWINS.repeat(pairs)].concat();
+    keys.iter().for_each(|key| payloads.push(Some(key), []));
+    node.append(TREE, Batch { first_id, parents: vec![None; keys.len()], payloads }).await.unwrap();
+}
+
+/// A bucket `short-keys-N` has what [`append_twins`] changed in `v3`, when this program could still write 0.4.0's rows.
 #[tokio::test(start_paused = true)]
 async fn keys_with_one_hash_are_told_apart() {
-    for (short_key_rows, pairs) in [(false, 10), (true, 10), (true, 300)] {
-        tell_twins_apart(short_key_rows, pairs).await;
+    for pairs in [0, 10, 300] {
+        let cluster = Cluster::from_files("v3").await;
+        append_twins(&cluster, pairs).await;
+        tell_twins_apart(&cluster, pairs).await;
+
+        let cluster = Cluster::from_files("v3").await.after_a_crash().await;
+        cluster.add_files(&format!("short-keys-{pairs}")).await;
+        tell_twins_apart(&cluster, pairs).await;
     }
 }
 
-async fn tell_twins_apart(short_key_rows: bool, pairs: usize) {
-    // With this tree's salt, their hashes have the same first 62 bits.
-    let twins = ["05143b1d844ec5d4", "093850d3795ea623"];
-    let cluster = Cluster::from_files("v3").await;
-    let node = cluster.start_with(Role::Ingest, Settings { short_key_rows, ..settings() }).await;
-    let first_id = node.open_stream(TREE).await.unwrap().value;
-    let append = async |first_id, keys: &[&str]| {
-        let mut payloads = Payloads::default();
-        keys.iter().for_each(|key| payloads.push(Some(key), []));
-        node.append(TREE, Batch { first_id, parents: vec![None; keys.len()], payloads }).await.unwrap();
-    };
-    append(first_id, &twins[..1]).await;
-    assert_eq!(node.find_key(TREE, twins[1]).await.unwrap(), [0; 0]);
-    let union = PathsQuery { leaves: Leaves::Keys(vec![twins[1].into()]), path: PathQuery::default() };
-    assert_eq!(
-        node.paths(TREE, union, Format::Json).await.err().map(|error| error.code),
-        Some(Code::UnknownNode)
-    );
-
-    append(first_id + 1, &twins.repeat(pairs)).await;
+async fn tell_twins_apart(cluster: &Cluster, pairs: usize) {
+    let node = cluster.start_with(Role::Query, settings()).await;
     cluster.start_with(Role::Compact, settings()).await;
     for _in_the_log_and_then_merged in 0..2 {
-        let of_second = Vec::from_iter((first_id + 2..=first_id + 2 * pairs as u64).step_by(2));
-        assert_eq!(node.find_key(TREE, twins[1]).await.unwrap(), of_second);
-        assert_eq!(node.find_key(TREE, twins[0]).await.unwrap().len(), pairs + 1);
+        let found =
+            [node.find_key(TREE, TWINS[0]).await.unwrap(), node.find_key(TREE, TWINS[1]).await.unwrap()];
+        let (first_id, last_id) = (found[0][0], found[0][0] + 2 * pairs as u64);
+        assert_eq!(found[0][1..], Vec::from_iter((first_id + 1..=last_id).step_by(2)));
+        assert_eq!(found[1], Vec::from_iter((first_id + 2..=last_id).step_by(2)));
+        assert_eq!(node.find_keys(TREE, TWINS.map(String::from).into()).await.unwrap(), found);
+        if pairs == 0 {
+            let union =
+                PathsQuery { leaves: Leaves::Keys(vec![TWINS[1].into()]), path: PathQuery::default() };
+            let refusal = node.paths(TREE, union, Format::Json).await.err();
+            assert_eq!(refusal.map(|error| error.code), Some(Code::UnknownNode));
+        }
         sleep(UNTIL_SETTLED).await;
     }
 }

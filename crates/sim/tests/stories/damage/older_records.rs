@@ -64,7 +64,7 @@ fn they_also_show_the_loss_of_the_slot_before_the_last() {
     }
 }
 
-/// A known issue: an older copy of the store in which the last slot has landed late has the same bytes.
+/// A limit: an older copy of the store in which the last slot has landed late has the same bytes.
 #[test]
 #[should_panic(expected = "the loss is hidden")]
 fn a_slot_that_is_lost_with_its_only_record_shows() {

@@ -218,16 +218,6 @@ fn appends_that_overlap_have_one_order_and_a_later_one_is_newer() {
     });
 }
 
-/// A known issue: a slot is stamped before it is sent.
-#[test]
-#[should_panic(expected = "was committed last")]
-fn newest_is_the_commit_that_came_last() {
-    story(|world| async move {
-        let (tree, slow, _) = overlapping_crashes(&world).await;
-        assert_eq!(newest_crash(&tree).await, slow.leaf(), "the second was committed last");
-    });
-}
-
 #[test]
 fn a_search_finds_the_nodes_of_a_bank_that_was_added_while_it_read_the_log() {
     story(|world| async move {

@@ -279,66 +279,61 @@ fn fresh_keys_come_from_the_owner_only_if_they_are_wanted_and_outlast_a_merge() 
 
 #[test]
 fn a_key_that_many_blocks_have_takes_no_read_for_each() {
-    for short_key_rows in [false, true] {
-        stories(0..1, |world| async move {
-            let sizes = Settings {
-                block_nodes: 1,
-                page_rows: 1024,
-                file_bytes: 1 << 20,
-                slot_bytes: 1 << 20,
-                ..settings()
-            };
-            let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings { short_key_rows, ..sizes }).await;
-            Pen::open(&tree, "query-0").await.write_alike(2000, Some("timeout"), b"").await;
-            fall_silent(&cluster).await;
-            cluster.restart("query-0").await;
-            let ask = async { tree.find_key("query-0", "timeout").await.unwrap() };
-            let reads = reads_of(&world.store.requests_during(ask).await, Object::Data);
-            assert!(reads <= if short_key_rows { 50 } else { 6 }, "{reads} reads");
-        });
-    }
+    stories(0..1, |world| async move {
+        let sizes = Settings {
+            block_nodes: 1,
+            page_rows: 1024,
+            file_bytes: 1 << 20,
+            slot_bytes: 1 << 20,
+            ..settings()
+        };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], sizes).await;
+        Pen::open(&tree, "query-0").await.write_alike(2000, Some("timeout"), b"").await;
+        fall_silent(&cluster).await;
+        cluster.restart("query-0").await;
+        let ask = async { tree.find_key("query-0", "timeout").await.unwrap() };
+        let reads = reads_of(&world.store.requests_during(ask).await, Object::Data);
+        assert!(reads <= 6, "{reads} reads");
+    });
 }
 
 #[test]
 fn many_keys_and_ids_are_looked_up_with_fewer_reads_than_they_are_many() {
-    for short_key_rows in [false, true] {
-        stories(0..1, |world| async move {
-            let mut sizes = Settings { short_key_rows, page_rows: 64, ..settings() };
-            (sizes.table.page_rows, sizes.table.file_rows) = (32, 512);
-            let (cluster, tree) = scene_with(&world, [1, 1, 1], sizes).await;
-            let mut pen = Pen::open(&tree, "query-0").await;
-            for _ in 0..NODES / BLOCK_NODES {
-                write(&tree, &mut pen, BLOCK_NODES, true).await;
-                wait(0.05).await;
-            }
-            fall_silent(&cluster).await;
-            cluster.restart("query-0").await;
+    stories(0..1, |world| async move {
+        let mut sizes = Settings { page_rows: 64, ..settings() };
+        (sizes.table.page_rows, sizes.table.file_rows) = (32, 512);
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], sizes).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        for _ in 0..NODES / BLOCK_NODES {
             write(&tree, &mut pen, BLOCK_NODES, true).await;
+            wait(0.05).await;
+        }
+        fall_silent(&cluster).await;
+        cluster.restart("query-0").await;
+        write(&tree, &mut pen, BLOCK_NODES, true).await;
 
-            // The last two are not saved.
-            let asked = Vec::from_iter((pen.stream..pen.leaf()).step_by(3).chain(pen.leaf()..pen.leaf() + 3));
-            let keys = Vec::from_iter(asked.iter().map(|&id| format!("{:032x}", key(id))));
-            let expected =
-                Vec::from_iter(asked.iter().map(|&id| Vec::from_iter((id <= pen.leaf()).then_some(id))));
-            let find = cluster.call("query-0", |node| async move { node.find_keys("main", keys).await });
-            let requests =
-                world.store.requests_during(async { assert_eq!(find.await.unwrap(), expected) }).await;
-            assert!(short_key_rows || requests.len() < asked.len() / 20, "{} requests", requests.len());
+        // The last two are not saved.
+        let asked = Vec::from_iter((pen.stream..pen.leaf()).step_by(3).chain(pen.leaf()..pen.leaf() + 3));
+        let keys = Vec::from_iter(asked.iter().map(|&id| format!("{:032x}", key(id))));
+        let expected =
+            Vec::from_iter(asked.iter().map(|&id| Vec::from_iter((id <= pen.leaf()).then_some(id))));
+        let find = cluster.call("query-0", |node| async move { node.find_keys("main", keys).await });
+        let requests = world.store.requests_during(async { assert_eq!(find.await.unwrap(), expected) }).await;
+        assert!(requests.len() < asked.len() / 20, "{} requests", requests.len());
 
-            let read = async |ids: Vec<NodeId>| {
-                let ask = |node: Node| async move {
-                    let chunks = node.export("main", ExportQuery::Nodes(ids), Format::Arrow).await?;
-                    reply::decode_chunks(Format::Arrow, chunks.try_collect::<Vec<_>>().await?)
-                };
-                cluster.call("query-0", ask).await
+        let read = async |ids: Vec<NodeId>| {
+            let ask = |node: Node| async move {
+                let chunks = node.export("main", ExportQuery::Nodes(ids), Format::Arrow).await?;
+                reply::decode_chunks(Format::Arrow, chunks.try_collect::<Vec<_>>().await?)
             };
-            let (saved, rows) = (expected.concat(), read(expected.concat()).await.unwrap());
-            assert_eq!(BTreeSet::from_iter(&rows.ids), BTreeSet::from_iter(&saved));
-            let modelled = tree.model.lock().forest(&rows.ids, &Default::default(), &Default::default());
-            assert!(rows.len() == saved.len() && rows == modelled);
-            assert_eq!(read(asked).await.unwrap_err().code, Code::UnknownNode);
-        });
-    }
+            cluster.call("query-0", ask).await
+        };
+        let (saved, rows) = (expected.concat(), read(expected.concat()).await.unwrap());
+        assert_eq!(BTreeSet::from_iter(&rows.ids), BTreeSet::from_iter(&saved));
+        let modelled = tree.model.lock().forest(&rows.ids, &Default::default(), &Default::default());
+        assert!(rows.len() == saved.len() && rows == modelled);
+        assert_eq!(read(asked).await.unwrap_err().code, Code::UnknownNode);
+    });
 }
 
 #[test]
