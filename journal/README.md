@@ -143,6 +143,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One fault checker, and its runs on the shared log](one-fault-checker.md)
 - [A first use, from the docs alone](first-use.md)
 - [The build](build.md)
+- [Making the tests quick](quick-tests.md)
 - [The simulation](simulation.md)
 - [Guards are marked in the source](guard-marks.md)
 - [Checking a real cluster from outside](fault-checker.md)
