@@ -10,7 +10,7 @@ mod phases;
 mod report;
 mod target;
 mod traffic;
-mod tree;
+pub mod tree;
 
 use std::sync::Arc;
 

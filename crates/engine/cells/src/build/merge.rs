@@ -1,0 +1,253 @@
+//! Joins consecutive runs into one, for a range of cells. It reads each page once, and holds few at a time.
+//!
+//! The caller does the reading:
+//!
+//! ```text
+//! while let Some(addresses) = merge.wants() { merge.take(read(addresses))? }
+//! merge.finish()
+//! ```
+
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+use itertools::Itertools;
+
+use super::forest::{Forest, Piece, Runs};
+use super::sweep::{Giant, Sweep};
+use super::writer::{FileWriter, Holder};
+use crate::Rules;
+use crate::format::{Address, File, Page, PageFence, Written};
+use crate::label::Cell;
+use crate::stored::span::Form;
+
+pub struct Plan<'a> {
+    /// Each run's files, in the order of their cells. The oldest run is first.
+    pub runs: Vec<Vec<File<'a>>>,
+    /// So many of the last runs are not merged. They only show which branches go on.
+    pub ahead: usize,
+    /// Any range is a job of its own. What it keeps must be under 4 GiB.
+    pub cells: RangeInclusive<Cell>,
+    /// Of the chains that are long enough to be copies.
+    pub copies: Form,
+}
+
+/// What lies here is not what was written.
+#[derive(Debug, PartialEq)]
+pub struct Damaged(pub Address);
+
+#[derive(Clone, Copy)]
+struct Input {
+    run: u16,
+    fence: PageFence,
+    address: Address,
+}
+
+/// A read, and what is done with it.
+struct Step {
+    pages: Vec<Input>,
+    work: Work,
+}
+
+enum Work {
+    /// The cells with these numbers are whole once the pages are held. There may be none, next to a giant.
+    Cells(Range<u64>),
+    Giant {
+        giant: Giant,
+        is_last: bool,
+    },
+}
+
+pub struct Merge {
+    rules: Rules,
+    runs: Runs,
+    /// The next is last.
+    steps: Vec<Step>,
+    /// The pages that have cells which are still to come.
+    held: Vec<(Input, Page)>,
+    forest: Forest,
+    sweep: Sweep,
+    writer: FileWriter,
+}
+
+impl Merge {
+    pub fn new(plan: &Plan, rules: Rules) -> Merge {
+        assert!(plan.ahead < plan.runs.len(), "there is nothing to merge");
+        let runs = Runs { merged: (plan.runs.len() - plan.ahead) as u16, all: plan.runs.len() as u16 };
+        let mut pages = Vec::new();
+        for (run, file) in
+            (0..).zip(&plan.runs).flat_map(|(run, files)| files.iter().map(move |file| (run, file)))
+        {
+            let fences = file.index.pages_of(plan.cells.clone()).iter();
+            pages.extend(fences.map(|&fence| Input { run, fence, address: file.address(fence.extent) }));
+        }
+        let mut steps = steps(pages, plan.cells.clone(), &rules);
+        steps.reverse();
+        let (held, forest, sweep) = Default::default();
+        Merge { rules, runs, steps, held, forest, sweep, writer: FileWriter::new(rules, plan.copies, 0) }
+    }
+
+    /// What to read next, or `None` once it has read all. Those of one file mostly lie side by side.
+    pub fn wants(&self) -> Option<Vec<Address>> {
+        Some(self.steps.last()?.pages.iter().map(|page| page.address).collect())
+    }
+
+    /// Takes the bytes of all that it [`Self::wants`], in that order. After an error it is of no further use.
+    pub fn take(&mut self, frames: &[Bytes]) -> Result<(), Damaged> {
+        let Step { pages, work } = self.steps.pop().expect("it wanted something");
+        let open = |(input, frame): (Input, _)| Ok((input, Page::open(frame).ok_or(Damaged(input.address))?));
+        let pages = pages.into_iter().zip_eq(frames).map(open);
+        match work {
+            Work::Cells(cells) => {
+                pages.process_results(|pages| self.held.extend(pages))?;
+                self.merge_cells(&cells)?;
+                self.held.retain(|(input, _)| u64::from(input.fence.last.0) >= cells.end);
+            }
+            Work::Giant { giant, is_last } => {
+                for page in pages {
+                    let (Input { run, address, .. }, page) = page?;
+                    let source = (run, run < self.runs.merged);
+                    self.sweep
+                        .take(&page, giant, source, &mut self.forest, self.rules.giant_nodes / 2)
+                        .ok_or(Damaged(address))?;
+                }
+                if is_last {
+                    let payloads = std::mem::take(&mut self.sweep).payloads;
+                    let Merge { forest, writer, runs, rules, .. } = self;
+                    write(giant.cell, forest, &[Holder::Decoded(&payloads)], writer, *runs, rules)
+                        .expect("they are decoded");
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(self) -> Written {
+        assert!(self.steps.is_empty(), "it wants more");
+        self.writer.finish()
+    }
+
+    fn merge_cells(&mut self, cells: &Range<u64>) -> Result<(), Damaged> {
+        let Merge { held, forest, writer, runs, rules, .. } = self;
+        // Each fragment by its cell, its page and its number. The pins of a page count on from its fragments.
+        let mut items = Vec::new();
+        for (holder, (_, Page { outline, .. })) in (0u32..).zip(&*held) {
+            let own = outline
+                .fragments
+                .iter()
+                .map(|fragment| fragment.cell)
+                .chain(outline.pins.iter().map(|pin| pin.0));
+            items.extend(
+                own.zip(0u32..)
+                    .filter(|(cell, _)| cells.contains(&cell.0.into()))
+                    .map(|(cell, at)| (cell, holder, at)),
+            );
+        }
+        items.sort_unstable();
+        let holders = held.iter().map(|(_, page)| Holder::Page(page)).collect_vec();
+        for items in items.chunk_by(|a, b| a.0 == b.0) {
+            for &(_, holder, at) in items {
+                let (Input { run, .. }, Page { outline, .. }) = &held[holder as usize];
+                let Some(fragment) = outline.fragments.get(at as usize) else {
+                    forest.pins.push(outline.pins[at as usize - outline.fragments.len()].1);
+                    continue;
+                };
+                let (nodes, position) = (fragment.nodes.len() as u32, fragment.nodes.start as u32);
+                let piece = Piece {
+                    depth: fragment.depth,
+                    parent: fragment.parent,
+                    nodes,
+                    run: *run,
+                    holder,
+                    position,
+                };
+                forest.push(piece, fragment.nodes.clone().map(|at| (outline.ids[at], outline.pinned[at])));
+            }
+            write(items[0].0, forest, &holders, writer, *runs, rules)
+                .map_err(|holder| Damaged(held[holder as usize].0.address))?;
+        }
+        Ok(())
+    }
+}
+
+/// Leaves the forest empty.
+fn write(
+    cell: Cell,
+    forest: &mut Forest,
+    holders: &[Holder],
+    writer: &mut FileWriter,
+    runs: Runs,
+    rules: &Rules,
+) -> Result<(), u32> {
+    forest.arrange(cell, runs, rules);
+    // The pins that are left are for older runs, whose merge has looked ahead at them.
+    forest.pins.clear();
+    writer.push(cell, forest, holders)?;
+    forest.clear();
+    Ok(())
+}
+
+/// Plans all the reads, from the `pages` of each run in turn. A page that a giant shares with other cells is read twice.
+fn steps(mut pages: Vec<Input>, cells: RangeInclusive<Cell>, rules: &Rules) -> Vec<Step> {
+    let only_cell = |page: &Input| (page.fence.first == page.fence.last).then_some(page.fence.first);
+    let mut giants = BTreeMap::new();
+    for (cell, nodes) in pages.iter().filter_map(|page| Some((only_cell(page)?, page.fence.nodes as usize))) {
+        *giants.entry(cell).or_insert(0) += nodes;
+    }
+    giants.retain(|_, nodes| *nodes > rules.giant_nodes);
+
+    let mut steps = Vec::new();
+    for &cell in giants.keys() {
+        let own = pages.iter().rev().filter(|page| (page.fence.first..=page.fence.last).contains(&cell));
+        let own = own.copied().collect_vec();
+        let newest =
+            own.iter().take_while(|page| page.run == own[0].run).map(|page| page.fence.nodes as usize);
+        let stride = (newest.sum::<usize>() / rules.giant_tips).max(1) as u64;
+        let giant = Giant { cell, newest_run: own[0].run, stride };
+        let mut reads = reads(&own, rules.step_bytes, |_, _| false).peekable();
+        while let Some(pages) = reads.next() {
+            steps.push(Step {
+                pages: pages.to_vec(),
+                work: Work::Giant { giant, is_last: reads.peek().is_none() },
+            });
+        }
+    }
+
+    pages.retain(|page| only_cell(page).is_none_or(|cell| !giants.contains_key(&cell)));
+    pages.sort_by_key(|page| page.fence.first);
+    let (mut rest, mut from) = (&pages[..], u64::from(cells.start().0));
+    for end in giants.keys().map(|cell| u64::from(cell.0)).chain([u64::from(cells.end().0) + 1]) {
+        let before = rest.split_off(..rest.partition_point(|page| u64::from(page.fence.first.0) < end));
+        let first_cell = |page: &Input| from.max(page.fence.first.0.into());
+        let before = before.unwrap_or_default();
+        let mut reads = reads(before, rules.step_bytes, |a, b| first_cell(a) == first_cell(b)).collect_vec();
+        // Pages that are held already may have more cells.
+        reads.extend(reads.is_empty().then_some(&[][..]));
+        let starts = reads.iter().skip(1).map(|pages| first_cell(&pages[0]));
+        let bounds = itertools::chain!([from], starts, [end]).tuple_windows().collect_vec();
+        for (pages, (start, end)) in reads.into_iter().zip(bounds) {
+            steps.push(Step { pages: pages.to_vec(), work: Work::Cells(start..end) });
+        }
+        from = end + 1;
+    }
+    steps.sort_by_key(|step| match &step.work {
+        Work::Cells(cells) => (cells.start, cells.end),
+        Work::Giant { giant, .. } => (giant.cell.0.into(), u64::MAX),
+    });
+    steps
+}
+
+/// Cuts pages into reads of about so many bytes, but never between two that `belong_together`.
+fn reads(
+    pages: &[Input],
+    most_bytes: usize,
+    belong_together: impl Fn(&Input, &Input) -> bool,
+) -> impl Iterator<Item = &[Input]> {
+    let mut bytes = 0;
+    pages.chunk_by(move |last, next| {
+        bytes += last.fence.extent.len as usize;
+        let goes_on = bytes < most_bytes || belong_together(last, next);
+        bytes *= usize::from(goes_on);
+        goes_on
+    })
+}

@@ -1,0 +1,206 @@
+//! Writes arranged cells into a sorted file.
+
+use std::iter::successors;
+
+use rootline_protocol::Payloads;
+
+use super::forest::{Chain, Forest};
+use crate::Rules;
+use crate::format::{Fragment, Index, Outline, Page, PageFence, RouteFence, RouteWriter, Written};
+use crate::label::Cell;
+use crate::stored::file::Extent;
+use crate::stored::span::Form;
+
+/// A page also ends once its payloads have so many bytes for each node that it could take.
+const NODE_BYTES: usize = 256;
+/// The pages of a long chain take so many times the nodes of a shared one...
+const LONG_PAGE: usize = 4;
+/// ...and copies so many.
+const COPY_PAGE: usize = 32;
+/// A cell is bushy if it has more pages after those of its first chain.
+const SIDE_PAGES: u32 = 2;
+
+/// Has the payloads of some pieces.
+#[derive(Clone, Copy)]
+pub enum Holder<'a> {
+    Decoded(&'a Payloads),
+    Page(&'a Page),
+}
+
+pub struct FileWriter {
+    rules: Rules,
+    /// Of the chains that are long enough to be copies.
+    copies: Form,
+    bytes: Vec<u8>,
+    index: Index,
+    /// These follow all the pages. Until then their extents count from here.
+    routes: Vec<u8>,
+    /// Of the open page.
+    outline: Outline,
+    payloads: Payloads,
+    /// For each place in the order of the cell.
+    page_of: Vec<u32>,
+}
+
+impl FileWriter {
+    /// It has room for so many `bytes`.
+    pub fn new(rules: Rules, copies: Form, bytes: usize) -> Self {
+        let (index, routes, outline, payloads, page_of) = Default::default();
+        FileWriter {
+            rules,
+            copies,
+            bytes: Vec::with_capacity(bytes),
+            index,
+            routes,
+            outline,
+            payloads,
+            page_of,
+        }
+    }
+
+    /// Cells come in order. An error is the number of a holder that cannot be decoded.
+    pub fn push(&mut self, cell: Cell, forest: &Forest, holders: &[Holder]) -> Result<(), u32> {
+        self.page_of.clear();
+        for chain in &forest.chains {
+            self.push_chain(cell, chain, forest, holders)?;
+        }
+        if let Some(first) = forest.chains.first()
+            && self.index.pages.len() as u32 > self.page_of[first.order.end - 1] + SIDE_PAGES
+        {
+            self.push_routes(cell, forest);
+        }
+        for &id in &forest.pins {
+            self.outline.pins.push((cell, id));
+            if self.outline.pins.len() >= LONG_PAGE * self.rules.shared_page_nodes {
+                self.end_page(Form::Rows);
+            }
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Written {
+        self.end_page(Form::Rows);
+        let routes = self.append(|writer| writer.bytes.append(&mut writer.routes));
+        self.index.routes.iter_mut().for_each(|fence| fence.extent.start += routes.start);
+        let index_at = self.append(|writer| writer.bytes.extend(writer.index.encode()));
+        Written { bytes: self.bytes.into(), index: self.index, index_at }
+    }
+
+    fn push_chain(
+        &mut self,
+        cell: Cell,
+        chain: &Chain,
+        forest: &Forest,
+        holders: &[Holder],
+    ) -> Result<(), u32> {
+        let (order, rules) = (&forest.order[chain.order.clone()], self.rules);
+        let is_long = order.len() >= rules.long_chain;
+        let form = if is_long && order.len() >= rules.copied_chain { self.copies } else { Form::Rows };
+        let pages = if form != Form::Rows {
+            COPY_PAGE
+        } else if is_long {
+            LONG_PAGE
+        } else {
+            1
+        };
+        let most_nodes = pages * rules.shared_page_nodes;
+        if is_long {
+            self.end_page(Form::Rows);
+        }
+        let mut at = 0;
+        while at < order.len() {
+            let (piece, first) = forest.pieces[forest.nodes[order[at] as usize].piece as usize];
+            let (holder, nodes) = (holders[piece.holder as usize], piece.nodes as usize);
+            if let Holder::Page(page) = holder
+                && nodes >= rules.long_chain
+                && nodes == page.outline.ids.len()
+                && order[at] == first
+                && order.get(at + nodes - 1) == Some(&(first + piece.nodes - 1))
+                && (form == Form::Rows || page.copy().is_some())
+            {
+                self.end_page(form);
+                (at..at + nodes).for_each(|at| self.push_id(cell, chain, forest, at));
+                self.end_page_with(&page.body);
+                at += nodes;
+                continue;
+            }
+            let payloads = match holder {
+                Holder::Decoded(payloads) => payloads,
+                Holder::Page(page) => page.payloads().ok_or(piece.holder)?,
+            };
+            self.payloads.push_payload(payloads.get((piece.position + order[at] - first) as usize));
+            self.push_id(cell, chain, forest, at);
+            if self.payloads.len() >= most_nodes || self.payloads.byte_len() >= NODE_BYTES * most_nodes {
+                self.end_page(form);
+            }
+            at += 1;
+        }
+        if is_long {
+            self.end_page(form);
+        }
+        Ok(())
+    }
+
+    /// Adds the chain's node at this offset to the open page's outline.
+    #[inline]
+    fn push_id(&mut self, cell: Cell, chain: &Chain, forest: &Forest, at: usize) {
+        let (outline, order) = (&mut self.outline, &forest.order[chain.order.start..]);
+        let position = outline.ids.len();
+        match outline.fragments.last_mut() {
+            Some(fragment) if at > 0 => fragment.nodes.end += 1,
+            _ => {
+                let parent = if at == 0 { chain.parent } else { Some(forest.ids[order[at - 1] as usize]) };
+                let depth = chain.depth + at as u32;
+                outline.fragments.push(Fragment { cell, depth, parent, nodes: position..position + 1 });
+            }
+        }
+        outline.ids.push(forest.ids[order[at] as usize]);
+        outline.pinned.push(forest.nodes[order[at] as usize].is_pinned);
+        self.page_of.push(self.index.pages.len() as u32);
+    }
+
+    fn push_routes(&mut self, cell: Cell, forest: &Forest) {
+        let Forest { chains, order, ids, .. } = forest;
+        let (mut routes, page) = (RouteWriter::default(), |at: usize| self.page_of[at] - self.page_of[0]);
+        for chain in chains {
+            let above = |chain: &Chain| chain.above.map(|(chain, at)| (&chains[chain as usize], at as usize));
+            let root = successors(Some(chain), |chain| Some(above(chain)?.0)).last().unwrap_or(chain);
+            let mut end = chain.order.start;
+            for run in order[chain.order.clone()].chunk_by(|&a, &b| ids[a as usize] + 1 == ids[b as usize]) {
+                end += run.len();
+                let (first, steps) =
+                    (ids[run[0] as usize], successors(Some((chain, end - 1)), |step| above(step.0)));
+                let pages = steps.map(|(chain, last)| page(chain.order.start)..=page(last));
+                routes.push(first..first + run.len() as u64, (root.depth, root.parent), pages);
+            }
+        }
+        let least = chains.iter().map(|chain| chain.depth).min().unwrap_or(0);
+        let end = chains.iter().map(|chain| chain.depth + chain.order.len() as u32).max().unwrap_or(0);
+        routes.finish(self.rules.route_page_bytes, |ids, frame| {
+            let extent = Extent { start: self.routes.len() as u32, len: frame.len() as u32 };
+            self.index.routes.push(RouteFence { cell, ids, depths: least..end, extent });
+            self.routes.extend(frame);
+        });
+    }
+
+    fn end_page(&mut self, form: Form) {
+        if !self.outline.ids.is_empty() || !self.outline.pins.is_empty() {
+            self.end_page_with(&self.outline.body(&self.payloads, form));
+            self.payloads.truncate(0);
+        }
+    }
+
+    fn end_page_with(&mut self, body: &[u8]) {
+        let ((first, last), nodes) =
+            (self.outline.cells().expect("it is not empty"), self.outline.ids.len() as u32);
+        let extent = self.append(|writer| writer.outline.end_page(body, &mut writer.bytes));
+        self.index.pages.push(PageFence { first, last, nodes, extent });
+    }
+
+    /// Where `write` has put its bytes.
+    fn append(&mut self, write: impl FnOnce(&mut Self)) -> Extent {
+        let start = self.bytes.len() as u32;
+        write(self);
+        Extent { start, len: u32::try_from(self.bytes.len()).expect("a job's range is under 4 GiB") - start }
+    }
+}

@@ -1,0 +1,209 @@
+//! A page: the least that is read of a sorted file's nodes.
+//!
+//! ```text
+//! page     = frame(field(compressed(outline)), body)
+//! outline  = count, fragment*, count, position of a pinned node*, count, (cell, id of a pin)*
+//! fragment = cell, depth, [parent], nodes, (first id, length) for each run of consecutive ids
+//! body     = 0, field(keys), events                                    as in a block
+//!          | 1, field(head), field(keys), field(digest's keys), body    a span's frames
+//! ```
+//!
+//! Cells and ids are stored as differences. The second kind of body is a **copy**. Its page has one fragment, stored as
+//! the columns of an Arrow reply, which a query sends on without decoding them.
+
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use bytes::Bytes;
+use rootline_protocol::{NodeId, Payload, Payloads, Rows};
+
+use super::{put_id, take_id};
+use crate::base::wire::{Reader, Writer, checksum, compress, decompress, unframe};
+use crate::label::Cell;
+use crate::stored::keys::{self, KeyList};
+use crate::stored::span::{self, Form, Frames, KeyFrames, SpanHead};
+
+const PLAIN: u8 = 0;
+const COPY: u8 = 1;
+/// Far more than any page is given.
+const MOST_NODES: usize = 1 << 20;
+
+/// A part of a chain.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Fragment {
+    pub cell: Cell,
+    /// Of its first node.
+    pub depth: u32,
+    pub parent: Option<NodeId>,
+    /// Its positions in the page.
+    pub nodes: Range<usize>,
+}
+
+/// All of a page but its keys and events.
+#[derive(Debug, Default, PartialEq)]
+pub struct Outline {
+    /// In the order of the cells.
+    pub fragments: Vec<Fragment>,
+    pub ids: Vec<NodeId>,
+    /// For each node, whether it is **pinned**: no merge takes it for a dead end.
+    pub pinned: Vec<bool>,
+    /// Asks the next merge to pin these nodes of other runs, in the order of the cells.
+    pub pins: Vec<(Cell, NodeId)>,
+}
+
+impl Outline {
+    pub fn fragments_of(&self, cell: Cell) -> &[Fragment] {
+        let rest = &self.fragments[self.fragments.partition_point(|fragment| fragment.cell < cell)..];
+        &rest[..rest.partition_point(|fragment| fragment.cell == cell)]
+    }
+
+    /// Its first cell and its last, unless it is empty.
+    pub(crate) fn cells(&self) -> Option<(Cell, Cell)> {
+        let cells =
+            self.fragments.iter().map(|fragment| fragment.cell).chain(self.pins.iter().map(|pin| pin.0));
+        cells.clone().min().zip(cells.max())
+    }
+
+    /// The body for these nodes' payloads. Only one fragment can be a copy.
+    pub(crate) fn body(&self, payloads: &Payloads, form: Form) -> Vec<u8> {
+        let mut body = Vec::with_capacity(payloads.byte_len() / 2);
+        match &self.fragments[..] {
+            [only] if form != Form::Rows => {
+                let depths = (only.depth..).take(self.ids.len()).collect();
+                let rows =
+                    Rows { depths, ids: self.ids.clone(), payloads: payloads.clone(), ..Rows::default() };
+                let frames = span::encode(only.parent, rows, form);
+                body.push(COPY);
+                [frames.head, frames.keys.all, frames.keys.of_digest]
+                    .iter()
+                    .for_each(|frame| body.field(frame));
+                body.extend(frames.body);
+            }
+            _ => {
+                let keys = payloads.iter().map(Payload::raw_key);
+                body.push(PLAIN);
+                body.field(&if keys.clone().any(|key| key.is_some()) {
+                    keys::encode(keys)
+                } else {
+                    Vec::new()
+                });
+                body.extend(payloads.pack_events(0..payloads.len()));
+            }
+        }
+        body
+    }
+
+    /// Appends the whole page, and leaves this empty.
+    pub(crate) fn end_page(&mut self, body: &[u8], out: &mut Vec<u8>) {
+        let start = out.len();
+        out.field(&compress(&self.encode()));
+        out.extend_from_slice(body);
+        out.extend(checksum(&out[start..]));
+        self.fragments.clear();
+        self.ids.clear();
+        self.pinned.clear();
+        self.pins.clear();
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        let (mut out, mut cell, mut near) = (Vec::with_capacity(8 * self.ids.len() + 64), 0, 0);
+        out.number(self.fragments.len());
+        for fragment in &self.fragments {
+            out.number(fragment.cell.0 - std::mem::replace(&mut cell, fragment.cell.0));
+            out.number(fragment.depth);
+            if let Some(parent) = fragment.parent {
+                put_id(&mut out, parent, std::mem::replace(&mut near, parent));
+            }
+            out.number(fragment.nodes.len());
+            for run in self.ids[fragment.nodes.clone()].chunk_by(|id, next| id + 1 == *next) {
+                put_id(&mut out, run[0], std::mem::replace(&mut near, run[run.len() - 1]));
+                out.number(run.len());
+            }
+        }
+        let pinned = (0..self.ids.len()).filter(|&node| self.pinned[node]);
+        out.number(pinned.clone().count());
+        pinned.for_each(|node| out.number(node));
+        out.number(self.pins.len());
+        cell = 0;
+        for &(Cell(own), id) in &self.pins {
+            out.number(own - std::mem::replace(&mut cell, own));
+            put_id(&mut out, id, std::mem::replace(&mut near, id));
+        }
+        out
+    }
+
+    fn decode(mut reader: Reader) -> Option<Outline> {
+        let (mut outline, mut cell, mut near) = (Outline::default(), 0u32, 0);
+        let Outline { fragments, ids, pinned, pins } = &mut outline;
+        for _ in 0..reader.count()? {
+            cell = cell.checked_add(reader.number()?)?;
+            let depth: u32 = reader.number()?;
+            if depth > 0 {
+                near = take_id(&mut reader, near)?;
+            }
+            let (parent, count) = ((depth > 0).then_some(near), reader.number::<u32>()?);
+            let nodes = ids.len()..ids.len() + count as usize;
+            (count > 0 && nodes.end <= MOST_NODES && depth.checked_add(count).is_some()).then_some(())?;
+            ids.reserve(nodes.len());
+            while ids.len() < nodes.end {
+                let (first, length) = (take_id(&mut reader, near)?, reader.number::<usize>()?);
+                (length <= nodes.end - ids.len()).then_some(())?;
+                near = first.checked_add(length.checked_sub(1)? as u64)?;
+                ids.extend(first..=near);
+            }
+            fragments.push(Fragment { cell: Cell(cell), depth, parent, nodes });
+        }
+        pinned.resize(ids.len(), false);
+        for _ in 0..reader.count()? {
+            *pinned.get_mut(reader.number::<usize>()?)? = true;
+        }
+        cell = 0;
+        for _ in 0..reader.count()? {
+            cell = cell.checked_add(reader.number()?)?;
+            near = take_id(&mut reader, near)?;
+            pins.push((Cell(cell), near));
+        }
+        Some(outline)
+    }
+}
+
+pub struct Page {
+    pub outline: Outline,
+    pub(crate) body: Bytes,
+    payloads: OnceLock<Option<Payloads>>,
+}
+
+impl Page {
+    /// Checks the checksum, and leaves the body compressed.
+    pub fn open(frame: &Bytes) -> Option<Page> {
+        let mut reader = Reader(unframe(frame)?);
+        let outline = Outline::decode(Reader(&decompress(reader.field()?)?))?;
+        Some(Page { outline, body: frame.slice_ref(reader.0), payloads: OnceLock::new() })
+    }
+
+    /// Its frames as a span has them, if it is a copy.
+    pub fn copy(&self) -> Option<Frames<Bytes>> {
+        let mut reader = Reader(self.body.strip_prefix(&[COPY])?);
+        let mut next = || Some(self.body.slice_ref(reader.field()?));
+        let (head, keys) = (next()?, KeyFrames { all: next()?, of_digest: next()? });
+        Some(Frames { head, keys, body: self.body.slice_ref(reader.0) })
+    }
+
+    /// Every node's key and events. They are decoded once.
+    pub fn payloads(&self) -> Option<&Payloads> {
+        let decode = || self.decode_payloads().filter(|payloads| payloads.len() == self.outline.ids.len());
+        self.payloads.get_or_init(decode).as_ref()
+    }
+
+    fn decode_payloads(&self) -> Option<Payloads> {
+        if let Some(Frames { head, keys, body }) = self.copy() {
+            let keys = Some(&keys.all).filter(|keys| !keys.is_empty());
+            return Some(SpanHead::decode(&head)?.all_rows(&body, keys)?.payloads);
+        }
+        let (mut reader, nodes) = (Reader(self.body.strip_prefix(&[PLAIN])?), self.outline.ids.len());
+        let keys = reader.field()?;
+        let (ends, bytes) = Payloads::expand(reader.0, nodes)?;
+        let events = Payloads::from_encoded(ends, bytes)?;
+        if keys.is_empty() { Some(events) } else { Some(KeyList::decode(keys, nodes)?.add_to(&events, 0..)) }
+    }
+}

@@ -1,0 +1,228 @@
+//! Gives each node its cell. Ingest does this, since only it has every node's parent at hand.
+//!
+//! A child inherits its parent's cell, unless the parent is a top. Most tops are chosen by their level. That is not enough
+//! in two cases, in which ingest **promotes** an entry:
+//!
+//! - Its cell is **crowded**. If a million lineages start from one node, they should not all share a cell.
+//! - Its parent is **old**. Such a fork is nearly always a dead end, and not worth a copy.
+//!
+//! A promoted entry's stay in its block is **loose**: it is in no run, and each of its nodes is a top. So a dead end
+//! costs the levels nothing, and a lineage that goes on gets a cell of its own.
+//!
+//! ```text
+//! blocks   [ a  b ]   [ c  d ]   [ e  f ]   [ g ..       c is promoted
+//! cells      1  1       loose      2  2       2          cell 2 is named after d
+//! ```
+//!
+//! A promotion costs every later query for that path a read or two. So a path has a budget, which its label carries.
+
+use rootline_protocol::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::Rules;
+use crate::base::id::mix;
+use crate::base::wire::{Reader, Writer};
+use crate::skiptree::{Ancestry, Topology};
+
+/// Cells share so many counters. One that shares a crowd's is promoted with it, which is only a little waste.
+const COUNTERS: usize = 1 << 16;
+/// An entry adds a route, so it counts as so many nodes more.
+const ENTRY_NODES: u32 = 8;
+
+/// A hash of the cell's top. Two cells with the same hash are stored as one, which does no harm.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Cell(pub u32);
+
+impl Cell {
+    pub fn under(top: NodeId) -> Cell {
+        Cell((mix(!top) >> 32) as u32)
+    }
+}
+
+/// Why a stay is loose.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loose {
+    Crowded,
+    OldParent,
+}
+
+/// The default is a root's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Label {
+    pub cell: Cell,
+    pub loose: Option<Loose>,
+    /// The nodes that its path must still grow to pay for its promotions.
+    debt: u32,
+}
+
+impl Label {
+    /// For a node of a block that has no labels, from its whole ancestry. It is as if nothing had been promoted.
+    pub fn from_tower(ancestry: &Ancestry, rules: &Rules) -> Label {
+        let top = ancestry.tower.iter().rfind(|link| rules.is_high(link.id));
+        Label { cell: top.map_or(Cell::default(), |top| Cell::under(top.id)), ..Label::default() }
+    }
+
+    /// Of a child in the same stay as `parent`, whose label this is.
+    #[inline]
+    pub fn child(self, parent: NodeId, rules: &Rules) -> Label {
+        let cell = if rules.is_high(parent) { Cell::under(parent) } else { self.cell };
+        Label { cell, debt: self.debt.saturating_sub(1), ..self }
+    }
+}
+
+impl Rules {
+    #[inline]
+    pub(crate) fn is_high(&self, id: NodeId) -> bool {
+        self.levels.of(id) >= self.top_level
+    }
+}
+
+/// What ingest must know of an entry's parent.
+#[derive(Clone, Copy)]
+pub struct Parent {
+    pub id: NodeId,
+    pub label: Label,
+    /// About when it was appended.
+    pub second: u64,
+}
+
+/// One owner's count of the nodes that each cell of a tree has lately gained. Losing it does no harm.
+pub struct Crowds(Box<[Counter]>);
+
+#[derive(Clone, Copy, Default)]
+struct Counter {
+    second: u32,
+    nodes: u32,
+    /// In the second before.
+    earlier: u32,
+}
+
+impl Default for Crowds {
+    fn default() -> Self {
+        Crowds(vec![Counter::default(); COUNTERS].into())
+    }
+}
+
+impl Crowds {
+    /// The label of an entry that is appended in this `second`, with about so many `nodes` under it in its block.
+    pub fn enter(&mut self, parent: Option<Parent>, nodes: u32, second: u64, rules: &Rules) -> Label {
+        let mut label = parent.map_or(Label::default(), |Parent { id, label, .. }| {
+            let child = Label { loose: None, ..label.child(id, rules) };
+            if label.loose.is_some() { Label { cell: Cell::under(id), ..child } } else { child }
+        });
+        let reason = if parent.is_some_and(|parent| second.saturating_sub(parent.second) > rules.old_seconds)
+        {
+            Some(Loose::OldParent)
+        } else {
+            (self.count(label.cell, nodes, second as u32) > rules.crowd).then_some(Loose::Crowded)
+        };
+        let debt = label.debt.saturating_add(rules.promotion_nodes);
+        if reason.is_some() && debt <= rules.promotion_nodes * rules.saved_promotions {
+            (label.loose, label.debt) = (reason, debt);
+        }
+        label
+    }
+
+    /// A crowd counts for a second more, so that all its lineages are split, and not only the last to arrive.
+    fn count(&mut self, cell: Cell, nodes: u32, second: u32) -> u32 {
+        let counter = &mut self.0[cell.0 as usize % COUNTERS];
+        if counter.second != second {
+            let earlier = if counter.second.wrapping_add(1) == second { counter.nodes } else { 0 };
+            *counter = Counter { second, nodes: 0, earlier };
+        }
+        counter.nodes = counter.nodes.saturating_add(nodes + ENTRY_NODES);
+        counter.nodes.max(counter.earlier)
+    }
+}
+
+/// The labels that a block stores: those of its entries, by position. Its other nodes inherit theirs.
+///
+/// ```text
+/// labels = count, (distance from the position before, debt * 4 + why it is loose, cell: u32)*
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Labels(Vec<(u32, Label)>);
+
+impl Labels {
+    /// For a block that has none. `base` gives the whole ancestry of a node that a thin entry rests on.
+    pub fn from_towers(
+        topology: &Topology,
+        rules: &Rules,
+        mut base: impl FnMut(NodeId) -> Option<Ancestry>,
+    ) -> Option<Labels> {
+        let label = |id| {
+            let mut entry = topology.climb(id)?.0;
+            if let Some(start) = entry.base() {
+                entry.complete(&base(start)?, rules.levels);
+            }
+            Some(((id - topology.ids().start) as u32, Label::from_tower(&entry, rules)))
+        };
+        topology.entry_ids().map(label).collect::<Option<_>>().map(Labels)
+    }
+
+    /// Entries come in order.
+    pub fn push(&mut self, position: u32, label: Label) {
+        assert!(self.0.last().is_none_or(|last| last.0 < position), "labels are out of order");
+        self.0.push((position, label));
+    }
+
+    /// Adds those of a block that is joined on at this position. An entry that thereby becomes a fork keeps its label.
+    pub fn extend(&mut self, position: u32, next: &Labels) {
+        next.0.iter().for_each(|&(at, label)| self.push(position + at, label));
+    }
+
+    /// Here and below, `None` means that the labels are not this block's.
+    pub fn of(&self, id: NodeId, topology: &Topology, rules: &Rules) -> Option<Label> {
+        let mut above: Option<(NodeId, Label)> = None;
+        for id in topology.climb(id)?.1.iter() {
+            let own = self.0.binary_search_by_key(&((id - topology.ids().start) as u32), |own| own.0);
+            let inherited = || above.map(|(parent, label)| label.child(parent, rules));
+            above = Some((id, own.ok().map(|at| self.0[at].1).or_else(inherited)?));
+        }
+        Some(above?.1)
+    }
+
+    /// Every node's label, given the block's [`Topology::places`]. The ids in a gap get a root's.
+    pub(crate) fn all(
+        &self,
+        first_id: NodeId,
+        places: &[(u32, Option<NodeId>)],
+        rules: &Rules,
+    ) -> Option<Vec<Label>> {
+        let (mut own, mut all) = (self.0.iter().peekable(), Vec::<Label>::with_capacity(places.len()));
+        for (position, &(_, parent)) in (0..).zip(places) {
+            all.push(match (own.next_if(|own| own.0 == position), parent) {
+                (Some(own), _) => own.1,
+                (None, Some(parent)) => all.get(parent.checked_sub(first_id)? as usize)?.child(parent, rules),
+                (None, None) => Label::default(),
+            });
+        }
+        Some(all)
+    }
+
+    pub fn are_all_loose(&self) -> bool {
+        self.0.iter().all(|(_, label)| label.loose.is_some())
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.number(self.0.len());
+        let mut before = 0;
+        for &(position, Label { cell, loose, debt }) in &self.0 {
+            out.number(position - std::mem::replace(&mut before, position));
+            out.number(u64::from(debt) << 2 | loose.map_or(0, |why| why as u64 + 1));
+            out.extend(cell.0.to_le_bytes());
+        }
+    }
+
+    pub fn decode(reader: &mut Reader) -> Option<Labels> {
+        let mut position = 0u32;
+        let labels = (0..reader.count()?).map(|_| {
+            position = position.checked_add(reader.number()?)?;
+            let (tagged, cell) = (reader.number::<u64>()?, reader.bytes(4)?.try_into().ok()?);
+            let loose = *[None, Some(Loose::Crowded), Some(Loose::OldParent)].get(tagged as usize & 3)?;
+            let debt = (tagged >> 2).try_into().ok()?;
+            Some((position, Label { cell: Cell(u32::from_le_bytes(cell)), loose, debt }))
+        });
+        labels.collect::<Option<_>>().map(Labels)
+    }
+}

@@ -1,0 +1,62 @@
+//! The numbers that ingest and the jobs go by. `journal/levels-by-cell.md` says what each gains.
+
+use crate::skiptree::Levels;
+
+/// All but the first two may change at any time, since no reader depends on them.
+#[derive(Clone, Copy, Debug)]
+pub struct Rules {
+    pub levels: Levels,
+    /// The nodes of this level of the skiptree are tops.
+    pub top_level: u32,
+
+    /// A cell is crowded if it gains more nodes in a second. Each owner counts its own, so it gets its share of this.
+    pub crowd: u32,
+    /// A parent is old after so many seconds. By then a merge may have dropped it.
+    pub old_seconds: u64,
+    /// A path earns one promotion in so many nodes.
+    pub promotion_nodes: u32,
+    /// It may save up so many.
+    pub saved_promotions: u32,
+
+    /// Short chains share a page, up to so many nodes.
+    pub shared_page_nodes: usize,
+    /// A chain of so many nodes gets pages of its own, which later merges move without decoding them.
+    pub long_chain: usize,
+    /// A chain of so many nodes is stored as a copy, by a merge that makes copies.
+    pub copied_chain: usize,
+    /// A page of routes ends after so many bytes, before it is compressed.
+    pub route_page_bytes: usize,
+    /// A climb reads all of a cell's routes in a file at once, if they have at most so many bytes.
+    pub whole_routes_bytes: u32,
+
+    /// A side branch that has ended loses its last so many blocks.
+    pub dead_end_blocks: u8,
+    /// A cell with more nodes in a merge's runs is giant. It keeps only the paths to its pinned nodes...
+    pub giant_nodes: usize,
+    /// ...and to about so many of its newest.
+    pub giant_tips: usize,
+    /// A merge reads about so many bytes at a time.
+    pub step_bytes: usize,
+}
+
+impl Rules {
+    pub fn new(levels: Levels) -> Rules {
+        Rules {
+            levels,
+            top_level: 14,
+            crowd: 40_000,
+            old_seconds: 64,
+            promotion_nodes: 4096,
+            saved_promotions: 32,
+            shared_page_nodes: 512,
+            long_chain: 192,
+            copied_chain: 2048,
+            route_page_bytes: 32 << 10,
+            whole_routes_bytes: 512 << 10,
+            dead_end_blocks: 8,
+            giant_nodes: 3_000_000,
+            giant_tips: 4096,
+            step_bytes: 8 << 20,
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! Whatever the tree, the rules and the damage, a path is right.
+
+use bytes::Bytes;
+use itertools::Itertools;
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use rootline_engine_base::base::wire::frame;
+use rootline_engine_base::format::span::Form;
+use rootline_engine_cells::Rules;
+use rootline_engine_cells::build::{Damaged, Merge, Plan};
+use rootline_engine_cells::format::{Index, Page, Routes};
+use rootline_engine_cells::label::Cell;
+
+use crate::trees::{Grower, small_rules};
+
+fn varied(seed: u64) -> Grower {
+    let mut tree = Grower::new(small_rules(seed));
+    let rng = &mut tree.rng;
+    tree.log.rules = Rules {
+        top_level: rng.random_range(2..12),
+        crowd: *[0, 60, 300, u32::MAX].choose(rng).unwrap(),
+        old_seconds: *[1, 8, u64::MAX].choose(rng).unwrap(),
+        whole_routes_bytes: *[0, u32::MAX].choose(rng).unwrap(),
+        dead_end_blocks: rng.random_range(1..8),
+        giant_nodes: *[10, 200, usize::MAX].choose(rng).unwrap(),
+        giant_tips: rng.random_range(1..30),
+        step_bytes: *[1, 4000, 1 << 20].choose(rng).unwrap(),
+        ..tree.log.rules
+    };
+    (tree.keyed, tree.crashing) = (*[0.0, 0.02, 1.0].choose(rng).unwrap(), 0.01);
+    tree.rollout(1, None);
+    tree
+}
+
+#[test]
+fn every_path_is_that_of_a_plain_walk() {
+    for seed in 0..150 {
+        let mut tree = varied(seed);
+        let (fan_in, ahead, labelled_from) = (2 + seed as usize % 3, seed as usize / 3 % 3, seed % 5 * 4);
+        for second in 0..30 {
+            (tree.second, tree.is_labelled) = (second, second >= labelled_from);
+            tree.grow_at_random();
+            // The logs are not cut at one moment, so some nodes come a window after their children.
+            let ids = std::mem::take(&mut tree.waiting);
+            let mut taken = Vec::new();
+            for ids in ids {
+                let cut =
+                    if tree.rng.random_ratio(1, 5) { tree.rng.random_range(ids.clone()) } else { ids.end };
+                taken.extend(Some(ids.start..cut).filter(|ids| !ids.is_empty()));
+                tree.waiting.extend(Some(cut..ids.end).filter(|ids| !ids.is_empty()));
+            }
+            tree.runs.window(&tree.log, &taken);
+            tree.merge(fan_in, ahead);
+            if tree.rng.random_ratio(1, 20) {
+                tree.runs.tiers[0].pop();
+            }
+            let leaf = *tree.ids.choose(&mut tree.rng).unwrap();
+            tree.ask(leaf);
+        }
+    }
+}
+
+/// This shows that the files hold the paths, and that a climb finds them there.
+#[test]
+fn merges_that_drop_nothing_leave_only_loose_stays_to_the_blocks() {
+    for seed in 0..60 {
+        let mut tree = varied(seed);
+        tree.log.rules = Rules { dead_end_blocks: 0, giant_nodes: usize::MAX, ..tree.log.rules };
+        for _ in 0..25 {
+            tree.grow_at_random();
+            tree.tick();
+        }
+        let sorted = tree.ids.iter().filter(|&&id| tree.log.label(id).loose.is_none()).count();
+        assert_eq!(
+            tree.runs.files.values().map(|file| file.0.nodes()).sum::<u64>(),
+            sorted as u64,
+            "seed {seed}"
+        );
+        for &leaf in tree.ids.iter().step_by(101) {
+            assert_eq!(tree.ask(leaf).blocks, tree.promotions(leaf), "seed {seed}");
+        }
+    }
+}
+
+fn bushy() -> Grower {
+    let mut tree = Grower::new(small_rules(1));
+    let mut tip = None;
+    for _ in 0..22 {
+        tip = Some(tree.rollout(9, tip));
+        tree.append(50, |_, _, _| tip);
+        tree.tick();
+    }
+    tree
+}
+
+#[test]
+fn a_merge_names_the_page_that_is_damaged() {
+    let mut tree = bushy();
+    tree.rollout(1, None);
+    let runs = tree.runs.tiers[0].iter().map(|run| tree.runs.files_of(run).collect()).collect();
+    let plan = Plan { runs, ahead: 0, cells: Cell(0)..=Cell(u32::MAX), copies: Form::Rows };
+    for giant_nodes in [0, usize::MAX] {
+        let mut merge = Merge::new(&plan, Rules { giant_nodes, ..tree.log.rules });
+        while merge.wants().unwrap().is_empty() {
+            merge.take(&[]).unwrap();
+        }
+        let addresses = merge.wants().unwrap();
+        let mut frames = addresses.iter().map(|&address| tree.runs.read(address)).collect_vec();
+        frames[1] = frames[1].slice(1..);
+        assert_eq!(merge.take(&frames), Err(Damaged(addresses[1])));
+    }
+}
+
+#[test]
+fn a_changed_byte_is_noticed_and_under_a_new_checksum_causes_no_panic() {
+    let tree = bushy();
+    let opens = |frame: &Bytes| {
+        let page = Page::open(frame).inspect(|page| _ = page.payloads());
+        let routes = Routes::open(frame).inspect(|routes| tree.ids.iter().for_each(|&id| _ = routes.to(id)));
+        page.is_some() || routes.is_some() || Index::decode(frame).is_some()
+    };
+    for run in tree.runs.tiers.iter().map(|tier| &tier[0]) {
+        let (index, bytes) = &tree.runs.files[&run.files[0]];
+        let extents = index
+            .pages
+            .iter()
+            .take(2)
+            .map(|page| page.extent)
+            .chain(index.routes.first().map(|routes| routes.extent));
+        for sound in extents.map(|extent| extent.within(bytes, 0).unwrap()).chain([index.encode().into()]) {
+            assert!(opens(&sound));
+            for (at, change) in (0..sound.len()).cartesian_product([1, 0x80]) {
+                let mut changed = sound.to_vec();
+                changed[at] ^= change;
+                assert!(!opens(&changed.clone().into()));
+                changed.truncate(sound.len() - 4);
+                opens(&frame(changed).into());
+            }
+        }
+    }
+}

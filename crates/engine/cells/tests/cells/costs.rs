@@ -1,0 +1,105 @@
+//! What is kept, what is dropped, and what a path then takes to read.
+
+use itertools::Itertools;
+use rand::seq::IndexedRandom;
+use rootline_engine_base::format::span::Form;
+use rootline_engine_cells::Rules;
+
+use crate::trees::{Grower, small_rules};
+
+/// Each second, so many rollouts fork from the ends of the `best` of those that are up to `reach` seconds old.
+fn search(tree: &mut Grower, seconds: usize, rollouts: usize, best: usize, reach: usize) -> Vec<u64> {
+    let mut ends = vec![vec![tree.rollout(1, None)]];
+    for _ in 0..seconds {
+        let parents = ends.iter().tail(reach).flat_map(|ends| ends.iter().take(best)).copied().collect_vec();
+        let rollout = |_| {
+            let parent = parents.choose(&mut tree.rng).copied();
+            tree.rollout(5, parent)
+        };
+        ends.push((0..rollouts).map(rollout).collect());
+        tree.tick();
+    }
+    ends.pop().unwrap()
+}
+
+fn merged_nodes(tree: &Grower) -> u64 {
+    let runs = tree.runs.tiers[1..].iter().flatten();
+    runs.flat_map(|run| tree.runs.files_of(run)).map(|file| file.index.nodes()).sum()
+}
+
+#[test]
+fn merges_drop_dead_ends_and_keep_the_paths_that_go_on() {
+    for seed in 0..5 {
+        let mut tree = Grower::new(small_rules(seed));
+        let leaves = search(&mut tree, 41, 40, 40, 1);
+        assert!(merged_nodes(&tree) < tree.ids.len() as u64 / 2);
+        for leaf in leaves {
+            let answer = tree.ask(leaf);
+            assert_eq!(answer.blocks, 0, "seed {seed}");
+            assert!(answer.rounds <= 4);
+        }
+    }
+}
+
+#[test]
+fn a_cell_whose_forks_reach_far_back_keeps_more() {
+    let mut tree = Grower::new(Rules { top_level: 60, ..small_rules(3) });
+    let leaves = search(&mut tree, 41, 40, 40, 4);
+    let blocks: usize = leaves.iter().map(|&leaf| tree.ask(leaf).blocks).sum();
+    assert!(blocks < leaves.len(), "{blocks}");
+}
+
+#[test]
+fn the_whole_path_to_a_crash_is_kept_also_where_crowds_are_split() {
+    for (seed, crowd, giant_nodes) in itertools::iproduct!(0..4, [400, u32::MAX], [600, usize::MAX]) {
+        let mut tree = Grower::new(Rules { crowd, giant_nodes, ..small_rules(seed) });
+        tree.crashing = 0.003;
+        search(&mut tree, 41, 40, 2, 1);
+        assert!(tree.crashes.len() > 10 && merged_nodes(&tree) < tree.ids.len() as u64 / 2);
+        for &crash in &tree.crashes {
+            assert_eq!(tree.ask(crash).blocks, tree.promotions(crash), "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_giant_cell_is_merged_in_small_reads_and_keeps_its_trunk() {
+    let rules =
+        Rules { top_level: 30, giant_nodes: 3000, giant_tips: 20, whole_routes_bytes: 0, ..small_rules(5) };
+    let (mut tree, mut tip) = (Grower::new(rules), None);
+    for _ in 0..9 {
+        tip = Some(tree.rollout(3, tip));
+        tree.append(1000, |_, _, _| tip);
+        tree.runs.window(&tree.log, &std::mem::take(&mut tree.waiting));
+    }
+    let work = tree.runs.merge(0, 1, &[], Form::Rows, rules);
+    assert_eq!((work.kept, tree.ask(tip.unwrap()).blocks), (8 * 3, 0));
+    assert!(work.most_held < 3 * rules.step_bytes && work.read > 30 * rules.step_bytes);
+}
+
+#[test]
+fn a_lineage_that_pauses_stays_whole_and_ends_up_in_copies() {
+    let (mut tree, mut tips) = (Grower::new(Rules { top_level: 60, ..small_rules(2) }), [None; 2]);
+    for second in 0..60 {
+        tips[0] = Some(tree.rollout(3, tips[0]));
+        if second % 11 < 2 {
+            tips[1] = Some(tree.rollout(3, tips[1]));
+        }
+        tree.tick();
+    }
+    let [busy, sleeper] = tips.map(|tip| tree.ask(tip.unwrap()));
+    assert_eq!((busy.blocks, sleeper.blocks, busy.copied), (0, 0, 3 * 48));
+}
+
+#[test]
+fn forks_from_old_nodes_are_neither_read_nor_stored() {
+    let mut tree = Grower::new(Rules { old_seconds: 5, ..small_rules(4) });
+    let trunk = tree.append(500, |_, ids, _| ids.last().copied());
+    tree.tick();
+    tree.second = 6;
+    let leaves =
+        tree.append(600, |at, ids, rng| if at % 6 == 0 { trunk.choose(rng) } else { ids.last() }.copied());
+    let work = tree.runs.window(&tree.log, &tree.waiting);
+    assert_eq!((work.kept, work.read), (0, tree.log.block(leaves[0]).block.head_frame.len()));
+    assert_eq!(tree.ask(leaves[599]).blocks, 1);
+}

@@ -1,0 +1,101 @@
+//! Runs the jobs, and keeps their files.
+
+use std::ops::{Range, RangeInclusive};
+
+use bytes::Bytes;
+use itertools::Itertools;
+use rootline_engine_base::format::span::Form;
+use rootline_engine_cells::Rules;
+use rootline_engine_cells::build::{Merge, Plan, Window};
+use rootline_engine_cells::format::{Address, File, Index, Written};
+use rootline_engine_cells::label::Cell;
+use rootline_protocol::{NodeId, Payload};
+use rustc_hash::FxHashMap;
+
+use super::Log;
+
+pub struct Run {
+    pub seconds: RangeInclusive<u64>,
+    pub files: Vec<u64>,
+}
+
+/// What a job has done.
+#[derive(Clone, Copy, Default)]
+pub struct Work {
+    pub read: usize,
+    pub written: usize,
+    pub kept: u64,
+    /// The bytes that a window held, or that a merge read at once.
+    pub most_held: usize,
+}
+
+#[derive(Default)]
+pub struct Runs {
+    /// The windows, and then those that were merged once and twice. The oldest of each is first.
+    pub tiers: [Vec<Run>; 3],
+    pub files: FxHashMap<u64, (Index, Bytes)>,
+    made: u64,
+}
+
+impl Runs {
+    /// Of these ids, each range of which is in one block. Crashes are what people ask for.
+    pub fn window(&mut self, log: &Log, ids: &[Range<NodeId>]) -> Work {
+        let (mut window, mut work) = (Window::new(log.rules), Work::default());
+        for ids in ids {
+            let (block, labels) = (&log.block(ids.start).block, &log.block(ids.start).labels);
+            let body = if labels.are_all_loose() { &[][..] } else { &block.body_frame };
+            let positions = [ids.start, ids.end].map(|id| (id - block.head.ids().start) as usize);
+            let has_crash = block.head.contents.kinds().any(|kind| kind.name == "crash");
+            let is_crash = |node: Payload| has_crash && node.raw_events().any(|event| event.kind == b"crash");
+            window.add((&block.head.topology, labels, body), positions[0]..positions[1], is_crash).unwrap();
+            work.read += block.head_frame.len() + body.len();
+        }
+        work.most_held = window.memory_bytes();
+        let (first, last) =
+            ids.iter().map(|ids| log.block(ids.start).second).minmax().into_option().unwrap_or((0, 0));
+        let files = vec![self.store(window.finish(), &mut work)];
+        self.tiers[0].push(Run { seconds: first..=last, files });
+        work
+    }
+
+    /// Merges all but the last `ahead` runs of a tier, with a job for each range of cells between these `cuts`.
+    pub fn merge(&mut self, tier: usize, ahead: usize, cuts: &[Cell], copies: Form, rules: Rules) -> Work {
+        let (mut work, mut files) = (Work::default(), Vec::new());
+        let starts = itertools::chain!([0], cuts.iter().map(|cut| u64::from(cut.0)), [1 << 32]).dedup();
+        for (start, end) in starts.tuple_windows() {
+            let runs = self.tiers[tier].iter().map(|run| self.files_of(run).collect()).collect();
+            let cells = Cell(start as u32)..=Cell((end - 1) as u32);
+            let mut merge = Merge::new(&Plan { runs, ahead, cells, copies }, rules);
+            while let Some(addresses) = merge.wants() {
+                let frames = addresses.into_iter().map(|address| self.read(address)).collect_vec();
+                let bytes = frames.iter().map(Bytes::len).sum();
+                (work.read, work.most_held) = (work.read + bytes, work.most_held.max(bytes));
+                merge.take(&frames).unwrap();
+            }
+            files.push(self.store(merge.finish(), &mut work));
+        }
+        let merged = self.tiers[tier].len() - ahead;
+        let merged = self.tiers[tier].drain(..merged).collect_vec();
+        merged.iter().flat_map(|run| &run.files).for_each(|file| _ = self.files.remove(file));
+        let seconds = merged.iter().flat_map(|run| [*run.seconds.start(), *run.seconds.end()]);
+        let (first, last) = seconds.minmax().into_option().unwrap();
+        self.tiers[tier + 1].push(Run { seconds: first..=last, files });
+        work
+    }
+
+    pub fn files_of<'a>(&'a self, run: &Run) -> impl Iterator<Item = File<'a>> {
+        run.files.iter().map(|&number| File { number, index: &self.files[&number].0 })
+    }
+
+    pub fn read(&self, address: Address) -> Bytes {
+        address.extent.within(&self.files[&address.file].1, 0).unwrap()
+    }
+
+    fn store(&mut self, Written { bytes, index, index_at }: Written, work: &mut Work) -> u64 {
+        assert_eq!(Index::decode(&index_at.within(&bytes, 0).unwrap()).as_ref(), Some(&index));
+        (work.written, work.kept) = (work.written + bytes.len(), work.kept + index.nodes());
+        self.made += 1;
+        self.files.insert(self.made, (index, bytes));
+        self.made
+    }
+}
