@@ -17,7 +17,7 @@ use std::sync::Arc;
 use rootline_protocol::NodeId;
 
 use crate::Rules;
-use crate::format::{Address, File, Page, Route, RouteFence, Routes};
+use crate::format::{Address, CopyFrames, File, Page, PageFence, Route, RouteFence, Routes};
 use crate::label::Cell;
 use crate::skiptree::Link;
 
@@ -29,7 +29,8 @@ pub trait Held {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Want {
-    Page(Address),
+    /// If it is a copy, the caller may as well read the frames that its query needs in the same round.
+    Page(Address, Option<CopyFrames>),
     Routes(Address),
 }
 
@@ -43,6 +44,8 @@ pub enum Climb {
 /// A part of the path that is in one page.
 pub struct Piece {
     pub page: Arc<Page>,
+    /// If the page is a copy: its file, and the frames there that have its keys and events.
+    pub copy: Option<(u64, CopyFrames)>,
     pub positions: Range<usize>,
     /// Of its first node.
     pub depth: u32,
@@ -66,7 +69,7 @@ pub fn climb(cell: Cell, start: Link, files: &[File], held: &impl Held, rules: &
     for file in files {
         let routes = file.index.routes_of(cell);
         if routes.is_empty() {
-            file.index.pages_of(cell..=cell).iter().for_each(|page| climber.page(file.address(page.extent)));
+            file.index.pages_of(cell..=cell).iter().for_each(|page| climber.page(file, page));
         } else if routes[0].depths.start <= start.depth {
             if routes[0].extent.through(routes[routes.len() - 1].extent).len <= rules.whole_routes_bytes {
                 routes.iter().for_each(|routes| _ = climber.routes(file.address(routes.extent)));
@@ -82,7 +85,7 @@ pub fn climb(cell: Cell, start: Link, files: &[File], held: &impl Held, rules: &
             let Some((file, route)) = climber.route(node, &bushy) else { break };
             let pages = file.index.pages_of(cell..=cell);
             for page in route.pages.into_iter().flatten().filter_map(|page| pages.get(page as usize)) {
-                climber.page(file.address(page.extent));
+                climber.page(file, page);
             }
             // A route only says what to read. The pieces come from the pages, once they are all there.
             if !climber.wants.is_empty() {
@@ -98,19 +101,25 @@ pub fn climb(cell: Cell, start: Link, files: &[File], held: &impl Held, rules: &
     if climber.wants.is_empty() { Climb::Done { pieces, above: next } } else { Climb::Wants(climber.wants) }
 }
 
+struct Opened {
+    page: Arc<Page>,
+    copy: Option<(u64, CopyFrames)>,
+}
+
 struct Climber<'a, H> {
     cell: Cell,
     held: &'a H,
     /// Those that may have some of the path.
-    pages: Vec<Arc<Page>>,
+    pages: Vec<Opened>,
     wants: BTreeSet<Want>,
 }
 
 impl<H: Held> Climber<'_, H> {
-    fn page(&mut self, address: Address) {
+    fn page(&mut self, file: &File, fence: &PageFence) {
+        let address = file.address(fence.extent);
         match self.held.page(address) {
-            Some(page) => self.pages.push(page),
-            None => _ = self.wants.insert(Want::Page(address)),
+            Some(page) => self.pages.push(Opened { page, copy: fence.copy.map(|copy| (file.number, copy)) }),
+            None => _ = self.wants.insert(Want::Page(address, fence.copy)),
         }
     }
 
@@ -122,11 +131,12 @@ impl<H: Held> Climber<'_, H> {
 
     /// The piece that ends at this node.
     fn piece(&self, node: Link) -> Option<Piece> {
-        self.pages.iter().rev().find_map(|page| {
+        self.pages.iter().rev().find_map(|Opened { page, copy }| {
             page.outline.fragments_of(self.cell).iter().find_map(|fragment| {
                 let at = fragment.nodes.start + node.depth.checked_sub(fragment.depth)? as usize;
                 (at < fragment.nodes.end && page.outline.ids[at] == node.id).then(|| Piece {
                     page: page.clone(),
+                    copy: *copy,
                     positions: fragment.nodes.start..at + 1,
                     depth: fragment.depth,
                     parent: fragment.parent,

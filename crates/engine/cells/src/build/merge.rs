@@ -79,7 +79,7 @@ impl Merge {
             (0..).zip(&plan.runs).flat_map(|(run, files)| files.iter().map(move |file| (run, file)))
         {
             let fences = file.index.pages_of(plan.cells.clone()).iter();
-            pages.extend(fences.map(|&fence| Input { run, fence, address: file.address(fence.extent) }));
+            pages.extend(fences.map(|&fence| Input { run, fence, address: file.address(fence.whole()) }));
         }
         let mut steps = steps(pages, plan.cells.clone(), &rules);
         steps.reverse();
@@ -95,7 +95,9 @@ impl Merge {
     /// Takes the bytes of all that it [`Self::wants`], in that order. After an error it is of no further use.
     pub fn take(&mut self, frames: &[Bytes]) -> Result<(), Damaged> {
         let Step { pages, work } = self.steps.pop().expect("it wanted something");
-        let open = |(input, frame): (Input, _)| Ok((input, Page::open(frame).ok_or(Damaged(input.address))?));
+        let open = |(input, frame): (Input, _)| {
+            Ok((input, Page::open_whole(&input.fence, frame).ok_or(Damaged(input.address))?))
+        };
         let pages = pages.into_iter().zip_eq(frames).map(open);
         match work {
             Work::Cells(cells) => {
@@ -245,7 +247,7 @@ fn reads(
 ) -> impl Iterator<Item = &[Input]> {
     let mut bytes = 0;
     pages.chunk_by(move |last, next| {
-        bytes += last.fence.extent.len as usize;
+        bytes += last.address.extent.len as usize;
         let goes_on = bytes < most_bytes || belong_together(last, next);
         bytes *= usize::from(goes_on);
         goes_on

@@ -6,9 +6,9 @@ use rootline_protocol::Payloads;
 
 use super::forest::{Chain, Forest};
 use crate::Rules;
-use crate::format::{Fragment, Index, Outline, Page, PageFence, RouteFence, RouteWriter, Written};
+use crate::format::{Body, Fragment, Index, Outline, Page, RouteFence, RouteWriter, Written, append};
 use crate::label::Cell;
-use crate::stored::file::Extent;
+use crate::skiptree::Link;
 use crate::stored::span::Form;
 
 /// A page also ends once its payloads have so many bytes for each node that it could take.
@@ -35,6 +35,7 @@ pub struct FileWriter {
     index: Index,
     /// These follow all the pages. Until then their extents count from here.
     routes: Vec<u8>,
+    tops: Vec<Link>,
     /// Of the open page.
     outline: Outline,
     payloads: Payloads,
@@ -45,13 +46,14 @@ pub struct FileWriter {
 impl FileWriter {
     /// It has room for so many `bytes`.
     pub fn new(rules: Rules, copies: Form, bytes: usize) -> Self {
-        let (index, routes, outline, payloads, page_of) = Default::default();
+        let (index, routes, tops, outline, payloads, page_of) = Default::default();
         FileWriter {
             rules,
             copies,
             bytes: Vec::with_capacity(bytes),
             index,
             routes,
+            tops,
             outline,
             payloads,
             page_of,
@@ -69,6 +71,13 @@ impl FileWriter {
         {
             self.push_routes(cell, forest);
         }
+        if forest.order.len() >= self.rules.long_chain {
+            let parents = forest
+                .chains
+                .iter()
+                .filter_map(|chain| Some(Link { id: chain.parent?, depth: chain.depth - 1 }));
+            self.tops.extend(parents.filter(|parent| Cell::under(parent.id) == cell).min());
+        }
         for &id in &forest.pins {
             self.outline.pins.push((cell, id));
             if self.outline.pins.len() >= LONG_PAGE * self.rules.shared_page_nodes {
@@ -80,10 +89,10 @@ impl FileWriter {
 
     pub fn finish(mut self) -> Written {
         self.end_page(Form::Rows);
-        let routes = self.append(|writer| writer.bytes.append(&mut writer.routes));
+        let routes = append(&mut self.bytes, &self.routes);
         self.index.routes.iter_mut().for_each(|fence| fence.extent.start += routes.start);
-        let index_at = self.append(|writer| writer.bytes.extend(writer.index.encode()));
-        Written { bytes: self.bytes.into(), index: self.index, index_at }
+        let index_at = append(&mut self.bytes, &self.index.encode());
+        Written { bytes: self.bytes.into(), index: self.index, index_at, tops: self.tops }
     }
 
     fn push_chain(
@@ -116,7 +125,7 @@ impl FileWriter {
                 && nodes == page.outline.ids.len()
                 && order[at] == first
                 && order.get(at + nodes - 1) == Some(&(first + piece.nodes - 1))
-                && (form == Form::Rows || page.copy().is_some())
+                && (form == Form::Rows || matches!(page.body, Body::Copy(_)))
             {
                 self.end_page(form);
                 (at..at + nodes).for_each(|at| self.push_id(cell, chain, forest, at));
@@ -177,9 +186,8 @@ impl FileWriter {
         let least = chains.iter().map(|chain| chain.depth).min().unwrap_or(0);
         let end = chains.iter().map(|chain| chain.depth + chain.order.len() as u32).max().unwrap_or(0);
         routes.finish(self.rules.route_page_bytes, |ids, frame| {
-            let extent = Extent { start: self.routes.len() as u32, len: frame.len() as u32 };
+            let extent = append(&mut self.routes, &frame);
             self.index.routes.push(RouteFence { cell, ids, depths: least..end, extent });
-            self.routes.extend(frame);
         });
     }
 
@@ -190,17 +198,7 @@ impl FileWriter {
         }
     }
 
-    fn end_page_with(&mut self, body: &[u8]) {
-        let ((first, last), nodes) =
-            (self.outline.cells().expect("it is not empty"), self.outline.ids.len() as u32);
-        let extent = self.append(|writer| writer.outline.end_page(body, &mut writer.bytes));
-        self.index.pages.push(PageFence { first, last, nodes, extent });
-    }
-
-    /// Where `write` has put its bytes.
-    fn append(&mut self, write: impl FnOnce(&mut Self)) -> Extent {
-        let start = self.bytes.len() as u32;
-        write(self);
-        Extent { start, len: u32::try_from(self.bytes.len()).expect("a job's range is under 4 GiB") - start }
+    fn end_page_with(&mut self, body: &Body) {
+        self.index.pages.push(self.outline.end_page(body, &mut self.bytes));
     }
 }

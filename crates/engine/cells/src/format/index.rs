@@ -27,7 +27,24 @@ pub struct PageFence {
     pub first: Cell,
     pub last: Cell,
     pub nodes: u32,
+    /// Of its first frame.
     pub extent: Extent,
+    pub copy: Option<CopyFrames>,
+}
+
+/// They follow the page's first frame. Those of keys may be empty.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CopyFrames {
+    pub head: Extent,
+    pub digest_keys: Extent,
+    pub keys: Extent,
+    pub body: Extent,
+}
+
+impl PageFence {
+    pub fn whole(&self) -> Extent {
+        self.copy.map_or(self.extent, |copy| self.extent.through(copy.body))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,13 +15,15 @@ mod page;
 mod routes;
 
 use bytes::Bytes;
-pub use index::{Index, PageFence, RouteFence};
+pub use index::{CopyFrames, Index, PageFence, RouteFence};
+pub(crate) use page::Body;
 pub use page::{Fragment, Outline, Page};
 use rootline_protocol::NodeId;
 pub(crate) use routes::RouteWriter;
 pub use routes::{Route, Routes};
 
 use crate::base::wire::{Reader, Writer};
+use crate::skiptree::Link;
 use crate::stored::file::Extent;
 
 /// A file as a job has made it.
@@ -30,6 +32,8 @@ pub struct Written {
     pub index: Index,
     /// Where the index is in the bytes.
     pub index_at: Extent,
+    /// The tops of the cells that begin in this file, and have a long chain's worth of nodes in it. The spine needs their rows.
+    pub tops: Vec<Link>,
 }
 
 /// A stored file, under a number that no other file of its tree has.
@@ -50,6 +54,13 @@ impl File<'_> {
     pub fn address(&self, extent: Extent) -> Address {
         Address { file: self.number, extent }
     }
+}
+
+/// Says where it has put the bytes.
+pub(crate) fn append(file: &mut Vec<u8>, bytes: &[u8]) -> Extent {
+    file.extend_from_slice(bytes);
+    let end = u32::try_from(file.len()).expect("a job's range of cells is under 4 GiB");
+    Extent { start: end - bytes.len() as u32, len: bytes.len() as u32 }
 }
 
 /// Streams advance at about the same pace, so an id's stream and its sequence are each close to those of `near`.

@@ -1,15 +1,14 @@
 //! A page: the least that is read of a sorted file's nodes.
 //!
 //! ```text
-//! page     = frame(field(compressed(outline)), body)
+//! page     = frame(field(compressed(outline)), field(keys), events)      both as in a block
+//!          | frame(field(compressed(outline))), head, digest's keys, keys, body
 //! outline  = count, fragment*, count, position of a pinned node*, count, (cell, id of a pin)*
 //! fragment = cell, depth, [parent], nodes, (first id, length) for each run of consecutive ids
-//! body     = 0, field(keys), events                                    as in a block
-//!          | 1, field(head), field(keys), field(digest's keys), body    a span's frames
 //! ```
 //!
-//! Cells and ids are stored as differences. The second kind of body is a **copy**. Its page has one fragment, stored as
-//! the columns of an Arrow reply, which a query sends on without decoding them.
+//! Cells and ids are stored as differences. The second kind of page is a **copy**. It has one fragment, and the frames
+//! of a span: the columns of an Arrow reply, which a query reads apart and sends on without decoding them.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -17,14 +16,13 @@ use std::sync::OnceLock;
 use bytes::Bytes;
 use rootline_protocol::{NodeId, Payload, Payloads, Rows};
 
-use super::{put_id, take_id};
+use super::{CopyFrames, PageFence, append, put_id, take_id};
 use crate::base::wire::{Reader, Writer, checksum, compress, decompress, unframe};
 use crate::label::Cell;
+use crate::stored::file::Extent;
 use crate::stored::keys::{self, KeyList};
-use crate::stored::span::{self, Form, Frames, KeyFrames, SpanHead};
+use crate::stored::span::{self, Form, Frames, SpanHead};
 
-const PLAIN: u8 = 0;
-const COPY: u8 = 1;
 /// Far more than any page is given.
 const MOST_NODES: usize = 1 << 20;
 
@@ -58,51 +56,50 @@ impl Outline {
     }
 
     /// Its first cell and its last, unless it is empty.
-    pub(crate) fn cells(&self) -> Option<(Cell, Cell)> {
+    fn cells(&self) -> Option<(Cell, Cell)> {
         let cells =
             self.fragments.iter().map(|fragment| fragment.cell).chain(self.pins.iter().map(|pin| pin.0));
         cells.clone().min().zip(cells.max())
     }
 
     /// The body for these nodes' payloads. Only one fragment can be a copy.
-    pub(crate) fn body(&self, payloads: &Payloads, form: Form) -> Vec<u8> {
-        let mut body = Vec::with_capacity(payloads.byte_len() / 2);
-        match &self.fragments[..] {
-            [only] if form != Form::Rows => {
-                let depths = (only.depth..).take(self.ids.len()).collect();
-                let rows =
-                    Rows { depths, ids: self.ids.clone(), payloads: payloads.clone(), ..Rows::default() };
-                let frames = span::encode(only.parent, rows, form);
-                body.push(COPY);
-                [frames.head, frames.keys.all, frames.keys.of_digest]
-                    .iter()
-                    .for_each(|frame| body.field(frame));
-                body.extend(frames.body);
-            }
-            _ => {
-                let keys = payloads.iter().map(Payload::raw_key);
-                body.push(PLAIN);
-                body.field(&if keys.clone().any(|key| key.is_some()) {
-                    keys::encode(keys)
-                } else {
-                    Vec::new()
-                });
-                body.extend(payloads.pack_events(0..payloads.len()));
-            }
+    pub(crate) fn body(&self, payloads: &Payloads, form: Form) -> Body {
+        if let [only] = &self.fragments[..]
+            && form != Form::Rows
+        {
+            let depths = (only.depth..).take(self.ids.len()).collect();
+            let rows = Rows { depths, ids: self.ids.clone(), payloads: payloads.clone(), ..Rows::default() };
+            let Frames { head, keys, body } = span::encode(only.parent, rows, form);
+            return Body::Copy([head, keys.of_digest, keys.all, body].map(Bytes::from));
         }
-        body
+        let (keys, mut body) =
+            (payloads.iter().map(Payload::raw_key), Vec::with_capacity(payloads.byte_len() / 2));
+        body.field(&if keys.clone().any(|key| key.is_some()) { keys::encode(keys) } else { Vec::new() });
+        body.extend(payloads.pack_events(0..payloads.len()));
+        Body::Plain(body.into())
     }
 
-    /// Appends the whole page, and leaves this empty.
-    pub(crate) fn end_page(&mut self, body: &[u8], out: &mut Vec<u8>) {
-        let start = out.len();
-        out.field(&compress(&self.encode()));
-        out.extend_from_slice(body);
-        out.extend(checksum(&out[start..]));
+    /// Appends the whole page to a file, and leaves this empty.
+    pub(crate) fn end_page(&mut self, body: &Body, file: &mut Vec<u8>) -> PageFence {
+        let ((first, last), nodes) = (self.cells().expect("it is not empty"), self.ids.len() as u32);
+        let start = file.len();
+        file.field(&compress(&self.encode()));
+        if let Body::Plain(body) = body {
+            file.extend_from_slice(body);
+        }
+        file.extend(checksum(&file[start..]));
+        let extent = Extent { start: start as u32, len: (file.len() - start) as u32 };
+        let copy = if let Body::Copy(frames) = body {
+            let [head, digest_keys, keys, body] = frames.each_ref().map(|frame| append(file, frame));
+            Some(CopyFrames { head, digest_keys, keys, body })
+        } else {
+            None
+        };
         self.fragments.clear();
         self.ids.clear();
         self.pinned.clear();
         self.pins.clear();
+        PageFence { first, last, nodes, extent, copy }
     }
 
     fn encode(&self) -> Vec<u8> {
@@ -167,41 +164,52 @@ impl Outline {
     }
 }
 
+pub(crate) enum Body {
+    /// It is empty where only a copy's outline was read.
+    Plain(Bytes),
+    /// In the order of [`CopyFrames`].
+    Copy([Bytes; 4]),
+}
+
 pub struct Page {
     pub outline: Outline,
-    pub(crate) body: Bytes,
+    pub(crate) body: Body,
     payloads: OnceLock<Option<Payloads>>,
 }
 
 impl Page {
-    /// Checks the checksum, and leaves the body compressed.
+    /// From its first frame. It checks the checksum, and leaves the body compressed.
     pub fn open(frame: &Bytes) -> Option<Page> {
         let mut reader = Reader(unframe(frame)?);
         let outline = Outline::decode(Reader(&decompress(reader.field()?)?))?;
-        Some(Page { outline, body: frame.slice_ref(reader.0), payloads: OnceLock::new() })
+        Some(Page { outline, body: Body::Plain(frame.slice_ref(reader.0)), payloads: OnceLock::new() })
     }
 
-    /// Its frames as a span has them, if it is a copy.
-    pub fn copy(&self) -> Option<Frames<Bytes>> {
-        let mut reader = Reader(self.body.strip_prefix(&[COPY])?);
-        let mut next = || Some(self.body.slice_ref(reader.field()?));
-        let (head, keys) = (next()?, KeyFrames { all: next()?, of_digest: next()? });
-        Some(Frames { head, keys, body: self.body.slice_ref(reader.0) })
+    /// The same from [`PageFence::whole`], which includes a copy's frames.
+    pub fn open_whole(fence: &PageFence, bytes: &Bytes) -> Option<Page> {
+        let cut = |extent: Extent| extent.within(bytes, fence.extent.start);
+        let page = Page::open(&cut(fence.extent)?)?;
+        let Some(CopyFrames { head, digest_keys, keys, body }) = fence.copy else { return Some(page) };
+        let frames = [cut(head)?, cut(digest_keys)?, cut(keys)?, cut(body)?];
+        let are_sound = frames.iter().all(|frame| frame.is_empty() || unframe(frame).is_some());
+        are_sound.then_some(Page { body: Body::Copy(frames), ..page })
     }
 
-    /// Every node's key and events. They are decoded once.
+    /// Every node's key and events, unless only a copy's outline was read. They are decoded once.
     pub fn payloads(&self) -> Option<&Payloads> {
         let decode = || self.decode_payloads().filter(|payloads| payloads.len() == self.outline.ids.len());
         self.payloads.get_or_init(decode).as_ref()
     }
 
     fn decode_payloads(&self) -> Option<Payloads> {
-        if let Some(Frames { head, keys, body }) = self.copy() {
-            let keys = Some(&keys.all).filter(|keys| !keys.is_empty());
-            return Some(SpanHead::decode(&head)?.all_rows(&body, keys)?.payloads);
-        }
-        let (mut reader, nodes) = (Reader(self.body.strip_prefix(&[PLAIN])?), self.outline.ids.len());
-        let keys = reader.field()?;
+        let mut reader = match &self.body {
+            Body::Plain(body) => Reader(body),
+            Body::Copy([head, _, keys, body]) => {
+                let keys = Some(keys).filter(|keys| !keys.is_empty());
+                return Some(SpanHead::decode(head)?.all_rows(body, keys)?.payloads);
+            }
+        };
+        let (nodes, keys) = (self.outline.ids.len(), reader.field()?);
         let (ends, bytes) = Payloads::expand(reader.0, nodes)?;
         let events = Payloads::from_encoded(ends, bytes)?;
         if keys.is_empty() { Some(events) } else { Some(KeyList::decode(keys, nodes)?.add_to(&events, 0..)) }

@@ -112,6 +112,20 @@ fn a_merge_names_the_page_that_is_damaged() {
 }
 
 #[test]
+fn a_copy_is_not_moved_unless_all_its_frames_are_sound() {
+    let tree = bushy();
+    let (index, bytes) = &tree.runs.files[&tree.runs.tiers[2][0].files[0]];
+    let fence = index.pages.iter().find(|fence| fence.copy.is_some()).unwrap();
+    let sound = fence.whole().within(bytes, 0).unwrap();
+    assert!(Page::open_whole(fence, &sound).unwrap().payloads().is_some());
+    for at in (0..sound.len()).step_by(7) {
+        let mut changed = sound.to_vec();
+        changed[at] ^= 1;
+        assert!(Page::open_whole(fence, &changed.into()).is_none());
+    }
+}
+
+#[test]
 fn a_changed_byte_is_noticed_and_under_a_new_checksum_causes_no_panic() {
     let tree = bushy();
     let opens = |frame: &Bytes| {

@@ -3,7 +3,9 @@
 use itertools::Itertools;
 use rand::seq::IndexedRandom;
 use rootline_engine_base::format::span::Form;
+use rootline_engine_base::skiptree::Link;
 use rootline_engine_cells::Rules;
+use rootline_engine_cells::label::Cell;
 
 use crate::trees::{Grower, small_rules};
 
@@ -102,4 +104,21 @@ fn forks_from_old_nodes_are_neither_read_nor_stored() {
     let work = tree.runs.window(&tree.log, &tree.waiting);
     assert_eq!((work.kept, work.read), (0, tree.log.block(leaves[0]).block.head_frame.len()));
     assert_eq!(tree.ask(leaves[599]).blocks, 1);
+}
+
+#[test]
+fn the_jobs_name_the_top_of_each_cell_that_grows() {
+    let rules = Rules { top_level: 5, long_chain: 1, crowd: 0, ..small_rules(6) };
+    let (mut tree, mut tip) = (Grower::new(rules), None);
+    for _ in 0..40 {
+        tip = Some(tree.rollout(9, tip));
+        tree.tick();
+    }
+    let path = tree.ids.iter().zip(0..).map(|(&id, depth)| Link { depth, id }).tuple_windows();
+    let tops = path.filter(|(top, child): &(Link, Link)| {
+        let label = tree.log.label(child.id);
+        label.loose.is_none() && label.cell == Cell::under(top.id)
+    });
+    let tops = tops.map(|(top, _)| top).collect_vec();
+    assert!(tops.len() > 10 && tops.iter().eq(&tree.runs.tops));
 }

@@ -8,11 +8,13 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use rootline_engine_base::format::contents::decode_body;
+use rootline_engine_base::format::span::SpanHead;
 use rootline_engine_base::skiptree::Link;
 use rootline_engine_cells::climb::{Climb, Held, Want, climb};
-use rootline_engine_cells::format::{Address, Page, Routes};
+use rootline_engine_cells::format::{Address, CopyFrames, Page, Routes};
 use rootline_engine_cells::label::Cell;
-use rootline_protocol::{NodeId, Payloads};
+use rootline_protocol::reply::Group;
+use rootline_protocol::{EventFilter, NodeId, Payloads};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Log, Runs};
@@ -26,6 +28,7 @@ pub struct Cache {
     pages: FxHashMap<Address, Arc<Page>>,
     routes: FxHashMap<Address, Arc<Routes>>,
     blocks: FxHashSet<NodeId>,
+    copies: BTreeSet<(u64, CopyFrames)>,
 }
 
 impl Held for Cache {
@@ -124,14 +127,15 @@ impl Query<'_> {
                 }
                 Some(Climb::Done { pieces, above }) if !pieces.is_empty() => {
                     for piece in pieces {
-                        let payloads = piece.page.payloads().unwrap();
+                        let copied = piece.copy.map(|(file, frames)| self.read_copy(file, frames));
+                        let payloads = copied.as_ref().or(piece.page.payloads()).unwrap();
                         self.answer.ids.extend(piece.ids().iter().rev());
                         piece
                             .positions
                             .clone()
                             .rev()
                             .for_each(|at| self.answer.payloads.push_payload(payloads.get(at)));
-                        self.answer.copied += piece.page.copy().map_or(0, |_| piece.positions.len());
+                        self.answer.copied += piece.copy.map_or(0, |_| piece.positions.len());
                     }
                     next = above;
                 }
@@ -157,10 +161,24 @@ impl Query<'_> {
         self.answer.rounds = self.answer.rounds.max(round);
     }
 
+    /// All its keys and events. They count as one more read, in the round of its outline.
+    fn read_copy(&mut self, file: u64, frames: CopyFrames) -> Payloads {
+        let (read, all) = (|extent| self.runs.read(Address { file, extent }), &EventFilter::default());
+        let head = SpanHead::decode(&read(frames.head)).unwrap();
+        let events_at = head.events_in(frames.body, all);
+        let (events, keys) = (read(events_at), Some(read(frames.keys)).filter(|keys| !keys.is_empty()));
+        assert!(head.columns(&events, Group::Events).is_some(), "a reply can be cut out of it");
+        if self.cache.copies.insert((file, frames)) {
+            self.answer.reads += 1;
+            self.answer.bytes += frames.head.through(events_at).len as usize;
+        }
+        head.rows(all, Some(&events), keys.as_ref()).unwrap().payloads
+    }
+
     fn read(&mut self, wants: &BTreeSet<Want>) {
         let mut last: Option<Address> = None;
         for &want in wants {
-            let (Want::Page(address) | Want::Routes(address)) = want;
+            let (Want::Page(address, _) | Want::Routes(address)) = want;
             let frame = self.runs.read(address);
             let gap = last.replace(address).filter(|last| last.file == address.file);
             let gap = gap
@@ -169,7 +187,7 @@ impl Query<'_> {
             self.answer.reads += usize::from(gap.is_none());
             self.answer.bytes += frame.len() + gap.unwrap_or(0) as usize;
             match want {
-                Want::Page(_) => _ = self.cache.pages.insert(address, Page::open(&frame).unwrap().into()),
+                Want::Page(..) => _ = self.cache.pages.insert(address, Page::open(&frame).unwrap().into()),
                 Want::Routes(_) => {
                     _ = self.cache.routes.insert(address, Routes::open(&frame).unwrap().into())
                 }

@@ -1,10 +1,12 @@
 //! Runs the jobs, and keeps their files.
 
+use std::collections::BTreeSet;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use itertools::Itertools;
 use rootline_engine_base::format::span::Form;
+use rootline_engine_base::skiptree::Link;
 use rootline_engine_cells::Rules;
 use rootline_engine_cells::build::{Merge, Plan, Window};
 use rootline_engine_cells::format::{Address, File, Index, Written};
@@ -34,6 +36,8 @@ pub struct Runs {
     /// The windows, and then those that were merged once and twice. The oldest of each is first.
     pub tiers: [Vec<Run>; 3],
     pub files: FxHashMap<u64, (Index, Bytes)>,
+    /// All that the jobs have named.
+    pub tops: BTreeSet<Link>,
     made: u64,
 }
 
@@ -91,9 +95,10 @@ impl Runs {
         address.extent.within(&self.files[&address.file].1, 0).unwrap()
     }
 
-    fn store(&mut self, Written { bytes, index, index_at }: Written, work: &mut Work) -> u64 {
+    fn store(&mut self, Written { bytes, index, index_at, tops }: Written, work: &mut Work) -> u64 {
         assert_eq!(Index::decode(&index_at.within(&bytes, 0).unwrap()).as_ref(), Some(&index));
         (work.written, work.kept) = (work.written + bytes.len(), work.kept + index.nodes());
+        self.tops.extend(tops);
         self.made += 1;
         self.files.insert(self.made, (index, bytes));
         self.made
