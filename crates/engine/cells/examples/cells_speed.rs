@@ -17,6 +17,7 @@ use rootline_bench::tree::{BLOCK_NODES, Kinds, Node, Shape, Slice, Spec, Tree, l
 use rootline_engine_base::format::span::Form;
 use rootline_engine_base::skiptree::Levels;
 use rootline_engine_cells::Rules;
+use rootline_protocol::{Event, NodeId, Payloads};
 
 use crate::kit::{Cache, Log, Runs};
 
@@ -49,10 +50,16 @@ struct Args {
     /// The second merge makes no copies.
     #[arg(long)]
     no_copies: bool,
+    /// Its copies do not repeat the common kinds.
+    #[arg(long)]
+    no_kinds: bool,
     #[arg(long)]
     crowd: Option<u32>,
     #[arg(long)]
-    saved_promotions: Option<u32>,
+    stale_seconds: Option<u64>,
+    /// As if every path had spent its budget.
+    #[arg(long)]
+    no_promotions: bool,
     #[arg(long)]
     giant_nodes: Option<usize>,
     /// One node in so many has a crash, whose path is kept.
@@ -76,7 +83,9 @@ fn main() {
     let usual = Rules::new(Levels { salt: 7 });
     let rules = Rules {
         crowd: args.crowd.unwrap_or(usual.crowd),
-        saved_promotions: args.saved_promotions.unwrap_or(usual.saved_promotions),
+        stale_seconds: args.stale_seconds.unwrap_or(usual.stale_seconds),
+        saved_promotions: if args.no_promotions { 0 } else { usual.saved_promotions },
+        reserved_promotions: if args.no_promotions { 0 } else { usual.reserved_promotions },
         giant_nodes: args.giant_nodes.unwrap_or(usual.giant_nodes),
         ..usual
     };
@@ -87,7 +96,8 @@ fn main() {
     for number in 0..batches + LAG_BATCHES {
         for stream in 0..args.writers as usize {
             let sequences = number * BATCH_NODES..(number + 1) * BATCH_NODES;
-            let batch = tree.batch(&Slice { segment: live, stream, sequences }).0;
+            let mut batch = tree.batch(&Slice { segment: live, stream, sequences }).0;
+            batch.payloads = with_crashes(batch.first_id.., &batch.payloads, args.crash_every);
             log.append(&batch, START + number / BATCHES_A_SECOND, true);
             ids.push(batch.first_id..batch.end_id());
         }
@@ -127,13 +137,29 @@ fn main() {
         (0..QUERIES).map(leaf).collect_vec()
     };
     let (fresh, older) = (leaves(end - 240..end), leaves(end * 3 / 5..end * 4 / 5));
-    let is_crash = |&node: &Node| tree.payloads(&[node], Kinds::Crashes).get(0).events().next().is_some();
+    let is_crash = |&node: &Node| tree.id(node).is_multiple_of(args.crash_every);
     let nodes = (end * 3 / 5..end * 4 / 5).cartesian_product(0..args.writers as usize);
     let crashes =
         nodes.map(|(sequence, stream)| node(stream, sequence)).filter(is_crash).take(QUERIES).collect_vec();
     for (name, leaves) in [("fresh", fresh), ("older", older), ("crash", crashes)] {
         ask(name, &leaves, &tree, &log, &runs);
     }
+}
+
+/// The benchmark has crashes only in its history.
+fn with_crashes(ids: impl Iterator<Item = NodeId>, payloads: &Payloads, every: u64) -> Payloads {
+    let mut all = Payloads::with_capacity(payloads.len(), payloads.byte_len());
+    for (payload, id) in payloads.iter().zip(ids) {
+        if id.is_multiple_of(every) {
+            all.push(
+                payload.key(),
+                payload.events().chain([Event { kind: "crash", time: None, body: b"lost an entry" }]),
+            );
+        } else {
+            all.push_payload(payload);
+        }
+    }
+    all
 }
 
 fn load_history(args: &Args, log: &mut Log) -> Tree {
@@ -160,7 +186,13 @@ fn load_history(args: &Args, log: &mut Log) -> Tree {
 
 /// A window, and the merges that are then due.
 fn run_jobs(args: &Args, log: &Log, ids: &[std::ops::Range<u64>], runs: &mut Runs, totals: &mut [Total; 3]) {
-    let copies = if args.no_copies { Form::Rows } else { Form::ColumnsAndKinds };
+    let copies = if args.no_copies {
+        Form::Rows
+    } else if args.no_kinds {
+        Form::Columns
+    } else {
+        Form::ColumnsAndKinds
+    };
     for (job, total) in totals.iter_mut().enumerate() {
         let start = cpu_nanoseconds();
         let work = match job {
@@ -185,7 +217,8 @@ fn ask(name: &str, leaves: &[Node], tree: &Tree, log: &Log, runs: &Runs) {
         let cold = kit::path(log, runs, tree.id(leaf), START, &mut Cache::default());
         let path = tree.ancestry(leaf).take_while(|node| node.segment == leaf.segment).collect_vec();
         assert!(path.iter().map(|&node| tree.id(node)).eq(cold.ids.iter().copied()));
-        assert!(tree.payloads(&path, Kinds::All) == cold.payloads);
+        let payloads = tree.payloads(&path, Kinds::All);
+        assert!(with_crashes(cold.ids.iter().copied(), &payloads, tree.spec.crash_every) == cold.payloads);
         let warm = kit::path(log, runs, tree.id(leaf), START, &mut warm);
         [
             path.len(),

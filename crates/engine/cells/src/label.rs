@@ -4,7 +4,7 @@
 //! in two cases, in which ingest **promotes** an entry:
 //!
 //! - Its cell is **crowded**. If a million lineages start from one node, they should not all share a cell.
-//! - Its parent is **old**. Such a fork is nearly always a dead end, and not worth a copy.
+//! - Its parent is **stale**: it is many seconds old. Such a fork is nearly always a dead end, and not worth a copy.
 //!
 //! A promoted entry's stay in its block is **loose**: it is in no run, and each of its nodes is a top. So a dead end
 //! costs the levels nothing, and a lineage that goes on gets a cell of its own.
@@ -15,6 +15,8 @@
 //! ```
 //!
 //! A promotion costs every later query for that path a read or two. So a path has a budget, which its label carries.
+//! A path whose parents are stale again and again is simply slow. It earns nothing while that lasts, and so is sorted
+//! like any other once it has spent its savings.
 
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -39,11 +41,12 @@ impl Cell {
     }
 }
 
-/// Why a stay is loose.
+/// What a loose stay's parent is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Loose {
-    Crowded,
-    OldParent,
+    /// The next merge is asked to keep it.
+    UnderRecent,
+    UnderOld,
 }
 
 /// The default is a root's.
@@ -110,15 +113,18 @@ impl Crowds {
             let child = Label { loose: None, ..label.child(id, rules) };
             if label.loose.is_some() { Label { cell: Cell::under(id), ..child } } else { child }
         });
-        let reason = if parent.is_some_and(|parent| second.saturating_sub(parent.second) > rules.old_seconds)
+        let age = parent.map_or(0, |parent| second.saturating_sub(parent.second));
+        let can_pay =
+            |promotions: u32| label.debt + rules.promotion_nodes <= promotions * rules.promotion_nodes;
+        let (is_stale, unreserved) =
+            (age > rules.stale_seconds, rules.saved_promotions - rules.reserved_promotions);
+        if is_stale && can_pay(unreserved)
+            || self.count(label.cell, nodes, second as u32) > rules.crowd && can_pay(rules.saved_promotions)
         {
-            Some(Loose::OldParent)
-        } else {
-            (self.count(label.cell, nodes, second as u32) > rules.crowd).then_some(Loose::Crowded)
-        };
-        let debt = label.debt.saturating_add(rules.promotion_nodes);
-        if reason.is_some() && debt <= rules.promotion_nodes * rules.saved_promotions {
-            (label.loose, label.debt) = (reason, debt);
+            label.loose = Some(if age > rules.old_seconds { Loose::UnderOld } else { Loose::UnderRecent });
+            label.debt += rules.promotion_nodes;
+        } else if is_stale {
+            label.debt = label.debt.max(unreserved * rules.promotion_nodes);
         }
         label
     }
@@ -138,7 +144,8 @@ impl Crowds {
 /// The labels that a block stores: those of its entries, by position. Its other nodes inherit theirs.
 ///
 /// ```text
-/// labels = count, (distance from the position before, debt * 4 + why it is loose, cell: u32)*
+/// labels = count, (distance from the position before * 2 + differs from the label before, [label])*
+/// label  = debt * 4 + how it is loose, cell: u32
 /// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Labels(Vec<(u32, Label)>);
@@ -206,22 +213,29 @@ impl Labels {
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.number(self.0.len());
-        let mut before = 0;
-        for &(position, Label { cell, loose, debt }) in &self.0 {
-            out.number(position - std::mem::replace(&mut before, position));
-            out.number(u64::from(debt) << 2 | loose.map_or(0, |why| why as u64 + 1));
-            out.extend(cell.0.to_le_bytes());
+        let mut before = (0, Label::default());
+        for &(position, label) in &self.0 {
+            out.number(u64::from(position - before.0) << 1 | u64::from(label != before.1));
+            if label != before.1 {
+                out.number(u64::from(label.debt) << 2 | label.loose.map_or(0, |how| how as u64 + 1));
+                out.extend(label.cell.0.to_le_bytes());
+            }
+            before = (position, label);
         }
     }
 
     pub fn decode(reader: &mut Reader) -> Option<Labels> {
-        let mut position = 0u32;
+        let (mut position, mut label) = (0u32, Label::default());
         let labels = (0..reader.count()?).map(|_| {
-            position = position.checked_add(reader.number()?)?;
-            let (tagged, cell) = (reader.number::<u64>()?, reader.bytes(4)?.try_into().ok()?);
-            let loose = *[None, Some(Loose::Crowded), Some(Loose::OldParent)].get(tagged as usize & 3)?;
-            let debt = (tagged >> 2).try_into().ok()?;
-            Some((position, Label { cell: Cell(u32::from_le_bytes(cell)), loose, debt }))
+            let step: u32 = reader.number()?;
+            position = position.checked_add(step >> 1)?;
+            if step & 1 == 1 {
+                let (tagged, cell) = (reader.number::<u32>()?, reader.bytes(4)?.try_into().ok()?);
+                let loose =
+                    *[None, Some(Loose::UnderRecent), Some(Loose::UnderOld)].get(tagged as usize & 3)?;
+                label = Label { cell: Cell(u32::from_le_bytes(cell)), loose, debt: tagged >> 2 };
+            }
+            Some((position, label))
         });
         labels.collect::<Option<_>>().map(Labels)
     }

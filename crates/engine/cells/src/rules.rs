@@ -11,12 +11,16 @@ pub struct Rules {
 
     /// A cell is crowded if it gains more nodes in a second. Each owner counts its own, so it gets its share of this.
     pub crowd: u32,
-    /// A parent is old after so many seconds. By then a merge may have dropped it.
+    /// A parent is stale after so many seconds...
+    pub stale_seconds: u64,
+    /// ...and old after so many. By then a merge has decided whether to keep it.
     pub old_seconds: u64,
     /// A path earns one promotion in so many nodes.
     pub promotion_nodes: u32,
     /// It may save up so many.
     pub saved_promotions: u32,
+    /// So many of those are only for crowds.
+    pub reserved_promotions: u32,
 
     /// Short chains share a page, up to so many nodes.
     pub shared_page_nodes: usize,
@@ -45,9 +49,11 @@ impl Rules {
             levels,
             top_level: 14,
             crowd: 40_000,
-            old_seconds: 64,
+            stale_seconds: 8,
+            old_seconds: 80,
             promotion_nodes: 4096,
-            saved_promotions: 32,
+            saved_promotions: 40,
+            reserved_promotions: 8,
             shared_page_nodes: 512,
             long_chain: 192,
             copied_chain: 2048,

@@ -21,6 +21,9 @@ use crate::format::{Address, File, Page, PageFence, Written};
 use crate::label::Cell;
 use crate::stored::span::Form;
 
+/// Of the file, that is set aside at the start.
+const MOST_ROOM: usize = 512 << 20;
+
 pub struct Plan<'a> {
     /// Each run's files, in the order of their cells. The oldest run is first.
     pub runs: Vec<Vec<File<'a>>>,
@@ -81,10 +84,12 @@ impl Merge {
             let fences = file.index.pages_of(plan.cells.clone()).iter();
             pages.extend(fences.map(|&fence| Input { run, fence, address: file.address(fence.whole()) }));
         }
+        // Room that is never written takes no memory, while growing would copy all of it.
+        let bytes = pages.iter().map(|page| page.address.extent.len as usize).sum::<usize>().min(MOST_ROOM);
         let mut steps = steps(pages, plan.cells.clone(), &rules);
         steps.reverse();
         let (held, forest, sweep) = Default::default();
-        Merge { rules, runs, steps, held, forest, sweep, writer: FileWriter::new(rules, plan.copies, 0) }
+        Merge { rules, runs, steps, held, forest, sweep, writer: FileWriter::new(rules, plan.copies, bytes) }
     }
 
     /// What to read next, or `None` once it has read all. Those of one file mostly lie side by side.

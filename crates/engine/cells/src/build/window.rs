@@ -60,14 +60,16 @@ impl Window {
         for at in held() {
             let (id, (depth, parent), label) = (first_id + at as u64, places[at], labels[at]);
             let bucket = &mut self.buckets[label.cell.0 as usize >> (32 - BUCKET_BITS)];
-            if let Some(why) = label.loose {
+            if let Some(loose) = label.loose {
                 // A merge sees one cell at a time, and would take the branch that ends above this stay for dead.
                 let is_in_run = |parent: &NodeId| {
                     let own = parent.checked_sub(first_id).and_then(|at| labels.get(at as usize));
                     Cell::under(*parent) != label.cell && own.is_none_or(|own| own.loose.is_none())
                 };
-                let pin =
-                    parent.filter(|_| why == Loose::Crowded).filter(is_in_run).map(|id| (label.cell, id));
+                let pin = parent
+                    .filter(|_| loose == Loose::UnderRecent)
+                    .filter(is_in_run)
+                    .map(|id| (label.cell, id));
                 bucket.pins.extend(pin.filter(|pin| bucket.pins.last() != Some(pin)));
                 continue;
             }

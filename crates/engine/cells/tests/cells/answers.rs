@@ -5,11 +5,14 @@ use itertools::Itertools;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use rootline_engine_base::base::wire::frame;
+use rootline_engine_base::format::block::Block;
 use rootline_engine_base::format::span::Form;
+use rootline_engine_base::skiptree::{Ancestry, Topology};
 use rootline_engine_cells::Rules;
-use rootline_engine_cells::build::{Damaged, Merge, Plan};
-use rootline_engine_cells::format::{Index, Page, Routes};
-use rootline_engine_cells::label::Cell;
+use rootline_engine_cells::build::{Damaged, Merge, Plan, Window};
+use rootline_engine_cells::format::{Index, Page, Routes, Written};
+use rootline_engine_cells::label::{Cell, Labels};
+use rootline_protocol::Payloads;
 
 use crate::trees::{Grower, small_rules};
 
@@ -19,7 +22,8 @@ fn varied(seed: u64) -> Grower {
     tree.log.rules = Rules {
         top_level: rng.random_range(2..12),
         crowd: *[0, 60, 300, u32::MAX].choose(rng).unwrap(),
-        old_seconds: *[1, 8, u64::MAX].choose(rng).unwrap(),
+        old_seconds: 5,
+        stale_seconds: *[1, 8, u64::MAX].choose(rng).unwrap(),
         whole_routes_bytes: *[0, u32::MAX].choose(rng).unwrap(),
         dead_end_blocks: rng.random_range(1..8),
         giant_nodes: *[10, 200, usize::MAX].choose(rng).unwrap(),
@@ -80,6 +84,25 @@ fn merges_that_drop_nothing_leave_only_loose_stays_to_the_blocks() {
             assert_eq!(tree.ask(leaf).blocks, tree.promotions(leaf), "seed {seed}");
         }
     }
+}
+
+#[test]
+fn a_window_passes_over_the_gaps_of_a_pruned_block() {
+    let (rules, mut topology, mut payloads) =
+        (small_rules(0), Topology::starting_at(10), Payloads::default());
+    topology.push_entry(&Ancestry::default());
+    topology.push_gap(2);
+    topology.push_child(10);
+    [Some("root"), None, None, Some("leaf")].into_iter().for_each(|key| payloads.push(key, []));
+    let labels = Labels::from_towers(&topology, &rules, |_| None).unwrap();
+    let block = Block::encode(topology, &[None, None, None, Some(10)], &payloads, 0..4);
+    let (mut window, topology) = (Window::new(rules), &block.head.topology);
+    assert_eq!(window.add((topology, &labels, &block.body_frame[1..]), 0..4, |_| false), None);
+    window.add((topology, &labels, &block.body_frame), 0..4, |_| false).unwrap();
+    let Written { bytes, index, .. } = window.finish();
+    let page = Page::open(&index.pages[0].extent.within(&bytes, 0).unwrap()).unwrap();
+    assert_eq!(page.outline.ids, [10, 13]);
+    assert_eq!(page.payloads().unwrap().get(1).key(), Some("leaf"));
 }
 
 fn bushy() -> Grower {

@@ -95,7 +95,7 @@ fn a_lineage_that_pauses_stays_whole_and_ends_up_in_copies() {
 
 #[test]
 fn forks_from_old_nodes_are_neither_read_nor_stored() {
-    let mut tree = Grower::new(Rules { old_seconds: 5, ..small_rules(4) });
+    let mut tree = Grower::new(Rules { stale_seconds: 5, ..small_rules(4) });
     let trunk = tree.append(500, |_, ids, _| ids.last().copied());
     tree.tick();
     tree.second = 6;

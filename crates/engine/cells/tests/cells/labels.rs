@@ -45,6 +45,19 @@ fn a_path_is_promoted_only_as_often_as_it_can_pay() {
 }
 
 #[test]
+fn a_slow_path_is_promoted_only_at_first_and_can_still_leave_a_crowd() {
+    let rules = Rules { stale_seconds: 1, crowd: 1000, ..small_rules(0) };
+    let (mut tree, mut tip) = (Grower::new(rules), None);
+    for step in 0..320 {
+        tree.second = 2 * step;
+        tip = Some(tree.rollout(2, tip));
+    }
+    assert_eq!(tree.promotions(tip.unwrap()), 3);
+    let crowd = tree.append(200, |_, _, _| tip);
+    assert_eq!(tree.promotions(crowd[199]), 4);
+}
+
+#[test]
 fn blocks_that_are_joined_keep_their_labels() {
     let (mut joins, rules) = (0, Rules { crowd: 60, top_level: 4, ..small_rules(0) });
     for seed in 0..20 {

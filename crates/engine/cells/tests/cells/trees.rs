@@ -20,9 +20,10 @@ pub fn small_rules(seed: u64) -> Rules {
     Rules {
         top_level: 10,
         crowd: u32::MAX,
-        old_seconds: u64::MAX,
+        stale_seconds: u64::MAX,
         promotion_nodes: 64,
         saved_promotions: 4,
+        reserved_promotions: 1,
         shared_page_nodes: 8,
         long_chain: 6,
         copied_chain: 12,
