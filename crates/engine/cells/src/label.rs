@@ -47,6 +47,8 @@ pub enum Loose {
     /// The next merge is asked to keep it.
     UnderRecent,
     UnderOld,
+    /// The loose node just before it. A rollout that a batch's end has cut stays loose, once and for free.
+    UnderLoose,
 }
 
 /// The default is a root's.
@@ -80,7 +82,16 @@ impl Rules {
     }
 }
 
-/// What ingest must know of an entry's parent.
+/// A node whose parent is not in its block.
+pub struct Entry {
+    pub id: NodeId,
+    pub parent: Option<Parent>,
+    /// About how many nodes of its block are under it.
+    pub nodes: u32,
+    /// When it is appended.
+    pub second: u64,
+}
+
 #[derive(Clone, Copy)]
 pub struct Parent {
     pub id: NodeId,
@@ -107,12 +118,17 @@ impl Default for Crowds {
 }
 
 impl Crowds {
-    /// The label of an entry that is appended in this `second`, with about so many `nodes` under it in its block.
-    pub fn enter(&mut self, parent: Option<Parent>, nodes: u32, second: u64, rules: &Rules) -> Label {
+    pub fn enter(&mut self, Entry { id, parent, nodes, second }: Entry, rules: &Rules) -> Label {
         let mut label = parent.map_or(Label::default(), |Parent { id, label, .. }| {
             let child = Label { loose: None, ..label.child(id, rules) };
             if label.loose.is_some() { Label { cell: Cell::under(id), ..child } } else { child }
         });
+        let is_cut = |parent: Parent| {
+            parent.id + 1 == id && matches!(parent.label.loose, Some(Loose::UnderRecent | Loose::UnderOld))
+        };
+        if parent.is_some_and(is_cut) {
+            return Label { loose: Some(Loose::UnderLoose), ..label };
+        }
         let age = parent.map_or(0, |parent| second.saturating_sub(parent.second));
         let can_pay =
             |promotions: u32| label.debt + rules.promotion_nodes <= promotions * rules.promotion_nodes;
@@ -231,8 +247,8 @@ impl Labels {
             position = position.checked_add(step >> 1)?;
             if step & 1 == 1 {
                 let (tagged, cell) = (reader.number::<u32>()?, reader.bytes(4)?.try_into().ok()?);
-                let loose =
-                    *[None, Some(Loose::UnderRecent), Some(Loose::UnderOld)].get(tagged as usize & 3)?;
+                let loose = [None, Some(Loose::UnderRecent), Some(Loose::UnderOld), Some(Loose::UnderLoose)]
+                    [tagged as usize & 3];
                 label = Label { cell: Cell(u32::from_le_bytes(cell)), loose, debt: tagged >> 2 };
             }
             Some((position, label))

@@ -32,6 +32,7 @@ fn varied(seed: u64) -> Grower {
         ..tree.log.rules
     };
     (tree.keyed, tree.crashing) = (*[0.0, 0.02, 1.0].choose(rng).unwrap(), 0.01);
+    tree.is_ragged = true;
     tree.rollout(1, None);
     tree
 }
@@ -44,16 +45,7 @@ fn every_path_is_that_of_a_plain_walk() {
         for second in 0..30 {
             (tree.second, tree.is_labelled) = (second, second >= labelled_from);
             tree.grow_at_random();
-            // The logs are not cut at one moment, so some nodes come a window after their children.
-            let ids = std::mem::take(&mut tree.waiting);
-            let mut taken = Vec::new();
-            for ids in ids {
-                let cut =
-                    if tree.rng.random_ratio(1, 5) { tree.rng.random_range(ids.clone()) } else { ids.end };
-                taken.extend(Some(ids.start..cut).filter(|ids| !ids.is_empty()));
-                tree.waiting.extend(Some(cut..ids.end).filter(|ids| !ids.is_empty()));
-            }
-            tree.runs.window(&tree.log, &taken);
+            tree.window();
             tree.merge(fan_in, ahead);
             if tree.rng.random_ratio(1, 20) {
                 tree.runs.tiers[0].pop();
@@ -74,6 +66,8 @@ fn merges_that_drop_nothing_leave_only_loose_stays_to_the_blocks() {
             tree.grow_at_random();
             tree.tick();
         }
+        tree.is_ragged = false;
+        tree.window();
         let sorted = tree.ids.iter().filter(|&&id| tree.log.label(id).loose.is_none()).count();
         assert_eq!(
             tree.runs.files.values().map(|file| file.0.nodes()).sum::<u64>(),
@@ -81,7 +75,7 @@ fn merges_that_drop_nothing_leave_only_loose_stays_to_the_blocks() {
             "seed {seed}"
         );
         for &leaf in tree.ids.iter().step_by(101) {
-            assert_eq!(tree.ask(leaf).blocks, tree.promotions(leaf), "seed {seed}");
+            assert_eq!(tree.ask(leaf).blocks, tree.loose_stays(leaf).count(), "seed {seed}");
         }
     }
 }

@@ -59,7 +59,7 @@ fn the_whole_path_to_a_crash_is_kept_also_where_crowds_are_split() {
         search(&mut tree, 41, 40, 2, 1);
         assert!(tree.crashes.len() > 10 && merged_nodes(&tree) < tree.ids.len() as u64 / 2);
         for &crash in &tree.crashes {
-            assert_eq!(tree.ask(crash).blocks, tree.promotions(crash), "seed {seed}");
+            assert_eq!(tree.ask(crash).blocks, tree.loose_stays(crash).count(), "seed {seed}");
         }
     }
 }
@@ -72,7 +72,7 @@ fn a_giant_cell_is_merged_in_small_reads_and_keeps_its_trunk() {
     for _ in 0..9 {
         tip = Some(tree.rollout(3, tip));
         tree.append(1000, |_, _, _| tip);
-        tree.runs.window(&tree.log, &std::mem::take(&mut tree.waiting));
+        tree.window();
     }
     let work = tree.runs.merge(0, 1, &[], Form::Rows, rules);
     assert_eq!((work.kept, tree.ask(tip.unwrap()).blocks), (8 * 3, 0));
@@ -121,4 +121,17 @@ fn the_jobs_name_the_top_of_each_cell_that_grows() {
     });
     let tops = tops.map(|(top, _)| top).collect_vec();
     assert!(tops.len() > 10 && tops.iter().eq(&tree.runs.tops));
+}
+
+#[test]
+fn a_side_branch_that_has_ended_loses_only_its_last_blocks() {
+    let mut tree = Grower::new(Rules { top_level: 60, dead_end_blocks: 3, ..small_rules(7) });
+    let mut trunk = tree.rollout(2, None);
+    // Each goes on from the middle of the one before, so that it is never a part of the same run of ids.
+    let side = (0..10).fold(trunk, |tip, _| tree.rollout(2, Some(tip)) - 1);
+    for _ in 0..5 {
+        trunk = tree.rollout(2, Some(trunk));
+        tree.tick();
+    }
+    assert_eq!(tree.ask(side).blocks, 3);
 }

@@ -2,7 +2,7 @@
 
 use itertools::Itertools;
 use rootline_engine_cells::Rules;
-use rootline_engine_cells::label::Cell;
+use rootline_engine_cells::label::{Cell, Crowds, Entry, Label, Loose, Parent};
 
 use crate::trees::{Grower, small_rules};
 
@@ -76,4 +76,17 @@ fn blocks_that_are_joined_keep_their_labels() {
         }
     }
     assert!(joins > 100);
+}
+
+#[test]
+fn a_loose_rollout_stays_loose_past_the_end_of_one_batch_only() {
+    let rules = Rules { stale_seconds: 1, ..small_rules(0) };
+    let (mut crowds, mut parent) = (Crowds::default(), Parent { id: 1, label: Label::default(), second: 0 });
+    let kinds = [50, 51, 52].map(|id| {
+        let label = crowds.enter(Entry { id, parent: Some(parent), nodes: 1, second: 9 }, &rules);
+        parent = Parent { id, label, second: 9 };
+        label.loose
+    });
+    assert_eq!(kinds, [Some(Loose::UnderRecent), Some(Loose::UnderLoose), None]);
+    assert_eq!(parent.label.cell, Cell::under(51));
 }

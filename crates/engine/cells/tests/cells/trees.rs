@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rootline_engine_base::format::span::Form;
 use rootline_engine_base::skiptree::Levels;
 use rootline_engine_cells::Rules;
-use rootline_engine_cells::label::Cell;
+use rootline_engine_cells::label::{Cell, Loose};
 use rootline_protocol::{Batch, Event, NodeId, Payloads};
 use rustc_hash::FxHashMap;
 
@@ -46,6 +46,8 @@ pub struct Grower {
     /// The shares of the nodes that have a key, and a crash.
     pub keyed: f64,
     pub crashing: f64,
+    /// The logs are not cut at one moment, so some nodes come a window after their children.
+    pub is_ragged: bool,
     /// What no window has taken yet.
     pub waiting: Vec<Range<NodeId>>,
     plain: FxHashMap<NodeId, (Option<NodeId>, Payloads)>,
@@ -68,6 +70,7 @@ impl Grower {
             is_labelled,
             keyed: 1.0,
             crashing: 0.0,
+            is_ragged: false,
             waiting,
             plain,
             next_ids,
@@ -113,9 +116,20 @@ impl Grower {
         self.append(nodes, |at, ids, _| if at == 0 { from } else { ids.last().copied() })[nodes - 1]
     }
 
+    pub fn window(&mut self) {
+        let mut taken = Vec::new();
+        for ids in std::mem::take(&mut self.waiting) {
+            let is_cut = self.is_ragged && self.rng.random_ratio(1, 5);
+            let cut = if is_cut { self.rng.random_range(ids.clone()) } else { ids.end };
+            taken.extend(Some(ids.start..cut).filter(|ids| !ids.is_empty()));
+            self.waiting.extend(Some(cut..ids.end).filter(|ids| !ids.is_empty()));
+        }
+        self.runs.window(&self.log, &taken);
+    }
+
     /// Ends a second with a window, and merges every four runs.
     pub fn tick(&mut self) {
-        self.runs.window(&self.log, &std::mem::take(&mut self.waiting));
+        self.window();
         self.second += 1;
         self.merge(4, 1);
     }
@@ -154,10 +168,14 @@ impl Grower {
         answer
     }
 
-    /// The stays of this path that are loose.
+    /// Those of this path.
+    pub fn loose_stays(&self, leaf: NodeId) -> impl Iterator<Item = Loose> {
+        let is_entry = |&id: &NodeId| self.log.block(id).block.head.topology.is_entry(id);
+        self.walk(leaf).into_iter().filter(is_entry).filter_map(|id| self.log.label(id).loose)
+    }
+
     pub fn promotions(&self, leaf: NodeId) -> usize {
-        let is_entry = |&&id: &&NodeId| self.log.block(id).block.head.topology.is_entry(id);
-        self.walk(leaf).iter().filter(is_entry).filter(|&&id| self.log.label(id).loose.is_some()).count()
+        self.loose_stays(leaf).filter(|&stay| stay != Loose::UnderLoose).count()
     }
 
     /// One second of a tree whose manner the seed decides: from one chain to a star, with few roots or many.

@@ -6,7 +6,7 @@ use rootline_engine_base::base::wire::Reader;
 use rootline_engine_base::format::block::Block;
 use rootline_engine_base::skiptree::{Ancestry, Spacing, Topology};
 use rootline_engine_cells::Rules;
-use rootline_engine_cells::label::{Crowds, Label, Labels, Parent};
+use rootline_engine_cells::label::{Crowds, Entry, Label, Labels, Parent};
 use rootline_protocol::{Batch, NodeId};
 
 const SPACING: Spacing = Spacing { least: 64, dense_trail: 512 };
@@ -54,7 +54,9 @@ impl Log {
             if is_labelled {
                 let parent =
                     parent.map(|id| Parent { id, label: self.label(id), second: self.block(id).second });
-                labels.push(position, self.crowds.enter(parent, stay_nodes, second, &self.rules));
+                let entry =
+                    Entry { id: batch.first_id + u64::from(position), parent, nodes: stay_nodes, second };
+                labels.push(position, self.crowds.enter(entry, &self.rules));
             }
         }
         let labels = if is_labelled {
