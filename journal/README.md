@@ -18,6 +18,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What limits the levels' lag](limits-of-the-lag.md)
 - [Errands: spreading one tree's packing](errands.md)
 - [Sharing the levels among uneven machines](sharing-the-levels.md)
+- [Levels that are cut by time and sorted by cell](levels-by-cell.md)
 - [Jobs count decoded bytes](jobs-count-decoded-bytes.md)
 - [Checking and repairing the levels](repair.md)
 

@@ -92,6 +92,11 @@ impl Merge {
         Merge { rules, runs, steps, held, forest, sweep, writer: FileWriter::new(rules, plan.copies, bytes) }
     }
 
+    /// A giant keeps only a sample of its newest paths. So if there is one, look as far ahead as is bearable.
+    pub fn has_giant(&self) -> bool {
+        self.steps.iter().any(|step| matches!(step.work, Work::Giant { .. }))
+    }
+
     /// What to read next, or `None` once it has read all. Those of one file mostly lie side by side.
     pub fn wants(&self) -> Option<Vec<Address>> {
         Some(self.steps.last()?.pages.iter().map(|page| page.address).collect())

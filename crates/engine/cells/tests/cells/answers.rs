@@ -118,6 +118,7 @@ fn a_merge_names_the_page_that_is_damaged() {
     let plan = Plan { runs, ahead: 0, cells: Cell(0)..=Cell(u32::MAX), copies: Form::Rows };
     for giant_nodes in [0, usize::MAX] {
         let mut merge = Merge::new(&plan, Rules { giant_nodes, ..tree.log.rules });
+        assert_eq!(merge.has_giant(), giant_nodes == 0);
         while merge.wants().unwrap().is_empty() {
             merge.take(&[]).unwrap();
         }
