@@ -2,7 +2,7 @@
 # Scores the chosen method, its rivals, and the chosen method without each of its parts: compare.sh FIRST_SEED ROUNDS
 set -euo pipefail
 cd "$(dirname "$0")"
-statistics=../../../crates/engine/src/triage/causes/statistics
+statistics=../../../crates/engine/query/src/triage/causes/statistics
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
 cp -r Cargo.toml src "$work"

@@ -2,10 +2,10 @@
 
 #![allow(dead_code, unused_imports)]
 
-#[path = "../../../../crates/engine/src/triage/causes/statistics/campaign.rs"]
+#[path = "../../../../crates/engine/query/src/triage/causes/statistics/campaign.rs"]
 mod campaign;
 mod rivals;
-#[path = "../../../../crates/engine/src/triage/causes/statistics/mod.rs"]
+#[path = "../../../../crates/engine/query/src/triage/causes/statistics/mod.rs"]
 mod stats;
 
 use std::collections::BTreeMap;
