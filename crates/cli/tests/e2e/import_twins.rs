@@ -421,6 +421,21 @@ async fn a_saved_node_that_comes_again_with_other_events_or_another_parent_is_re
 }
 
 #[tokio::test]
+async fn a_whole_export_after_a_subtree_is_refused_also_if_either_has_no_births() {
+    let world = &World::start().await;
+    let (mut source, program) = (Source::new(world, "s"), world.program());
+    source.add(TWINS).await;
+    program.ok(&["export", "s", "-o", "whole"]).await;
+    program.ok(&["export", "s", "--under", &source.ids(&[1])[0], "-o", "part"]).await;
+    let (with, without) = (&[][..], &["--columns", "skip=birth"][..]);
+    for (target, part, whole) in [("a", without, with), ("b", with, without), ("c", without, without)] {
+        program.ok(&[&["import", target, "part"], part].concat()).await;
+        program.fails(&[&["import", target, "whole"], whole].concat(), 1, &["another parent"]).await;
+        assert_eq!(world.http().get(target).await["nodes"], 2);
+    }
+}
+
+#[tokio::test]
 async fn a_birth_that_is_cut_or_given_to_two_nodes_is_refused() {
     let world = &World::start().await;
     let (mut source, program) = (Source::new(world, "s"), world.program());

@@ -16,7 +16,7 @@ use crate::import::plan::Parent;
 enum Evidence {
     /// It had that id in the same tree, so it is that node.
     SameTree,
-    /// One side's tree is unknown. It is that node if it also has the same parent.
+    /// One side's tree is unknown. It is that node if it also has the same parent or the same content.
     DrawnId,
     /// Another program may number each file anew. Its ids count only if all that two files share agree.
     Counter,
@@ -148,8 +148,8 @@ impl Comparison<'_> {
                 false if node.content.key == content.key => Some(Difference::Events),
                 false => Some(Difference::Key),
             };
-            let is_same =
-                is_certain || ((is_placed || difference.is_none()) && !self.taken.contains(&node.id));
+            let is_confirmed = is_placed || node.content == content;
+            let is_same = is_certain || (is_confirmed && !self.taken.contains(&node.id));
             is_same.then_some((difference, !is_placed, evidence, node.id))
         });
         same_nodes.min().map(|(difference, .., id)| (id, difference))
