@@ -9,21 +9,26 @@
 use serde_json::Value;
 
 use super::message::distinct;
+use super::pattern;
 
 pub const PREFIX: &str = "property=";
 const ASSERTION: &str = "antithesis_assert";
 const NAMES: [&str; 3] = ["property", "property_name", "property_id"];
-/// Beside these, a `property` may be the field of an object that the error is about.
-const OF_AN_ERROR: [&str; 4] = ["error", "exception", "stack", "stacktrace"];
 
-/// Of one report, or of the failed assertions in a log.
-pub fn summary(body: &str) -> Option<String> {
+/// Of one report, or of the failed assertions in a log. The `failure` is what the other steps find in the body.
+pub fn summary(body: &str, failure: &str) -> Option<String> {
     let text = |name: &str| format!("{PREFIX}{}", name.trim().replace(char::is_control, " "));
     if let Ok(report) = serde_json::from_str(body) {
         return name_in(&report).map(text);
     }
+    // A program goes on after a failed assertion, so that must not hide a crash.
+    if !failure.contains(ASSERTION) && !failure.contains("assert_type") {
+        return None;
+    }
     let of_line = |line: &str| {
-        let report: Value = serde_json::from_str(&line[line.find("{\"")?..]).ok()?;
+        let starts = [line.find("{\""), line[..line.find(ASSERTION)?].rfind('{')];
+        let report: Value =
+            starts.into_iter().flatten().find_map(|start| serde_json::from_str(&line[start..]).ok())?;
         name_in(&report).filter(|_| has_failed(&report[ASSERTION])).map(text)
     };
     distinct(body.lines().filter(|line| line.contains(ASSERTION)).filter_map(of_line), "; ")
@@ -33,10 +38,25 @@ fn name_in(report: &Value) -> Option<&str> {
     let report = report.get(ASSERTION).unwrap_or(report);
     let fields = match report.get("assert_type") {
         Some(_) => &["id", "message"][..],
-        None if OF_AN_ERROR.iter().any(|field| !report[field].is_null()) => return None,
+        None if report.as_object()?.iter().any(tells_of_an_error) => return None,
         None => &NAMES,
     };
     fields.iter().filter_map(|field| report[field].as_str()).find(|name| !name.trim().is_empty())
+}
+
+/// Beside such a field, a `property` may be what the error is about, or what was being checked when the program crashed.
+fn tells_of_an_error((name, value): (&String, &Value)) -> bool {
+    let is_of_an_error =
+        pattern!("(?i-u)^err$|error|exception|panic|stack|traceback|backtrace").is_match(name);
+    match value {
+        Value::String(class) if ["name", "type"].contains(&name.as_str()) => {
+            class.ends_with("Error") || class.ends_with("Exception")
+        }
+        Value::String(text) => is_of_an_error && !text.is_empty(),
+        Value::Array(items) => is_of_an_error && !items.is_empty(),
+        Value::Object(_) => is_of_an_error,
+        _ => false,
+    }
 }
 
 /// No one line shows that a `sometimes` has failed. A line that is not `hit` only declares its assertion.

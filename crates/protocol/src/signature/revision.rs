@@ -20,8 +20,9 @@ pub fn may_change(text: &str) -> bool {
 
 /// `read` has the steps of format 10, and `finish` makes a text of what they give.
 pub fn text(body: &str, read: impl Fn(&str) -> String, finish: impl Fn(String) -> String) -> String {
-    let old = finish(read(body));
-    let new = match is_of_a_property(&old).then(|| property::summary(body)).flatten() {
+    let failure = read(body);
+    let old = finish(failure.clone());
+    let new = match is_of_a_property(&old).then(|| property::summary(body, &failure)).flatten() {
         None if body.contains(HEADERS) && is_native(&old) => {
             Some(read(&with_installed_headers(body)).replace(INSTALLED_HEADERS, HEADERS))
         }
@@ -32,7 +33,8 @@ pub fn text(body: &str, read: impl Fn(&str) -> String, finish: impl Fn(String) -
 
 /// A long text may have lost the field with its middle.
 fn is_of_a_property(text: &str) -> bool {
-    pattern!(r"(property(_name|_id)?|assert_type|display_type)=| …[0-9a-f]{16}… ").is_match(text)
+    pattern!(r"(property(_name|_id)?|assert_type|display_type)=|antithesis_assert| …[0-9a-f]{16}… ")
+        .is_match(text)
 }
 
 /// It names a tool, or a function of C or C++.
@@ -45,7 +47,7 @@ fn is_native(text: &str) -> bool {
 fn with_installed_headers(body: &str) -> Cow<'_, str> {
     let of_the_system = pattern!(
         r"^([a-z0-9_]+-linux-[a-z]+/)?((c\+\+|bits|sys|asm|asm-generic|linux|gnu|fortify)/|"
-        r"(std(lib|io)|strings?|unistd|w?ctype|wchar|math|inttypes|pthread|fcntl|assert|signal|time|arg[pz])\.h)"
+        r"(std(lib|io)|strings?|unistd|w?ctype|wchar|math|inttypes|pthread|fcntl|assert|signal|time|arg[pz])\.h$)"
     );
     pattern!(r"/usr/include/([A-Za-z0-9_+./-]*)").replace_all(body, |found: &Captures| {
         [if of_the_system.is_match(&found[1]) { HEADERS } else { INSTALLED_HEADERS }, &found[1]].concat()
