@@ -183,6 +183,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Judging an owner by its real work](judging-by-real-work.md)
 - [Telling twins apart in an import or a copy](telling-twins-apart.md)
 - [A node is known by its birth](births.md)
+- [Checking the fixes of 0.10.0](checks-of-0.10.0.md)
 - [The Python client under gevent](python-under-gevent.md)
 - [The Python client at C's `exit`](python-at-the-exit-of-c.md)
 - [A test for each guard, and tests that failed by chance](tests-for-guards.md)

@@ -1,0 +1,49 @@
+# Checking the fixes of 0.10.0
+
+A tester, a model that wrote none of these changes, read them and aimed cases at real processes. The programs were a development build of
+026ff4bd, later with the fixes below, and the release 0.9.0. Each case ran once, on a busy machine, and a defect ran again after its fix.
+
+## What broke
+
+| case | result | how it was found | now |
+|---|---|---|---|
+| A whole export follows one with `--under`, and either has no births. Or a row of such a file gets another parent | The nodes were added again, with status 0. 0.9.0 refused that if they had keys | `choose` dropped a recorded id whenever the parent differed | Refused. The same id with the same content is that node |
+| A log has an old failed assertion, and then a new panic with a text of over 1,024 bytes | The panic took the property's name, so the gate passed it. 0.9.0 kept them apart | Any shortened text counted as one that may be a property's | The assertion counts only if it is the failure that was found |
+| A JSON report has a `property` beside `err`, `panic`, `traceback` or an error's class | All such crashes were one bug. 0.9.0 kept them apart | The list of an error's fields had four names | Fixed, and an empty `error` no longer counts |
+| An assertion follows a container's name, other JSON or a byte order mark | Split by its details, and merged across digits | By varying the report | Fixed |
+| A library's header is called `signal.hpp` or `time.hpp` | Taken for C's own, so its bugs were one | The pattern had no end | Fixed |
+| `recover` gives up the record of an import, and the imported nodes stay | The next import adds them all again, with status 0 | By asking what a missing record means | **Open** |
+
+The open one needs a store that has lost a slot, and `recover` names the tree of records. A fix could read that tree's `recoveries`, and
+treat each node without a record as one of unknown birth. That would be one more mechanism for lost writes, and would refuse look-alikes
+in that tree for good, so it was not built.
+
+## What was only missing from the manual
+
+- Another program's ids from 2^32 on are taken for a tree's. If it draws them anew for each file, or reuses them, the second file is
+  refused. 0.9.0 went by the keys.
+- A crash that ran after a fix is no return in a tree that it was copied into. The gate must ask the tree in which it ran.
+- Two properties are one bug if the same error line follows each in a log, as under 0.9.0. Reading those anew would make every pruned
+  bug of 0.9.0 unsure.
+
+## What held
+
+| area | cases |
+|---|---|
+| Edited files | Rows reversed; the births dropped, or half of them; ids counted from 0, with and without births; round trips through pandas and Polars in CSV and Parquet. Each gave the same tree or a refusal |
+| Interrupted imports | 40,000 nodes, stopped after the first batches, in five mixes of the two releases and their files. Each was finished, and finished again from a backup of the half-done target |
+| Chains | Pruned sources and targets; a pruned bystander, which settles no doubt; `--since` both ways between two growing trees; a source that was restored between two nights; edge lists into a tree with two campaigns |
+| Ended streams | Named, empty and later streams; partitions added after the backup; two restores of one backup; a restore of a restore; `--before-pruning`; restarts and merges in between. No id or bank came twice. Healthy writers went on through `recover`, and all 17 streams that were tried ended with `--failover` |
+| Policies | A policy of 10 s made its tree due for about 10 s more, before a drop and before a pruning. An append, a refused batch and a new setting each started the time anew, and a withdrawal ended it. Times that would overflow are refused |
+| A full store | A proxy kept a quota, and a writer took all room that came free. Two drops and a policy's drop went through, and the writer lost nothing |
+| The gate across the upgrade | Headers and properties, three statuses, and four baselines: whole, pruned with and without its crashes, and replaced. No returned bug passed. A new one passed only under a `known` on 0.9.0's merged bug whose tree was gone, as the manual says |
+| Copied crashes | A tree's own crash before or after a copy, a row added to an export, and a name used again all count as returns |
+| Python's exit | 23 programs with threads, pools, forks, exit hooks, collected writers and others' seals each ended with the right status |
+| Held paths | One Python client asked for 360 paths through growth, a restore, new growth, a restart and a pruning. All were right. No id could be made to come twice, so the tag's check against that was only read |
+
+The listings were not tried, nor the repairs beyond `recover`, nor a real failover.
+
+## Wrong guesses
+
+- I expected a pruned tree to answer `removed` for any id, which would have settled doubts falsely. It knows which ids it had.
+- I expected an export to read the births before its snapshot, and a backup to take the records before the tree. Both have the safe order.
