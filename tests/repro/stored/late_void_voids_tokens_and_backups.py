@@ -70,6 +70,8 @@ if "--control" in sys.argv:
     print("the late write gets", call(minio.url, *late[0])[0])
 
 ingest, query = start("ingest"), start("query")
+# The recovery has ended the first stream.
+first = stream(ingest.url, "t")
 add(0)
 since = must(query.url, "GET", "/v1/trees/t/events?kinds=crash")["since"]
 BACKUP = ("backup", "t", "--backups", "s3://rootline/backups", "--backups-endpoint", minio.url)
