@@ -3,6 +3,7 @@
 pub mod acks;
 pub mod archive;
 pub mod backup;
+pub mod ballast;
 pub mod block;
 pub mod bug_table;
 pub mod changes;

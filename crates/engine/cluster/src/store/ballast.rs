@@ -18,6 +18,7 @@ use rootline_protocol::Result;
 use tokio::time::sleep;
 
 use super::Store;
+use crate::format::ballast::HEADER;
 use crate::format::names::BALLAST;
 
 const FIRST_PIECE_BYTES: usize = 64 << 10;
@@ -80,6 +81,7 @@ impl Ballast {
             // No store can compress them, and all nodes write the same.
             let mut bytes = vec![0; if number == 0 { FIRST_PIECE_BYTES } else { PIECE_BYTES }];
             StdRng::seed_from_u64(number).fill_bytes(&mut bytes);
+            bytes[..HEADER.len()].copy_from_slice(HEADER);
             self.store.upload(&path, bytes.into()).await?;
         }
         Ok(())

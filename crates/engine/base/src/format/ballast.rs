@@ -1,0 +1,4 @@
+//! A piece of ballast, which only takes up room in the store.
+
+/// Random bytes follow.
+pub const HEADER: &[u8] = b"RLBA\x01\0";
