@@ -102,6 +102,8 @@ async fn a_stored_pruned_tree_has_its_kept_paths_its_findings_and_its_policy() {
     node.set_policy(TREE, None, Some(&POLICY)).await.unwrap();
     cluster.start_with(Role::Compact, settings()).await;
     sleep(Duration::from_secs(POLICY.after_s) + UNTIL_SETTLED).await;
+    assert!(node.describe_tree(TREE).await.unwrap().policy_due);
+    sleep(Duration::from_secs(POLICY.after_s)).await;
     assert_eq!(node.list_trees().await.unwrap(), [""; 0]);
 }
 
