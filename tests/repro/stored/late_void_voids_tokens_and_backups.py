@@ -65,9 +65,16 @@ def answer(method, path, headers):
         return s3_error(503, "ServiceUnavailable", "The request has timed out.")
 
 
+def send_the_late_write():
+    # MinIO may have closed the connection that was kept.
+    status = call(minio.url, *late[0])[0] or call(minio.url, *late[0])[0]
+    print("the late write gets", status)
+    assert status in (200, 412)
+
+
 assert do("recover", endpoint=Proxy(minio.url, answer).url) == 0
 if "--control" in sys.argv:
-    print("the late write gets", call(minio.url, *late[0])[0])
+    send_the_late_write()
 
 ingest, query = start("ingest"), start("query")
 # The recovery has ended the first stream.
@@ -82,7 +89,7 @@ ingest, compact = start("ingest"), start("compact")
 add(2)
 assert wait_for(lambda: last not in slots(), 90)
 if "--control" not in sys.argv:
-    print("the late write gets", call(minio.url, *late[0])[0])
+    send_the_late_write()
 
 status, body, _ = call(ingest.url, "GET", f"/v1/trees/t/events?kinds=crash&since={since}")
 print("the token gets", status, body[:250].decode())
