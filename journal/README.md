@@ -70,6 +70,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A gate that refuses to guess](gate-that-refuses.md)
 - [Counting bugs at a cost that does not grow](bug-table.md)
 - [Which faults does a bug need?](causes.md)
+- [Samples that do not depend on ids](samples-by-shape.md)
 - [Letting campaigns end: close, prune and retain](retention.md)
 - [Holding retention policies when the store may have gone back](held-policies.md)
 - [A tree is due before its policy removes it](due-trees.md)
@@ -144,6 +145,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One fault checker, and its runs on the shared log](one-fault-checker.md)
 - [A first use, from the docs alone](first-use.md)
 - [The build](build.md)
+- [The engine's crates](crates.md)
 - [Making the tests quick](quick-tests.md)
 - [The simulation](simulation.md)
 - [Guards are marked in the source](guard-marks.md)

@@ -2,7 +2,7 @@
 1966 such nodes at once", which no option of `import` can do. 0.8.0 imports it.
 
 Promise I8: `import` reads such a file.
-Cause: crates/engine/src/ingest/many_kinds.rs refuses a batch of the import's usual size. Both writers cut a batch that gets
+Cause: crates/engine/ingest refuses a batch of the import's usual size. Both writers cut a batch that gets
 `too_large`, but crates/cli/src/import/target/upload.rs does not.
 Right: all nodes are imported. The control has 100 kinds in all.
 """

@@ -2,7 +2,7 @@
 `--memory 256MiB`, which the documents call enough for the largest batch, since one "needs up to three times its size".
 
 Promise: M1 (a node keeps to --memory, and a quarter more is enough for a hard limit).
-Cause: crates/engine/src/ingest/build.rs, `memory_bytes`, counts payloads and nodes. `Draft::encode` then makes an entry of the block's
+Cause: crates/engine/ingest/src/ingest/build.rs, `memory_bytes`, counts payloads and nodes. `Draft::encode` then makes an entry of the block's
 contents and an index row of 24 bytes for each kind of each block, where the event itself took 6, and the commit copies those rows.
 Expected: the batch is saved by a node that stays under 320 MiB. --control has 100 kinds of the same length.
 """

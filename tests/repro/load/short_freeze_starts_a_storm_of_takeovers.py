@@ -5,7 +5,7 @@ Promises F3 (appends resume within 5 s), F4 (a shared overload suspends nobody) 
 The load is the benchmark's fleet of 1,000 trees, which the calm cluster carries with half of its twelve cores.
 The freeze comes after 105 s, when the light trees have their longest logs, and their merges are all about to fall due.
 
-Cause, in crates/engine/src. The feedback loop is: takeovers, slow nodes, late releases, fenced logs, more takeovers.
+Cause, in crates/engine. The feedback loop is: takeovers, slow nodes, late releases, fenced logs, more takeovers.
 
 1. Nothing bounds the takeovers that run at once (ingest/mod.rs, `Ingest::owner`). Each reads up to two minutes of its
    partition's pieces, 256 at a time (log/partition/follow.rs, `read_pieces`). That fills the CPU of every ingest node.

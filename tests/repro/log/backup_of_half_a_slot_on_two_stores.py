@@ -2,7 +2,7 @@
 Then the one copy is lost. The tree is sound, but every later backup to that prefix is refused.
 
 Promise, in docs/internals/promises.md: nothing happens if one copy of a slot is lost.
-Cause: with several stores `Recorded::is_whole` never holds, so `omits` in crates/engine/src/log/reader.rs leaves no slot out.
+Cause: with several stores `Recorded::is_whole` never holds, so `omits` in crates/engine/storage/src/log/reader.rs leaves no slot out.
 Right: the second backup succeeds. The control loses nothing.
 """
 

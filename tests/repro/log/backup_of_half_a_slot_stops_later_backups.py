@@ -2,7 +2,7 @@
 lost. The tree is sound, but every later backup to that prefix is refused. 0.8.0 passes.
 
 Promise, in docs/internals/promises.md: nothing happens if one copy of a slot is lost.
-Cause: crates/engine/src/log/reader.rs, complete, lets a command count a slot that has one copy. So the backup holds an append that the
+Cause: crates/engine/storage/src/log/reader.rs, complete, lets a command count a slot that has one copy. So the backup holds an append that the
 store has never saved.
 Expected: the first backup leaves the unacknowledged slot out, and the second succeeds.
 --control loses nothing."""

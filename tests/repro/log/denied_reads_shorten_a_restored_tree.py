@@ -4,7 +4,7 @@ Promises B6, B7, H5 and docs/internals/promises.md: "A read that fails, is garbl
 absence or as damage." The store lists every object, and denies two of them once each: the last slot in the
 partition's folder, and the record of that log's end.
 
-Cause: `loss_in_old_log` in crates/engine/src/log/partition/old_log.rs only glances at the record. Its listing shows
+Cause: `loss_in_old_log` in crates/engine/storage/src/partition/old_log.rs only glances at the record. Its listing shows
 the slot, but one that `is_next` is taken to have been written since, although nothing appends to a restored folder.
 
 Right result: the whole count, or a retryable error. With --control the store answers those reads with 500.

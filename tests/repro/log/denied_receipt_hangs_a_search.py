@@ -3,7 +3,7 @@
 Promises B7 and H5: under an outage the system refuses with a retryable error. The store lists the receipt, and says
 that it is absent when it is read.
 
-Cause: `merged_epoch_before` in crates/engine/src/log/partition/continuity.rs lists and reads again, with no bound and
+Cause: `merged_epoch_before` in crates/engine/storage/src/partition/continuity.rs lists and reads again, with no bound and
 no pause, for as long as `read_slot` gives `None`.
 
 Right result: a retryable error after a few reads. With --control the store gives the receipt.

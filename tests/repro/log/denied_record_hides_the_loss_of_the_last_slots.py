@@ -2,7 +2,7 @@
 the log's record of acknowledgements but denies it, as MinIO does with too few drives. The tree is silently shorter, and for good.
 
 Promises B1 and B7, and docs/internals/promises.md: a read that denies a listed object never counts as an absence.
-Cause: crates/engine/src/log/acks.rs, read_acks, takes each 404 for an absence with no listing. The takeover then ends the epoch early.
+Cause: crates/engine/storage/src/log/acks.rs, read_acks, takes each 404 for an absence with no listing. The takeover then ends the epoch early.
 Expected: all six nodes, or an error.
 --control denies nothing."""
 

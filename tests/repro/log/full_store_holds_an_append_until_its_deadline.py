@@ -3,7 +3,7 @@ that the store is full comes after 35 s, which is longer than the Python client 
 
 Promise F15: on a full store, appends get a 503 that says so.
 
-Cause: crates/engine/src/log/writer/requests.rs, `persist`, repeats a write for as long as the store answers other requests. A full
+Cause: crates/engine/storage/src/log/writer/requests.rs, `persist`, repeats a write for as long as the store answers other requests. A full
 store does, so it passes for a slow link. The log's end then drops the cause.
 
 Expected: an error says that the store is full within 30 s.

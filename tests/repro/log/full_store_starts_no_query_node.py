@@ -3,7 +3,7 @@ none takes the drop that would make room.
 
 Promise F15: on a full store, queries and drops work.
 
-Cause: a starting node must write its probe (crates/engine/src/store/probe.rs) and its witness (store/witness.rs), and refuses every
+Cause: a starting node must write its probe (crates/engine/cluster/src/store/probe.rs) and its witness (store/witness.rs), and refuses every
 call until it has.
 
 Expected: the restarted node counts the tree within 30 s, and joins the cluster once there is room.

@@ -6,7 +6,7 @@ The first owner is killed after its takeover, with its receipt on the way. The s
 has read. The next owner finds an unwritten partition, and writes a new manifest. The answers are wrong until that is
 written again, so the compact node is stopped.
 
-Cause: both manifests have the version 2. crates/engine/src/log/partition/mod.rs, `install_manifest`, takes only a higher
+Cause: both manifests have the version 2. crates/engine/storage/src/partition/mod.rs, `install_manifest`, takes only a higher
 version, and continuity.rs, `continues`, accepts an equal one with other content. So the query node rereads the manifest,
 keeps the lost one, and takes the end of the dead owner's log for the partition's.
 

@@ -6,7 +6,7 @@ The first owner is paused after its takeover, with its receipt on the way. The s
 finds an unwritten partition, and writes a new manifest. The first goes on while it hears from no other node.
 That lasts until the manifest's next write, so the compact node is stopped. With it running, this is a race.
 
-Cause: both manifests have the version 2. crates/engine/src/log/partition/mod.rs, `install_manifest`, takes only a higher
+Cause: both manifests have the version 2. crates/engine/storage/src/partition/mod.rs, `install_manifest`, takes only a higher
 version, and continuity.rs, `continues`, accepts an equal one with other content. So `confirm_epoch` and `confirm_home`
 reread the manifest, and then find the epoch in the one that they remember.
 

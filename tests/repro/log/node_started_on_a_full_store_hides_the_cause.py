@@ -3,7 +3,7 @@ that a client gets says that the store is full, or that a drop would help.
 
 Promise F15: on a full store, appends get a 503 that says so.
 
-Cause: a node that stays outside its cluster (crates/engine/src/node/entry.rs) routes appends by the stored roster, whose members
+Cause: a node that stays outside its cluster (crates/engine/node/src/node/entry.rs) routes appends by the stored roster, whose members
 have ended. Nobody can write another.
 
 Expected: the error says that the store is full.

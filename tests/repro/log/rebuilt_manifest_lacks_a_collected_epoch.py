@@ -3,7 +3,7 @@ watermark and the last receipt are lost. The tree answers with the first owner's
 `verify` calls it sound, although a merged file with the other nodes is still there.
 
 Promise, docs/operating/recovery.md: a manifest is written again from the logs if they have all that it needs. Otherwise `recover` names it.
-Cause: `manifest_by_receipts` and `add_epochs_from_logs` in crates/engine/src/log/partition/rebuild.rs take the epochs that are
+Cause: `manifest_by_receipts` and `add_epochs_from_logs` in crates/engine/admin/src/repair/mend/manifests.rs take the epochs that are
 left for all. `later_runs::rule_out` looks at the merged files only before a cut.
 Right: each tree has its nodes or is `corrupt`, or its status shows the loss. The control keeps the receipts and files.
 """

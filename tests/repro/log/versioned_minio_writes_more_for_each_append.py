@@ -2,7 +2,7 @@
 What MinIO writes to its drive for each append grows with the number of earlier appends. 0.8.0 passes.
 
 Promise B10: appends keep their rate. Versions expire after a day at the soonest, and a busy log makes 600,000 commits a day.
-Cause: crates/engine/src/log/writer/recorder.rs replaces the same three keys for as long as the log lives. MinIO keeps all versions of a
+Cause: crates/engine/storage/src/log/writer/recorder.rs replaces the same three keys for as long as the log lives. MinIO keeps all versions of a
 key in one file, and writes that whole for each new one. Every acknowledgement waits for such a write.
 Expected: later appends cost about as much as the first.
 --control has no versioning."""

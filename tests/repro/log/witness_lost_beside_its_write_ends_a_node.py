@@ -2,7 +2,7 @@
 
 Promise F7: a lost witness is written again.
 
-Cause: crates/engine/src/store/witness.rs. `write_again` puts back the last confirmed count, N. Then the late reply lets
+Cause: crates/engine/cluster/src/store/witness.rs. `write_again` puts back the last confirmed count, N. Then the late reply lets
 `raise` take N + 1 for confirmed, and the next `check` takes the stored N for a store that has gone back.
 
 Right: the node goes on. The control delays the same reply, and loses nothing.

@@ -3,7 +3,7 @@ The streams of one of them wait for over 3 s.
 
 Promise F3, CHANGELOG.md: "With half of the nodes left, appends resume within 3 s".
 Cause: `Pulse::excuse` notes every member as late when their observer has stood still. So for 20 s `do_all_stall` holds, and
-`is_waited_for` in crates/engine/src/cluster/coordinator.rs gives the third dead node 3.2 s.
+`is_waited_for` in crates/engine/cluster/src/cluster/coordinator.rs gives the third dead node 3.2 s.
 Right: all resume within 3 s. The control pauses nobody.
 """
 

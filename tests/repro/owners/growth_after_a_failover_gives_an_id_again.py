@@ -3,7 +3,7 @@ which moves some of its partitions. The other owner gives the lost streams' ids 
 then acknowledged below the second writer's root.
 
 Promises, docs/internals/promises.md: "A tree never gives an id out twice", and "No later append is acknowledged on a lost parent".
-Cause: `digest` in crates/engine/src/cluster/membership/mod.rs seeds an owner's first id with the members and the moves. Growth
+Cause: `digest` in crates/engine/cluster/src/cluster/membership/mod.rs seeds an owner's first id with the members and the moves. Growth
 changes a partition's owner, and neither of those.
 Right: the lost stream's next node is refused. In the control no tree grows.
 """

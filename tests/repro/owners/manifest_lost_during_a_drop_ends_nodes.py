@@ -2,7 +2,7 @@
 has lost a write", although they serve other trees too.
 
 Promise, CHANGELOG.md: "Neither it [a lost manifest] nor a lost witness ends a node."
-Cause, by reading: `Partition::close` in crates/engine/src/log/partition/epochs.rs swaps a lost manifest as if it were unwritten,
+Cause, by reading: `Partition::close` in crates/engine/storage/src/partition/epochs.rs swaps a lost manifest as if it were unwritten,
 and adopts the result without `lost_manifest::load`. What it or the collector writes has a seal, so `is_begun_afresh` misses it.
 Right: every node goes on. The control loses nothing.
 """

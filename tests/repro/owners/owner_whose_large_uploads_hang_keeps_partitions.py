@@ -2,8 +2,8 @@
 but it keeps its partitions for over 80 s. So their appends stop for as long, beside two sound ingest nodes.
 
 Promise F3: appends resume within 5 s of a single fault.
-Cause: crates/engine/src/ingest/route.rs, `run_at`, notes a failure only if the command returns. One that hangs is dropped by
-`until_moved_or_late` in `follow_owner`, so crates/engine/src/cluster/stuck.rs hears nothing until the upload itself is given up.
+Cause: crates/engine/ingest/src/ingest/route.rs, `run_at`, notes a failure only if the command returns. One that hangs is dropped by
+`until_moved_or_late` in `follow_owner`, so crates/engine/cluster/src/cluster/stuck.rs hears nothing until the upload itself is given up.
 
 Expected: the partition moves, and the append is saved within 50 s. --control answers those uploads with 502, which is noticed.
 """

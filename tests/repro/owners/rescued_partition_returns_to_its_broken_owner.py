@@ -2,7 +2,7 @@
 goes back to the broken node, and its appends stop for about a minute, beside a sound ingest node.
 
 Promise F3: appends resume within 5 s of a fault.
-Cause: crates/engine/src/cluster/balance.rs, `drop_stale_pins`, drops a pin with its node. And crates/engine/src/cluster/stuck.rs,
+Cause: crates/engine/cluster/src/cluster/balance.rs, `drop_stale_pins`, drops a pin with its node. And crates/engine/cluster/src/cluster/stuck.rs,
 `Rescues::revise`, takes no partition from an owner that it was taken from in the last 60 s.
 
 Expected: the append is saved within 30 s. --control stops the sound node that did not get the partition.

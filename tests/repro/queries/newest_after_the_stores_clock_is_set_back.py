@@ -4,7 +4,7 @@ The store's clock is set back by an hour, and the nodes restart. For the next ho
 step as `newest`, also where the later node is its child in the same stream and the same log. The stand-in's stamps never
 go back, so a proxy moves its `Last-Modified`.
 
-Cause: a cluster that starts takes its time from the store (engine/src/base/clock.rs, `agree_with`), a slot is stamped with that
+Cause: a cluster that starts takes its time from the store (crates/engine/base/src/base/clock.rs, `agree_with`), a slot is stamped with that
 time even if it is before the stamp of the slot before (ingest/log.rs), and counts compare the stamps' times first.
 
 Expected: the child. --control restarts everything with the clock as it was.

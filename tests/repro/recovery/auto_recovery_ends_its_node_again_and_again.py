@@ -2,7 +2,7 @@
 exits about every 20 s, for minutes, and each tree is `corrupt` until its last partition is cut. `rootline recover` needs 30 s.
 
 Promise, docs/operating/recovery.md: such nodes recover several trees at a time, and those that have exited are restarted afterwards.
-Cause: `give_up` in crates/engine/src/recover/mod.rs cuts one partition after another, in a node that stops as soon as it sees
+Cause: `give_up` in crates/engine/admin/src/repair/recover/mod.rs cuts one partition after another, in a node that stops as soon as it sees
 a cut. That ends the recoveries of all its trees, and the next start begins them anew.
 Right: the trees serve before a node has exited three times.
 --control runs `rootline recover` instead."""

@@ -2,7 +2,7 @@
 until a writer has kept trying for 30 s. It used to take them as soon as the nodes were back.
 
 Promise, docs/operating/recovery.md: the tree takes no appends only while the recovery gives some up, or if that is killed.
-Cause: crates/engine/src/recover/mod.rs, `keep_recovering`, runs in a node that has seen the old pieces, so it stops during
+Cause: crates/engine/admin/src/repair/recover/mod.rs, `keep_recovering`, runs in a node that has seen the old pieces, so it stops during
 `stop_late_children`. The next node finds no loss, and so nobody comes to `finish`.
 Right: the recovery is finished, and appends go on at once.
 --control runs `rootline recover` instead."""

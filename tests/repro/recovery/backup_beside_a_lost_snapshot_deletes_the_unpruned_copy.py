@@ -3,7 +3,7 @@
 Promises F6 and docs/operating/recovery.md#backup: "The last snapshot from before each pruning stays", and for a lost `snapshot`,
 "put back its newest sound version". If the nightly backup comes first, it exits with 0, and that remedy fails.
 
-Cause: with no record, `Run::usual_place` in crates/engine/src/backup/save.rs takes generation 0, which is the folder of
+Cause: with no record, `Run::usual_place` in crates/engine/admin/src/backup/save.rs takes generation 0, which is the folder of
 the unpruned copy. `replaced_files` then takes that copy's files for ones that the pruned tree has merged away.
 
 Right result: the backup is refused, or leaves the files that it cannot account for.

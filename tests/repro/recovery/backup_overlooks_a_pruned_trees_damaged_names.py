@@ -3,7 +3,7 @@ a later run exits with 0 and leaves it so. When the other is damaged too, runs s
 not even the pruned tree's, which has no use for the name.
 
 Promise: docs/operating/recovery.md says that a run that exits with 0 can be restored, and that one names a damaged object from before a pruning.
-Cause: crates/engine/src/backup. `copy_names` goes by the live tree, and a pruned one has no names. `unpruned::read_back` does not read them
+Cause: crates/engine/admin/src/backup. `copy_names` goes by the live tree, and a pruned one has no names. `unpruned::read_back` does not read them
 either. But every restore copies all the names under the salt.
 Right: the run mends a name from its twin, or names the object and exits with 1.
 --control does not prune."""

@@ -2,7 +2,7 @@
 The next backup refuses the prefix for "appends that this tree has lost".
 
 Promise, docs/operating/recovery.md: a run refuses only a tree that was created again or has lost appends.
-Cause: crates/engine/src/recover/rewrite.rs gives the nodes a new epoch, and a backup knows its history only by the epochs' ids.
+Cause: crates/engine/admin/src/repair/recover/rewrite.rs gives the nodes a new epoch, and a backup knows its history only by the epochs' ids.
 Right: the backup goes on. The control loses only the manifest, which is written again with its epochs.
 """
 

@@ -3,7 +3,7 @@ partition is then acknowledged in another, and merged. `recover` gives its paren
 All that the manual has left is to drop it and restore it. Under load, the loss of both copies beside running nodes has had the same end.
 
 Promise R8, and docs/operating/recovery.md: while a partition cannot be read, others do not merge nodes that may descend from it.
-Cause: crates/engine/src/catalog/orphans.rs, `rule_out_orphans`, asks only whether a view has the parent. A view needs only indexes, which
+Cause: crates/engine/storage/src/catalog/orphans.rs, `rule_out_orphans`, asks only whether a view has the parent. A view needs only indexes, which
 may also be cached, and a merge that fails on a piece casts no suspicion. recover/plan.rs then cuts below a parent of merged nodes.
 Right: the child's merge waits while its parent's partition cannot be merged, so that the recovery makes the tree serve again.
 --control appends the child while no compact node runs, and recovers before it is merged."""

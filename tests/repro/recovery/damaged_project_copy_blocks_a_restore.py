@@ -3,7 +3,7 @@ although its files, the other copy and the live record are all sound. The messag
 and advises `rootline verify`, which finds nothing.
 
 Promises R2 and R4. docs/operating/recovery.md names only `snapshot` as an object whose damage stops backups, and gives no remedy for this one.
-Cause: crates/engine/src/project/stored.rs, `load`, fails if either copy is damaged. backup/project.rs uses it in both directions, and
+Cause: crates/engine/storage/src/project/stored.rs, `load`, fails if either copy is damaged. backup/project.rs uses it in both directions, and
 only the live store has a repair.
 Right: the restore takes the sound copy, and the next backup writes the damaged one again, as it does with any other file.
 --control damages nothing."""

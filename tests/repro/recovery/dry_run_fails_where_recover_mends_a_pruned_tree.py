@@ -1,7 +1,7 @@
 """A pruned tree loses its `findings`. `recover --dry-run` exits with 1, as for damage that remains, but `recover` exits with 0.
 
 Promise: the dry run says what the recovery would do.
-Cause: in crates/engine/src/recover/mod.rs, `check_files` reads the pruned copy also after a dry run. And only `finish`, which a
+Cause: in crates/engine/admin/src/repair/recover/mod.rs, `check_files` reads the pruned copy also after a dry run. And only `finish`, which a
 dry run skips, calls `give_up_lost_findings`, so nothing warns that they will be given up.
 Right: both exit with the same status. The control loses nothing.
 """

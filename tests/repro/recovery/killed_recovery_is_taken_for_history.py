@@ -3,7 +3,7 @@ Then the young partition's manifest is lost. `verify --repair` does not rebuild 
 
 Promise, docs/operating/recovery.md: a lost manifest is written again from the logs, and a stored node is given up only if it lacks an ancestor or
 an earlier node of its stream.
-Cause: crates/engine/src/log/partition/stranded.rs counts every piece of a recovery's epoch as acknowledged, although no manifest or
+Cause: crates/engine/admin/src/repair/recover/stranded.rs counts every piece of a recovery's epoch as acknowledged, although no manifest or
 receipt ever named it. `keep_one_history` then prefers it to the real log, whose pieces have the same times.
 Right: all nodes stay.
 --control runs no recovery before the slot is put back."""

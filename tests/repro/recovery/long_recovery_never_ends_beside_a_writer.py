@@ -2,8 +2,8 @@
 A worker keeps calling meanwhile, so its node thaws a partition, and the recovery starts again, each time.
 
 Promise, docs/operating/recovery.md: the command may run beside a busy cluster, and makes the tree serve again.
-Cause: crates/engine/src/recover/rewrite.rs, `write`, reads one piece at a time, and one partition after another. Nothing renews the
-recovery's seal, so crates/engine/src/log/partition/freeze.rs, `refuse_if_frozen`, takes it for killed after 30 s.
+Cause: crates/engine/admin/src/repair/recover/rewrite.rs, `write`, reads one piece at a time, and one partition after another. Nothing renews the
+recovery's seal, so crates/engine/storage/src/partition/freeze.rs, `refuse_if_frozen`, takes it for killed after 30 s.
 Right: the recovery ends, as it did when it kept nothing.
 --control has no worker."""
 

@@ -2,7 +2,7 @@
 has merged it. Every ingest and query node that has read the tree then exits with "has lost a write", and the tree is `corrupt` until `recover`.
 
 Promise: docs/internals/promises.md says that a lost manifest is rebuilt if the logs hold all of the partition, and the changelog that it ends no node.
-Cause: crates/engine/src/compact/visit.rs reads with `prove_for_merge`, which takes the loss for the log's end. With no data file yet,
+Cause: crates/engine/ingest/src/compact/visit.rs reads with `prove_for_merge`, which takes the loss for the log's end. With no data file yet,
 `Unwritten::confirm` gives the empty manifest, and the merge of the restored slots claims its job in a new one, with version 1 and no epoch.
 Right: the compact node rebuilds the manifest, as a query does, or leaves the partition alone.
 --control asks the nodes once before the compact node starts, which rebuilds the manifest."""

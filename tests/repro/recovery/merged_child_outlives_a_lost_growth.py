@@ -2,7 +2,7 @@
 has merged a child of a node there. `recover` exits with 1, and the tree stays `corrupt`. This script takes those objects back by hand.
 
 Promise, docs/operating/recovery.md: the command gives up the children of lost nodes, and the tree serves again.
-Cause: crates/engine/src/recover/merged_orphans.rs took no node of an unknown bank for lost.
+Cause: crates/engine/admin/src/repair/recover/merged_orphans.rs took no node of an unknown bank for lost.
 Right: the tree has its root alone.
 --control loses nothing."""
 

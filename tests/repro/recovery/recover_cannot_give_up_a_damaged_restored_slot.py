@@ -2,7 +2,7 @@
 `rootline recover` gives up the appends from there on. That exits with 1 each time.
 
 Promise R8: an append is lost if each copy is absent or damaged, and `recover` makes the tree serve again.
-Cause: crates/engine/src/log/partition/follow.rs, `prove_up_to_a_hole`, takes a missing slot of a folder for the end, but passes the
+Cause: crates/engine/storage/src/partition/follow.rs, `prove_up_to_a_hole`, takes a missing slot of a folder for the end, but passes the
 error of a damaged one on. So the recovery fails before it has a plan.
 Right: the recovery sets the slot aside, and the nodes before it are served.
 --control deletes the slot instead."""

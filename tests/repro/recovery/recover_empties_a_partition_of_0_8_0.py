@@ -3,7 +3,7 @@ Its file is sound. `recover` gives up all its nodes, says that none was readable
 
 Promise: docs/operating/recovery.md says that a stored node is given up only if it lacks an ancestor, and that for a manifest which the logs cannot
 give again the command "names it, exits with 1 and gives up nothing".
-Cause: crates/engine/src/log/partition/lost_manifest.rs, `give_up_stray_files`, takes the files for late uploads unless there is a watermark or
+Cause: crates/engine/storage/src/partition/lost_manifest.rs, `give_up_stray_files`, takes the files for late uploads unless there is a watermark or
 `ends/P`. 0.8.0 wrote no `ends/P`, and the upgrade adds none without an append. The partition's receipts do not count.
 Right: exit code 1, as for a tree of this release.
 --control has this release write the tree."""

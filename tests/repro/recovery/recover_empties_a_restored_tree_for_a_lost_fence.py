@@ -3,7 +3,7 @@ begins its epoch, which holds no node. The operator runs `verify --repair`, and 
 
 Promises F6 and R8: losing one object makes Rootline delete nothing else, and `recover` ends a partition before its first lost append.
 No append is lost here, and for a tree that was not restored the same object is only replaced.
-Cause: crates/engine/src/recover.rs, plan, cuts at any hole among a folder's slots. The next slot names the fence's whole epoch,
+Cause: crates/engine/admin/src/repair/recover, plan, cuts at any hole among a folder's slots. The next slot names the fence's whole epoch,
 so it could be written again.
 Expected: the tree keeps all its nodes.
 --control loses nothing."""

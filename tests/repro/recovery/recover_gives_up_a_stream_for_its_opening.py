@@ -1,7 +1,7 @@
 """Both copies of a slot are lost that has no node, only the opening of a stream. `recover` gives up every node of that stream.
 
 Promise, docs/operating/recovery.md: a stored node is given up only if it lacks an ancestor, or an earlier node of its own stream.
-Cause: crates/engine/src/recover/survivors.rs, `follow_streams`, follows no stream whose opening it does not find.
+Cause: crates/engine/admin/src/repair/recover/survivors.rs, `follow_streams`, follows no stream whose opening it does not find.
 Right: the nodes stay, since none is lost. Or else the manual and the known issues name this loss.
 --control loses the opening of a stream that was never used."""
 

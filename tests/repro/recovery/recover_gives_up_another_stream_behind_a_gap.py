@@ -1,7 +1,7 @@
 """Both copies of a slot are lost. Another writer has since appended a node to the same partition, whose whole path is stored.
 
 Promise: acknowledged nodes survive, so `recover` should give up only the lost ones and their descendants.
-Cause: a partition's pieces have consecutive numbers, so crates/engine/src/log/partition/give_up.rs can only end it at the gap.
+Cause: a partition's pieces have consecutive numbers, so crates/engine/admin/src/repair/recover/give_up.rs can only end it at the gap.
 Expected: the other writer's node is there after the recovery. It is only in `strays/`.
 --control appends that node before the slot."""
 

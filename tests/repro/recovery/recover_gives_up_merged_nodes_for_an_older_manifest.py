@@ -3,7 +3,7 @@
 newest manifest would bring them back. It says that none were readable.
 
 Promise, in docs/operating/recovery.md: an append is lost only if each copy is absent or damaged. An older manifest is to be put back.
-Cause: crates/engine/src/jobs/gate.rs, note_manifest, raises the watermark only to version 1 before slots are deleted. So nothing names
+Cause: crates/engine/storage/src/jobs/gate.rs, note_manifest, raises the watermark only to version 1 before slots are deleted. So nothing names
 the manifest, and give_up.rs, visit_from, looks for files of runs only if there is no manifest at all.
 Expected: the recovery refuses and names the manifest, or the nodes stay.
 --control leaves the manifest alone."""

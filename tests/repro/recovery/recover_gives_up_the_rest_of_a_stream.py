@@ -1,7 +1,7 @@
 """Both copies of a slot are lost. The same stream has since appended another child of the root.
 
 Promise: acknowledged nodes survive, so `recover` should give up only the lost ones and their descendants.
-Cause: a seal says that all ids before one are saved, so crates/engine/src/recover/survivors.rs leaves no hole in a stream.
+Cause: a seal says that all ids before one are saved, so crates/engine/admin/src/repair/recover/survivors.rs leaves no hole in a stream.
 Expected: the later node is there after the recovery. It is only in `strays/`.
 --control loses nothing."""
 

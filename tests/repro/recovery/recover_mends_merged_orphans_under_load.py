@@ -3,7 +3,7 @@
 
 Promise, docs/operating/recovery.md: the command makes the tree serve again, gives up only what lacks an ancestor or an earlier node of its stream,
 and counts that.
-Cause: crates/engine/src/recover gave up only unmerged pieces.
+Cause: crates/engine/admin/src/repair/recover gave up only unmerged pieces.
 Right: the tree verifies, and has exactly the nodes that depend on nothing lost.
 --control loses nothing."""
 

@@ -3,7 +3,7 @@ and to append. Each of its calls gets `corrupt`, so the tree gains nothing. Yet 
 with 75: "the tree keeps changing". Each of its 16 rounds fences the log that all of that owner's trees share.
 
 Promises R1 and R8: the command may run beside a busy cluster, and makes the trees serve again.
-Cause: crates/engine/src/recover/mod.rs, `run_round`. `set_aside_from` fences the orphan's owner, and the next call makes that take the
+Cause: crates/engine/admin/src/repair/recover/mod.rs, `run_round`. `set_aside_from` fences the orphan's owner, and the next call makes that take the
 partition over again before it refuses. `still_holds` then finds another manifest and drops every cut, also that of the lost slot itself.
 Right: the recovery ends. An empty epoch should void no cut, or an owner that refuses for an orphan should take nothing over.
 --control has no worker."""

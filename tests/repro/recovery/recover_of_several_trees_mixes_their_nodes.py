@@ -4,7 +4,7 @@ with 0, and says that their nodes are written again from the logs. Only one tree
 Promises: `recover` keeps the appends that depend on nothing lost (docs/operating/recovery.md), and a tree holds only what was appended to it.
 
 Cause: the command gives every tree's recovery a clone of one `Environment`, and so the same seed. Each then draws the same seal, and the
-same name for its new log (crates/engine/src/log/partition/give_up.rs, `write_epoch`). That takes another tree's slot for its own,
+same name for its new log (crates/engine/admin/src/repair/recover/give_up.rs, `write_epoch`). That takes another tree's slot for its own,
 since it checks only that the key holds no fence.
 
 Expected: each tree has its own nodes, and no other tree's.

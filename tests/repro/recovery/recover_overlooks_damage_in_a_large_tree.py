@@ -1,7 +1,7 @@
 """A merged file of a tree of over 64 MiB has a flipped bit. The operator runs `rootline recover`.
 
 Promise: it exits with 1 if other damage remains.
-Cause: crates/engine/src/recover/remains.rs only lists the files of such a tree, since a failover waits for it.
+Cause: crates/engine/admin/src/repair/recover/remains.rs only lists the files of such a tree, since a failover waits for it.
 Expected: it exits as `verify` does.
 --control damages nothing."""
 

@@ -2,7 +2,7 @@
 partition gets its first appends and its first merge.
 
 Promises R1, R8 and F1: the command may run beside a busy cluster, says what it has given up, and a late request costs only time.
-Cause: crates/engine/src/log/partition/lost_manifest.rs, give_up_stray_files, takes a listing of several stores for one moment,
+Cause: crates/engine/storage/src/partition/lost_manifest.rs, give_up_stray_files, takes a listing of several stores for one moment,
 and so sees a data file with no manifest. Its empty manifest is refused, but it ignores that and reports the loss. No node is lost.
 Expected: the command reports no loss.
 --control answers the listing at once."""

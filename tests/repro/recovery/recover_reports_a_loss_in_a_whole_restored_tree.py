@@ -3,7 +3,7 @@
 
 Promise: docs/operating/recovery.md says that `--repair` rebuilds the manifest of a young partition, and the changelog that `recover` gives up
 nothing for a lost manifest and counts truly.
-Cause: crates/engine/src/log/partition, `manifest_by_receipts`, needs a receipt, and a restored log has only plain fences. `plan` then
+Cause: crates/engine/storage/src/partition, `manifest_by_receipts`, needs a receipt, and a restored log has only plain fences. `plan` then
 takes the log's end for a gap, although `ends/0` and the descriptor's `restores` say that it ends there.
 Right: `--repair` writes the manifest again, and no loss is reported.
 --control opens a stream first, which writes a receipt."""

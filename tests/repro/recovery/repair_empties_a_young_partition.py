@@ -3,7 +3,7 @@ docs/operating/recovery.md advises, the operator runs `verify --repair`. That ca
 `rootline recover` (--recover) does the same, and says that the logs have no gap. The collector then deletes the slots.
 
 Promise B1, and docs/operating/recovery.md: `verify` never gives up an append, and `recover` reports and sets aside what it gives up.
-Cause: crates/engine/src/log/partition/receipts.rs, note_first_epoch, writes `ends/P` as a restore does.
+Cause: crates/engine/storage/src/partition/receipts.rs, note_first_epoch, writes `ends/P` as a restore does.
 lost_fence.rs, epoch_that_begins_after, takes that for the record of a restored log, and writes a fence in the receipt's place.
 Expected: all nodes, `corrupt`, or a recovery that says what it gave up.
 --control loses only the manifest."""

@@ -3,7 +3,7 @@ mends it. The manual's next steps are an older version, and then a drop and a re
 Deleting the damaged object would save them all, and nothing says so.
 
 Promise R7. The table in docs/operating/recovery.md says of a manifest that is "damaged or lost" that `--repair` rebuilds that of a young partition.
-Cause: crates/engine/src/log/partition/rebuild.rs, `manifest_by_receipts`, gives up if the store lists a manifest, sound or not.
+Cause: crates/engine/admin/src/repair/mend/manifests.rs, `manifest_by_receipts`, gives up if the store lists a manifest, sound or not.
 Right: the repair sets the damaged one aside, and writes it again from the logs.
 --control deletes the manifest instead."""
 

@@ -2,7 +2,7 @@
 the next append `verify` calls it damaged again. That repeats for as long as the node runs.
 
 Promise, docs/operating/recovery.md: `--repair` mends a damaged object under `births/`.
-Cause: `repair` in crates/engine/src/verify/logs.rs only fences the log. The node's next log has the same birth.
+Cause: `repair` in crates/engine/admin/src/verify/logs.rs only fences the log. The node's next log has the same birth.
 Right: the tree stays sound after its repair. --control damages nothing."""
 
 from rig_recovery import *

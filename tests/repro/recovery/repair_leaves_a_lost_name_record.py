@@ -3,7 +3,7 @@ the tree is gone in silence: `recover` and `backup --all` exit with 0 without it
 
 Promise: docs/operating/recovery.md says that `--repair` writes a small record that repeats others again, whether it is damaged or lost, and
 docs/internals/promises.md that a lost descriptor gives `corrupt`.
-Cause: crates/engine/src/verify/records.rs, `flaws`, looks at that record only `if_damaged`. The same holds for `ends/P`, `watermark`,
+Cause: crates/engine/admin/src/verify/records.rs, `flaws`, looks at that record only `if_damaged`. The same holds for `ends/P`, `watermark`,
 `names/NAME` and a project's copy.
 Right: `--repair` writes it again.
 --control damages the record in place of deleting it."""

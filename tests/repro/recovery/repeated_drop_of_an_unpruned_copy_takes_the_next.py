@@ -2,7 +2,7 @@
 snapshot. A repeat of the drop, with the first copy's incarnation and revision, then gets 200 and drops the second.
 
 Promise W2: a drop that names its incarnation never drops a successor. docs/guides/retention.md gives 404 for another tree of the name.
-Cause: crates/engine/src/format/descriptor.rs, `restore_as`, disowns the incarnations from before a pruning only if the restored tree gets
+Cause: crates/engine/base/src/format/descriptor.rs, `restore_as`, disowns the incarnations from before a pruning only if the restored tree gets
 another id than the backup's. Here both copies keep theirs, so `is_or_was` takes the first for the second's past. The revision does not
 help, since the second has the first's among its own, and a policy's pruning is no conflict for a drop.
 Right: the repeat gets 404, and the tree stays.

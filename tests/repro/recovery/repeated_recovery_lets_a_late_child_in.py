@@ -2,7 +2,7 @@
 Meanwhile another owner's write of a slot is slow. It holds a child of a node that was given up, and is acknowledged afterwards.
 
 Promises B4 and F9, and docs/operating/recovery.md: no append is acknowledged on a lost parent, and the command may be killed and run again.
-Cause: crates/engine/src/recover/mod.rs, run_round, calls stop_late_children only if the same process has made the cut.
+Cause: crates/engine/admin/src/repair/recover/mod.rs, run_round, calls stop_late_children only if the same process has made the cut.
 Expected: the child is refused, or else its path is whole.
 --control lets the first run finish."""
 

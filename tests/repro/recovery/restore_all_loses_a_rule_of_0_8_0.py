@@ -2,7 +2,7 @@
 `backup --all` exits with 0. `restore --all` into an empty store also does, but leaves the second rule out. So one bug shows as two.
 
 Promises R4 and T8: a backup includes its project's rules. The changelog says that `restore` leaves out no rule in silence.
-Cause: crates/engine/src/format/project.rs, `merge`: rules of format 8 have the order 0 for good, also in a record of format 9, and of two
+Cause: crates/engine/base/src/format/project.rs, `merge`: rules of format 8 have the order 0 for good, also in a record of format 9, and of two
 lists for one scope the one that is there stays. So the first tree in the alphabet decides, which is the dropped one with the oldest backup.
 Right: the restored tree has both rules. The old records' versions tell which list is the later.
 --control upgrades before it adds the second rule."""

@@ -1,7 +1,7 @@
 """The backups' bucket denies the object `snapshot` of one tree. `restore --all` then restores no tree at all. It used to restore the others.
 
 Promise, docs/operating/recovery.md: `--all` restores every tree that has a finished backup there. One that fails does not stop the others.
-Cause: crates/engine/src/backup/mod.rs, `newest_first`, reads every snapshot first, and ends the command at any error but `corrupt`.
+Cause: crates/engine/admin/src/backup/mod.rs, `newest_first`, reads every snapshot first, and ends the command at any error but `corrupt`.
 Right: the other trees are restored, and the command names the one that is not.
 --control denies nothing."""
 

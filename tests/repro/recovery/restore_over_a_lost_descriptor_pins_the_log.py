@@ -2,7 +2,7 @@
 But the dead log that its earlier incarnation shared with other trees is no longer collected.
 
 Promise F5: after faults no garbage remains. The changelog says that damaged trees do not keep a log from being collected.
-Cause: crates/engine/src/backup/restore.rs, `restore_after`, takes a lost descriptor for a free name. Unlike a drop, it neither closes the
+Cause: crates/engine/admin/src/backup/restore.rs, `restore_after`, takes a lost descriptor for a free name. Unlike a drop, it neither closes the
 earlier incarnation's manifests nor retires it, and it overwrites the name's second record, by which a drop would have found it.
 Right: the restore ends the earlier incarnation as a drop does, or refuses until the tree has been dropped.
 --control drops the tree first."""

@@ -4,7 +4,7 @@ Promises E1 and F6: closing is final, and one lost object gives no wrong answer.
 
 A partition's manifest is lost before its first merge, and the close reaches a node that has not read it.
 
-Cause: crates/engine/src/catalog/closing.rs, `end_epochs`, only reloads each manifest. With no data file and no watermark, a
+Cause: crates/engine/storage/src/catalog/closing.rs, `end_epochs`, only reloads each manifest. With no data file and no watermark, a
 lost one reads as empty, so no epoch is ended. A proof would find the receipt, as a drop's does. The owner goes on until
 it rereads the descriptor, which takes up to 6 s.
 

@@ -3,7 +3,7 @@
 Promises B7, H5 and docs/internals/promises.md: "A read that fails, is garbled or denies a listed object never counts as an
 absence or as damage." The store loses nothing.
 
-Cause: `fences` in crates/engine/src/backup/files.rs leaves out a listed fence for which `slot_nonce` gives `None`.
+Cause: `fences` in crates/engine/admin/src/backup/files.rs leaves out a listed fence for which `slot_nonce` gives `None`.
 The check of the copy then misses it, and `Retention::lead` records damage.
 
 Right result: the pruning waits, and ends once the store gives the object. With --control the store answers 500.

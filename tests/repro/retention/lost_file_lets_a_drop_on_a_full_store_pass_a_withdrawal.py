@@ -2,7 +2,7 @@
 finds room and is confirmed. The command's repeat then drops the whole tree.
 
 Promise: docs/guides/retention.md#late-and-repeated-requests, and one lost object deletes nothing else.
-Cause: `make_room_to_drop` in crates/engine/src/jobs/collect.rs sees the withdrawal and deletes nothing, but the reply still says
+Cause: `make_room_to_drop` in crates/engine/storage/src/jobs/collect.rs sees the withdrawal and deletes nothing, but the reply still says
 that the store is full. Clients take that for a drop that has begun.
 Right: the drop is refused, and the tree stays. The control loses no file.
 """

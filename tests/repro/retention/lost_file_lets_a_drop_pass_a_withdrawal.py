@@ -3,7 +3,7 @@
 
 Promise: docs/guides/retention.md#late-and-repeated-requests ("409 `conflict`, and it never takes effect"), and one lost object
 deletes nothing else.
-Cause: `may_have_made_room` in crates/engine/src/jobs/collect.rs takes any missing file for a begun drop, and both clients
+Cause: `may_have_made_room` in crates/engine/storage/src/jobs/collect.rs takes any missing file for a begun drop, and both clients
 then leave out the revision after any retry, although no attempt has met a full store.
 Right: the drop is refused, and the tree stays. The control loses no file.
 """

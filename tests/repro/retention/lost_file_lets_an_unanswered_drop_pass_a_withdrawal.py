@@ -2,7 +2,7 @@
 `rootline retain --forever` is confirmed, and then the client's repeat drops the whole tree.
 
 Promise: docs/guides/retention.md#late-and-repeated-requests, and one lost object deletes nothing else.
-Cause: `may_have_made_room` in crates/engine/src/jobs/collect.rs takes any missing file for a begun drop, and both clients
+Cause: `may_have_made_room` in crates/engine/storage/src/jobs/collect.rs takes any missing file for a begun drop, and both clients
 leave out the revision after an attempt without a reply. For Python, any broken or refused connection is one.
 Right: the drop is refused, and the tree stays. The control loses no file.
 """

@@ -3,7 +3,7 @@
 Promises E7, F1 and docs/guides/retention.md#policies: "A batch that reaches a node starts the time anew, even if it waits or
 is refused." The one node that the writer knows loses its way to the store.
 
-Cause: `Retention::expire` in crates/engine/src/retention/policy.rs asks only `roster.serving()` for their last
+Cause: `Retention::expire` in crates/engine/admin/src/retention/policy.rs asks only `roster.serving()` for their last
 batches. A node that refuses batches because it is in trouble is suspended, and so is not asked.
 
 Right result: the tree stays while such batches come. With --control the node keeps the store, and refuses the

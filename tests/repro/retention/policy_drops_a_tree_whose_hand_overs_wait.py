@@ -4,7 +4,7 @@ Promises B1, E7 and docs/guides/retention.md#policies: "A batch that reaches its
 refused." It takes no fault. A worker sends a hand-over straight to the only ingest node, whose parent a slower worker
 has not sent yet, and gets the retryable `parent_pending`.
 
-Cause: `Ingest::run_here` in crates/engine/src/ingest/mod.rs notes `last_batch` only for `Append` and `HandOver`. A
+Cause: `Ingest::run_here` in crates/engine/ingest/src/ingest/mod.rs notes `last_batch` only for `Append` and `HandOver`. A
 batch that is refused while it waits for its parents has only caused an `AwaitSaved`.
 
 Right result: the tree stays while such batches come. With --control the batch gets `sequence_gap` instead.

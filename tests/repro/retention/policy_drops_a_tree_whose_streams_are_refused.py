@@ -4,7 +4,7 @@ Promises E7, F1 and docs/guides/retention.md#policies: "Time counts only while .
 store throttles the writes of the log's slots. A job that comes back must open a stream before it can send a batch,
 and is told again and again to retry.
 
-Cause: `Retention::attendance` in crates/engine/src/retention/attendance.rs judges an owner by a probe under another
+Cause: `Retention::attendance` in crates/engine/admin/src/retention/attendance.rs judges an owner by a probe under another
 key, and not by its failing takeovers and commits. `Node::note_batch` is not called for an opening.
 
 Right result: the tree stays. With --control the writer sends a batch of an earlier stream instead.

@@ -3,7 +3,7 @@
 Promise docs/guides/retention.md#policies: "A writer that comes back before the close keeps the tree open." It takes no
 fault. A job starts shortly before the time is up, opens its stream, and needs a moment for its first batch.
 
-Cause: crates/engine/src/retention/policy.rs counts only nodes and batches. An opening puts a policy off only if it
+Cause: crates/engine/admin/src/retention/policy.rs counts only nodes and batches. An opening puts a policy off only if it
 causes a takeover while that is already due.
 
 Right result: an opening starts the time anew. With --control the writer also sends a node at once.

@@ -3,7 +3,7 @@ Seconds later the query and the ingest node are restarted, one by one, and then 
 The policy goes on with its old count, and drops the tree well before its time since that stream.
 
 Promise: docs/guides/retention.md says that opening a stream starts the time anew, and that only a call in the last second before its node ends may be missed.
-Cause: crates/engine/src/retention/reports.rs. Only a running keeper collects the nodes' batches, and `Idle` counts only nodes, so a stored
+Cause: crates/engine/admin/src/retention/reports.rs. Only a running keeper collects the nodes' batches, and `Idle` counts only nodes, so a stored
 opening changes nothing. A node that ends hands its batches to nobody, and its successor vouches for a time that it has not seen.
 Right: the time starts anew. A node could do that itself when no keeper has asked, or the count could include streams.
 --control restarts no node but the compact node."""

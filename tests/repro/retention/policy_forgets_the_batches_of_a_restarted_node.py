@@ -4,7 +4,7 @@ restarts that node in order, and the policy drops the tree within seconds of the
 Promises E7, F1 and docs/guides/retention.md#policies: "A batch that reaches a node starts the time anew, even if it waits or
 is refused."
 
-Cause: only that node's memory has these batches. `count_idle_time` in crates/engine/src/retention/policy.rs asks only
+Cause: only that node's memory has these batches. `count_idle_time` in crates/engine/admin/src/retention/policy.rs asks only
 the owners, so the policy becomes due. `expire` fails while the node cannot answer, but leaves the policy due, and acts
 as soon as the node has given up its seat.
 

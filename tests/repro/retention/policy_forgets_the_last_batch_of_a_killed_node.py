@@ -1,7 +1,7 @@
 """A node refuses a batch, and is killed and restarted before the policy's keeper has asked it. The policy drops the tree as if no writer had come.
 
 Promises E7, and docs/guides/retention.md#policies: "A batch that reaches a node starts the time anew, even if it waits or is refused."
-Cause: only that node's memory has the batch until `ask_for_reports` in crates/engine/src/retention/reports.rs fetches it, twice a
+Cause: only that node's memory has the batch until `ask_for_reports` in crates/engine/admin/src/retention/reports.rs fetches it, twice a
 second. The keeper is paused for the moment of the batch, so that its turn cannot come in between.
 Right: the tree stays for the policy's time after the batch. The control kills the node a few seconds later.
 The batch is still missed, but the time in which the tree is due makes up for it. For a tree that is due already, docs/reference/limits.md applies.

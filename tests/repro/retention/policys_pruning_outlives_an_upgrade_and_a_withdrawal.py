@@ -4,7 +4,7 @@ Promises E9 and docs/guides/retention.md#policies: `--forever` "also ends a prun
 given up once all nodes have been down together. The cluster is stopped for the upgrade while a policy prunes. The
 policy is withdrawn on the new release, before any compact node has started.
 
-Cause: format 8 removes the policy when its pruning begins, so `From<OldLife>` in crates/engine/src/format/old/life.rs
+Cause: format 8 removes the policy when its pruning begins, so `From<OldLife>` in crates/engine/base/src/format/old/life.rs
 gives a pruning that looks like an administrator's.
 
 Right result: the tree keeps its nodes, or the withdrawal fails. With --control the first nodes are of this release.

@@ -4,7 +4,7 @@ Promises B1 and docs/guides/retention.md#late-and-repeated-requests: a request t
 `conflict`, and it never takes effect". The store is full until the drop has made room. `rootline retain --forever`
 gets that room first, as any change of the tree may that is waiting for it, and is confirmed.
 
-Cause: `Node::drop_tree` calls `make_room_to_drop` in crates/engine/src/jobs/collect.rs, which deletes a live tree's
+Cause: `Node::drop_tree` calls `make_room_to_drop` in crates/engine/storage/src/jobs/collect.rs, which deletes a live tree's
 files. Its next attempt to write checks the revision again, and gives up although the files are gone.
 
 Right result: the drop is refused and the tree is whole, or the drop succeeds. With --control the drop's write is

@@ -5,7 +5,7 @@ docs/guides/retention.md#late-and-repeated-requests ("409 `conflict`, and it nev
 the deletes, as one with versioning does, so the drop gets a 503 and the command repeats it. Then the store has room,
 and `rootline retain --forever` comes first and is confirmed.
 
-Cause: `make_room_to_drop` in crates/engine/src/jobs/collect.rs forgets the revision only within one attempt. The
+Cause: `make_room_to_drop` in crates/engine/storage/src/jobs/collect.rs forgets the revision only within one attempt. The
 client's next attempt names it again.
 
 Right result: the drop is refused and the tree is whole, or the drop succeeds. With --control nobody changes the tree.

@@ -3,7 +3,7 @@
 Promise: docs/guides/retention.md#policies, "If the policy removes nodes while the command runs, the command fails."
 It takes a gateway that answers 504 for some seconds, which the command waits out.
 
-Cause: `set_policy` in crates/engine/src/node/retention.rs sees an `Expiry` only after the revision that the command has
+Cause: `set_policy` in crates/engine/node/src/node/retention.rs sees an `Expiry` only after the revision that the command has
 read. If that first read is the request that is held up, the pruning is before it, and nothing tells the caller.
 
 Right result: the command fails, or says that the tree was pruned. With --control the gateway works.

@@ -4,7 +4,7 @@ Promises B1, E9 and docs/internals/promises.md#a-store-that-loses-writes: "Reten
 needs every node that has seen the lost write to be killed. Here the store loses its last write, and the node that
 made it does not find the store afterwards, as if it still had the failed primary's address.
 
-Cause: `Retention::confirm_uptime` in crates/engine/src/retention/policy.rs asks only `roster.serving()`, and a member
+Cause: `Retention::confirm_uptime` in crates/engine/admin/src/retention/policy.rs asks only `roster.serving()`, and a member
 that is suspended or unseated before `read_back_later` has ended leaves the uptime as it is.
 
 Right result: the policy is held, or waits for that node. With --control the node finds the store again.

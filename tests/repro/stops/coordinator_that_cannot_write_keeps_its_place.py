@@ -3,7 +3,7 @@ The new one never gets a seat, so appends stop for as long as the fault lasts, a
 The 100 bytes stand for a packet's size, which the roster of a larger cluster passes.
 
 Promises: F1 and F3 (a half cut off node costs time).
-Cause: after a failed write of the roster, the coordinator compares only reads (engine/src/cluster/membership/lead.rs, `compare_reads`).
+Cause: after a failed write of the roster, the coordinator compares only reads (crates/engine/cluster/src/cluster/membership/lead.rs, `compare_reads`).
 Its test of the store is smaller, and only ingest nodes hold trials. No member campaigns while the coordinator answers its calls.
 Expected: another node coordinates, and appends go on.
 --control loses all of its uploads, which is noticed.

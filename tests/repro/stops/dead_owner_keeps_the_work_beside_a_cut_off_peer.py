@@ -3,7 +3,7 @@
 Of two ingest nodes, the coordinator cannot call one, which is suspended. All others reach it. Then the second is killed.
 Every append gets 503 until a minute after the cut, when the first has lost its seat and asks for one as a newcomer.
 
-Cause: the work goes to the role's last seat (engine/src/cluster/roster.rs, `last_resorts`), which is that of the node suspended last: the dead one.
+Cause: the work goes to the role's last seat (crates/engine/cluster/src/cluster/roster.rs, `last_resorts`), which is that of the node suspended last: the dead one.
 `seat_newcomers` in cluster/coordinator.rs passes over a member that has a seat (`is_taken`), so `is_last_hope` does nothing for it.
 
 Expected: appends resume within seconds. --control stops the second node with SIGTERM, so that it gives its seat up.

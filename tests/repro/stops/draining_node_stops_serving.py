@@ -4,7 +4,7 @@
 2. A draining query node stops following the roster. If the coordinator, an ingest node, dies meanwhile, it goes on
    sending appends to the dead address until it exits, though the other nodes have taken over within seconds (F3).
 
-Cause: engine/src/cluster/membership/mod.rs. `leave` gives up the seat at once, even the last of its role; and
+Cause: crates/engine/cluster/src/cluster/membership/mod.rs. `leave` gives up the seat at once, even the last of its role; and
 `should_campaign` is false once the node has left, so it never reads the store for a new coordinator.
 
 Expected: appends get 200 until the drain's end. --control sends no SIGTERM, and kills the coordinator all the same.

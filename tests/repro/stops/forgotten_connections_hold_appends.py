@@ -3,7 +3,7 @@
 An append through the query node then waits for 28 s.
 
 Promise F6: a broken link between two nodes costs little time.
-Cause: the call rides a kept connection, and the probe of its link a new one (engine/src/cluster/messenger.rs, `find_way`).
+Cause: the call rides a kept connection, and the probe of its link a new one (crates/engine/cluster/src/cluster/messenger.rs, `find_way`).
 
 Expected: the append is saved within 15 s. --control forgets nothing.
 """

@@ -3,7 +3,7 @@
 `GET /v1/trees` then answers 200 with no trees, and `rootline trees` exits with 0. Every other call gets 503.
 
 Promises: B7 and F9 (an outage gives retryable errors, never a wrong answer). CHANGELOG.md: a gateway's page counts as an outage.
-Cause: any XML element parses as a listing with no objects (engine/src/store/listing.rs), and `Catalog::live_names` reads nothing else.
+Cause: any XML element parses as a listing with no objects (crates/engine/cluster/src/store/listing.rs), and `Catalog::live_names` reads nothing else.
 
 Expected: the tree is listed, or the call gets 503. --control sends the same page with 503.
 """

@@ -4,7 +4,7 @@ An ingest node stops taking new connections, and its open ones go on. A stateful
 a name that no longer resolves. Here a forwarder at its advertised address stops listening.
 No client and no other node can reach it, and each append to its streams gets 503, beside two sound ingest nodes.
 
-Cause: the coordinator's probe (engine/src/cluster/membership/answer.rs) reuses one open connection five times a second,
+Cause: the coordinator's probe (crates/engine/cluster/src/cluster/membership/answer.rs) reuses one open connection five times a second,
 and server/src/transport/lines.rs closes only those that have been idle for 30 s. So the node always counts as heard.
 What the others find out (`Way::None` in cluster/messenger.rs) reaches no coordinator.
 

@@ -4,7 +4,7 @@ Another writer's large batch through that query node then gets 503 after 14 s, a
 
 Promise F6: a broken link between two nodes costs little time.
 Cause: a batch on its way fills the width, and a second may go beside it only up to 1 MiB, or while fewer than two are on their way
-(engine/src/cluster/forwards.rs, `admit`). Nothing ever takes a batch for lost.
+(crates/engine/cluster/src/cluster/forwards.rs, `admit`). Nothing ever takes a batch for lost.
 
 Expected: each other append is saved within 8 s. --control loses nothing.
 """

@@ -4,7 +4,7 @@ A cluster has two stores, and one of its three ingest nodes loses its way to the
 witness and some objects of every partition are there. But it stays in the roster, so a third of the streams save nothing, beside
 two sound ingest nodes.
 
-Cause: the test of a node's way to the store (engine/src/cluster/membership/store_check.rs, `until_some_key_works`) passes as soon as
+Cause: the test of a node's way to the store (crates/engine/cluster, `until_some_key_works`) passes as soon as
 any one of its random keys works, and half of them lie in the store that it still reaches.
 
 Expected: the partition moves, and the batch is saved. --control cuts it off from both stores, which is noticed.

@@ -3,7 +3,7 @@
 One of three ingest nodes gets 20 KB/s to the store, and the others keep their full links. A batch of 1 MB to one of its
 streams is not saved for about a minute, and all that time the node stays in the roster, with /healthz 200.
 
-Cause: the only test of a node's way to the store (engine/src/store/liveness.rs, `works_within`) writes a few bytes, which pass at
+Cause: the only test of a node's way to the store (crates/engine/cluster/src/store/liveness.rs, `works_within`) writes a few bytes, which pass at
 once beside the commit. A commit that has been on its way for a long time is no part of the report in cluster/membership/store_check.rs.
 
 Expected: the partition moves, and the batch is saved within seconds. --control cuts the link to 1 byte a second, which is noticed.

@@ -4,7 +4,7 @@ The way from one of three ingest nodes to the store passes small requests and fa
 with a wrong MTU does. The node gives each commit up, takes the partition over again, whose fence is small, and fails the next.
 It stays in the roster with /healthz 200, so a third of the streams save nothing, beside two sound ingest nodes.
 
-Cause: the test of a node's way to the store (engine/src/store/liveness.rs, `works_within`) writes a few bytes, and commits that
+Cause: the test of a node's way to the store (crates/engine/cluster/src/store/liveness.rs, `works_within`) writes a few bytes, and commits that
 were given up are no part of what the node reports (cluster/membership/store_check.rs).
 
 Expected: the partition moves, and the batch is saved. --control fails the small uploads too, which is noticed.

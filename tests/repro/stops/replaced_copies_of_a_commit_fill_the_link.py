@@ -4,7 +4,7 @@ One batch of 24 MB goes over a link of 1.5 MB/s, which needs 16 s, or 32 s besid
 goes on sending, so the commit shares the link with ever more of them, and takes minutes. One that needs over about 30 s by itself
 passes the 280 s after which the owner gives the partition up, and is never saved.
 
-Cause: engine/src/store/traffic/mod.rs aborts `only_copy`, which only drops the request's future. Hyper has the whole body in its
+Cause: crates/engine/cluster/src/store/traffic/mod.rs aborts `only_copy`, which only drops the request's future. Hyper has the whole body in its
 buffer by then, and flushes that before it closes the connection (server/src/store/connector.rs).
 
 Expected: at most two uploads at a time, and the batch is saved. --control gives the link 30 MB/s.

@@ -4,7 +4,7 @@ The coordinator, a compact node, cannot call the only ingest node. Clients, the 
 Then the ingest node restarts. From there on every append gets 503 "another node is at ... now", even at the ingest node itself,
 whose /healthz is 200, for as long as that one link is cut.
 
-Cause: heartbeats and probes take no detour (engine/src/cluster/messenger.rs, `ask_directly`), so the new life gets no seat
+Cause: heartbeats and probes take no detour (crates/engine/cluster/src/cluster/messenger.rs, `ask_directly`), so the new life gets no seat
 (coordinator.rs, `seat_newcomers`), and the dead life stays the role's last resort (`forget`) although another answers at its address.
 
 Expected: appends resume after the restart. --control has the cut and no restart.

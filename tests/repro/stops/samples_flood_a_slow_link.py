@@ -4,7 +4,7 @@
 nothing is saved for 10 s or more at a time, though the link is never down.
 
 Promises: F12 (a full link does not stop appends) and M11 (slowness adds no load). CHANGELOG.md: forwarded batches are saved at the link's rate.
-Cause: a sample is a few packets, which TCP sends at once, whatever its share (engine/src/cluster/forwards.rs, `sample`). So it takes about
+Cause: a sample is a few packets, which TCP sends at once, whatever its share (crates/engine/cluster/src/cluster/forwards.rs, `sample`). So it takes about
 one queue's time, and each that arrives doubles the width, with no bound. Then a batch that is given up within 2 s counts as a quick
 arrival (`Passage::drop`), which keeps the width up while all are sent again.
 

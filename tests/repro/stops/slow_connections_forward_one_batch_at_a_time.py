@@ -3,7 +3,7 @@
 With 0.5.1 all are saved in 3 s. Now they go one at a time, and most get 503 after 14 s, "the link is too slow", while it is nearly idle.
 
 Promise B7 allows refusals under overload or outage, and here is neither. CHANGELOG.md: forwarded batches are saved at the link's rate.
-Cause: the width grows only with an arrival within 2 s (engine/src/cluster/forwards.rs, `Passage::drop`). If one batch alone takes longer, a second is never tried beside it.
+Cause: the width grows only with an arrival within 2 s (crates/engine/cluster/src/cluster/forwards.rs, `Passage::drop`). If one batch alone takes longer, a second is never tried beside it.
 
 Expected: all are saved at the first try. --control does not limit the connections.
 """

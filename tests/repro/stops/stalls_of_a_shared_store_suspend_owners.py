@@ -3,7 +3,7 @@
 Two stores each hold one request in five for 5 s, whoever sends it. Copies of requests hide that from the writers, until a sound
 owner is suspended. The appends to its partitions then wait for a takeover on those same stores.
 
-Cause: a trial sends one upload to each store, and no copy (engine/src/store/liveness.rs, `uploads_by`). So one stalled request fails
+Cause: a trial sends one upload to each store, and no copy (crates/engine/cluster/src/store/liveness.rs, `uploads_by`). So one stalled request fails
 it, and an owner that is unlucky twice, around a peer that is not, takes itself for outdone (cluster/membership/trial.rs, `is_outdone`).
 
 Expected: all go on serving. --control has no stalls.

@@ -3,7 +3,7 @@
 The newcomer deletes their witnesses, although they serve in the roster. Each exits at its next request, and says wrongly that
 the store "has lost a write". F1 names only a clock that is a day wrong, but no document says that a larger step costs nodes.
 
-Cause: engine/src/store/witness.rs, `delete_ended`, goes by the objects' times alone, and spares no member of the roster.
+Cause: crates/engine/cluster/src/store/witness.rs, `delete_ended`, goes by the objects' times alone, and spares no member of the roster.
 
 Expected: the query node answers. --control moves the clock by one day.
 """

@@ -3,7 +3,7 @@
 The coordinator cannot call the only working ingest node, which all others reach. A second one has a wrong --advertise, and so no seat.
 The first is killed and starts again. From then on every append gets 503.
 
-Cause: in the gap, `is_last_hope` (engine/src/cluster/coordinator.rs) seats the second, without asking whether any member can reach it.
+Cause: in the gap, `is_last_hope` (crates/engine/cluster/src/cluster/coordinator.rs) seats the second, without asking whether any member can reach it.
 Its heartbeats then make it a living rival, so the first gets no seat again.
 
 Expected: appends resume. --control has no second node.

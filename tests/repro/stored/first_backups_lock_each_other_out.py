@@ -1,7 +1,7 @@
 """A tree that `copy-paths` fills and its restored copy are each backed up for the first time to one empty prefix, at the same time.
 
 Promise: deploying.md, Backup: "Of runs that overlap, even of a tree and its restored copy, one commits and the others exit with 75."
-Cause: engine/src/backup/save.rs. With no snapshot to write again, nothing decided between the runs before both had committed their records.
+Cause: crates/engine/admin/src/backup/save.rs. With no snapshot to write again, nothing decided between the runs before both had committed their records.
 Expected: one run exits with 0, and so does the next backup of its tree.
 --control gives the restored copy a plain append in place of a copy.
 """

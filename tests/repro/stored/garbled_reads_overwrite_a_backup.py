@@ -2,7 +2,7 @@
 backup's slots are garbled, the same way every time. It takes them for damaged, and writes its own over them.
 
 Promises: deploying.md, Backup: "The last snapshot stays whole", and "A backup that exits with 0 can be restored".
-Cause: engine/src/backup/shelf.rs replaced what read as damaged before its own commit.
+Cause: crates/engine/admin/src/backup/shelf.rs replaced what read as damaged before its own commit.
 Expected: the committed backup is restored.
 --control garbles nothing.
 """

@@ -1,7 +1,7 @@
 """Two backups of a tree with records of copies overlap. The first stalls just before it commits the records, until the second has come as far.
 
 Promise: deploying.md, Backup: "Of runs that overlap, even of a tree and its restored copy, one commits and the others exit with 75."
-Cause: engine/src/backup/records.rs. The second run has stopped the first at the tree's record, and the first then stops it at the records'.
+Cause: crates/engine/admin/src/backup/records.rs. The second run has stopped the first at the tree's record, and the first then stops it at the records'.
 Expected: a run exits with 0, and the backup can be restored. That holds too if the second run is of the restored copy.
 --control lets the first run end before the second begins.
 """

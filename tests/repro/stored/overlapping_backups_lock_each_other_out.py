@@ -3,7 +3,7 @@ as promised. But the loser has committed its records of copies. So the prefix ha
 every backup of either exits with 1, and the snapshot never moves again. With 0.5.0 the winner goes on.
 
 Promise: deploying.md, Backup: "Of runs that overlap, even of a tree and its restored copy, one commits and the others exit with 75."
-Cause: engine/src/backup/records.rs `back_up_with_records` commits the records before the swap that decides between the runs.
+Cause: crates/engine/admin/src/backup/records.rs `back_up_with_records` commits the records before the swap that decides between the runs.
 Expected: the winner's next backup exits with 0.
 --control gives the restored copy a plain append in place of a copy.
 """

@@ -6,7 +6,7 @@ Promises: pausing a node costs time and never a right answer (F1); a late drop c
 "Each node of the source has one node in the target, however many others look like it" (docs/reference/cli.md).
 
 Cause: `drop_tree` in server/src/routes/trees.rs frees the name first, and then drops the records by the incarnation that they had before. But the next tree
-does not get records of its own: `Records::open` (cli/src/import/copy/records.rs) and `restore_records` (engine/src/backup/records.rs) adopt those that are there.
+does not get records of its own: `Records::open` (cli/src/import/copy/records.rs) and `restore_records` (crates/engine/admin/src/backup/records.rs) adopt those that are there.
 
 Expected: the two runs are two nodes in the target.
 --control wakes the node before the next tree is made."""

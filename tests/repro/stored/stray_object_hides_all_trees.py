@@ -1,7 +1,7 @@
 """One foreign object under `catalog/`, such as the .DS_Store that a copy through a Mac leaves, makes `trees` and `status` fail for the whole cluster.
 
 Promise (api.md): `GET /v1/trees` lists the trees; `corrupt` means that a stored object is damaged. None is, and the advised `verify` finds nothing.
-Cause: `live_names` in engine/src/catalog/directory.rs loads every listed key as a descriptor, even one that cannot be a tree's name.
+Cause: `live_names` in crates/engine/storage/src/catalog/directory.rs loads every listed key as a descriptor, even one that cannot be a tree's name.
 Expected: the tree is listed.
 """
 

@@ -2,8 +2,8 @@
 a store whose project has some other rule, and its own is left out.
 
 Promise T8, and docs/guides/triage.md#projects: a restore adds the rules that the store lacks, and undoes no later change.
-Cause: crates/engine/src/format/old/project.rs turns an emptied list into no entry at all. `ProjectRecord::merge` in
-crates/engine/src/format/project.rs takes rules without a time only if their scope has no entry, even a timed one of another rule.
+Cause: crates/engine/base/src/format/old/project.rs turns an emptied list into no entry at all. `ProjectRecord::merge` in
+crates/engine/base/src/format/project.rs takes rules without a time only if their scope has no entry, even a timed one of another rule.
 Right: the removed rule stays away, and the saved one arrives. The control removes after the upgrade, and adds after the restore.
 """
 

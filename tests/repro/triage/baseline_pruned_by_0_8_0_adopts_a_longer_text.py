@@ -2,7 +2,7 @@
 adds to the one that 0.8.0 gave to both.
 
 Promises T2 and T3: `ongoing` means that both trees have the bug.
-Cause: `was_misread` in crates/engine/src/triage/regrouping.rs takes a text that has only become longer for a renaming.
+Cause: `was_misread` in crates/engine/query/src/triage/regrouping.rs takes a text that has only become longer for a renaming.
 Right: in doubt the gate fails. The control's pruning keeps the crashes.
 """
 

@@ -2,7 +2,7 @@
 have merged the two, and the gate passes it.
 
 Promises T2 and T3: `ongoing` means that both trees have the bug.
-Cause: `may_be_a_part` in crates/engine/src/triage/regrouping.rs knows of finer rules, but not of a release's finer steps.
+Cause: `may_be_a_part` in crates/engine/query/src/triage/regrouping.rs knows of finer rules, but not of a release's finer steps.
 Right: the baseline is refused, as it is after a `keep` rule. The control's pruning keeps the crashes.
 """
 

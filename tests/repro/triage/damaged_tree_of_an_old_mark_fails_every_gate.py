@@ -2,7 +2,7 @@
 of two other, sound nights fails with `corrupt`.
 
 Promise T3, and a damaged file fails only the questions that need it. A dropped marked tree fails none.
-Cause: `marks_by_bug` in crates/engine/src/triage/marks.rs reads the tree of each old `fixed` to guess its heirs, and
+Cause: `marks_by_bug` in crates/engine/query/src/triage/marks.rs reads the tree of each old `fixed` to guess its heirs, and
 `summary_of` excuses only `unknown_tree` and `removed`.
 Right: the gate passes. The control loses no file.
 """

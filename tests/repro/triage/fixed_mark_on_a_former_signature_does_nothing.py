@@ -2,7 +2,7 @@
 where it was seen. The command only warns, and the gate passes the bug's return.
 
 Promises T3 and T7: a fixed bug that has returned fails the gate.
-Cause: `Triage::mark` in crates/engine/src/triage/marks.rs knows former rules only from earlier marks with that signature.
+Cause: `Triage::mark` in crates/engine/query/src/triage/marks.rs knows former rules only from earlier marks with that signature.
 Right: the mark finds its bug, or is refused. In the control the bug was marked as known before the rule.
 """
 

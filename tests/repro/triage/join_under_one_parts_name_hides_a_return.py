@@ -3,7 +3,7 @@ the whole happens to have the known one's text. The gate now passes, although no
 
 Promises T3 and T7, and docs/guides/triage.md#marks: the return of a joined bug "wins over the others' marks, until you mark the
 new bug".
-Cause: `verdict` in crates/engine/src/triage/marks.rs takes any mark with the bug's signature for one `on_the_whole`, also
+Cause: `verdict` in crates/engine/query/src/triage/marks.rs takes any mark with the bug's signature for one `on_the_whole`, also
 one that was made before the rule, and drops all earlier marks.
 Right: the gate fails. In the control the two marks are made in the other order.
 """

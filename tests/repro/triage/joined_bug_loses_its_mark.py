@@ -2,7 +2,7 @@
 gate fails a known bug, and passes a fixed one that has returned.
 
 Promises T3 and T7, and docs/guides/triage.md#marks: `known` and `fixed` go to the joined bug.
-Cause: `marks_by_bug` in crates/engine/src/triage/marks.rs seeks heirs only in the compared trees, though the marked one is
+Cause: `marks_by_bug` in crates/engine/query/src/triage/marks.rs seeks heirs only in the compared trees, though the marked one is
 there. `heirs_by_text` serves only `fixed`, and applies the rule to a text whose numbers are already masked.
 Right: one signature has one status in the whole project. In the control the later night also has the marked crash.
 """

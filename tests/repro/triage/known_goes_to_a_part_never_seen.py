@@ -2,7 +2,7 @@
 HTTP 500. It is listed as `new`, but also as `known`, and the gate passes.
 
 Promise T3, and docs/guides/triage.md#marks: of a split bug, `known` goes to the parts that the marked tree has.
-Cause: `marks_by_bug` in crates/engine/src/triage/marks.rs always adds the mark's own signature to its heirs. The part that
+Cause: `marks_by_bug` in crates/engine/query/src/triage/marks.rs always adds the mark's own signature to its heirs. The part that
 the rule does not match keeps that signature.
 Right: the gate fails. In the control the rule matches both parts.
 """

@@ -2,7 +2,7 @@
 fail with "too many kinds". In 0.8.0 they answer.
 
 Promise T1, and docs/guides/triage.md: triage "needs no set-up".
-Cause: `of_tree` in crates/engine/src/query/meanings.rs has one limit for the kinds of crashes, passes and faults, though
+Cause: `of_tree` in crates/engine/query/src/query/meanings.rs has one limit for the kinds of crashes, passes and faults, though
 these commands use no passes.
 Right: all three succeed. The control has 1,000 such kinds.
 """

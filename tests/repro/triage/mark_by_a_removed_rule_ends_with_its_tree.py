@@ -2,7 +2,7 @@
 tree is dropped. The bug returns, and the gate passes.
 
 Promises T3, T7 and T8: a mark follows its crashes, and outlives drops.
-Cause: 0.8.0 stored no removed rule, so `heirs_by_time` in crates/engine/src/triage/old_marks.rs needs the marked tree. What it
+Cause: 0.8.0 stored no removed rule, so `heirs_by_time` in crates/engine/query/src/triage/old_marks.rs needs the marked tree. What it
 finds there is not stored.
 Right: the gate fails, as it did before the drop, and names the mark until that is made again. The control keeps the tree.
 """

@@ -3,7 +3,7 @@ passes.
 
 Promises T3 and T7, and docs/guides/triage.md#marks: "A mark follows its crashes when rules or a new release give them other
 signatures".
-Cause: crates/engine/src/format/old/project.rs gives an old mark only the last list of rules. `rule_history_of` and
+Cause: crates/engine/base/src/format/old/project.rs gives an old mark only the last list of rules. `rule_history_of` and
 `follow_stored` also try each beginning of that list, but only for new marks and pruned bugs.
 Right: the gate fails. In the control the rule is added after the upgrade.
 """

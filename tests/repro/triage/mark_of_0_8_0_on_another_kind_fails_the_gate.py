@@ -2,7 +2,7 @@
 batch. After the upgrade that crash, which nobody has marked, is `fixed` and has returned, and the gate fails.
 
 Promises T3 and T7. docs/guides/triage.md#marks allows such a guess only if the mark's "rules were removed", and none was.
-Cause: `heirs_by_time` in crates/engine/src/triage/old_marks.rs seeks the mark's own crashes only among the kinds of `@crash`.
+Cause: `heirs_by_time` in crates/engine/query/src/triage/old_marks.rs seeks the mark's own crashes only among the kinds of `@crash`.
 Right: the crash is `ongoing`, and the gate passes. The control's kind is `panic`.
 """
 

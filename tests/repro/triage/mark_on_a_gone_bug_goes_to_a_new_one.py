@@ -3,7 +3,7 @@ from it. The old bug is marked through tonight's tree, by the signature in tonig
 and the gate passes.
 
 Promise T3, and docs/guides/triage.md#marks: a mark follows its crashes.
-Cause: `meaning_of` in crates/engine/src/triage/marks.rs takes a signature that the named tree lacks for one of earlier
+Cause: `meaning_of` in crates/engine/query/src/triage/marks.rs takes a signature that the named tree lacks for one of earlier
 rules, although it is another bug's present one. `rule_history_of` always begins with no rules, under which both bugs
 have that signature.
 Right: the new bug has no status, and the gate fails. The control marks the old bug as known through the baseline.

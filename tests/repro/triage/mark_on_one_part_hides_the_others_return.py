@@ -3,7 +3,7 @@ fails. The rule is removed, and the gate passes the same tree, although nobody h
 
 Promises T3 and T7, and docs/guides/triage.md#marks: the return of a joined bug "wins over the others' marks, until you mark the
 new bug".
-Cause: the part's mark `replaces` the inherited one. `verdict` in crates/engine/src/triage/marks.rs applies that to the
+Cause: the part's mark `replaces` the inherited one. `verdict` in crates/engine/query/src/triage/marks.rs applies that to the
 whole bug, and not only to that part's crashes.
 Right: the gate fails. In the control the returning part has been marked as fixed once more, under the rule.
 """

@@ -2,7 +2,7 @@
 `fixed` and becomes `known` too, so the gate passes its return.
 
 Promises T3 and T7, and docs/guides/triage.md#marks: `fixed` goes to all parts, and a bug that has returned is never hidden.
-Cause: `Triage::mark` in crates/engine/src/triage/marks.rs gives a new mark the namings of all earlier marks with its
+Cause: `Triage::mark` in crates/engine/query/src/triage/marks.rs gives a new mark the namings of all earlier marks with its
 signature. So it means the whole bug from before the split, although the signature names one row of today's list.
 Right: a mark on one listed bug changes no other. In the control the rule gives both parts new signatures.
 """

@@ -4,7 +4,7 @@ passes the same tree.
 
 Promises T3 and T7, and docs/guides/triage.md#marks: the return of a joined bug "wins over the others' marks, until you mark the
 new bug".
-Cause: `meaning_of` in crates/engine/src/triage/marks.rs adds the present naming to every mark. `is_on_the_whole` is
+Cause: `meaning_of` in crates/engine/query/src/triage/marks.rs adds the present naming to every mark. `is_on_the_whole` is
 content with any naming that the present rules cannot have joined, so a mark on a former part counts as on the whole.
 Right: the gate fails. In the control the link is added before the rule is removed.
 """

@@ -2,7 +2,7 @@
 another such line, and gives it no doubt.
 
 Promises T2 and T3: `ongoing` means that both trees have the bug, and where "that cannot be ruled out" it has a `doubt`.
-Cause: `doubt_of` and `may_be_a_part` in crates/engine/src/triage/regrouping.rs hold that a new `only` rule can join bugs, but
+Cause: `doubt_of` and `may_be_a_part` in crates/engine/query/src/triage/regrouping.rs hold that a new `only` rule can join bugs, but
 never split one. It is sought in the whole body, as a `keep` rule is.
 Right: the gate fails. The control does not prune.
 """

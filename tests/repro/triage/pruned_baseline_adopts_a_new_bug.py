@@ -2,7 +2,7 @@
 baseline's. It is `ongoing`, and the gate passes, although the baseline never had it.
 
 Promises T2 and T3: `ongoing` means that both trees have the bug.
-Cause: `Comparison::match_names` in crates/engine/src/triage/bugs.rs gives the pruned bug the name of tonight's one heir,
+Cause: `Comparison::match_names` in crates/engine/query/src/triage/bugs.rs gives the pruned bug the name of tonight's one heir,
 also where the rules have become finer and no crash of the baseline shows that.
 Right: in doubt the gate fails, as it does if tonight has two heirs. The control's pruning keeps the crashes.
 """

@@ -3,7 +3,7 @@ A later night has a crash that the rule tells from the known one, and the usual 
 passes, although the marked tree still has all its crashes.
 
 Promise T3, and docs/guides/triage.md#marks: `known` goes to "the parts that the marked tree had then".
-Cause: `summary_of` in crates/engine/src/triage/marks.rs asks the marked tree for all of tonight's kinds. One that the
+Cause: `summary_of` in crates/engine/query/src/triage/marks.rs asks the marked tree for all of tonight's kinds. One that the
 pruning removed gives `removed`, which is taken for a tree that is gone. So the mark goes to all parts.
 Right: the gate fails, as it does with `--kinds crash`. The control's pruning keeps the panic too.
 """

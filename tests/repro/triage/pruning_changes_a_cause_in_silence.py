@@ -2,7 +2,7 @@
 pruning the same command names an innocent `delay`, and does not say that it has left a kind out.
 
 Promise T6, and docs/guides/triage.md#crashes-and-faults: `@fault` is all kinds that are named like a fault.
-Cause: `spell_out_faults` in crates/engine/src/query/meanings.rs narrows `@fault` to `fault` on a pruned tree, and the reply
+Cause: `spell_out_faults` in crates/engine/query/src/query/meanings.rs narrows `@fault` to `fault` on a pruned tree, and the reply
 has no field that says so. `--of fault,nemesis` is refused, and the page has a notice of its own.
 Right: the same cause, an error, or a warning that names `nemesis`. The control is not pruned.
 """

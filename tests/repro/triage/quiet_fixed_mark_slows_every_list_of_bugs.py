@@ -3,7 +3,7 @@ signature. From then on, `rootline bugs` takes over ten times the CPU for each t
 
 Promise docs/guides/triage.md#cost: a crash is grouped once more only "for each earlier set of rules under which a mark was
 made".
-Cause: `meaning_of` in crates/engine/src/triage/marks.rs gives such a mark every former naming, for good.
+Cause: `meaning_of` in crates/engine/query/src/triage/marks.rs gives such a mark every former naming, for good.
 Right: the list costs about as much as before. The control marks the bug through the night that has it.
 """
 

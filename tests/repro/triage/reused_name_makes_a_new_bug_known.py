@@ -4,7 +4,7 @@ ever had. It is `known`, and the gate passes.
 
 Promise T3, and docs/guides/triage.md#marks: `known` goes to "the parts that the marked tree has. If that is gone, those of the
 tree in `--against`".
-Cause: a mark stores only its tree's name, so `summary_of` in crates/engine/src/triage/marks.rs reads the new tree as the
+Cause: a mark stores only its tree's name, so `summary_of` in crates/engine/query/src/triage/marks.rs reads the new tree as the
 one that the mark's author saw.
 Right: the gate fails. In the control the new tree has another name.
 """

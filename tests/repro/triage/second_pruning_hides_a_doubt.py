@@ -2,7 +2,7 @@
 tells from the baseline's.
 
 Promises T2 and T3: `ongoing` means that both trees have the bug.
-Cause: `findings_to_keep` in crates/engine/src/triage/kept.rs stores the old texts as if today's rules had made them.
+Cause: `findings_to_keep` in crates/engine/query/src/triage/kept.rs stores the old texts as if today's rules had made them.
 Right: the gate fails. The control prunes once.
 """
 

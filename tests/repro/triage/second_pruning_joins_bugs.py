@@ -2,7 +2,7 @@
 pruning thins them too. Afterwards they are one bug, and the gate calls both new in a night that has the same timeouts.
 
 Promises E6 and T2, docs/guides/retention.md: the bugs "of the kinds that you name keep their counts".
-Cause: if any bug of any kind has only an old name, `findings_to_keep` in crates/engine/src/triage/kept.rs groups all kinds by
+Cause: if any bug of any kind has only an old name, `findings_to_keep` in crates/engine/query/src/triage/kept.rs groups all kinds by
 the first pruning's rules, even those whose bodies are all still there.
 Right: the same bugs as before that pruning, and the gate passes. In the control the rule comes before the first pruning.
 """

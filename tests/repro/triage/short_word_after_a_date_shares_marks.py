@@ -2,7 +2,7 @@
 second's gate passes the same crash, which is new there.
 
 Promises T3 and T8, and docs/guides/triage.md#projects: a project is the first word, and a date before it does not count.
-Cause: `name_of` in crates/engine/src/project/stored.rs takes each part whose letters are among `WORDS_OF_DATES` for
+Cause: `name_of` in crates/engine/storage/src/project/stored.rs takes each part whose letters are among `WORDS_OF_DATES` for
 more of the date, as it does `s3`, `h2`, `z3` and `pm`. Both trees are then of the project without a word, or of
 `nightly` if that word follows.
 Right: the gate fails. In the control the date comes last.

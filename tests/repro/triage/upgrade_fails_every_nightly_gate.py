@@ -2,7 +2,7 @@
 in time. After the upgrade the gate fails every night, for every old bug without a status, although nothing is new.
 
 Promise T3. docs/guides/triage.md has this doubt only "if rules may have been removed", and none was.
-Cause: crates/engine/src/format/old/project.rs takes any write that replaced a mark or extended a list for a lost rule. Two `rules`
+Cause: crates/engine/base/src/format/old/project.rs takes any write that replaced a mark or extended a list for a lost rule. Two `rules`
 commands that only add do the same. The advice, the status `none`, forgets the fix; marking it as fixed again ends the doubt too.
 Right: the gate passes. In the control the bug is marked only once.
 """

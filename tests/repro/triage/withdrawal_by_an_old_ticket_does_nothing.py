@@ -2,7 +2,7 @@
 command succeeds, but the bug stays known, and the gate passes a night in which it is new.
 
 Promise T3, and docs/guides/triage.md#marks: a mark may name a former signature, and "`none` removes a bug's marks and links".
-Cause: `verdict` in crates/engine/src/triage/verdict.rs prefers any standing status to `none`. A mark on a former
+Cause: `verdict` in crates/engine/query/src/triage/verdict.rs prefers any standing status to `none`. A mark on a former
 signature replaces none on the present one, even if it is on the whole bug.
 Right: the bug has no status, and the gate fails. The control withdraws the mark by the present signature.
 """

@@ -2,7 +2,7 @@
 no tree shows it any more. Once the rule is removed, the bug is known again, and the gate passes it.
 
 Promise T3, and docs/guides/triage.md#marks: the status `none` removes a bug's marks.
-Cause: `Triage::mark` in crates/engine/src/triage/marks.rs fills `replaces` only from the named tree's crashes, while
+Cause: `Triage::mark` in crates/engine/query/src/triage/marks.rs fills `replaces` only from the named tree's crashes, while
 `marks_by_bug` also finds heirs in the marked tree.
 Right: the bug stays without a status. In the control it is withdrawn through the marked night.
 """

@@ -2,8 +2,8 @@
 again, with its link, and the gate passes it.
 
 Promise: docs/guides/triage.md#marks, "the status `none` removes a bug's marks and links", and a mark follows its crashes.
-Cause: `StoredMark::hides` in crates/engine/src/format/project.rs removes only marks with the same signature. `verdict` in
-crates/engine/src/triage/marks.rs then prefers any status to a later `none`, unless that is on the present signature.
+Cause: `StoredMark::hides` in crates/engine/base/src/format/project.rs removes only marks with the same signature. `verdict` in
+crates/engine/query/src/triage/marks.rs then prefers any status to a later `none`, unless that is on the present signature.
 Right: the bug stays without a status. In the control the second change of rules matches nothing.
 """
 
