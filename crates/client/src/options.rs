@@ -12,6 +12,7 @@ pub struct Options {
     /// PEM certificates to trust for `https` URLs, in place of the system's.
     pub ca_file: Option<PathBuf>,
     /// No retry starts later than this after a call began. Zero means one attempt.
+    /// If a node falls silent during a query, the time that it had worked on it does not count.
     pub deadline: Duration,
     /// How long a live node may send nothing of a reply. A frozen node is left much sooner.
     pub timeout: Duration,

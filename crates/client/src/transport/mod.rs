@@ -184,7 +184,7 @@ impl Transport {
     where
         F: Future<Output = Result<T>>,
     {
-        let mut started = Instant::now();
+        let (mut started, mut worked) = (Instant::now(), Duration::ZERO);
         let mut unused_haste = self.may_ask_twice(request).then(|| Haste::new(self.timeout));
         let (mut retries, place) = (0, request.ids.as_ref().map(|ids| self.window.enter(ids.start)));
         let held = || place.as_ref().filter(|place| place.is_held());
@@ -219,10 +219,13 @@ impl Transport {
             }
             // The retry stands in for the rest of that reply's wait.
             if unused_haste.take_if(|haste| haste.has_cut_off()).is_some() {
-                started = Instant::now();
+                (started, worked) = (Instant::now(), Duration::ZERO);
+            } else if request.is_query {
+                // A node that worked on the query until it fell silent was not failing until then.
+                worked += node.silent_since().map_or(Duration::ZERO, |at| at.saturating_duration_since(sent));
             }
             let pause = pause_before_retry(&error, retries);
-            if started.elapsed() + pause >= self.deadline {
+            if started.elapsed().saturating_sub(worked) + pause >= self.deadline {
                 return Outcome { result: Err(error), retries };
             }
             self.on_retry.iter().for_each(|observe| observe(&error, sent.elapsed()));

@@ -120,6 +120,12 @@ impl Node {
         (health.next_recheck, health.is_untrusted) = (None, false);
     }
 
+    /// When it was last heard, if it has failed a probe since.
+    pub fn silent_since(&self) -> Option<Instant> {
+        let Health { last_heard, last_failed_probe, .. } = *self.health.lock();
+        (last_failed_probe > Some(last_heard)).then_some(last_heard)
+    }
+
     pub fn distrust(&self) {
         self.health.lock().is_untrusted = true;
     }

@@ -268,3 +268,18 @@ async fn connections_that_a_firewall_has_forgotten_cost_an_append_one_short_atte
     silences.retain(|cause| cause.contains("no reply"));
     assert!(silences.len() <= 1 && silences.iter().all(|cause| cause.contains("2.0s")), "{silences:?}");
 }
+
+#[tokio::test]
+async fn a_query_that_has_outlasted_the_deadline_is_retried_if_its_node_falls_silent() {
+    let node = Mock::start(|seen| async move {
+        if seen.number == 0 {
+            std::future::pending::<()>().await;
+        }
+        saved(BATCH)
+    })
+    .await;
+    let (deadline, thawed) = (Duration::from_secs(6), node.clone());
+    let client = patient(&node.url).with_deadline(deadline).on_retry(move |_, _| thawed.freeze(false));
+    let freeze = tokio::time::sleep(deadline).map(|()| node.freeze(true));
+    assert_eq!(tokio::join!(client.list_trees(), freeze).0, Ok(Vec::new()));
+}
