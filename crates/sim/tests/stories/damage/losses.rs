@@ -383,6 +383,29 @@ fn a_repair_makes_a_lost_run_again_only_from_all_its_slots() {
     }
 }
 
+/// A known issue: the runs that it was merged from are still stored, but nothing records their slots.
+#[test]
+#[should_panic(expected = "a merge of runs is not made again")]
+fn a_repair_makes_a_lost_merge_of_runs_again() {
+    stories(0..1, |world| async move {
+        let settings = Settings { collection_grace: std::time::Duration::from_secs(900), ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let mut pen = Pen::start(&tree, 1).await;
+        wait(10.0).await;
+        pen.write(1).await;
+        wait(10.0).await;
+        cluster.kill_all();
+        let mut files = world.stored(Object::Data);
+        files.sort_by_key(|key| key.rsplit('/').next().map(str::to_owned));
+        let [_, _, merged] = &files[..] else {
+            panic!("two runs and their merge");
+        };
+        world.lose(merged);
+        let found = cluster.repair("main").await.unwrap();
+        assert!(found.problems.is_empty(), "a merge of runs is not made again: {found:?}");
+    });
+}
+
 #[test]
 fn an_idle_tree_gets_its_deleted_levels_back_once_it_has_reported_their_lag() {
     story(|world| async move {
