@@ -155,12 +155,12 @@ Each file records one design decision: the problem, the options with their numbe
 - [The last check of 0.8.0](the-last-check.md)
 - [Changed tests, and whether they are as strict](changed-tests.md)
 - [Second readings of 0.9.0](second-readings-of-0.9.0.md)
+- [Second readings of 0.10.0](second-readings-of-0.10.0.md)
 - [Loosened tests, made strict again](restored-tests.md)
 - [Tests that failed now and then](chance-failures.md)
 - [100,000 new seeds on 0.7.0](seeds-of-0.7.0.md)
 - [New seeds on 0.8.0](seeds-of-0.8.0.md)
 - [New seeds on 0.9.0](seeds-of-0.9.0.md)
-- [Second readings of the tests that 0.9.0 changed](second-readings-of-0.9.0.md)
 - [Where the documents disagreed](disagreements.md)
 - [The stand-in store: layout on disk, threads and HTTP version](standin-store.md)
 - [The benchmark's trees and its checker](benchmark-design.md)

@@ -60,7 +60,7 @@ reply is lost thinks that it has lost. Racers can also all clash, so a store has
 | **Name the cause, fail `/healthz`, and document a rule that counts versions** | The store's own tool covers every key |
 
 On MinIO with a limit of 15 and one slow writer, the roster, the witness, the record of its birth and three keys under `acks/` all reached the limit. At 10,000, a witness in use does in 11 hours. So moving the
-roster alone would only have put the failure off. **A takeover still does not happen** while the roster is refused, and the script that demands one still fails. It is a limit.
+roster alone would only have put the failure off. **A takeover still does not happen** while the roster is refused, and the script that demands one still fails. A fix could reach it, so it is a known issue.
 
 We guessed that MinIO applies its rule `NewerNoncurrentVersions` at each write. It did so once in 160 s, which took the roster from 15 versions to 6 and made the node ready again. So the rule is too slow for a limit of 15.
 Added after the limit was reached, it had not acted 90 s later. We did not run for the four hours that 10,000 would need.

@@ -1,0 +1,52 @@
+# Second readings of 0.10.0
+
+A tester, a model, read the changes to the existing stories, seeds, checkers, end-to-end tests, Python tests and scripts from f67a216a to 9c3faa96. It had written none of them. It ran only the tests that it restored, each script with its control. Most deleted tests were judged by their names and descriptions. The format tests and unit tests were only skimmed.
+
+"Demanded" means that the behaviour was changed on purpose, and the test demands the new one.
+
+## Restored
+
+| test | why its deletion was weaker | now |
+|---|---|---|
+| `a_repair_makes_a_merge_of_runs_again_that_one_store_has_lost` | It only deletes a file, so it fails on one store too. Its row had gone from the known issues | `a_repair_makes_a_lost_merge_of_runs_again`, open |
+| `recovery/paused_old_node_outlives_the_upgrade` | It passed in 0.9.0. Its guard was deleted as code for old programs, and the case was called a limit. Only a node that has had no request is one | Open, and **fails with the real 0.9.0** |
+| `stored/previous_release_writes_to_an_upgraded_store` | It shows with a real old node that a new store shuts it out | Passes with 0.9.0 |
+| `door/issued_authority_cuts_nodes_off` | It was deleted with its fix. The unit test has no handshake, and no certificate from `openssl` | Passes |
+| `retention/policy_drops_a_tree_behind_a_starting_node` | It still fails, and the other limits keep their scripts | Marked as a limit |
+| `stops/roster_passes_a_stores_limit_on_versions` | It had never been added, and the bug was called a limit | Open |
+
+## Weaker, and not mended
+
+| test | what is lost |
+|---|---|
+| The two stories of `short_key_rows` | The bound on reads for rows of 0.4.0. No code writes such rows now, and the fixtures test their answers |
+| `copy_records_a_lone_twin_for_good`, `grown_export_of_many_twins_is_refused` | Their pairing is gone, as demanded. But the changelog says that a new export into a target that 0.8.0 filled is refused, and no test of that was found. It needs a build of 0.8.0 |
+| `policy_forgets_the_last_batch_of_a_killed_node` | Its demand is the same, but its policy was not halved. So it passes by the due time, and the batch is still missed. Its text and the limits say so |
+| `stops/slow_keys_cut_appends` | It compared rates with 0.3.0. Only stories are left for slow keys |
+
+## The others
+
+| tests | verdict |
+|---|---|
+| Policies with halved times in stories and scripts, and `trap_removal` | As strict. The tree goes at the same moment as before, and the traps catch the same writes. Policies that were not halved are held for a day or more, or their tests wait for the removal |
+| The policy's check in the seeds, `random_policies` and `rootline chaos` | Stricter: twice the time must pass. The planted early pruning would pass the old check |
+| `full_store.rs` and the two scripts of a full store | Demanded. The store now gives room for the record alone, and a new test forbids a delete before it |
+| `test_a_drop_that_may_have_begun_…` | Demanded, since a refused drop has deleted nothing |
+| The twins' tests of `import` and `copy-paths`, and the unit tests of pairing | Demanded: they required a pairing by look. `births.rs` checks each birth's parent and content after random routes, which is stricter. The two tests of a target without records became a limit |
+| The gate's scripts and stories that demand a refusal | Demanded. `outcome` tells a refusal from any other failure, and the controls still demand a pass and a failure. `baseline_pruned_by_0_8_0_adopts_a_new_bug` no longer accepts a warning |
+| 39 scripts of crash reports | Each has a file of pairs with its name, and the same demand. They no longer pass through a node |
+| The 11 scripts that [stories replace](quick-tests.md#scripts-that-stories-replace) | As strict for their guards, by that table, which was not measured again. Those accidents no longer run on real processes |
+| The other stories and scripts of several stores | Demanded. Each takes one of several stores back, or damages a half-written object on several. The guards that also serve one store [have tests](one-store.md#what-was-kept) |
+| `a_writer_finishes_a_close_whose_node_has_died` | As strict. The trap now catches only the close's own write |
+| `a_damaged_second_record_of_a_name_…` | As strict. The new wait comes before the damage, and every assertion stays. A mend before `verify` would be right |
+| Stories that reopen a stream after a recovery, and `killed_recovery_leaves_orphans_in_the_levels` | Demanded. That script now requires the refusal of the old id, an unknown leaf and a sound `verify` |
+| Python's tests of exits | Stricter. Each case that was excused now has both statuses, with `abandon` and without. The fixture that abandons writers acts only in pytest's own process |
+| `newest_is_the_commit_that_came_last` | Rightly deleted: it demanded the opposite of the API's page |
+| The typing test of a path's filter | Demanded: Enter now leaves that box, which a new test checks |
+
+## Two readings of new code
+
+Neither found a fault.
+
+- **`have_signed`.** It runs only after webpki has parsed the certificate, checked its dates, and refused it for being an authority's. The signature covers the raw signed part, and must be by a trusted key under the issuer's name. Name constraints on either side refuse it, and the host's name is checked afterwards. A certificate with an intermediate above it is still refused, which is safe.
+- **A held path's tag.** Both clients join only the path whose tag the reply names, at the depth that it names. A stale or garbled tag gives the whole path. An error in confirming is either retried or gives the whole path.
