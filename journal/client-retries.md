@@ -23,3 +23,4 @@ So one late probe after the 15th second ended the command without any retry. The
 
 Now the time until the node was last heard does not count, if it then failed a probe. Each such silence still costs its own time, so the attempts stay few.
 A reset connection or an error reply gets no such credit: those cost almost none of the deadline, so a query that always fails late would be repeated dozens of times.
+With that load and a pause of the node for 3 s in the 17th second, the old command failed as in that run, and the new one copied all paths in 39 s (one run each).
