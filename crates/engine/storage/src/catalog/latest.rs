@@ -31,7 +31,8 @@ struct State<T> {
     version: u64,
     read: Option<Instant>,
     renewed: Option<Instant>,
-    is_damaged: bool,
+    /// When the last read found it damaged, and how.
+    damage: Option<(Instant, Error)>,
 }
 
 impl<T: Versioned + Send + Sync + 'static> Latest<T> {
@@ -39,10 +40,15 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
         Arc::new(Latest { store, path, renewal, state: Mutex::default(), reads: Refresher::default() })
     }
 
-    /// Waits for a read only if the version at hand is stale.
+    /// Waits for a read only if the version at hand is stale. Damage takes many reads to find, so a recent finding stands.
     #[boxed]
     pub async fn recent(self: &Arc<Self>, trace: &Trace) -> Result<Arc<T>> {
         if self.is_stale() {
+            // guard known-damage-is-not-awaited: `self.recent_damage()` -> `$.filter(|_| false)`
+            if let Some(damage) = self.recent_damage() {
+                self.renew(trace);
+                return Err(damage);
+            }
             self.load(trace).await?;
         }
         self.renew(trace);
@@ -56,7 +62,7 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
 
     /// As of the last read.
     pub fn is_damaged(&self) -> bool {
-        self.state.lock().is_damaged
+        self.state.lock().damage.is_some()
     }
 
     pub fn is_stale(&self) -> bool {
@@ -81,10 +87,15 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
 
     pub fn install(&self, mut record: T) {
         let mut state = self.state.lock();
-        (state.read, state.is_damaged) = (Some(Instant::now()), false);
+        (state.read, state.damage) = (Some(Instant::now()), None);
         if *record.version() > state.version {
             (state.version, state.record) = (*record.version(), Arc::new(record));
         }
+    }
+
+    fn recent_damage(&self) -> Option<Error> {
+        let (found, damage) = self.state.lock().damage.clone()?;
+        (found.elapsed() <= STALE_RENEWALS * self.renewal).then_some(damage)
     }
 
     async fn load(self: &Arc<Self>, trace: &Trace) -> Result<()> {
@@ -93,7 +104,11 @@ impl<T: Versioned + Send + Sync + 'static> Latest<T> {
 
     async fn read(self: Arc<Self>, trace: Trace) -> Outcome<()> {
         let seen = self.state.lock().version;
-        let note_damage = |error: &Error| self.state.lock().is_damaged |= error.code == Code::Corrupt;
+        let note_damage = |error: &Error| {
+            if error.code == Code::Corrupt {
+                self.state.lock().damage = Some((Instant::now(), error.clone()));
+            }
+        };
         let mut record: T = self.store.glance(&self.path, &trace).await.inspect_err(note_damage)?;
         let mut state = self.state.lock();
         // guard deleted-levels: `state.version == seen` -> `false`

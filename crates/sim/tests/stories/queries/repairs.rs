@@ -67,6 +67,25 @@ fn a_flipped_bit_anywhere_in_the_levels_changes_no_path() {
 }
 
 #[test]
+fn no_query_waits_for_a_manifest_of_the_levels_that_was_just_found_damaged() {
+    story(|world| async move {
+        let (tree, pen) = built_trunk(&world, Settings::tiny()).await;
+        let key = &world.stored(Object::LevelsManifest)[0];
+        spoil(&world, key, false);
+        cold_path(&tree, pen.leaf()).await;
+        tree.describe("query-0").await.unwrap();
+
+        let stall =
+            world.store.trap_all(Mishap::SlowRequest, |request| request.reads(Object::LevelsManifest));
+        tree.path("query-0", pen.leaf()).await.unwrap();
+        stall.release();
+        assert_found_and_repaired(&tree, key).await;
+        fall_silent(&tree.cluster).await;
+        assert_served_by_levels(&tree, pen.leaf()).await;
+    });
+}
+
+#[test]
 fn verify_names_a_flipped_bit_in_any_span_or_row() {
     stories(0..1, |world| async move {
         let (tree, _) = built_trunk(&world, Settings::tiny()).await;
