@@ -93,12 +93,13 @@ impl Root for PartitionJobs {
         }
     }
 
+    fn keeps(root: &Manifest, file: FileName) -> bool {
+        Self::names(root, file) || root.epoch != Epoch::default() && file == FileName::Slot(root.epoch.start)
+    }
+
     async fn needs(root: &Manifest, files: &Files, file: FileName, _bytes: u64) -> Outcome<bool> {
         let name = match file {
-            _ if Self::names(root, file) => return Ok(true),
-            FileName::Slot(number) if root.epoch != Epoch::default() && number == root.epoch.start => {
-                return Ok(true);
-            }
+            _ if Self::keeps(root, file) => return Ok(true),
             FileName::Slot(number) => {
                 // A stray may have given way to a fence since its size was listed.
                 // guard fence-in-a-strays-place: `slot(number), 0` -> `slot(number), _bytes`

@@ -107,7 +107,8 @@ async fn search<T: Root>(files: Files, mut root: T::Record, due: Arc<Mutex<Insta
     while pages_left > 0 {
         let after = T::searched_to(&mut root).clone();
         let (listed, searched_to) = list_page::<T>(storage, *folder, &after).await?;
-        if searched_to == after && sized(*folder, &listed).next().is_none() {
+        // Only a deletion needs a root that is younger than the listing.
+        if searched_to == after && sized(*folder, &listed).all(|(file, _)| T::keeps(&root, file.name)) {
             return Ok(());
         }
         root = storage.store.load(&folder.manifest(), &Trace::default()).await?;

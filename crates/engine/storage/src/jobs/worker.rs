@@ -77,6 +77,10 @@ pub trait Root: Send + Sync + 'static {
     fn searched_to(root: &mut Self::Record) -> &mut String;
     /// Whether the record itself shows the file to be live.
     fn names(root: &Self::Record, file: FileName) -> bool;
+    /// Whether the record itself shows that the file must stay.
+    fn keeps(root: &Self::Record, file: FileName) -> bool {
+        Self::names(root, file)
+    }
     /// Whether a file of so many `bytes`, which its jobs do not account for, must stay.
     fn needs(
         root: &Self::Record,
