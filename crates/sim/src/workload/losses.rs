@@ -59,7 +59,7 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     let sound = world.store.bucket.lock().clone();
     keys.iter().for_each(|key| world.store.bucket.lock().delete(key));
     let grounds = allow_stops(cluster, &key, &earlier_losses);
-    earlier_losses.extend(Object::at(&key));
+    earlier_losses.push(key.clone());
     let earlier_requests = world.store.history.lock().len();
     let put_back = async {
         over.await;
@@ -84,16 +84,24 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
 }
 
 /// For the losses that a node takes for a rollback, while the result is held. It must name the object.
-fn allow_stops(cluster: &Cluster, lost: &str, earlier: &[Object]) -> Arc<Vec<String>> {
+fn allow_stops(cluster: &Cluster, lost: &str, earlier: &[String]) -> Arc<Vec<String>> {
     let mut grounds = Vec::new();
     let is_beside = |key: &String| partition_folder(key) == partition_folder(lost);
+    let has_lost = |sort| earlier.iter().any(|key| Object::at(key) == Some(sort));
+    // A node that has lost both of its own objects takes the store for one that is being emptied.
+    if let Some(("witnesses" | "births", node)) = lost.split_once('/') {
+        let own = [format!("witnesses/{node}"), format!("births/{node}")];
+        if own.iter().all(|key| key == lost || earlier.contains(key)) {
+            grounds.push(own[0].clone());
+        }
+    }
     match Object::at(lost) {
         Some(Object::Slot) if cluster.world.copies_of(lost).is_empty() => {
             grounds.extend(lost.split('/').nth(1).map(|log| format!("/{log}/")));
         }
         // Each vouches for the other.
-        Some(Object::Roster) if !earlier.contains(&Object::Witness) => {}
-        Some(Object::Witness) if !earlier.contains(&Object::Roster) => {}
+        Some(Object::Roster) if !has_lost(Object::Witness) => {}
+        Some(Object::Witness) if !has_lost(Object::Roster) => {}
         Some(Object::Roster | Object::Witness) => grounds.extend(["witnesses/", "roster"].map(String::from)),
         // Until its first receipt, the partition is then as in a copy from before its first owner.
         Some(Object::Manifest) if !cluster.world.stored(Object::FolderSlot).iter().any(is_beside) => {

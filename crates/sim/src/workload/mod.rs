@@ -84,8 +84,8 @@ struct Stage {
     trees: Mutex<Vec<Arc<Tree>>>,
     curtain: Instant,
     has_damaged_levels: Mutex<bool>,
-    /// Held while an object is lost. It has the sorts of those lost before.
-    loss: tokio::sync::Mutex<Vec<Object>>,
+    /// Held while an object is lost. It has the keys of those lost before.
+    loss: tokio::sync::Mutex<Vec<String>>,
     /// Told when the last incident has ended.
     calm: Notify,
 }

@@ -9,7 +9,7 @@ use rootline_engine::Settings;
 use rootline_protocol::{Result, Role};
 use rootline_sim::layout::{Object, SlotKey};
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Mishap, Trap};
+use rootline_sim::world::{Mishap, Request, Trap};
 use rootline_sim::{Cluster, Tree};
 use tokio::task::JoinHandle;
 
@@ -59,13 +59,23 @@ async fn stall_a_takeover(tree: &Arc<Tree>, owner: &str) -> (Trap, JoinHandle<Re
     let (mut pen, contender) = (Pen::start(tree, 5).await, rival_of(owner));
     // The log's collector would fence it too.
     tree.cluster.pause("compact-0");
-    tree.cluster.pause(owner);
+    freeze_between_reads_of_the_roster(&tree.cluster, owner).await;
     wait_until_presumed_dead().await;
     let fence = hold(tree.world(), &contender, |request| request.writes(Object::Slot));
     let append = pen.attempt(&contender, 5);
     fence.sprung().await;
     tree.cluster.pause(&contender);
     (fence, append)
+}
+
+/// A read that was on its way would pass any later trap, and tell the node that it was suspended.
+async fn freeze_between_reads_of_the_roster(cluster: &Cluster, node: &str) {
+    let name = node.to_owned();
+    let reads_it = move |request: &Request| request.is_from(&name) && request.reads(Object::Roster);
+    let refusals = cluster.world.store.trap_all(Mishap::Error, reads_it);
+    wait(0.1).await;
+    cluster.pause(node);
+    refusals.release();
 }
 
 /// The pen's frozen owner wakes, and takes its appends without learning that it was suspended.
