@@ -37,6 +37,25 @@ rest went into reading the files and targets of 0.9.0.
 A tree that a release before 0.8.0 filled has no records, and has the same bytes as one that writers filled. Refusing its look-alike roots would refuse the
 ordinary copy of one campaign into another. So that is a limit.
 
+## When records are lost
+
+A tester had `recover` give up a record while the target kept its nodes. They then counted as born there, and the next import doubled them. The status of the
+records' tree lists its recoveries. If it has any, a turn that would add nodes counts the saved ones in each recorded stream, and is refused if the target has more.
+
+| option | why it lost |
+|---|---|
+| Refuse after any recovery of the records | It also stops a target that lost the nodes with their record, or lost nothing |
+| Take unrecorded nodes for doubts, and refuse only look-alikes | `--source same` would double them, and so would an export with `--under` or other `--kinds`, whose nodes do not look alike |
+| Write the loss into the records at the first refusal | It would survive a backup, but only if an import came before that backup |
+| Send each turn in a stream of the target that is named after the turn | That proof would survive a backup. But two racing edge lists of one length would write the same record, and both win the turn |
+
+The price is that a writer's nodes count too, since nothing tells them from those of a lost record. `--source unrelated` is the way on for such a tree.
+An export had the same flaw: it gave those nodes births in the target, so a third tree doubled them. They now get a placeholder.
+
+I expected a backup to keep the recoveries. It clears the manifest's `log`, and they lie there. So a restored pair doubles as before, which
+`recovery/restore_forgets_that_records_were_lost` shows. The fix belongs in `PartitionImage::up_to`. It must mind the other readers of `last_recovery`:
+the backup's check of history, outdated ties, the end of streams and the alert.
+
 ## What it costs
 
 One tree of 300,000 nodes with one short event each. Single runs, on a machine with a load of over 100.

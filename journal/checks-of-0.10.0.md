@@ -12,11 +12,7 @@ A tester, a model that wrote none of these changes, read them and aimed cases at
 | A JSON report has a `property` beside `err`, `panic`, `traceback` or an error's class | All such crashes were one bug. 0.9.0 kept them apart | The list of an error's fields had four names | Fixed, and an empty `error` no longer counts |
 | An assertion follows a container's name, other JSON or a byte order mark | Split by its details, and merged across digits | By varying the report | Fixed |
 | A library's header is called `signal.hpp` or `time.hpp` | Taken for C's own, so its bugs were one | The pattern had no end | Fixed |
-| `recover` gives up the record of an import, and the imported nodes stay | The next import adds them all again, with status 0 | By asking what a missing record means | **Open** |
-
-The open one needs a store that has lost a slot, and `recover` names the tree of records. A fix could read that tree's `recoveries`, and
-treat each node without a record as one of unknown birth. That would be one more mechanism for lost writes, and would refuse look-alikes
-in that tree for good, so it was not built.
+| `recover` gives up the record of an import, and the imported nodes stay | The next import adds them all again, with status 0 | By asking what a missing record means | Refused, but [still **open** after a backup and a restore](births.md#when-records-are-lost) |
 
 ## What was only missing from the manual
 

@@ -2,11 +2,9 @@
 so. The same import then adds every node again, with exit code 0.
 
 Promise, docs/reference/cli.md#importing-again: imports may be repeated, and each node is still saved once.
-Cause: a node without a record counts as born in its tree. `Provenance` does not know that the records have had a recovery.
+Cause: a node without a record counted as born in its tree, although the records had had a recovery.
 Right: the import adds nothing, or is refused. With --control no slot is lost.
 """
-
-# Open: after `recover` has given up the record of an import, that import adds its nodes again
 
 from rig_recovery import *
 

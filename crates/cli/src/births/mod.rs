@@ -2,7 +2,8 @@
 //!
 //! A copy gives its nodes new ids, and many nodes look alike. So a node is known by its **birth**: the tree that a
 //! writer appended it to, and its id there. Files carry births in a column, and each import or copy
-//! [records](records) the births of the nodes that it adds. A node without such a record was born where it is.
+//! [records](records) the births of the nodes that it adds. A node without such a record was born where it is,
+//! unless a recovery has given records up. Its birth is then unknown.
 //!
 //! ```text
 //! night: 7 ── copy ──> mine: 31 ── export, import ──> open: 90        all three have the birth night-7
@@ -33,12 +34,19 @@ use crate::output::note;
 pub struct Births {
     tree: TreeName,
     recorded: Index,
+    /// Those that the records set out to send, in order.
+    streams: Vec<Range<NodeId>>,
+    /// Where the nodes outside those were born.
+    home: TreeName,
 }
 
 impl Births {
     /// For nodes that have been read already, since a record is written before its nodes.
     pub async fn read(client: &Client, tree: &str, origin: Incarnation) -> Result<Births> {
-        Ok(Births::new(origin, &Records::list(client, tree, origin).await?.read_all().await?))
+        let records = Records::list(client, tree, origin).await?;
+        let (all, may_lack_some) = tokio::try_join!(records.read_all(), records.may_lack_some())?;
+        let births = Births::new(origin, &all);
+        Ok(if may_lack_some { Births { home: births.tree.placeholder(), ..births } } else { births })
     }
 
     /// The same, or `None` if the records are damaged. That must not keep the nodes from being read.
@@ -57,13 +65,27 @@ impl Births {
 
     fn new(origin: Incarnation, records: &[Record]) -> Births {
         let entries = records.iter().flat_map(|record| Entry::all(record, &record.births));
-        Births { tree: origin.into(), recorded: Index::by_target(entries) }
+        let streams = records.iter().filter_map(|record| record.stream);
+        let mut streams = Vec::from_iter(streams.map(|(first, nodes)| first..first + u64::from(nodes)));
+        streams.sort_unstable_by_key(|ids| ids.start);
+        Births { tree: origin.into(), recorded: Index::by_target(entries), streams, home: origin.into() }
     }
 
     /// If the true birth is unknown, this is the earliest known id, and [`TreeName::is_real`] says so.
     pub fn of(&self, id: NodeId) -> Name {
         let best = self.recorded.at(id).min_by_key(|entry| (!entry.tree.is_real(), entry.turn));
-        best.map_or(Name { tree: self.tree, id }, |entry| entry.name_of(id))
+        let here = || Name { tree: if self.was_sent(id) { self.tree } else { self.home }, id };
+        best.map_or_else(here, |entry| entry.name_of(id))
+    }
+
+    pub fn streams(&self) -> &[Range<NodeId>] {
+        &self.streams
+    }
+
+    fn was_sent(&self, id: NodeId) -> bool {
+        self.streams
+            .get(self.streams.partition_point(|ids| ids.end <= id))
+            .is_some_and(|ids| ids.contains(&id))
     }
 }
 
@@ -72,8 +94,6 @@ pub struct Provenance {
     pub births: Births,
     by_source: Index,
     aliases: Index,
-    /// In order.
-    streams: Vec<Range<NodeId>>,
     /// Each import or copy knew the births of all that it added.
     pub knows_all_births: bool,
 }
@@ -92,14 +112,10 @@ impl Provenance {
     pub fn new(origin: Incarnation, records: &[Record]) -> Provenance {
         let aliases = || records.iter().flat_map(|record| Entry::all(record, &record.aliases));
         let births = records.iter().flat_map(|record| Entry::all(record, &record.births));
-        let streams = records.iter().filter_map(|record| record.stream);
-        let mut streams = Vec::from_iter(streams.map(|(first, nodes)| first..first + u64::from(nodes)));
-        streams.sort_unstable_by_key(|ids| ids.start);
         Provenance {
             births: Births::new(origin, records),
             by_source: Index::by_source(births.chain(aliases())),
             aliases: Index::by_target(aliases()),
-            streams,
             knows_all_births: records.iter().all(Record::has_all_births),
         }
     }
@@ -127,9 +143,7 @@ impl Provenance {
     /// False for a node from a file without births, which may stand for a node of any tree.
     pub fn knows_birth_of(&self, id: NodeId) -> bool {
         let birth = self.births.of(id);
-        let stream = self.streams.get(self.streams.partition_point(|ids| ids.end <= id));
-        let is_unnamed =
-            birth.id == id && birth.tree == self.tree() && stream.is_some_and(|ids| ids.contains(&id));
+        let is_unnamed = birth.id == id && birth.tree == self.tree() && self.births.was_sent(id);
         birth.tree.is_real() && !is_unnamed
     }
 }

@@ -66,6 +66,7 @@ pub struct Records<'a> {
     origin: Incarnation,
     /// In order, which across streams is not that of the turns.
     ids: Vec<NodeId>,
+    has_tree: bool,
 }
 
 impl<'a> Records<'a> {
@@ -76,18 +77,23 @@ impl<'a> Records<'a> {
     /// This changes nothing, and so needs only the right to read.
     pub async fn list(client: &'a Client, target: &str, origin: Incarnation) -> Result<Records<'a>> {
         let Some(tree) = copies_tree(target) else {
-            return Ok(Records { client, tree: target.into(), origin, ids: Vec::new() });
+            return Ok(Records { client, tree: target.into(), origin, ids: Vec::new(), has_tree: false });
         };
-        let mut ids = match client.find_key(&tree, &origin.to_string()).await {
-            Err(error) if error.code == Code::UnknownTree => Vec::new(),
-            ids => ids?,
+        let (mut ids, has_tree) = match client.find_key(&tree, &origin.to_string()).await {
+            Err(error) if error.code == Code::UnknownTree => (Vec::new(), false),
+            ids => (ids?, true),
         };
         ids.sort_unstable();
-        Ok(Records { client, tree, origin, ids })
+        Ok(Records { client, tree, origin, ids, has_tree })
     }
 
     pub fn count(&self) -> u32 {
         self.ids.len() as u32
+    }
+
+    /// Whether a recovery has given up appends of their tree. The target may have kept the nodes that those described.
+    pub async fn may_lack_some(&self) -> Result<bool> {
+        Ok(self.has_tree && !self.client.tree_status(&self.tree).await?.recoveries.is_empty())
     }
 
     pub async fn read_all(&self) -> Result<Vec<Record>> {

@@ -42,6 +42,10 @@ pub struct SourceArgs {
 }
 
 impl SourceArgs {
+    pub fn is_unrelated(self) -> bool {
+        matches!(self.source, Some(SourceTree::Unrelated))
+    }
+
     pub fn settles_doubts(self) -> bool {
         matches!(self.source, Some(SourceTree::Same | SourceTree::Unrelated))
     }

@@ -171,7 +171,7 @@ impl<'a> Target<'a> {
             Ok(())
         };
         let found = match &turn.saved {
-            Some(tree) => self.compare(tree, &provenance, source).await,
+            Some(tree) => self.compare(tree, &turn.records, &provenance, source).await,
             None => Ok(Found { partners: vec![None; plan.nodes as usize], source: None, shared_key: None }),
         };
         if found.as_ref().is_err_and(|error| error.is::<Refusal>()) {
@@ -205,11 +205,26 @@ impl<'a> Target<'a> {
         Ok(Added { ids, nodes, events, shared_key })
     }
 
-    async fn compare(&self, tree: &Lookup, provenance: &Provenance, source: Source<'_>) -> Result<Found> {
+    async fn compare(
+        &self,
+        tree: &Lookup,
+        records: &Records<'_>,
+        provenance: &Provenance,
+        source: Source<'_>,
+    ) -> Result<Found> {
         let plan = source.plan();
         let mut comparison = Comparison::new(tree, provenance, plan, self.progress)?;
         let changed = comparison.pair_by_name().await?;
         comparison.pair_by_key().await?;
+        // An edge list goes by its keys, and needs no record.
+        if !plan.ids.is_empty()
+            && comparison.partners.contains(&None)
+            && !self.stated.is_unrelated()
+            && records.may_lack_some().await?
+        {
+            let unrecorded = tree.count_outside(provenance.births.streams()).await?;
+            ensure!(unrecorded == 0, Refusal::lost_records(self.tree, &records.tree, unrecorded));
+        }
         if !self.stated.settles_doubts() {
             let copied = if let Source::Tree(paths) = source { Some(&paths.tree[..]) } else { None };
             comparison.refuse_doubts(copied).await?;

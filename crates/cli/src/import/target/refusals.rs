@@ -70,6 +70,14 @@ impl Refusal {
         })
     }
 
+    pub fn lost_records(tree: &str, records_tree: &str, nodes: u64) -> Refusal {
+        Refusal(format!(
+            "a recovery has given up records of imports and copies, as `rootline status {records_tree}` shows. No record \
+             says where {nodes} of the nodes of {tree} came from, so they could be added twice. Use another target, or \
+             restore {tree} from a backup from before the loss. If the source has none of those nodes, add --source unrelated"
+        ))
+    }
+
     pub fn respelled(tree: &str, Respelled { id, saved_key, new_key }: &Respelled) -> Refusal {
         let new_key = new_key.as_ref().map_or("no key".into(), |key| format!("the key {key:?}"));
         Refusal(format!(

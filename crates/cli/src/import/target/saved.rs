@@ -1,5 +1,6 @@
 //! Reads what a comparison needs of the tree's nodes: by their ids, by their keys, or by going through the whole tree.
 
+use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -64,6 +65,17 @@ impl Lookup {
             anyhow::Ok(&ids[..count_saved(&self.client, &self.tree, ids.len(), |place| ids[place]).await?])
         });
         Ok(of_streams.buffered(READS_IN_FLIGHT).try_collect::<Vec<_>>().await?.concat())
+    }
+
+    /// How many nodes the tree has outside these streams, which must take no more.
+    pub(super) async fn count_outside(&self, streams: &[Range<NodeId>]) -> Result<u64> {
+        let counts = stream::iter(streams).map(|ids| {
+            count_saved(&self.client, &self.tree, (ids.end - ids.start) as usize, |place| {
+                ids.start + place as u64
+            })
+        });
+        let counts: Vec<usize> = counts.buffer_unordered(READS_IN_FLIGHT).try_collect().await?;
+        Ok(self.nodes.saturating_sub(counts.iter().sum::<usize>() as u64))
     }
 
     pub(super) async fn with_ids(&self, ids: Vec<NodeId>, progress: &Progress) -> Result<SavedNodes> {
