@@ -35,9 +35,27 @@ A tester, a model that wrote none of these changes, read them and aimed cases at
 | The gate across the upgrade | Headers and properties, three statuses, and four baselines: whole, pruned with and without its crashes, and replaced. No returned bug passed. A new one passed only under a `known` on 0.9.0's merged bug whose tree was gone, as the manual says |
 | Copied crashes | A tree's own crash before or after a copy, a row added to an export, and a name used again all count as returns |
 | Python's exit | 23 programs with threads, pools, forks, exit hooks, collected writers and others' seals each ended with the right status |
-| Held paths | One Python client asked for 360 paths through growth, a restore, new growth, a restart and a pruning. All were right. No id could be made to come twice, so the tag's check against that was only read |
+| Held paths | One Python client asked for 360 paths through growth, a restore, new growth, a restart and a pruning. All were right. A second tester [made ids come twice](#tags-repairs-and-a-paused-node) |
 
-The listings were not tried, nor the repairs beyond `recover`, nor a real failover.
+The listings were not tried, nor a real failover.
+
+## Tags, repairs and a paused node
+
+A second tester, also a model that wrote none of these, ran each case once on small trees. None gave a wrong answer, or a loss beyond the limits.
+
+| area | cases | result |
+|---|---|---|
+| A tag whose id names another node | A tree and two restores of it by 0.9.0 each gave the same four ids to other nodes. A store went back to a copy of stopped nodes, and to one of paused nodes, and grew again without `recover`. A tree of records used its ids again after `recover`. The first two also ran with merges | Each held path was shown for each leaf over HTTP. Of about 2,000 replies, each gave the whole path when joined as it said. No tag of a replaced node was confirmed |
+| A tag across `recover` | Tags of lost nodes, of their ancestors, and of another stream's nodes behind the gap | All paths were right, and the lost id got `conflict` |
+| `verify --repair` and `recover`, in both orders | One copy lost; a slot lost in the middle or at the end; both copies damaged in one place or in two; a manifest lost or damaged; damaged `acks/`; lost receipts; six pairs of these. Two cases also ran beside nodes | In all 17 cases both orders kept the same nodes, which were those that the loss allows |
+| A node of 0.9.0 that is paused through the upgrade | Each role alone, and all four nodes. Appends waited in their sockets, and the new cluster took half of those ids for other nodes. One woke after `recover --failover`, and all four ran for 45 s with no new node | No id was acknowledged with two parents. Every append that the new nodes acknowledged stayed, and `verify` passed |
+
+Four things were no defects, but may surprise:
+
+- With a lost manifest and a slot that is damaged in both copies, the first `verify --repair` mends only the manifest. It exits with 1 and asks to be run again, and the second run mends the slot.
+- On a stopped cluster, `recover` after a complete repair finds no lost object, assumes a failover and ends the streams. In the other order it finds the lost manifest, and they go on.
+- If the last slot is lost and all of `acks/` is damaged, both commands exit with 0 and name no loss. That is the limit for a lost `acks/`.
+- A woken node of 0.9.0 passes `/healthz`. It still serves, creates and drops trees of its own format, and answers 500 for the others.
 
 ## Wrong guesses
 

@@ -28,7 +28,9 @@ def import_and_lose(tree, file, *texts):
     earlier = set(stored_slots(store))
     do("import", tree, file, "--url", url)
     slots = {slot: call(store, "GET", "/rootline/" + slot)[1] for slot in set(stored_slots(store)) - earlier}
-    lose_while_stopped(c, *[slot for slot, content in slots.items() if any(text in content for text in texts)])
+    lose_while_stopped(
+        c, *[slot for slot, content in slots.items() if any(text in content for text in texts)]
+    )
     assert "gave up" in do("recover", *at(store))
     restart(c, ["ingest0", "query0"])
 
