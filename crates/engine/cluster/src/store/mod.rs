@@ -169,11 +169,6 @@ impl Store {
         self.0.traffic.pacer.hurry(path)
     }
 
-    /// Any request of this node.
-    pub fn has_answered_since(&self, time: Instant) -> bool {
-        *self.0.traffic.answered.lock() > time
-    }
-
     /// Whether the reads in flight, or one more of a scan, need the node's link for seconds.
     pub fn is_link_behind(&self) -> bool {
         let link = &self.0.traffic.links[0];

@@ -160,6 +160,8 @@ impl Ingest {
             return self.open_here(tree, partition).boxed().await;
         }
         let owner = self.owner(tree, partition).await?;
+        // guard stalled-logs-refuse: drop
+        owner.unless_stalled()?;
         let outcome = match command {
             Command::Append(ref batch) | Command::HandOver(ref batch) => {
                 let is_hand_over = matches!(command, Command::HandOver(_));
@@ -189,6 +191,7 @@ impl Ingest {
         let open = async move {
             let key = tree.key(partition);
             let owner = ingest.owner(tree, partition).await?;
+            owner.unless_stalled()?;
             let first_id = owner.prove(owner.open_stream(ingest.membership.digest(key)).await).await?;
             Ok((Arc::downgrade(&owner), first_id))
         };

@@ -114,6 +114,11 @@ impl Owner {
         !self.pieces.has_failed()
     }
 
+    /// While the log waits for the store, further commands would only pile up behind it.
+    pub fn unless_stalled(&self) -> Result<()> {
+        self.pieces.unless_stalled()
+    }
+
     /// Before each commit. Only those keep the epoch open, since an idle one holds up the collection of its log.
     async fn admit_change(&self) -> Result<()> {
         *self.last_used.lock() = Instant::now();
@@ -130,6 +135,10 @@ impl Owner {
         streams.retain(|_, (stream, used)| used.elapsed() < kept_for || !is_settled(stream));
         drop(streams);
         self.slow_changes.forget_old();
+        // guard stalls-are-no-rest: if $ && false
+        if self.unless_stalled().is_err() {
+            *self.last_used.lock() = Instant::now();
+        }
         // An idle epoch keeps its log from being collected, and a reader without its owner has to read all slots since.
         let kept_for = idle_after.max(self.tree.storage.settings.store_deadline);
         let is_in_use = Arc::strong_count(self) > 1 || self.last_used.lock().elapsed() < kept_for;

@@ -9,6 +9,8 @@
 //! | the epoch | after a long silence or a slow write |
 //! | a parent that came with its owner's mark | that mark, once for all pieces of the slot |
 //! | any other parent from a partition that is not written here | the last pieces of that partition |
+//!
+//! A check that fails ends the epoch, so each is repeated while the store stalls.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -27,13 +29,14 @@ use crate::admission::Permit;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Runtime, Trace};
+use crate::catalog::Tree;
 use crate::format::epoch::Home;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::format::ties::Ties;
 use crate::jobs::Nudger;
-use crate::log::{Cut, Seat, has_changed_hands};
+use crate::log::{Cut, Recheck, Seat, has_changed_hands};
 use crate::lsm::{OwnEpoch, ParentBlock, Partition, Tenure};
 use crate::skiptree::PackedBlock;
 
@@ -150,6 +153,10 @@ impl Pieces {
         self.epoch.tenure.writer.is_congested()
     }
 
+    pub fn unless_stalled(&self) -> Result<()> {
+        self.epoch.tenure.writer.unless_stalled()
+    }
+
     /// Queues an entry behind all earlier ones. If one of those fails, so does this.
     pub fn push(self: &Arc<Self>, entry: Entry) -> Commit {
         self.push_unmade(0, 0, Sources::default(), || entry)
@@ -216,21 +223,27 @@ impl Pieces {
         let cut = seat.until_cut().await;
         let mut piece = self.state.lock().gathering.remove(&number).expect("a seat comes with an entry");
         let (cut, has_marks, unconfirmed) = (cut?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));
-        let written = seat.until_written();
+        let (written, writer) = (seat.until_written(), &self.epoch.tenure.writer);
         let write = async {
             let made = self.make(number, piece).await;
             let File { bytes, prelude, .. } = &made.file;
-            let saved = seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end()).await?;
+            let recheck = self.recheck(&made.file, has_marks, &unconfirmed);
+            let saved =
+                seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end(), recheck).await?;
             Result::<_>::Ok((made, saved))
         };
-        let confirm = async |other| tree.partition(other).confirm_view(&Trace::default()).await;
+        let has_views = async {
+            let confirm = || writer.outlast_stalls(|| confirm_views(tree, &unconfirmed)).boxed();
+            OptionFuture::from((!unconfirmed.is_empty()).then(confirm)).await.transpose()
+        };
         let has_parent_logs = async {
-            Ok(!has_marks || parent_logs::are_kept(&cut.marks, &storage.logs.keys, &self.bundles).await)
+            Ok(!has_marks
+                || parent_logs::are_kept(&cut.marks, writer, &storage.logs.keys, &self.bundles).await)
         };
         let parents = async {
             // guard parents-after-the-write: `written.await?` -> `drop(written)`
             written.await?;
-            try_join(has_parent_logs, try_join_all(unconfirmed.into_iter().map(confirm))).await
+            try_join(has_parent_logs, has_views).await
         };
         let checks = try_join(parents, self.confirm_epoch(number, slot, &cut));
         // The slot waits for every piece, whatever becomes of its checks.
@@ -239,12 +252,12 @@ impl Pieces {
             (checked?, written?);
         // guard manifest-after-a-stall: if $ && false
         if took > TIME_FOR_A_TAKEOVER {
-            self.confirm_home(number).boxed().await?;
+            writer.outlast_stalls(|| self.confirm_home(number)).boxed().await?;
         }
 
         let SlotHeader { ties, tally, .. } = file.index.slot.as_ref().expect("a piece has a header");
         if !has_parent_logs {
-            tree.confirm_parents(ties).boxed().await?;
+            writer.outlast_stalls(|| tree.confirm_parents(ties)).boxed().await?;
         }
         OptionFuture::from(before.map(Commit::wait)).await.transpose()?;
         let nodes = tally.nodes();
@@ -264,6 +277,31 @@ impl Pieces {
             sleep_until(earliest).await;
         }
         Ok(())
+    }
+
+    /// For a piece that builds on more than the log's earlier slots: on parents elsewhere, or on banks that are new.
+    fn recheck(&self, file: &File, has_marks: bool, unconfirmed: &BTreeSet<u16>) -> Option<Recheck> {
+        let banks = self.nudger.tree.bank_count();
+        let is_covered = self.state.lock().grown.is_some_and(|grown| grown.0 == banks && grown.2);
+        if is_covered && !has_marks && unconfirmed.is_empty() {
+            return None;
+        }
+        let ties = file.index.slot.as_ref().filter(|_| has_marks).map(|header| header.ties.clone());
+        let needs = Arc::new((self.nudger.tree.clone(), ties, unconfirmed.clone()));
+        Some(Box::new(move |has_parent_logs| {
+            let needs = needs.clone();
+            Box::pin(async move {
+                let (tree, ties, unconfirmed) = &*needs;
+                // A tree that is dropped ends only its own epochs.
+                if (!is_covered || !has_parent_logs) && !tree.is_still_live().await? {
+                    return Ok(());
+                }
+                if let Some(ties) = ties.as_ref().filter(|_| !has_parent_logs) {
+                    tree.confirm_parents(ties).await?;
+                }
+                confirm_views(tree, unconfirmed).await
+            })
+        }))
     }
 
     async fn make(&self, number: u64, mut piece: Gathered) -> Made {
@@ -313,17 +351,27 @@ impl Pieces {
                 (_, since, is_covered) => (since, is_covered),
             }
         };
-        let receipt =
-            OptionFuture::from((number == logged.epoch.start + 1).then(|| partition.write_receipt(logged)));
-        let descriptor = OptionFuture::from((!is_covered).then(|| tree.clone().confirm()));
-        // guard look-at-a-new-epoch: `self.confirm_home(number)` -> `std::future::ready(Ok(()))`
-        try_join3(
-            receipt.map(Option::transpose),
-            self.confirm_home(number),
-            descriptor.map(Option::transpose),
-        )
-        .boxed()
-        .await?;
+        let (is_first, began) = (number == logged.epoch.start + 1, Instant::now());
+        let check = || async {
+            // After a stall the store may be a copy from before the epoch, in which a receipt would prove a loss.
+            // guard epoch-before-a-late-receipt: if $ && false
+            if is_first && began.elapsed() >= partition.storage.settings.store_deadline {
+                self.confirm_home(number).await?;
+                if partition.known().manifest.closed {
+                    return Err(has_changed_hands());
+                }
+            }
+            let receipt = OptionFuture::from(is_first.then(|| partition.write_receipt(logged)));
+            let descriptor = OptionFuture::from((!is_covered).then(|| tree.clone().confirm()));
+            // guard look-at-a-new-epoch: `self.confirm_home(number)` -> `std::future::ready(Ok(()))`
+            try_join3(
+                receipt.map(Option::transpose),
+                self.confirm_home(number),
+                descriptor.map(Option::transpose),
+            )
+            .await
+        };
+        self.epoch.tenure.writer.outlast_stalls(check).boxed().await?;
         if saved > since
             && let Some(grown) = self.state.lock().grown.as_mut().filter(|grown| grown.0 == banks)
         {
@@ -345,4 +393,10 @@ impl Pieces {
         };
         if home == Some(self.epoch.tenure.key.id) { Ok(()) } else { Err(has_changed_hands()) }
     }
+}
+
+/// Succeeds if the store has the last pieces that this node has seen of these partitions.
+async fn confirm_views(tree: &Arc<Tree>, numbers: &BTreeSet<u16>) -> Result<()> {
+    let confirm = async |number| tree.partition(number).confirm_view(&Trace::default()).await;
+    try_join_all(Vec::from_iter(numbers.iter().copied().map(confirm))).await.map(drop)
 }

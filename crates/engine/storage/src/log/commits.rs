@@ -122,6 +122,13 @@ impl Commits {
         Mark { log: self.log, first: self.first, replicas: (self.first..self.acked).map(both).collect() }
     }
 
+    /// The slots of the mark, and the later ones that have both their copies.
+    pub fn written_twice(&self) -> Vec<(u64, [Replica; 2])> {
+        let both = |slot| Some((slot, self.slot(slot).replicas[..].try_into().ok()?));
+        // guard unacknowledged-slots-before-a-repeat: `self.next()` -> `self.acked`
+        (self.first..self.next()).filter_map(both).collect()
+    }
+
     fn reach(&self, slot: u64) -> u64 {
         slot.checked_sub(1).map_or(0, |before| self.slot(before).next_reach)
     }

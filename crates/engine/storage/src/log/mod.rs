@@ -33,7 +33,7 @@ pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
 pub use reader::{End, Reader};
 use rootline_protocol::Result;
-pub use writer::{Cut, Marks, Seat, Writer, has_changed_hands};
+pub use writer::{Cut, Marks, Recheck, Seat, Writer, has_changed_hands};
 
 use crate::base::{Budget, Refreshers, Settings};
 use crate::format::names::{LogId, PartitionKey, Place};

@@ -8,6 +8,7 @@ mod hot_objects;
 mod last_resorts;
 mod liveness;
 mod slow_links;
+mod stalls;
 mod standstills;
 mod strangers;
 mod takeovers;

@@ -1,14 +1,14 @@
 //! Writes this node's log: gathers the partitions' pieces into slots, and does what [`Commits`] decides.
 //!
-//! A partition takes a [`Seat`] in the slot that is being gathered, and fills it once that is cut. A fence or an outage ends the
-//! log for good, since a write that was given up may still land.
+//! A partition takes a [`Seat`] in the slot that is being gathered, and fills it once that is cut. A fence ends the log for
+//! good. So does a request that is given up, since it may still land. None is given up for the store's `stalls`.
 
 mod recorder;
 mod requests;
+mod stalls;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +21,7 @@ use tokio::sync::{Notify, OnceCell};
 use tokio::time::{Instant, sleep_until};
 
 use self::recorder::Recorder;
+use self::stalls::Stalls;
 use super::commits::Commits;
 use super::keys::Keys;
 use super::pace::{Load, Pace, Waiting};
@@ -47,9 +48,7 @@ pub struct Writer {
     keys: Keys,
     slot_bytes: usize,
     full_bytes: usize,
-    store_deadline: Duration,
-    /// Of its requests.
-    successes: AtomicU64,
+    stalls: Stalls,
     confirmations: Refresher<()>,
     state: Mutex<State>,
     woken: Notify,
@@ -64,6 +63,8 @@ struct State {
     sent: VecDeque<Sent>,
     recorder: Recorder,
     epochs: BTreeMap<EpochKey, Written>,
+    /// When a request last succeeded, or it last got work after a rest.
+    moved: Instant,
     /// It opens no more epochs.
     is_retired: bool,
     has_ended: bool,
@@ -86,7 +87,7 @@ struct Group {
     entries: usize,
     began: Instant,
     waiting: Waiting,
-    pieces: Vec<oneshot::Receiver<(Entry, Bytes)>>,
+    pieces: Vec<oneshot::Receiver<Filled>>,
     /// Of the other logs that hold its nodes' parents.
     marks: BTreeMap<LogId, Mark>,
     cut: (oneshot::Sender<Cut>, Signal<Cut>),
@@ -112,13 +113,19 @@ struct Sent {
 /// With the time that it took to be saved, or to be recorded if that is longer.
 type Acknowledged = (Arc<Directory>, Duration);
 
+/// Succeeds if the store still has what a piece builds on outside this log. It is told whether the store has its slot's
+/// [`Marks`]. Only a slot that has waited for long asks.
+pub type Recheck = Box<dyn Fn(bool) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+
+type Filled = ((Entry, Bytes), Option<Recheck>);
+
 /// Room for one piece in one slot.
 pub struct Seat {
     pub slot: u64,
     epoch: EpochKey,
     position: usize,
     cut: Signal<Cut>,
-    piece: oneshot::Sender<(Entry, Bytes)>,
+    piece: oneshot::Sender<Filled>,
     written: Signal<()>,
     acknowledged: Signal<Acknowledged>,
 }
@@ -167,9 +174,10 @@ impl Seat {
         piece: Bytes,
         index_end: u32,
         heads_end: u32,
+        recheck: Option<Recheck>,
     ) -> Result<(Extent, Duration)> {
         let entry = Entry { epoch: self.epoch, number, extent: Extent::default(), index_end, heads_end };
-        let _or_the_log_has_ended = self.piece.send((entry, piece));
+        let _or_the_log_has_ended = self.piece.send(((entry, piece), recheck));
         let (directory, took) = self.acknowledged.await.map_err(|_| has_changed_hands())?;
         Ok((directory.entries[self.position].extent, took))
     }
@@ -184,16 +192,16 @@ impl Writer {
             sent: VecDeque::new(),
             epochs: BTreeMap::new(),
             recorder: Recorder::new(),
+            moved: Instant::now(),
             is_retired: false,
             has_ended: false,
         };
         let writer = Arc::new(Writer {
             id,
+            stalls: Stalls::new(keys.store.clone(), settings.store_deadline),
             keys,
             slot_bytes: settings.slot_bytes,
             full_bytes: (settings.slot_bytes / 2).min(settings.memory_bytes as usize / MEMORY_IN_SLOTS),
-            store_deadline: settings.store_deadline,
-            successes: 0.into(),
             confirmations: Refresher::with_patience(CONFIRMATION_PATIENCE),
             state: Mutex::new(state),
             woken: Notify::new(),
@@ -279,6 +287,33 @@ impl Writer {
         sent.or(waiting.map(|group| group.began)).is_some_and(|began| began.elapsed() > LONGEST_QUEUE)
     }
 
+    /// Fails while the log waits for a store that has stalled.
+    pub fn unless_stalled(&self) -> Result<()> {
+        self.stalls.since(self.moved()).map_or(Ok(()), Err)
+    }
+
+    /// For a check that a piece waits for, and whose failure would end its epoch. After a stall it is made again, but only
+    /// once the store works. So it adds nothing to a stall's load, and sees the store that has come back.
+    pub async fn outlast_stalls<T, F>(&self, check: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let began = Instant::now();
+        let attempt = || async {
+            // guard checks-wait-for-the-store: if $ && false
+            if began.elapsed() >= self.stalls.deadline {
+                self.stalls.until_over().await;
+            }
+            check().await
+        };
+        self.stalls.outlast(attempt, || began).await
+    }
+
+    fn moved(&self) -> Instant {
+        let state = self.state.lock();
+        if state.is_idle() { Instant::now() } else { state.moved }
+    }
+
     /// For its collector: the epochs that it has not been told to forget, and the first slot that its looks still need.
     /// A log with no open epoch ends here, and then needs none.
     pub fn review(&self) -> (BTreeMap<EpochKey, Written>, Option<u64>) {
@@ -312,6 +347,9 @@ impl Writer {
 
     /// Returns the slot that takes them. The first appends of a new epoch have waited long already.
     fn gather(&self, state: &mut State, bytes: usize, marks: &[Mark], is_new_epoch: bool) -> u64 {
+        if state.is_idle() {
+            state.moved = Instant::now();
+        }
         let is_first = state.waiting.back().is_none_or(|group| group.bytes >= self.slot_bytes);
         if is_first {
             state.waiting.push_back(Group {
@@ -419,7 +457,7 @@ impl Writer {
         let directory =
             Directory { place: self.id.at(state.commits.cut()), saved, reach, entries: Vec::new() };
         let marks = Arc::new(Marks { by_log: marks, are_kept: OnceCell::new() });
-        let _or_nobody_waits = cut.0.send(Cut { saved, silence, marks });
+        let _or_nobody_waits = cut.0.send(Cut { saved, silence, marks: marks.clone() });
         let full_since = (bytes >= self.full_bytes).then_some(began);
         let mut sent = Sent {
             cut: Instant::now(),
@@ -433,7 +471,7 @@ impl Writer {
         };
         self.end_stage(&mut sent, "gather");
         state.sent.push_back(sent);
-        self.clone().write(directory, pieces, silence).boxed()
+        self.clone().write(directory, pieces, marks, began, silence).boxed()
     }
 
     fn note_second_copy(&self, directory: Directory, replica: Replica, is_prompt: bool) {

@@ -223,7 +223,7 @@ impl Writer {
         spares_last: bool,
     ) -> Result<()> {
         let (path, look) = (self.id.at(first).acks(key), || self.clone().look_before_repeat(first));
-        let written = self.persist(|| self.keys.store.rewrite(&path, &held, &acks, look)).await;
+        let written = self.persist(first, || self.keys.store.rewrite(&path, &held, &acks, look)).await;
         let is_in_doubt = {
             let recorder = &mut self.state.lock().recorder;
             recorder.is_refused |= matches!(written, Ok(None)) && recorder.section(first).is_some();
@@ -231,7 +231,7 @@ impl Writer {
         };
         // guard look-after-a-slow-record: if false && $
         if is_in_doubt && matches!(written, Ok(Some(_))) {
-            self.persist(|| self.find_last()).await?;
+            self.persist(first, || self.find_last()).await?;
         }
         // Other keys have completed the section, which may be collected by now.
         if self.state.lock().recorder.section(first).is_none() {

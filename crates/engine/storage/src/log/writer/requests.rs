@@ -1,10 +1,8 @@
 //! The requests of one slot: its two copies, and the reads after them.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -13,13 +11,12 @@ use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::Writer;
+use super::{Filled, Marks, Recheck, Writer};
 use crate::base::Trace;
-use crate::base::limits::COMMAND_DEADLINE;
-use crate::format::slot::{Body, Directory, Entry, Replica};
+use crate::format::slot::{Body, Directory, Replica};
 use crate::log::KEYS;
 use crate::log::commits::Read;
-use crate::store::{SLOW_KEY, is_full};
+use crate::store::SLOW_KEY;
 
 /// After this long without a slot, the store may have lost much else and no slot, so the witness is read too.
 const SILENCE: Duration = Duration::from_millis(400);
@@ -27,25 +24,44 @@ const SILENCE: Duration = Duration::from_millis(400);
 /// then a hedge for the same key gains more for its bytes.
 pub(super) const SECOND_COPY_PATIENCE: Duration = Duration::from_millis(60);
 
+/// A slot that is ready to be written.
+struct Assembled {
+    slot: u64,
+    body: Body,
+    /// When it began to be gathered.
+    began: Instant,
+    marks: Arc<Marks>,
+    rechecks: Vec<Recheck>,
+}
+
 impl Writer {
     /// Completes the `directory` with its `pieces`, and writes the slot.
     pub(super) async fn write(
         self: Arc<Self>,
         directory: Directory,
-        pieces: Vec<oneshot::Receiver<(Entry, Bytes)>>,
+        pieces: Vec<oneshot::Receiver<Filled>>,
+        marks: Arc<Marks>,
+        began: Instant,
         silence: Duration,
     ) -> Result<()> {
         let (keys, place) = (&self.keys, directory.place);
         let write = async {
             let pieces =
                 try_join_all(pieces).await.map_err(|_| Error::unavailable("a piece was not made"))?;
+            let (pieces, rechecks): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
             let (directory, body) = directory.assemble(pieces);
+            let rechecks = rechecks.into_iter().flatten().collect();
             self.end_stage(self.state.lock().sent(place.slot), "encode");
-            Ok((directory, self.write_twice(place.slot, body).await?))
+            Ok((
+                directory,
+                self.write_twice(Arc::new(Assembled { slot: place.slot, body, began, marks, rechecks }))
+                    .await?,
+            ))
         };
         // guard witness-after-a-silence: `silence > SILENCE` -> `$ && false`
-        let witnessed =
-            OptionFuture::from((silence > SILENCE).then(|| self.persist(|| keys.confirm_witness(place))));
+        let witnessed = OptionFuture::from(
+            (silence > SILENCE).then(|| self.persist(place.slot, || keys.confirm_witness(place))),
+        );
         let ((directory, (second, is_prompt)), _) = try_join(write, witnessed.map(Option::transpose)).await?;
         keys.store.metrics().log_slots.inc();
         self.note_second_copy(directory, second, is_prompt);
@@ -53,11 +69,11 @@ impl Writer {
     }
 
     /// Notes the first copy, and returns the second and whether that was prompt.
-    async fn write_twice(self: &Arc<Self>, slot: u64, body: Body) -> Result<(Replica, bool)> {
-        let (began, offer) = (Instant::now(), |key| self.clone().offer(slot, key, body.clone()).boxed());
+    async fn write_twice(self: &Arc<Self>, assembled: Arc<Assembled>) -> Result<(Replica, bool)> {
+        let (began, offer) = (Instant::now(), |key| self.clone().offer(assembled.clone(), key).boxed());
         let mut offers = FuturesUnordered::from_iter([offer(0), offer(1)]);
         let first = offers.select_next_some().await?;
-        self.state.lock().commits.note_written(slot, first);
+        self.state.lock().commits.note_written(assembled.slot, first);
         // A slot in the third key counts by itself, so that must not be its only copy.
         let (third, due) =
             (offer(KEYS as u8 - 1), Instant::now() + (2 * began.elapsed()).max(SECOND_COPY_PATIENCE));
@@ -70,27 +86,34 @@ impl Writer {
         Ok((second, Instant::now() < due))
     }
 
-    async fn offer(self: Arc<Self>, slot: u64, key: u8, body: Body) -> Result<Replica> {
-        let (store, path) = (&self.keys.store, self.id.at(slot).path(key.into()));
-        let offer = || store.offer(&path, Some(&body), || self.clone().look_before_repeat(slot));
-        let is_repeat = &mut false;
-        let attempt = || {
-            let look = std::mem::replace(is_repeat, true).then(|| self.clone().look_before_repeat(slot));
-            async {
-                OptionFuture::from(look).await.transpose()?;
-                offer().await
-            }
-        };
-        let nonce = self.persist(attempt).await?.nonce();
+    async fn offer(self: Arc<Self>, assembled: Arc<Assembled>, key: u8) -> Result<Replica> {
+        let (store, path) = (&self.keys.store, self.id.at(assembled.slot).path(key.into()));
+        let look = || self.clone().look_before_offer(assembled.clone());
+        let offer = || store.offer(&path, Some(&assembled.body), look);
+        let nonce = self.persist_since(assembled.began, offer, look).await?.nonce();
         Ok(Replica { key, nonce: nonce.ok_or_else(|| Error::unavailable("another node has fenced it"))? })
     }
 
-    /// A failure may be a restore under way, and the slot would prove a loss in the copy.
+    /// A long wait may have been a failover, and the slot would bring nodes into a copy that lacks their parents.
+    #[boxed]
+    async fn look_before_offer(self: Arc<Self>, assembled: Arc<Assembled>) -> Result<()> {
+        let Assembled { slot, began, marks, rechecks, .. } = &*assembled;
+        self.clone().look_before_repeat(*slot).await?;
+        // guard parents-after-a-stall: if $ && false
+        if began.elapsed() >= self.stalls.deadline {
+            let marks = Vec::from_iter(marks.by_log.values().map(|mark| self.keys.has_mark(mark)));
+            let has_marks = !try_join_all(marks).await?.contains(&false);
+            try_join_all(Vec::from_iter(rechecks.iter().map(|recheck| recheck(has_marks)))).await?;
+        }
+        Ok(())
+    }
+
+    /// A failure may be a restore under way, and the slot or its record would prove a loss in the copy.
     #[boxed]
     pub(super) async fn look_before_repeat(self: Arc<Self>, slot: u64) -> Result<()> {
-        let mark = self.mark();
+        let written = self.state.lock().commits.written_twice();
         let find = async |(slot, replicas): (u64, [Replica; 2])| self.find(slot, &replicas).await;
-        let finds = Vec::from_iter((mark.first..).zip(mark.replicas).map(find));
+        let finds = Vec::from_iter(written.into_iter().map(find));
         try_join(try_join_all(finds), self.keys.confirm_witness(self.id.at(slot))).await.map(drop)
     }
 
@@ -119,7 +142,7 @@ impl Writer {
 
     pub(super) async fn read(self: Arc<Self>, read: Read) -> Result<()> {
         // guard slot-before-a-commit: drop
-        self.persist(|| self.find(read.slot, &read.replicas)).await?;
+        self.persist(read.slot, || self.find(read.slot, &read.replicas)).await?;
         self.state.lock().commits.note_found(read);
         Ok(())
     }
@@ -156,29 +179,32 @@ impl Writer {
         Ok(has_fence(KEYS - 1, 0).await? || has_fence(0, slot).await? && has_fence(1, slot).await?)
     }
 
-    /// Repeats a request that has run out of time, unless the log stands still. Even then it does while the store answers other
-    /// requests and callers still wait, since a new log would only add to the load of a slow link.
+    /// Repeats a request for this `slot` for as long as the store stalls, or the log gets on without it.
     pub(super) async fn persist<T, F: Future<Output = Result<T>>>(
-        &self,
-        mut request: impl FnMut() -> F,
+        self: &Arc<Self>,
+        slot: u64,
+        request: impl Fn() -> F,
     ) -> Result<T> {
-        let mut still_since = Instant::now();
-        loop {
-            let (began, successes) = (Instant::now(), self.successes.load(Relaxed));
-            let outcome = request().await;
-            let is_alone = self.successes.fetch_add(outcome.is_ok().into(), Relaxed) > successes;
-            let is_awaited = still_since.elapsed() + began.elapsed() < COMMAND_DEADLINE;
-            if outcome.as_ref().err().is_none_or(is_full) || began.elapsed() < self.store_deadline {
-                return outcome;
-            } else if is_alone || self.state.lock().is_idle() {
-                still_since = Instant::now();
-            // guard slow-links-keep-their-logs: `is_awaited` -> `$ && false`
-            } else if !(is_awaited
-                && outcome.as_ref().is_err_and(crate::store::had_no_reply)
-                && self.keys.store.has_answered_since(began + self.store_deadline / 2))
-            {
-                return outcome;
-            }
-        }
+        self.persist_since(Instant::now(), request, || self.clone().look_before_repeat(slot)).await
+    }
+
+    /// The store may come back as an older copy. So once a deadline has passed `since` that time, a `look` comes before each
+    /// attempt, to keep it out of the copy. Another follows, since the copy may have overtaken the attempt.
+    async fn persist_since<T, F: Future<Output = Result<T>>, L: Future<Output = Result<()>>>(
+        &self,
+        since: Instant,
+        request: impl Fn() -> F,
+        look: impl Fn() -> L,
+    ) -> Result<T> {
+        let attempt = || async {
+            let is_late = since.elapsed() >= self.stalls.deadline;
+            OptionFuture::from(is_late.then(&look)).await.transpose()?;
+            let answer = request().await?;
+            OptionFuture::from(is_late.then(&look)).await.transpose()?;
+            Ok(answer)
+        };
+        let answer = self.stalls.outlast(attempt, || self.moved()).await?;
+        self.state.lock().moved = Instant::now();
+        Ok(answer)
     }
 }
