@@ -180,6 +180,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 - [A read has three outcomes](three-outcomes.md)
 - [Ending every stream after a restore or a recovery](ending-streams.md)
+- [One place repairs](one-place-repairs.md)
 - [A record before each acknowledgement](record-of-acknowledgements.md)
 - [A record for each section of a log](sections-of-the-record.md)
 - [A stall ends no log](stalls-end-no-log.md)

@@ -108,14 +108,17 @@ async fn recover(
 }
 
 async fn check_files(environment: Environment, tree: &str, dry_run: bool) -> anyhow::Result<()> {
-    refuse_if_damaged(tree, &rootline_engine::check_files(environment, tree, dry_run).await?)
+    let Recovered { replaced, problems, .. } =
+        rootline_engine::check_files(environment, tree, dry_run).await?;
+    replaced.iter().for_each(|done| say(format!("{tree}: {done}")));
+    refuse_if_damaged(tree, &problems)
 }
 
 fn refuse_if_damaged(tree: &str, problems: &[String]) -> anyhow::Result<()> {
     problems.iter().for_each(|problem| say(format!("{tree}: damaged: {problem}")));
     ensure!(
         problems.is_empty(),
-        "still damaged: {tree}; run `rootline verify --repair`, put back the objects named above, or restore from a backup"
+        "still damaged: {tree}; put back the objects named above, or restore from a backup"
     );
     Ok(())
 }

@@ -52,7 +52,7 @@ impl Injector {
         };
         tokio::try_join!(record, go_back)?;
         if !self.operator.is_away {
-            self.operator.expect_success(&["recover"], &self.operator.bucket).await?;
+            self.operator.expect_success(&["recover", "--failover"], &self.operator.bucket).await?;
         }
         Ok(tokio::fs::remove_dir_all(lost).await?)
     }

@@ -1,4 +1,12 @@
 //! Repairs a tree that the store has damaged. Readers and `verify` only detect that.
+//!
+//! | who | runs | may give appends up |
+//! |---|---|---|
+//! | a node, once a reader meets the damage | [`NodeRepairs`]: a lost manifest, and what a killed recovery has left | no |
+//! | `verify --repair` | all of `mend`, and then the checks | no |
+//! | `recover` | all of `mend`, and then `recover` for what is left | yes |
+//!
+//! So the commands may be run in either order. The remedy for a new kind of damage is a step in `mend` if it loses nothing.
 
 mod cuts;
 mod fencing;

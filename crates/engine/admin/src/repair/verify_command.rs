@@ -2,20 +2,15 @@
 
 use std::sync::Arc;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
 
-use super::mend::manifests::rebuild_or_assume_manifest;
-use super::mend::unmerged_fences::replace_unmerged_fences;
-use super::mend::{fences, lost_runs, open_logs, records};
+use super::mend;
 use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::levels::Repairer;
 use crate::lsm::Storage;
-use crate::verify::{
-    PARTITIONS_IN_FLIGHT, Verification, as_problem, verify_levels, verify_primary, verify_records,
-};
+use crate::verify::{Verification, as_problem, verify_levels, verify_primary, verify_records};
 
 const MEMORY_BYTES: u64 = 4 << 30;
 
@@ -65,13 +60,11 @@ async fn verify_incarnation(
     if !options.levels_only {
         let mut repairs = Vec::new();
         if options.repair {
-            repairs =
-                [records::repair(&tree).await?, repair_logs(&tree).await?, open_logs::repair(&tree).await?]
-                    .concat();
+            // The check names any obstacle.
+            repairs = [mend::logs(&tree, false).await?.done, mend::copies(&tree).await?].concat();
         }
         found = verify_primary(&tree).await?;
-        let remade =
-            if options.repair { lost_runs::repair(&tree, &found.problems).await? } else { Vec::new() };
+        let remade = if options.repair { mend::runs(&tree, &found.problems).await? } else { Vec::new() };
         if !remade.is_empty() {
             found = verify_primary(&tree).await?;
         }
@@ -86,28 +79,4 @@ async fn verify_incarnation(
         verify_records(&tree, &mut found).await?;
     }
     Ok(found)
-}
-
-async fn repair_logs(tree: &Tree) -> Result<Vec<String>> {
-    let repair = async |number| {
-        let partition = tree.partition(number);
-        if rebuild_or_assume_manifest(&partition, &tree.name, false)
-            .await
-            .or_else(|error| as_problem(error).map(|_| false))?
-        {
-            return Ok(vec![format!(
-                "the lost manifest {} has been written again",
-                partition.key.manifest()
-            )]);
-        }
-        let repaired = async {
-            let replaced = replace_unmerged_fences(&partition, false).await?;
-            partition.prove(&Trace::default()).await?;
-            Ok([replaced, fences::repair(&partition).await?].concat())
-        }
-        .await;
-        // The check that follows names what is still damaged.
-        repaired.or_else(|error| as_problem(error).map(|_| Vec::new()))
-    };
-    stream::iter(0..tree.partition_count()).map(repair).buffered(PARTITIONS_IN_FLIGHT).try_concat().await
 }

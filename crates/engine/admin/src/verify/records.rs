@@ -131,7 +131,7 @@ async fn of_stream_names(tree: &Tree, with_absent: bool) -> Result<Vec<Flaw>> {
     stream::iter(listed).map(check).buffered(READS_IN_FLIGHT).try_concat().await
 }
 
-async fn of_partition(partition: &Arc<Partition>) -> Result<Vec<Flaw>> {
+pub async fn of_partition(partition: &Arc<Partition>) -> Result<Vec<Flaw>> {
     let (store, key, mut flaws) = (&partition.storage.store, partition.key, Vec::new());
     if let Some(damaged) = Found::read::<Watermark>(store, key.watermark()).await?.if_damaged() {
         let sound = watermark(partition).await.map(Some).or_else(|error| as_problem(error).map(|_| None))?;

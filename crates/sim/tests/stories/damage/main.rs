@@ -6,6 +6,7 @@ mod kit;
 mod careful_recoveries;
 mod damage;
 mod damaged_drops;
+mod either_order;
 mod holes;
 mod last_slots;
 mod losses;

@@ -286,3 +286,9 @@ pub async fn slots_of(partition: &Partition, epoch: Epoch, log: LogId) -> Result
     }
     Ok(slots)
 }
+
+/// Says that the partition has its manifest again.
+pub fn report(partition: &Partition, dry_run: bool) -> String {
+    let verb = if dry_run { "would be" } else { "has been" };
+    format!("{} {verb} written again from the logs", partition.key.manifest())
+}

@@ -1,5 +1,7 @@
 //! The one remedy for a log that has lost appends for good: gives them up, with their descendants and the rest of their streams.
 //!
+//! It begins with the repairs that give nothing up, in `mend`.
+//!
 //! 1. The `plan` cuts each partition before its first piece that is lost, or has a parent behind a cut.
 //! 2. The tree is frozen, so that it gains no more children of those nodes, and the plan is made again.
 //! 3. The `survivors` among the nodes behind the cuts get a `rewrite`, and runs with `merged_orphans` a `thinning`.
@@ -12,6 +14,7 @@ mod failover;
 mod freeze;
 mod give_up;
 mod later_runs;
+mod lost_folders;
 mod lost_growth;
 mod merged_orphans;
 mod plan;
@@ -39,7 +42,6 @@ use self::give_up::{give_up_from, shut_out_late_receipt, tidy_after_cut, write_r
 use self::plan::{Ending, plan, still_holds, stranded_behind};
 use self::rewrite::{Rewriter, Sequel};
 use self::stranded::Stranded;
-use self::stray_files::{give_up_stray_files, stray_files};
 use self::survivors::Survivors;
 use self::thinning::Thinned;
 use crate::base::{Environment, Settings, Trace};
@@ -47,17 +49,12 @@ use crate::catalog::{Catalog, Tree, has_streams_to_end};
 use crate::format::descriptor::Descriptor;
 use crate::format::epoch::LoggedEpoch;
 use crate::format::findings::StoredFindings;
-use crate::format::life::Appends;
 use crate::format::manifest::Manifest;
 use crate::format::names;
 use crate::jobs::{note_manifest, nudge_from_outside};
 use crate::lsm::Storage;
 use crate::repair::fencing::fence_open_log;
-use crate::repair::mend::fences;
-use crate::repair::mend::manifests::{
-    add_lost_epochs, create_manifest, manifest_by_logs, rebuild_or_assume_manifest,
-};
-use crate::repair::mend::unmerged_fences::replace_unmerged_fences;
+use crate::repair::mend::{self, fences};
 use crate::triage::has_findings;
 use crate::verify::as_problem;
 
@@ -76,7 +73,7 @@ pub struct Recovered {
     pub has_lost_objects: bool,
     /// Objects that were moved out of a partition's folder, and where to.
     pub set_aside: Vec<String>,
-    /// Manifests and fences that stand in for lost ones.
+    /// Objects that were written again, or stand in for lost ones.
     pub replaced: Vec<String>,
     /// Damage that giving up appends does not mend.
     pub problems: Vec<String>,
@@ -110,7 +107,9 @@ struct Progress {
 #[boxed]
 pub async fn recover(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
     let mut done = recover_logs(environment.clone(), name, dry_run).await?;
-    done.problems.extend(check_files(environment, name, dry_run).await?);
+    let Recovered { replaced, problems, .. } = check_files(environment, name, dry_run).await?;
+    done.replaced.extend(replaced);
+    done.problems.extend(problems);
     Ok(done)
 }
 
@@ -127,18 +126,28 @@ pub async fn recover_logs(environment: Environment, name: &str, dry_run: bool) -
     }
 }
 
-/// Reads all the tree's merged files, and returns their damage. After a `dry_run`, that leaves out what the recovery would mend.
+/// Mends what no reader needs at once, and reads all the tree's merged files. It returns what it has replaced, and the
+/// problems that are left. A `dry_run` only reads those files.
 #[boxed]
-pub async fn check_files(environment: Environment, name: &str, dry_run: bool) -> Result<Vec<String>> {
+pub async fn check_files(environment: Environment, name: &str, dry_run: bool) -> Result<Recovered> {
+    let mut replaced = Vec::new();
     loop {
         let tree = open(&environment, name).await?;
         let mut problems = remains::of_files(&tree).await?;
+        if !dry_run {
+            // guard recoveries-mend-copies: drop
+            replaced.extend(mend::copies(&tree).await?);
+            while let remade @ [_, ..] = &mend::runs(&tree, &problems).await?[..] {
+                replaced.extend_from_slice(remade);
+                problems = remains::of_files(&tree).await?;
+            }
+        }
         if !dry_run || give_up_lost_findings(&tree, dry_run).await?.is_none() {
             problems.extend(remains::of_findings(&tree).await?);
         }
         // The files of a tree that has been dropped or pruned are no loss.
         if problems.is_empty() || tree.is_still_live().await? {
-            return Ok(problems);
+            return Ok(Recovered { replaced, problems, ..Recovered::default() });
         }
     }
 }
@@ -176,7 +185,15 @@ async fn run_rounds(
             outcome = run_round(&tree, &environment, dry_run, &mut progress, done) => outcome,
             never = pulse.keep_beating(&tree.storage, tree.id), if may_be_frozen => match never {},
         };
+        let damage = match &outcome {
+            Err(error) if error.code == Code::Corrupt => vec![error.message.clone()],
+            Ok(true) => done.problems.clone(),
+            _ => Vec::new(),
+        };
+        // guard recoveries-remake-runs: `dry_run` -> `true`
+        let remade = if dry_run { Vec::new() } else { mend::runs(&tree, &damage).await? };
         match outcome {
+            _ if !remade.is_empty() => done.replaced.extend(remade),
             Ok(true) if may_be_frozen => {
                 let _only_scratch = tree.storage.store.delete(&[names::pulse_of_recovery(tree.id)]).await;
                 return Ok(());
@@ -205,7 +222,11 @@ async fn run_round(
         stop_late_children(tree).await?;
         progress.has_cut = Some(false);
     }
-    mend(tree, dry_run, done).await?;
+    let mended = mend::logs(tree, dry_run).await?;
+    done.replaced.extend(mended.done);
+    done.has_lost_objects |= mended.has_lost_objects;
+    mended.obstacle.map_or(Ok(()), Err)?;
+    lost_folders::replace_manifests(tree, dry_run, done).await?;
     let mut endings = plan(tree).await?;
     let has_whole_logs = endings.iter().all(|ending| ending.cause.is_none());
     let is_frozen = endings.iter().map(|ending| &ending.view.manifest.log.seal).eq(&progress.seals);
@@ -362,65 +383,6 @@ async fn tidy_up(tree: &Tree, Ending { view, merged, .. }: &Ending) -> Result<Ve
         note_manifest(&tree.storage, view.key, 1).await?;
     }
     tidy_after_cut(&tree.partition(view.key.number)).await
-}
-
-/// The loss of a manifest, of its last versions or of a fence costs no piece that the logs still have.
-async fn mend(tree: &Tree, dry_run: bool, done: &mut Recovered) -> Result<()> {
-    let (series, verb) = (tree.series(), if dry_run { "would be" } else { "has been" });
-    // Before the write, after which nothing would show the loss to a recovery that is run again.
-    let end_streams = async || if dry_run { Ok(()) } else { tree.end_series(series).await };
-    let mend = async |number| {
-        let (partition, mut done) = (tree.partition(number), Recovered::default());
-        let manifest = partition.key.manifest();
-        let mut is_rewritten = rebuild_or_assume_manifest(&partition, &tree.name, dry_run).await?;
-        done.has_lost_objects = is_rewritten;
-        // The files of a restore are no late uploads. Nor are those of a closed tree, which had all its manifests by then.
-        let may_be_late = tree.life().appends != Appends::Closed && tree.past_restores(number) == 0;
-        let strays = if !is_rewritten && may_be_late { stray_files(&partition).await? } else { Vec::new() };
-        if !strays.is_empty() {
-            end_streams().await?;
-            done.has_ended_streams = true;
-            if give_up_stray_files(&partition, &strays, dry_run).await? {
-                let cause = format!("{manifest} is missing, and only files of its merges are left");
-                done.given_up = vec![GivenUp {
-                    partition: number,
-                    after_ms: None,
-                    readable_nodes: 0,
-                    kept_nodes: 0,
-                    cause,
-                }];
-                return Ok(done);
-            }
-        }
-        if partition.has_a_loss().await? {
-            done.replaced = replace_unmerged_fences(&partition, dry_run).await?;
-            done.has_lost_objects |= !done.replaced.is_empty();
-            is_rewritten |= add_lost_epochs(&partition, &tree.name, dry_run).await?;
-        }
-        if let Some(rebuilt) = manifest_by_logs(&partition, &tree.name).await? {
-            end_streams().await?;
-            (done.has_ended_streams, done.has_lost_objects) = (true, true);
-            if create_manifest(&partition, rebuilt, dry_run).await? {
-                is_rewritten = true;
-                done.in_doubt.push(number);
-            }
-        }
-        done.replaced.extend(is_rewritten.then(|| format!("{manifest} {verb} written again from the logs")));
-        Result::<_>::Ok(done)
-    };
-    for mended in try_join_all((0..tree.partition_count()).map(mend).collect_vec()).await? {
-        done.replaced.extend(mended.replaced);
-        done.given_up.extend(mended.given_up);
-        done.in_doubt.extend(mended.in_doubt);
-        done.has_lost_objects |= mended.has_lost_objects;
-        done.has_ended_streams |=
-            mended.has_ended_streams && has_streams_to_end(&tree.name, &tree.descriptor());
-    }
-    if tree.series() != series {
-        // The other partitions' owners then learn of it.
-        fence_open_logs(tree).await?;
-    }
-    Ok(())
 }
 
 /// Afterwards no child of a node that was given up can be committed. The next plan finds those that have been.
