@@ -93,6 +93,7 @@ const LIES: &[(Promise, &str, Plot)] = &[
         in_doubt(s).call(chain(115..116, Some(114)), unknown_parent(114))
     }),
     (NeverRefused, "forks from a saved node", |s| s.call(chain(205..206, Some(109)), unknown_parent(109))),
+    (NeverRefused, "ended with no rollback", |s| s.call(chain(205..206, Some(204)), stream_has_ended())),
     (NeverRefused, "too large", |s| s.call(chain(110..111, Some(109)), refused(refusal(413, "too_large")))),
     (Immutable, "changed resend", |s| s.call(twisted(105..108), DONE)),
     (Resends, "recut resend", |s| s.call(chain(105..108, Some(104)), refused(refusal(409, "conflict")))),

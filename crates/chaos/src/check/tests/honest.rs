@@ -241,6 +241,11 @@ fn a_pruned_tree_counts_as_the_whole_one_did_or_refuses() {
 }
 
 #[test]
+fn a_recovery_ends_streams_after_a_rollback() {
+    allowed(|s| s.go_back().wait(10 * SECOND).call(chain(205..206, Some(204)), stream_has_ended()));
+}
+
+#[test]
 fn only_a_token_that_covers_lost_appends_is_refused() {
     allowed(|s| token_across_a_rollback(s, true, refused(refusal(400, "bad_request"))));
     allowed(|s| token_across_a_rollback(s, false, no_nodes()));

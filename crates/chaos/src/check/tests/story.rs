@@ -241,6 +241,10 @@ pub fn token_across_a_rollback(s: &mut Story, covers_the_loss: bool, outcome: Ou
     s.wait(10).lose_since(copied).wait(10 * SECOND).call(Call::Ask { question, paging }, outcome)
 }
 
+pub fn stream_has_ended() -> Outcome {
+    refused(Refusal { message: "`rootline recover` has ended its stream".into(), ..refusal(409, "conflict") })
+}
+
 pub fn unknown_tree() -> Outcome {
     refused(refusal(404, "unknown_tree"))
 }
