@@ -1,0 +1,117 @@
+//! Runs one query, in a session of its own that holds nothing but the snapshot.
+
+use std::future::poll_fn;
+use std::num::NonZeroUsize;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::common::utils::memory::RecordBatchMemoryCounter;
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryConsumer};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SessionStateBuilder, SessionStateDefaults};
+use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
+use datafusion::sql::parser::Statement;
+use futures::{FutureExt, TryStreamExt};
+
+use crate::{Error, Snapshot, json, statement, tables, window};
+
+/// These make a value of any size from a number, and DataFusion does not count that memory.
+const UNBOUNDED_FUNCTIONS: [&str; 9] = [
+    "array_repeat",
+    "array_resize",
+    "arrow_cast",
+    "arrow_try_cast",
+    "generate_series",
+    "lpad",
+    "range",
+    "repeat",
+    "rpad",
+];
+
+/// Parsing and planning recurse, and twenty nested subqueries overflow the 2 MiB of a thread in an unoptimised build.
+/// Only the pages that are touched take memory.
+const STACK_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// Bytes for joins, sorts, groups, windows and the answer. Batches that are passing through are not counted.
+    pub memory: usize,
+    /// It ends a cross join or a recursion that needs little memory.
+    pub time: Duration,
+    /// The parts that one scan reads at once.
+    pub parallelism: NonZeroUsize,
+}
+
+#[derive(Debug)]
+pub struct Answer {
+    pub schema: SchemaRef,
+    pub batches: Vec<RecordBatch>,
+}
+
+/// Gives the whole answer or an error. The work runs on the current runtime, and stops when the future is dropped.
+pub async fn query(snapshot: Arc<dyn Snapshot>, text: &str, limits: Limits) -> Result<Answer, Error> {
+    let mut answer = Box::pin(answer(snapshot, text, &limits));
+    let answer = poll_fn(|context| stacker::grow(STACK_BYTES, || answer.poll_unpin(context)));
+    let answer = AssertUnwindSafe(answer).catch_unwind();
+    match tokio::time::timeout(limits.time, answer).await {
+        Ok(Ok(answer)) => answer.map_err(|error| Error::of_datafusion(&error, text, &limits)),
+        Ok(Err(_)) => Err(Error::Internal("it panicked".into())),
+        Err(_) => Err(Error::Time { limit: limits.time }),
+    }
+}
+
+async fn answer(snapshot: Arc<dyn Snapshot>, text: &str, limits: &Limits) -> Result<Answer> {
+    let mut statement = statement::parse(text)?;
+    let calls = window::mark(&mut statement)?;
+    let session = session(snapshot.clone(), calls.clone(), limits)?;
+    tables::bind(&mut statement, &session, &snapshot)?;
+    let plan = session.state().statement_to_plan(Statement::Statement(Box::new(statement))).await;
+    let plan = plan.map_err(|error| window::explain(error, &calls))?;
+    SQLOptions::new()
+        .with_allow_ddl(false)
+        .with_allow_dml(false)
+        .with_allow_statements(false)
+        .verify_plan(&plan)?;
+
+    let mut stream = session.execute_logical_plan(plan).await?.execute_stream().await?;
+    let memory = MemoryConsumer::new("answer").register(&session.runtime_env().memory_pool);
+    let (mut batches, mut counter) = (Vec::new(), RecordBatchMemoryCounter::new());
+    while let Some(batch) = stream.try_next().await? {
+        memory.try_grow(counter.count_batch_with_array_overhead(&batch))?;
+        batches.push(batch);
+    }
+    Ok(Answer { schema: stream.schema(), batches })
+}
+
+fn session(snapshot: Arc<dyn Snapshot>, calls: Vec<window::Call>, limits: &Limits) -> Result<SessionContext> {
+    let mut config = SessionConfig::new().with_target_partitions(limits.parallelism.get());
+    let options = config.options_mut();
+    options.sql_parser.collect_spans = true;
+    options.sql_parser.map_string_types_to_utf8view = false;
+    // It is set aside for merging files, and a sort here writes none.
+    options.execution.sort_spill_reservation_bytes = 0;
+    let runtime = RuntimeEnvBuilder::new()
+        .with_memory_pool(Arc::new(GreedyMemoryPool::new(limits.memory)))
+        .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
+
+    let mut functions = SessionStateDefaults::default_scalar_functions();
+    functions.retain(|function| !UNBOUNDED_FUNCTIONS.contains(&function.name()));
+    let mut planners = SessionStateDefaults::default_expr_planners();
+    planners.push(Arc::new(json::Arrows));
+    // No file formats, table factories or table functions are registered.
+    let state = SessionStateBuilder::new()
+        .with_config(config)
+        .with_runtime_env(runtime.build_arc()?)
+        .with_expr_planners(planners)
+        .with_scalar_functions(functions)
+        .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
+        .with_window_functions(SessionStateDefaults::default_window_functions())
+        .with_analyzer_rule(Arc::new(window::Rewrite(calls)))
+        .with_query_planner(Arc::new(window::Planner(snapshot)));
+    Ok(SessionContext::new_with_state(state.build()))
+}

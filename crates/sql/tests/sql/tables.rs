@@ -1,0 +1,108 @@
+//! The tables, what is pushed into their scans, and JSON.
+
+use std::sync::Arc;
+
+use rootline_sql::{Column, Error, Scan, Table, Within, query};
+
+use crate::kit::{LIMITS, chain, check, rows, small};
+
+#[tokio::test]
+async fn the_tables_have_their_columns() {
+    check(&[
+        ("SELECT * FROM nodes WHERE id <= 2 ORDER BY id", "1 null 0 root 1970-01-01T00:00:00Z; 2 1 1 null 1970-01-01T00:00:01Z"),
+        ("SELECT * FROM events WHERE time = 8", "3 2 2 null 1970-01-01T00:00:02Z 1 crash 8 null ff"),
+        ("SELECT count(*) FROM nodes", "5"),
+        ("SELECT count(*) FROM events WHERE kind = 'none'", "0"),
+        ("SELECT count(*) FROM nodes WHERE committed > '1970-01-01T00:00:01Z'", "2"),
+        ("SELECT kind FROM path_to(3) ORDER BY depth, seq", "fault; step; fault; crash"),
+        ("SELECT kind FROM UNDER('2') ORDER BY id, seq", "fault; crash; pass"),
+        ("SELECT count(*) FROM under(2), under(4)", "3"),
+        ("SELECT a.id FROM path_to(3) a JOIN path_to(4) b USING (id, seq)", "1; 1"),
+        ("SELECT count(*) FROM path_to(3) WHERE id NOT IN (SELECT id FROM path_to(4))", "2"),
+        ("SELECT (SELECT count(*) FROM under(2)) AS a, (SELECT count(*) FROM under(4)) AS b", "3 1"),
+        ("SELECT id FROM under(18446744073709551615)", "18446744073709551615"),
+        ("SELECT count(*) FROM nodes WHERE id = 18446744073709551614", "0"),
+        ("SELECT count(*) FROM nodes WHERE id IN (1, 18446744073709551614)", "1"),
+        ("\u{feff}-- Saved by an editor.\r\nSELECT 1;\r\n", "1"),
+        (
+            "WITH RECURSIVE up AS (SELECT id, parent FROM nodes WHERE id = 3
+                UNION ALL SELECT n.id, n.parent FROM nodes n JOIN up ON n.id = up.parent) SELECT id FROM up ORDER BY id",
+            "1; 2; 3",
+        ),
+        ("SELECT * FROM under(9)", "error: there is no node 9"),
+        ("SELECT * FROM under(2.5)", "error: line 1, column 15: under takes one node's id"),
+        ("SELECT * FROM\n path_to(-1)", "error: line 2, column 2: path_to takes one node's id"),
+        ("SELECT * FROM path_to(1, 2)", "error: line 1, column 15: path_to takes one node's id"),
+        ("SELECT * FROM path_to(id => 1, 2)", "error: line 1, column 15: path_to takes one node's id"),
+        ("SELECT * FROM nodes n, LATERAL under(n.id)", "error: line 1, column 32: under takes one node's id"),
+    ])
+    .await;
+}
+
+#[tokio::test]
+async fn a_scan_reads_only_the_kinds_and_columns_that_are_needed() {
+    use Column::*;
+    for (text, within, kinds, columns) in [
+        ("SELECT count(*) FROM events WHERE kind = 'crash'", Within::Tree, Some(&["crash"][..]), &[][..]),
+        (
+            "SELECT time FROM under(2) WHERE kind IN ('a', 'b', 'c', 'd')",
+            Within::Under(2),
+            Some(&["a", "b", "c", "d"]),
+            &[Time],
+        ),
+        (
+            "SELECT id FROM events WHERE kind = 'a' OR kind = 'b' AND time > 1",
+            Within::Tree,
+            Some(&["a", "b"]),
+            &[Id, Kind, Time],
+        ),
+        ("SELECT id FROM events WHERE kind = 'a' OR time > 1", Within::Tree, None, &[Id, Kind, Time]),
+        (
+            "SELECT sum(time) OVER path FROM path_to(3) WHERE kind = 'a'",
+            Within::PathTo(3),
+            Some(&["a"]),
+            &[Id, Seq, Time],
+        ),
+        ("SELECT count(*) OVER subtree FROM events", Within::Tree, None, &[Id]),
+    ] {
+        let tree = small();
+        rows(&tree, text).await;
+        let kinds = kinds.map(|kinds| kinds.iter().map(|kind| kind.to_string()).collect());
+        let expected = Scan { table: Table::Events, within, kinds, columns: columns.to_vec() };
+        assert_eq!(*tree.scans.lock().unwrap(), [expected], "{text}");
+    }
+}
+
+#[tokio::test]
+async fn a_part_that_cannot_be_read_fails_the_query_with_its_own_error() {
+    let mut tree = Arc::into_inner(chain(30_000)).unwrap();
+    tree.lost = Some(20_000);
+    let tree = Arc::new(tree);
+    for text in [
+        "SELECT count(*) FROM nodes",
+        "SELECT depth % 5, max(n) FROM (SELECT depth, count(*) OVER path AS n FROM events) GROUP BY 1",
+    ] {
+        let error = query(tree.clone(), text, LIMITS).await.unwrap_err();
+        assert!(matches!(&error, Error::Snapshot(error) if error.is::<std::io::Error>()), "{error:?}");
+    }
+}
+
+#[tokio::test]
+async fn arrows_read_json_and_give_null_for_other_text() {
+    check(&[
+        ("SELECT body->>'type' FROM path_to(3) ORDER BY time", "pause; null; cut; null"),
+        ("SELECT id FROM events WHERE body->>'ms' > 2000", "3"),
+        ("SELECT DISTINCT body->>'type' FROM events ORDER BY body->>'type'", "cut; pause; null"),
+        ("SELECT body->>'type', count(*) FROM events GROUP BY body->>'type' ORDER BY 1", "cut 1; pause 1; null 4"),
+        (r#"SELECT '{"a": "x\n\u00e9"}'->'a', '{"a": "x\n\u00e9"}'->>'a'"#, "\"x\\n\\u00e9\" x\né"),
+        (r#"SELECT ' { "a" : { "b" : [1 , 2.50, {"c": true}] } } '->'a'->'b'->2->>'c'"#, "true"),
+        ("SELECT '[1 , 2.50 ]'->>1, '[1, 2]'->>(-2), '[1]'->>1, '[1]'->>(-2), '[1]'->>'0'", "2.50 1 null null null"),
+        (r#"SELECT '{"a": null}'->'a' IS NULL, '{"a": null}'->>'a' IS NULL, '{"a": "null"}'->>'a' IS NULL"#, "false true false"),
+        (r#"SELECT '{"id": 18446744073709551615123}'->>'id'"#, "18446744073709551615123"),
+        (r#"SELECT '{"a": 1, "\u0061": 2}'->>'a'"#, "2"),
+        (r#"SELECT '{"a": 1, "b'->>'a', '{"a": 1} x'->>'a', ''->>'a', '7'->>'a', NULL->>'a', '{}'->>NULL"#, "null null null null null null"),
+        (r#"SELECT '{"pass": 1}'->>kind FROM under(4)"#, "1"),
+        ("SELECT depth->>'a' FROM nodes", "error: ->> does not take (Int64, Utf8)"),
+    ])
+    .await;
+}
