@@ -52,9 +52,21 @@ records' tree lists its recoveries. If it has any, a turn that would add nodes c
 The price is that a writer's nodes count too, since nothing tells them from those of a lost record. `--source unrelated` is the way on for such a tree.
 An export had the same flaw: it gave those nodes births in the target, so a third tree doubled them. They now get a placeholder.
 
-I expected a backup to keep the recoveries. It clears the manifest's `log`, and they lie there. So a restored pair doubles as before, which
-`recovery/restore_forgets_that_records_were_lost` shows. The fix belongs in `PartitionImage::up_to`. It must mind the other readers of `last_recovery`:
-the backup's check of history, outdated ties, the end of streams and the alert.
+I expected a backup to keep the recoveries. It cleared the manifest's `log`, and they lie there. So a restored pair doubled as before, which
+`recovery/restore_forgets_that_records_were_lost` showed. `PartitionImage::up_to` now keeps `last_recovery` in a tree of records. The stored layout and a backup's
+requests are the same. Keeping it in every tree would be a line shorter, but would change the status and the alert of restored trees, where nothing needs it.
+
+The other readers of `last_recovery` now treat restored records as they treat the original. This table comes from reading them:
+
+| reader | in restored records that had a loss |
+|---|---|
+| The backup's check of history | A shorter archive is copied again and not refused. The log's history is still checked first |
+| Outdated ties | The rows of cuts are looked up. They lie in the pieces and runs, which a backup copies |
+| The end of streams | Nothing changes, since those of records are never ended |
+| `recover` | With several partitions it takes one more round |
+| The alert | It goes by the time of the recovery, so a restore does not start its hour again |
+
+A backup that an earlier release wrote lacks the fact, and nothing in it can bring that back. The next backup of the original tree adds it.
 
 ## What it costs
 

@@ -2,11 +2,9 @@
 every node again, with exit code 0.
 
 Promise, docs/reference/cli.md#importing-again: imports may be repeated, and each node is still saved once.
-Cause: `PartitionImage::up_to` clears the manifest's `log`, and with it `last_recovery`. So the restored records show no loss.
+Cause: `PartitionImage::up_to` cleared the manifest's `log`, and with it `last_recovery`. So the restored records showed no loss.
 Right: the import is refused, as it is in the first store. With --control no slot is lost.
 """
-
-# Open: a backup does not keep that records of copies were given up, so an import into the restored tree doubles their nodes
 
 from rig_recovery import *
 

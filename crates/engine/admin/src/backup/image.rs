@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use itertools::{Itertools, izip};
-use rootline_protocol::{Code, Error, Result};
+use rootline_protocol::{Code, Error, Result, copies_target};
 
 use super::generations::folder;
 use crate::base::Trace;
@@ -94,7 +94,7 @@ impl PartitionImage {
     }
 
     /// The `earlier` view's manifest, and the slots from its floor to `end`.
-    fn up_to(earlier: &View, later: &View, end: u64) -> Outcome<PartitionImage> {
+    fn up_to(name: &str, earlier: &View, later: &View, end: u64) -> Outcome<PartitionImage> {
         // One that neither has was merged between the two.
         let nonce = |number| {
             let piece = earlier.slot(number).or(later.slot(number));
@@ -105,7 +105,9 @@ impl PartitionImage {
         let nonces = (earlier.manifest.floor..end).map(nonce).try_collect()?;
         let mut manifest = Manifest::clone(&earlier.manifest);
         manifest.jobs.forget_garbage_before(u64::MAX);
-        manifest.log = Epochs::default();
+        // An import must know that records of copies were given up, or it adds their nodes again.
+        let last_recovery = manifest.log.last_recovery.filter(|_| copies_target(name).is_some());
+        manifest.log = Epochs { last_recovery, ..Epochs::default() };
         let elsewhere = |number| {
             let piece = earlier.slot(number).or(later.slot(number))?;
             match piece.file.place() {
@@ -147,7 +149,9 @@ impl Image {
         let Some(history) = history.filter(|_| tree.bank_count() == banks) else { return Ok(None) };
         let partitions = izip!(&earlier, &views)
             // guard closed-snapshots: `cut.end(earlier.key.number)` -> `later.end()`
-            .map(|(earlier, later)| PartitionImage::up_to(earlier, later, cut.end(earlier.key.number)));
+            .map(|(earlier, later)| {
+                PartitionImage::up_to(&tree.name, earlier, later, cut.end(earlier.key.number))
+            });
         let partitions = partitions.try_collect()?;
         let (lists_fences, displaced) = (true, BTreeMap::new());
         Ok(Some(Image {
