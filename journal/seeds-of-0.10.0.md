@@ -49,3 +49,10 @@ With seed 2, a read of the roster was on its way at the freeze. A request's fate
 The owner learned of its suspension, and rightly passed its appends to its rival, which the story keeps frozen. So the story never reached its subject.
 
 The set-up now refuses the owner's reads of the roster for 0.1 s before the freeze, so that none is on its way. The assertions are the same.
+
+## A fifth: an expected failure that passed by chance
+
+`a_repair_makes_a_lost_merge_of_runs_again` is a known issue, and ran only seed 0. There the repair did make the file again, from its slots.
+With six other seeds it could not. The first guess was that those had lost their slots to collection. That was wrong: the story's grace keeps them in every seed.
+The seeds differ in their random events, which probably decide whether the slots give the same bytes as the merge of runs.
+The story now runs eight seeds, with seed 0 among them, and all must be repaired before the issue counts as fixed.

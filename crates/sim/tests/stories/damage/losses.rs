@@ -387,7 +387,8 @@ fn a_repair_makes_a_lost_run_again_only_from_all_its_slots() {
 #[test]
 #[should_panic(expected = "a merge of runs is not made again")]
 fn a_repair_makes_a_lost_merge_of_runs_again() {
-    stories(0..1, |world| async move {
+    // With some seeds, the slots happen to give the same file.
+    stories(0..8, |world| async move {
         let settings = Settings { collection_grace: std::time::Duration::from_secs(900), ..Settings::tiny() };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
         let mut pen = Pen::start(&tree, 1).await;
