@@ -12,7 +12,7 @@ A tester, a model that wrote none of these changes, read them and aimed cases at
 | A JSON report has a `property` beside `err`, `panic`, `traceback` or an error's class | All such crashes were one bug. 0.9.0 kept them apart | The list of an error's fields had four names | Fixed, and an empty `error` no longer counts |
 | An assertion follows a container's name, other JSON or a byte order mark | Split by its details, and merged across digits | By varying the report | Fixed |
 | A library's header is called `signal.hpp` or `time.hpp` | Taken for C's own, so its bugs were one | The pattern had no end | Fixed |
-| `recover` gives up the record of an import, and the imported nodes stay | The next import adds them all again, with status 0 | By asking what a missing record means | Refused, but [still **open** after a backup and a restore](births.md#when-records-are-lost) |
+| `recover` gives up the record of an import, and the imported nodes stay | The next import adds them all again, with status 0 | By asking what a missing record means | Refused, [also after a backup and a restore](births.md#when-records-are-lost) |
 
 ## What was only missing from the manual
 
@@ -56,6 +56,26 @@ Four things were no defects, but may surprise:
 - On a stopped cluster, `recover` after a complete repair finds no lost object, assumes a failover and ends the streams. In the other order it finds the lost manifest, and they go on.
 - If the last slot is lost and all of `acks/` is damaged, both commands exit with 0 and name no loss. That is the limit for a lost `acks/`.
 - A woken node of 0.9.0 passes `/healthz`. It still serves, creates and drops trees of its own format, and answers 500 for the others.
+
+## Four late changes to the engine, only read
+
+A third tester, a model that wrote none of them, read these and ran nothing. It found no way to lose an acknowledged node on a store that keeps its writes.
+
+| change | finding |
+|---|---|
+| [A stall ends no log](stalls-end-no-log.md) | Each repeat still has its look before it, and now one after it. Refused batches still count for a policy. The suspicions below remain |
+| A move starts no job, which is only a patch so far | What a collector may delete is decided as before, and a failed nudge only keeps slots. Pieces that are read ahead are checked like any others. Fewer sweeps can delay the levels and the removal of garbage |
+| The search for orphans ends early | The new path only returns. A deletion still needs a root that was read after the listing |
+| A finding of damage stands | Only the levels' manifest is read so, and its callers get the error that they got before |
+
+None of these suspicions has a test.
+
+| suspicion | the order of events that would show it | cost |
+|---|---|---|
+| A late record does not look for parents | A child's slot is saved, and the check of its parent in another log passes. Its record stalls for a minute. The store comes back with the child's slot and without the parent's. `look_before_repeat` reads only its own log, and `Marks::are_kept` has its answer already. So the child is acknowledged, where the log used to end after 7 s | An acknowledged node without its parent, and a `corrupt` tree. It needs a copy that is not of one moment, which is outside the promises |
+| A late write has longer to land in an older copy | Reads pass and writes hang. A look passes, its write hangs, and the store fails over before that lands. The change's own journal names this | The append is refused, and the tree needs `recover`. That could happen only in a stall's first 7 s |
+| One tree's failed recheck ends the log of all | A slot has the first piece of an epoch of tree A, whose descriptor is damaged, and pieces of tree B. The store stalls for 8 s. `Recheck` gets `corrupt`, and `look_before_offer` passes that on as the slot's failure | A takeover of every partition of that owner, as after any stall in 0.9.0 |
+| A check waits for a probe that cannot pass | A piece's check runs out of time in a stall. The store comes back full, or takes over 5 s for each request, so that a write and a read exceed `LONGEST_PROBE`. `Stalls::until_over` has no other way out, not even the log's end | The piece holds its memory, and its appends time out, until a probe passes |
 
 ## Wrong guesses
 

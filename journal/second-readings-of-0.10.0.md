@@ -44,6 +44,26 @@ A tester, a model, read the changes to the existing stories, seeds, checkers, en
 | `newest_is_the_commit_that_came_last` | Rightly deleted: it demanded the opposite of the API's page |
 | The typing test of a path's filter | Demanded: Enter now leaves that box, which a new test checks |
 
+## Later changes
+
+Another tester, also a model that had written none of them, read the changes after 9c3faa96, and the rest of those that end streams. It ran nothing.
+
+| tests | verdict |
+|---|---|
+| The fault checker's `is_ended_by_a_recovery` | Demanded, but **weaker than it need be.** After any rollback it accepts that refusal for the rest of the run, even for a stream that was opened after the recovery. The stories in `ended_streams.rs` do check that such streams go on |
+| The checker's `recover --failover` | Demanded, since that is the manual's step. Its runs no longer try whether a plain `recover` notices a failover |
+| `allow_stops` in the seeds | Looser by one case, and rightly: a node may stop once it has lost both its witness and its birth, and must name that witness. `store/witness.rs` had that rule before. The seed is kept |
+| `stall_a_takeover` | As strict. The set-up keeps a read of the roster from being on its way, and no assertion changed |
+| `a_repair_makes_a_lost_merge_of_runs_again` | Stricter for a fix, which must now pass eight seeds and not one. It is still an expected failure |
+| `a_stored_pruned_tree_…` | Demanded, and stricter: the tree must be due at the old time, and gone after as long again |
+| `late_void_voids_tokens_and_backups` | Its new stream is demanded. It is also stricter, since the late write must now reach the store |
+| The stories of stalls | All are new. That change altered no existing test |
+| `an_orphan_waits_for_the_lag_…`, in the patch for moves | As strict. It writes 20 batches and not 8, so that a replaced file exists to be put back |
+| `a_backup_takes_a_tree_whose_pruning_…`, in the patch for moves | As strict for its subject. It now lets a killed node's deletes land before the restore. Its `replica_lag` is 0, so nothing was promised of them |
+| The format tests' `append_after_a_restore` | Demanded, and stricter: each old stream must give `conflict`, and resends must still pass |
+| `mended_logs.rs`, `overlapping_recoveries_give_up_new_appends` | Demanded. An opening takes the place of an append, or the banks are chosen anew. The assertions stay |
+| Four scripts that lost their `# Open` mark | Stricter: they must now pass, and their verdicts are the same |
+
 ## Two readings of new code
 
 Neither found a fault.

@@ -132,3 +132,10 @@ A third of the nodes were cut off from 150 to 190 s of the second start. It had 
 
 The trigger is not traced. The stores' disks may have been slow after the deletion of their files, and hosts took up to half of some ingest machines. In the second start, owners gave up partitions 19,000 times, saying that these had changed hands or that the store did not answer.
 Whatever began it, the cluster did not recover while the load lasted. So the fix in the failure detector did not remove the storm. Takeovers that fail still add load, and nothing bounds that.
+
+## One run of 0.9.0
+
+The build was `f67a216a`, on 30 ingest, 6 query and 9 compact machines with four cores each. The load was 1,000 trees, 50,000 writers and 5M nodes/s, with 480 queriers. A third of each role was cut off from 168 to 208 s.
+
+It held the rate for 110 s. Then some writers fell behind for good, before any fault, while hosts took up to half of single machines. The cut cost about 540 takeovers, and was survived.
+The return was not: over 5,000 takeovers followed, and they had not ended when the load did, 110 s later. Over the last 190 s it took 2.68M nodes/s, with a third of the ingest cores idle. No answer was wrong.
