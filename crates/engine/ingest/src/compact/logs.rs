@@ -5,6 +5,8 @@
 //! goes back to a copy that needs the slot. So a pass deletes only one key of each place, and each pass reads the
 //! manifests again. Fences stay, to stop a writer that has stalled.
 //!
+//! It asks for the merge of an epoch that has ended only if the partition has no heir, who would merge it in its turn.
+//!
 //! A slot goes only if all its epochs are known: from its writer, or from a `survey` that has read it.
 
 mod survey;
@@ -134,7 +136,7 @@ impl Compactor {
         let interval = storage.settings.light_merge_interval.max(collector.grace() / PASSES_IN_A_GRACE);
         loop {
             sleep(interval).await;
-            // It would break the seals of the successors, read the log once more, and have all their partitions merged at once.
+            // It would break the seals of the heirs, and read the log once more.
             let moves_end = self.membership.owners_changed() + COMMAND_DEADLINE;
             // guard collectors-wait-for-moves: `< moves_end` -> `$ && false`
             while collector.epochs.len() > READS_IN_FLIGHT && Instant::now() < moves_end {
@@ -328,17 +330,9 @@ impl Collector<'_> {
         if manifest.closed {
             writer.inspect(|writer| writer.close(key));
             return Ok(ALL);
-        } else if let Some(logged) = manifest.log.find(key.id) {
-            // Its last piece may have landed after all else had ended.
-            if logged.end.is_some() {
-                match self.compactor.catalog.open(&manifest.log.tree, trace).await {
-                    Ok(tree) if tree.id == key.partition.tree => {
-                        self.compactor.outbox.nudge(&tree, Some(key.partition.number))
-                    }
-                    Err(error) if error.code != Code::UnknownTree => return Err(error),
-                    _ => {}
-                }
-            }
+        }
+        self.leave_to_heir_or_keeper(key, tracked, &manifest, writer).await?;
+        if let Some(logged) = manifest.log.find(key.id) {
             // guard anchors-stay: `logged.anchor` -> `$ + 1`
             return Ok(logged.anchor);
         } else if tracked.is_open && manifest.log.seal == key.id {
@@ -355,6 +349,38 @@ impl Collector<'_> {
             }
         }
         Ok(ALL)
+    }
+
+    /// Sees to it that some node does the work which an epoch has left, if that has ended.
+    async fn leave_to_heir_or_keeper(
+        &self,
+        key: EpochKey,
+        tracked: &Tracked,
+        manifest: &Manifest,
+        writer: Option<&Writer>,
+    ) -> Result<()> {
+        let Compactor { catalog, outbox, .. } = self.compactor;
+        let is_unmerged = manifest.log.find(key.id).is_some();
+        let needs_its_keeper = match manifest.log.open() {
+            Some(open) if open.epoch.id == key.id => false,
+            Some(heir) => {
+                if heir.log.writer != self.compactor.membership.me.id {
+                    outbox.withdraw(key.partition);
+                }
+                // A store that has gone back may name an heir who knows nothing of it.
+                is_unmerged && self.storage.runtime.age(heir.opened_ms) > 2 * self.storage.settings.idle_after
+            }
+            // A writer that is gone may have merged it all, and told nobody of the runs.
+            None => is_unmerged || writer.is_none() && tracked.needs != ALL && manifest.floor > 0,
+        };
+        if needs_its_keeper && !manifest.log.tree.is_empty() {
+            match catalog.open(&manifest.log.tree, &Trace::default()).await {
+                Ok(tree) if tree.id == key.partition.tree => outbox.nudge(&tree, Some(key.partition.number)),
+                Err(error) if error.code != Code::UnknownTree => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     /// The places in which this key holds a slot.

@@ -3,10 +3,11 @@
 //! A compact node works on a partition only while there is something to do, so an idle tree costs nothing.
 //! It hears of work from the partition's owner, and from a `sweep` in case a node
 //! died before it could tell or finish. `visit` is one node's work on one partition: `policy` picks its `jobs`, which
-//! `merge` runs or `archive` them. `own_logs` says when an owner merges.
+//! `merge` runs or `archive` them. `own_logs` says when an owner merges, and `inherited` reads the pieces that it lacks.
 //! `logs` collects the slots that all their partitions have merged.
 
 mod archive;
+mod inherited;
 mod jobs;
 mod logs;
 mod merge;
@@ -23,6 +24,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
+use inherited::Inherited;
 pub use jobs::is_archived;
 use merge::Budgets;
 pub use merge::write_run;
@@ -62,6 +64,7 @@ pub struct Compactor {
     budgets: Arc<Budgets>,
     sweeps: Mutex<Sweeps>,
     own_logs: Mutex<OwnLogs>,
+    inherited: Arc<Inherited>,
     /// The partitions in work whose owners have last said that they merge the log themselves.
     left_to_owners: Mutex<BTreeSet<PartitionKey>>,
     load: Arc<Load>,
@@ -75,6 +78,10 @@ enum Chore {
     Sweep,
     /// A write may have landed after its log was collected.
     SweepOwnLogs,
+    SweepDescriptors,
+    SweepDescriptor {
+        tree: String,
+    },
     SweepTree {
         tree: String,
     },
@@ -133,6 +140,7 @@ impl Compactor {
             budgets: Arc::new(Budgets::new(shares.merges, storage.runtime.cores())),
             sweeps: Mutex::default(),
             own_logs: Mutex::default(),
+            inherited: Inherited::new(storage.clone()),
             left_to_owners: Mutex::default(),
             levels: Builder::new(membership.clone(), shares.levels),
             load: Load::new(storage.runtime.cores()),
@@ -285,6 +293,13 @@ impl Compactor {
             Chore::Sweep => self.sweep_trees(&requests).await,
             Chore::SweepOwnLogs => self.sweep_logs(Some(self.membership.me.id)).await,
             Chore::HandOn { tree } => self.hand_on(tree).await,
+            Chore::SweepDescriptors => self.sweep_descriptors().await,
+            Chore::SweepDescriptor { tree: name } => {
+                // Retention sees to each tree that is open.
+                let (descriptor, _) = self.catalog.read(name, &Trace::default()).await?;
+                self.sweep_tree(name, &descriptor, None);
+                Ok(())
+            }
             Chore::SweepTree { tree: name } => {
                 let (descriptor, tree) = self.catalog.read(name, &Trace::default()).await?;
                 self.sweep_tree(name, &descriptor, tree.as_ref());

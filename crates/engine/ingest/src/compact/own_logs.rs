@@ -67,6 +67,7 @@ impl Compactor {
         let (storage, settings) = (&self.storage, &self.storage.settings);
         self.load.watch_cpu(&storage.runtime, settings);
         let views = owned.iter().map(|(tree, number)| tree.partition(*number).known()).collect_vec();
+        self.inherited.note_owned(owned.iter().map(|(tree, number)| tree.partition(*number)));
         let count = views.iter().filter(|view| !view.tail.is_empty()).count();
         let mut logs = OwnLogs { count, due: BTreeMap::new() };
         // With no compact node to merge them, small runs would only pile up.

@@ -3,6 +3,9 @@
 //! Each compact node keeps a few other members told of the trees that it works on. When it is gone, they nudge those
 //! trees' keepers at once. A **sweep** finds the rest. It begins with the trees that were lately closed or dropped, since
 //! no writer will tell of those again. The others are not urgent, so it goes through them slowly.
+//!
+//! A change of owners starts no sweep of the partitions, since a departed owner's log names all that it has written to.
+//! But any node may have begun a drop, so the logs and the descriptors are swept.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -32,6 +35,7 @@ const MEMBERS_TOLD: usize = 3;
 pub struct Sweeps {
     /// At the last change of members.
     roster: Option<Arc<Roster>>,
+    /// The query nodes. Overloaded ones may go and return again and again, so only a new one starts a sweep.
     seen: BTreeSet<MemberId>,
     /// While one of all trees is under way, the trees that it has come to.
     swept: Option<BTreeSet<String>>,
@@ -42,27 +46,48 @@ pub struct Sweeps {
     of_others: BTreeMap<MemberId, BTreeSet<String>>,
 }
 
-impl Sweeps {
-    /// Says whether the change calls for a sweep of all trees. Overloaded query nodes may go and return again and again.
-    fn note_change(&mut self, now: &Arc<Roster>) -> bool {
-        let known = self.seen.len();
-        self.seen.extend(now.serving().iter().map(|member| member.id));
-        let workers = |roster: &Roster| {
-            roster
-                .serving()
-                .iter()
-                .filter(|member| member.role != Role::Query)
-                .map(|member| member.id)
-                .collect_vec()
-        };
-        // A command asks for a sweep by raising the epoch alone.
-        let is_of_query_nodes = |before: Arc<Roster>| {
-            now.epoch == before.epoch + 1
-                && now.serving() != before.serving()
-                && workers(now) == workers(&before)
-        };
-        !self.roster.replace(now.clone()).is_some_and(is_of_query_nodes) || self.seen.len() > known
+/// What changes of members call for.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Depth {
+    /// And the descriptors that have changed lately.
+    Logs,
+    Descriptors,
+    Partitions,
+}
+
+impl Depth {
+    fn between(before: &Roster, after: &Roster) -> Depth {
+        let differ = |role| serving(before, role) != serving(after, role);
+        // A command asks for a sweep by raising the epoch alone, and an epoch that was missed may have been of any sort.
+        let expected = before.epoch + u64::from(before.serving() != after.serving());
+        // The last owner keeps its log while it is suspended, so no collector comes to that.
+        let has_no_owner = differ(Role::Ingest) && after.count(Role::Ingest) == 0;
+        if after.epoch != expected || differ(Role::Compact) || has_no_owner {
+            Depth::Partitions
+        } else if differ(Role::Ingest) {
+            Depth::Descriptors
+        } else {
+            Depth::Logs
+        }
     }
+}
+
+impl Sweeps {
+    /// Judges all changes up to `now`. The `recent` rosters, newest first, show the steps.
+    fn note_changes(&mut self, now: &Arc<Roster>, recent: &[Arc<Roster>]) -> Depth {
+        let known = self.seen.len();
+        self.seen.extend(serving(now, Role::Query));
+        let Some(last) = self.roster.replace(now.clone()).filter(|_| self.seen.len() == known) else {
+            return Depth::Partitions;
+        };
+        let between = recent.iter().filter(|roster| (last.epoch + 1..now.epoch).contains(&roster.epoch));
+        let steps = [now].into_iter().chain(between).chain([&last]).tuple_windows();
+        steps.map(|(after, before)| Depth::between(before, after)).fold(Depth::Logs, Depth::max)
+    }
+}
+
+fn serving(roster: &Roster, role: Role) -> Vec<MemberId> {
+    roster.serving().iter().filter(|member| member.role == role).map(|member| member.id).collect()
 }
 
 impl Compactor {
@@ -73,8 +98,10 @@ impl Compactor {
         // guard work-of-departed-nodes: `.for_each(` -> `.take(0).for_each(`
         left.flat_map(|(_, trees)| trees).for_each(|tree| self.request(Chore::HandOn { tree }));
         if self.membership.me.role == Role::Compact {
-            if sweeps.note_change(&roster) {
-                sweeps.swept = Some(BTreeSet::new());
+            match sweeps.note_changes(&roster, &self.membership.rosters()) {
+                Depth::Logs => {}
+                Depth::Descriptors => self.request(Chore::SweepDescriptors),
+                Depth::Partitions => sweeps.swept = Some(BTreeSet::new()),
             }
             self.request(Chore::Sweep);
         } else if self.storage.logs.has_forgotten_any() {
@@ -124,17 +151,35 @@ impl Compactor {
         for (tree, changed) in names {
             if requests.are_waiting() {
                 return Ok(());
-            } else if self.comes_to(&tree) || is_urgent(changed) {
+            } else if self.comes_to(&tree) {
                 self.sweeps.lock().swept_before.retain(|name| *name != tree);
                 self.sweeps.lock().swept_before.push(tree.clone());
                 self.request(Chore::SweepTree { tree });
                 sleep(if is_urgent(changed) { SWEEP_PACE / HASTE } else { SWEEP_PACE }).await;
+            } else if is_urgent(changed) && self.keeps_tree(&tree) {
+                self.request(Chore::SweepDescriptor { tree });
+                sleep(SWEEP_PACE / HASTE).await;
             }
         }
         let mut sweeps = self.sweeps.lock();
         sweeps.swept_before.clear();
         sweeps.swept.take_if(|_| !requests.are_waiting());
         Ok(())
+    }
+
+    /// Reads those of the trees that this node keeps, and starts no job in a partition.
+    pub(super) async fn sweep_descriptors(self: &Arc<Self>) -> Result<()> {
+        for (tree, _) in self.catalog.names().await? {
+            if self.keeps_tree(&tree) {
+                self.request(Chore::SweepDescriptor { tree });
+                sleep(SWEEP_PACE).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn keeps_tree(&self, name: &str) -> bool {
+        self.membership.is_me(self.membership.roster().tree_keeper(name))
     }
 
     pub(super) async fn sweep_logs(self: &Arc<Self>, writer: Option<u64>) -> Result<()> {
@@ -158,9 +203,7 @@ impl Compactor {
         tree: Option<&Arc<Tree>>,
     ) {
         let roster = self.membership.roster();
-        if self.membership.is_me(roster.tree_keeper(name))
-            && (descriptor.state == State::Dropping || !descriptor.retired.is_empty())
-        {
+        if self.keeps_tree(name) && (descriptor.state == State::Dropping || !descriptor.retired.is_empty()) {
             self.request(Chore::Retire { tree: name.to_owned() });
         }
         if let Some(tree) = tree {

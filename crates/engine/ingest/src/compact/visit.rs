@@ -18,6 +18,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use rootline_protocol::{Code, Result, Role};
 use tokio::time::{Instant, sleep};
 
@@ -374,8 +375,13 @@ impl<'a> Visit<'a> {
         let start = |manifest: &Manifest, claim: Claim<Work>| {
             let counted = is_large(manifest, &claim.work).then(|| compactor.load.add_job());
             let view = view.under(manifest.clone());
+            let read =
+                policy::is_log_merge(manifest, &claim.work).then(|| compactor.inherited.read_for(&view));
             let job = jobs::run(partition.clone(), compactor.budgets.clone(), view, tree.clone(), claim);
-            async move { (job.await, counted).0 }
+            async move {
+                OptionFuture::from(read).await;
+                (job.await, counted).0
+            }
         };
         if let Some(manifest) = driver.update(&*view.manifest, is_awaited, next, start).await? {
             let is_log_merge = |claim: &Claim<Work>| {

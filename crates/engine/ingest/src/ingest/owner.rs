@@ -91,7 +91,7 @@ impl Owner {
         // Trees of release 0.4.0 get the second record of their names here.
         let (tenure, noted) = join(take_over.boxed(), note_name(&tree.storage, &tree.name, tree.id)).await;
         // Even a takeover that failed may have left a fence to merge.
-        nudger.nudge();
+        nudger.note_takeover();
         let tenure = noted.and(tenure)?;
         tree.seek_inherited_orphans(&partition);
         tree.storage.metrics.takeovers.inc();

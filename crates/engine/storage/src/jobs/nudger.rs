@@ -3,6 +3,9 @@
 //! An owner that merges its own logs keeps the news of its commits back until their writers seem to have stopped. One
 //! with too little memory for that also tells of them once a minute, or when they are no longer **light**.
 //!
+//! A partition that moves falls silent here although its writers go on. So its news is put off, and is withdrawn once
+//! the partition is seen to have an **heir**: another owner with an open epoch, who has news of its own.
+//!
 //! All of a node's news goes through one outbox, with one message in flight for each compact node. So however
 //! many trees there are, a compact node that is slow to answer gets less to do and not more.
 
@@ -30,6 +33,8 @@ const LIGHT_SLOTS: usize = 256;
 /// For each log with news, an owner waits this much longer before it takes a pause for the end. So the cost of its
 /// mistakes does not grow with their number.
 const SILENCE_FOR_A_LOG: Duration = Duration::from_millis(100);
+/// Of the pieces that an owner inherits, so many show its writers' pace.
+const RECENT_PAUSES: usize = 12;
 /// The receiver reads the descriptor of each tree that a message names.
 const NUDGES_IN_A_MESSAGE: usize = 256;
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -50,6 +55,8 @@ struct News {
     retries: Backoff,
     /// While it is kept back: when it came, and its first slot.
     kept: Option<(Instant, u64)>,
+    /// Since its partition has moved.
+    is_put_off: bool,
 }
 
 /// Whether these slots of a log would make only a small run.
@@ -76,10 +83,24 @@ impl Nudger {
         &self.outbox.membership
     }
 
+    /// A takeover says nothing of the writers, so the log waits as long as any, and they are expected at their old pace.
+    pub fn note_takeover(&self) {
+        let view = self.tree.partition(self.partition).known();
+        let appends = view.tail.iter().rev().filter(|slot| !slot.index.blocks.is_empty()).take(RECENT_PAUSES);
+        let times = appends.map(|slot| slot.header.written_ms).tuple_windows();
+        let longest_pause = times.map(|(later, earlier)| later.saturating_sub(earlier)).max();
+        self.rhythm.lock().1 = 2 * Duration::from_millis(longest_pause.unwrap_or(0));
+        self.nudge_after(self.tree.storage.settings.longest_merge_wait);
+    }
+
     /// For a log that has grown.
     pub fn nudge(&self) {
+        self.nudge_after(self.expected_silence());
+    }
+
+    fn nudge_after(&self, silence: Duration) {
         let (settings, view) = (&self.tree.storage.settings, self.tree.partition(self.partition).known());
-        let (now, silence) = (Instant::now(), self.expected_silence());
+        let now = Instant::now();
         let merges_itself = self.tree.storage.whole_slots.is_some();
         if !merges_itself {
             self.tree.partition(self.partition).renew_manifest(&Trace::default());
@@ -89,6 +110,7 @@ impl Nudger {
                 news.kept = Some((now, view.end().saturating_sub(1)));
             }
             let Some((since, first)) = news.kept else { return };
+            news.is_put_off = false;
             let untold = &view.tail[view.tail.partition_point(|slot| slot.header.number < first)..];
             if merges_itself {
                 news.due = now + silence.max(settings.merge_interval / 4);
@@ -136,6 +158,23 @@ impl Outbox {
         news.kept.map(|_| news.due.saturating_duration_since(Instant::now()))
     }
 
+    /// For a partition that has an heir. News that is no longer kept back still goes out.
+    pub fn withdraw(&self, key: PartitionKey) {
+        let subject = (key.tree, Some(key.number));
+        if let Some(all) = &mut *self.news.lock()
+            && all.get(&subject).is_some_and(|news| self.has_moved(subject, news))
+        {
+            all.remove(&subject);
+        }
+    }
+
+    /// Whether this is an owner's news that is kept back, and the partition now falls to another node.
+    fn has_moved(&self, (_, partition): Subject, news: &News) -> bool {
+        partition.filter(|_| news.kept.is_some()).is_some_and(|number| {
+            !self.membership.is_me(news.tree.keeper(&self.membership.roster(), Role::Ingest, number))
+        })
+    }
+
     /// `change` is told whether the news is new, and so due at once.
     fn update(
         self: &Arc<Self>,
@@ -148,7 +187,13 @@ impl Outbox {
             self.runtime.spawn(self.clone().send_news());
         }
         let (all, subject) = (all.get_or_insert_default(), (tree.id, partition));
-        let new = || News { tree: tree.clone(), due: Instant::now(), retries: RETRIES, kept: None };
+        let new = || News {
+            tree: tree.clone(),
+            due: Instant::now(),
+            retries: RETRIES,
+            kept: None,
+            is_put_off: false,
+        };
         let is_new = !all.contains_key(&subject);
         change(all.entry(subject).or_insert_with(new), is_new);
     }
@@ -198,7 +243,7 @@ impl Outbox {
 
     async fn send_news(self: Arc<Self>) {
         while let Some(due) = self.take_due() {
-            let (pace, roster) = (sleep_until(self.next_round(!due.is_empty())), self.membership.roster());
+            let (next_round, roster) = (self.next_round(!due.is_empty()), self.membership.roster());
             let mut by_keeper = BTreeMap::<_, Vec<_>>::new();
             for ((id, partition), news) in due {
                 let keeper = match partition {
@@ -208,7 +253,19 @@ impl Outbox {
                 by_keeper.entry(keeper.cloned()).or_default().push(((id, partition), news));
             }
             join_all(by_keeper.into_iter().map(|(keeper, news)| self.send_to(keeper, news))).await;
-            pace.await;
+            self.rest_until(next_round).await;
+        }
+    }
+
+    /// Time in which this node has stood still is no silence of the writers. It may have lost their partitions meanwhile.
+    async fn rest_until(&self, next_round: Instant) {
+        let expected = next_round.max(Instant::now());
+        sleep_until(next_round).await;
+        let standstill = expected.elapsed();
+        if standstill > INTERVAL {
+            let mut all = self.news.lock();
+            let kept = all.iter_mut().flat_map(BTreeMap::values_mut).filter(|news| news.kept.is_some());
+            kept.for_each(|news| news.due += standstill);
         }
     }
 
@@ -226,7 +283,13 @@ impl Outbox {
         //   Instant::now()); news.take_if(|_| is_done)`
         let (mut news, now) = (self.news.lock(), Instant::now());
         news.take_if(|news| news.is_empty());
-        Some(news.as_mut()?.extract_if(.., |_, news| news.due <= now).collect())
+        let is_due = |&subject: &Subject, news: &mut News| {
+            if news.due <= now && !news.is_put_off && self.has_moved(subject, news) {
+                (news.due, news.is_put_off) = (now + news.tree.storage.settings.idle_after, true);
+            }
+            news.due <= now
+        };
+        Some(news.as_mut()?.extract_if(.., is_due).collect())
     }
 
     /// Keeps what is not accepted, even if there is no keeper: no sweep need come to make up for it.

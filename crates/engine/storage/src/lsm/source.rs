@@ -33,6 +33,8 @@ impl View {
     /// For scans, which would otherwise read its heads, bodies and rows apart.
     pub async fn whole_slot_source(&self, storage: &Storage, slot: &Slot) -> Outcome<Source> {
         let mut source = self.slot_source(slot);
+        let read_ahead = slot.read_ahead.lock().take();
+        source.whole = source.whole.or(read_ahead.map(|(bytes, _)| (bytes, slot.offset)));
         if source.whole.is_none() && !slot.index.blocks.is_empty() {
             let whole = |bytes| Some((bytes, slot.offset));
             source.whole = storage.store.read_frames(source.file, vec![slot.extent()], whole).await?.pop();

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rootline_protocol::{NodeId, RecoveryStatus};
 
 use crate::base::Reservation;
@@ -34,6 +35,8 @@ pub struct Slot {
     pub was_committed_here: bool,
     /// Its owner keeps it for its merge, if it has the memory.
     pub whole: Option<(Bytes, Reservation)>,
+    /// An heir has read it for its merge. It may be garbled, so it serves only one attempt.
+    pub read_ahead: Mutex<Option<(Bytes, Reservation)>>,
     /// An ingest node keeps this to pass it on, so that no other need read the log.
     pub(super) stored_index: Option<Bytes>,
 }
@@ -52,6 +55,7 @@ impl Slot {
             bytes,
             was_committed_here: false,
             whole: None,
+            read_ahead: Mutex::default(),
             stored_index: None,
         })
     }
@@ -69,8 +73,14 @@ impl Slot {
             bytes: 0,
             was_committed_here: false,
             whole: None,
+            read_ahead: Mutex::default(),
             stored_index: None,
         }
+    }
+
+    /// Whether a merge would have to read it.
+    pub fn is_unread(&self) -> bool {
+        self.whole.is_none() && !self.index.blocks.is_empty() && self.read_ahead.lock().is_none()
     }
 
     pub fn extent(&self) -> Extent {

@@ -7,6 +7,7 @@ mod cut_off_compactors;
 mod hot_objects;
 mod last_resorts;
 mod liveness;
+mod moves;
 mod slow_links;
 mod stalls;
 mod standstills;

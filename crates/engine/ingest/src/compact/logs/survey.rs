@@ -128,8 +128,8 @@ impl Collector<'_> {
         ends.try_fold(0, async |last, end| Ok(end.max(last))).await
     }
 
-    /// Ends those that a writer which is gone has left open, and nobody has taken over. Nothing waits for that, so it goes
-    /// at the pace of a sweep.
+    /// Ends those that a writer which is gone has left open, and nobody has taken over, and has them merged. No append waits
+    /// for that, so it goes at the pace of a sweep.
     async fn end_abandoned_epochs(&self) {
         let is_open =
             |(key, tracked): &(&EpochKey, &Tracked)| tracked.partition.known().manifest.log.is_open(key.id);
@@ -138,8 +138,7 @@ impl Collector<'_> {
             open.chunk_by(|a, b| a.0.partition.tree == b.0.partition.tree).enumerate().collect_vec()
         {
             sleep(SWEEP_PACE * u32::from(turn > 0)).await;
-            let endings =
-                of_tree.iter().map(|(key, tracked)| tracked.partition.end_epoch(key.id)).collect_vec();
+            let endings = of_tree.iter().map(|&(&key, tracked)| self.needs(key, tracked, None)).collect_vec();
             let _or_in_a_pass = join_all(endings).await;
         }
     }
