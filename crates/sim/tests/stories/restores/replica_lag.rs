@@ -185,7 +185,8 @@ fn a_file_and_a_watermark_that_reach_a_copy_from_before_the_first_commit_take_a_
 fn an_orphan_waits_for_the_lag_at_no_cost_in_requests() {
     story(|world| async move {
         let (cluster, tree) = scene_with(&world, [1, 1, 1], with_lag()).await;
-        Pen::start(&tree, 5).await.write_slowly(8).await;
+        // Enough runs that some are joined, whatever their sizes.
+        Pen::start(&tree, 5).await.write_slowly(20).await;
         let (files, earlier) = (world.stored(Object::Data), world.store.bucket.lock().clone());
         wait(5.0 * LAG.as_secs_f64()).await;
         let orphan = files.iter().find(|file| !exists(&world, file)).unwrap();

@@ -37,6 +37,8 @@ fn a_backup_takes_a_tree_whose_pruning_the_store_has_lost() {
         tree.prune("fault").await;
         assert!(cluster.back_up("backup", "main").await.unwrap().nodes < whole);
         cluster.kill_all();
+        // Their last deletes may still be on their way.
+        wait(1.0).await;
         let now = copy_of(&world);
         for key in now.keys().filter(|key| key.starts_with("backups/")) {
             before.0.put(&key.into(), now.get(key).unwrap().1, &Default::default(), world.unix_ms()).unwrap();
