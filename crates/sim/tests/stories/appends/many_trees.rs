@@ -1,5 +1,6 @@
 //! What a tree costs follows the nodes appended to it. The settings are those of production.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -169,19 +170,20 @@ fn a_light_log_is_merged_although_its_owner_dies_before_it_tells() {
 
 #[test]
 fn what_a_restart_costs_does_not_grow_with_the_idle_trees() {
-    restart_beside_idle_trees(false);
+    restart_beside_idle_trees(0..1, false);
 }
 
 /// A known issue: the other owners end their idle epochs at about this time, restart or not.
 #[test]
 #[should_panic(expected = " requests")]
 fn trees_that_have_just_fallen_idle_cost_no_node_much() {
-    restart_beside_idle_trees(true);
+    // With some seeds, the count stays just under the bound.
+    restart_beside_idle_trees(0..4, true);
 }
 
-fn restart_beside_idle_trees(counts_all_owners: bool) {
+fn restart_beside_idle_trees(seeds: Range<u64>, counts_all_owners: bool) {
     for node in ["compact-0", "ingest-0"] {
-        stories(0..1, |world| async move {
+        stories(seeds.clone(), |world| async move {
             let cluster = cluster_of(&world, [2, 1, 2]).await;
             let write = async |number| {
                 Pen::start(&Tree::create(&cluster, format!("idle-{number}").leak(), 1).await, 3).await;
