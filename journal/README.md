@@ -176,7 +176,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [What the fixes since 0.8.0 cost the main job](cost-of-the-second-fixes.md)
 - [What fixing the root causes costs the main job](cost-of-the-root-causes.md)
 - [The storm after a pause, on a quiet machine](storm-on-a-quiet-machine.md)
-- [A move starts no job](a-move-starts-no-job.md), a patch that is not in the engine yet
+- [A move starts no job](a-move-starts-no-job.md)
 - [What 0.7.0 costs, run by run](cost-of-0.7.0.md)
 
 ## Safety

@@ -1,7 +1,5 @@
 # A move starts no job
 
-**This is not in the engine yet.** The code, its stories and its docs are in [a patch](a-move-starts-no-job.patch), for `git apply`. "Now" and "after" below mean with the patch. [What keeps it out](#what-keeps-it-out) is at the end.
-
 ## The problem
 
 With 1,000 light trees, about half of a failover's requests were compaction. Counters by cause showed it: the compact nodes, which are silent under a calm load, read every unmerged piece of every partition that had moved, and then built its levels. An owner would have merged the same pieces two minutes later, from memory.
@@ -75,15 +73,41 @@ The change adds code. It removes no timer, and adds two uses of `idle_after`, fo
 
 A compact node that has missed an epoch of the roster cannot know that no compact node came and went, so it still sweeps everything. A count of requested sweeps in the roster would settle that.
 
-## What keeps it out
+## Two tests that kept it out at first
 
-The last whole run of the stories and seeds was before a stall stopped ending logs. With that change the patch passes clippy, and no test has been run. Two tests failed in that run.
+### Seed 3750900052199: "the pruning of ended does not end"
 
-1. **Seed 3750900052199 fails: "the pruning of ended does not end".** It was not traced, and may be a fault of the patch. Its store goes back to an older copy. One guess is that the old sweep hid a pruning whose keeper has to be told again. The new sweep of lately changed trees reads only their descriptors, and visits no partition. Try visiting the partitions of those that are closed. Any change leads a seed elsewhere, so sweep the whole family, with and without the patch.
-2. **`trees_that_have_just_fallen_idle_cost_no_node_much` does not panic,** as a known issue should. It counts 1,486 requests against a bound of 1,500, so the issue is not shown to be fixed. It has done this by chance without the patch too.
+The guess was that the old sweep had hidden a pruning whose keeper has to be told again. That was wrong. The pruning is slow, and never stuck.
 
-On an earlier base, 1,500 mixed seeds from 900,000 passed. Three other builds on the way each failed an old seed or two. Seeds 110 and 1000000812111 said "never answers". Both have a surge of searches on a link of 20 kB/s, which the node was still working through after 90 s. Seeds 6001014 and 2250000000005 were not traced, and their tests also failed without the patch on about that base.
+The build that failed was made again and traced. All nodes start anew at 59 s, so the sweep is a full one, as before the change. No member changes while the client waits, and the compact node is never without a request for more than 0.19 s.
+It was building the second of the copy's higher levels when the client's 270 s ran out. The seed has a store of 150 ms, nodes of 1 MiB with no cache, and blocks of three nodes.
 
-The patch changes two stories that failed with other timings, and keeps their assertions. `a_backup_takes_a_tree_whose_pruning_the_store_has_lost` restored the store 2 ms before a killed node's delete landed, and now waits a second. `an_orphan_waits_for_the_lag_at_no_cost_in_requests` needs a replaced file, which its five runs did not leave, and now writes 20 batches instead of 8.
+| build | nodes | kept | seconds until the copy and its findings are done | until it is checked | until the switch |
+|---|---|---|---|---|---|
+| without the change | 4,359 | 2,557 | 121 | 160 | 175 |
+| with it, before a stall stopped ending logs | 4,527 | 3,169 | 174 | 230 | over 270 |
+| with both changes | 4,527 | 3,169 | 164 | 215 | 269 |
 
-The unit tests, the races and the scripts with real processes have not been run.
+The change leads the seed to another tree, whose copy has 631 spans in its lowest level instead of 404. The times grow by about as much. One tree was not timed on both builds.
+
+**The seed passes by one second, and nothing was fixed for that.** Any change to the engine may make it fail again. The cure is a faster pruning on nodes with no cache, as [once before](bugs/pruning-does-not-end.md).
+The copy and its findings take the most time. Next comes the first of the higher levels, with 66 s for 141 spans.
+
+### `trees_that_have_just_fallen_idle_cost_no_node_much`
+
+This known issue stopped panicking, with 1,486 requests against a bound of 1,500. It has done so [by chance](outside-faults.md) without the change too.
+It now tries four seeds, with its own among them, and all must stay under the bound before the issue counts as fixed.
+
+## A second reading
+
+The reader looked for work that no party answers for, and for protections that are given up. It followed closes, drops, policies, an owner's own merges, and an heir who dies in turn.
+It found no case beyond the one that waits longer, above. The proofs that a delete needs are unchanged.
+
+The change edits two stories that failed with other timings. The reader judged both edits sound, since they mend the set-up and keep every assertion.
+
+- `a_backup_takes_a_tree_whose_pruning_the_store_has_lost` restored the store 2 ms before a killed node's delete landed, and now waits a second. Such a delete is a documented limit of a store with no `--replica-lag`, and is not this story's subject.
+- `an_orphan_waits_for_the_lag_at_no_cost_in_requests` needs a replaced file, which its five runs did not leave. It now writes 20 batches instead of 8.
+
+All stories, the fixed seeds, and 480 mixed seeds from 910,000 pass together with [the change for stalls](stalls-end-no-log.md). On an earlier base, 1,500 mixed seeds from 900,000 passed.
+
+Three other builds on the way each failed an old seed or two. Seeds 110 and 1000000812111 said "never answers". Both have a surge of searches on a link of 20 kB/s, which the node was still working through after 90 s. Seeds 6001014 and 2250000000005 were not traced, and their tests also failed without the change on about that base.

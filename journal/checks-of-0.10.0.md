@@ -64,7 +64,7 @@ A third tester, a model that wrote none of them, read these and ran nothing. It 
 | change | finding |
 |---|---|
 | [A stall ends no log](stalls-end-no-log.md) | Each repeat still has its look before it, and now one after it. Refused batches still count for a policy. The suspicions below remain |
-| A move starts no job, which is only a patch so far | What a collector may delete is decided as before, and a failed nudge only keeps slots. Pieces that are read ahead are checked like any others. Fewer sweeps can delay the levels and the removal of garbage |
+| A move starts no job | What a collector may delete is decided as before, and a failed nudge only keeps slots. Pieces that are read ahead are checked like any others. Fewer sweeps can delay the levels and the removal of garbage |
 | The search for orphans ends early | The new path only returns. A deletion still needs a root that was read after the listing |
 | A finding of damage stands | Only the levels' manifest is read so, and its callers get the error that they got before |
 

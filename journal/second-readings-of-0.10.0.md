@@ -58,8 +58,8 @@ Another tester, also a model that had written none of them, read the changes aft
 | `a_stored_pruned_tree_…` | Demanded, and stricter: the tree must be due at the old time, and gone after as long again |
 | `late_void_voids_tokens_and_backups` | Its new stream is demanded. It is also stricter, since the late write must now reach the store |
 | The stories of stalls | All are new. That change altered no existing test |
-| `an_orphan_waits_for_the_lag_…`, in the patch for moves | As strict. It writes 20 batches and not 8, so that a replaced file exists to be put back |
-| `a_backup_takes_a_tree_whose_pruning_…`, in the patch for moves | As strict for its subject. It now lets a killed node's deletes land before the restore. Its `replica_lag` is 0, so nothing was promised of them |
+| `an_orphan_waits_for_the_lag_…`, in the change for moves | As strict. It writes 20 batches and not 8, so that a replaced file exists to be put back |
+| `a_backup_takes_a_tree_whose_pruning_…`, in the change for moves | As strict for its subject. It now lets a killed node's deletes land before the restore. Its `replica_lag` is 0, so nothing was promised of them |
 | The format tests' `append_after_a_restore` | Demanded, and stricter: each old stream must give `conflict`, and resends must still pass |
 | `mended_logs.rs`, `overlapping_recoveries_give_up_new_appends` | Demanded. An opening takes the place of an append, or the banks are chosen anew. The assertions stay |
 | Four scripts that lost their `# Open` mark | Stricter: they must now pass, and their verdicts are the same |

@@ -10,5 +10,6 @@ In the story, the findings took 58.7 s one by one, and take 17.6 s.
 
 **The third seed** still ran out of patience. The guess was admission on its nodes of 1 MiB, and that stayed unproved.
 Each bug's question also counted the tree's bugs again, and read histories that the controls already had. With those shared the seed passes, and it is in `failed-seeds.txt`. It failed on the build just before. The two savings were not measured apart.
+A later change led it to a larger tree, with which it [passes by one second](../a-move-starts-no-job.md#two-tests-that-kept-it-out-at-first).
 
 **Test.** `pruned_answers::a_pruning_without_a_cache_on_a_slow_store_finds_the_causes_of_many_bugs_side_by_side`.
