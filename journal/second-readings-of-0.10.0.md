@@ -50,7 +50,7 @@ Another tester, also a model that had written none of them, read the changes aft
 
 | tests | verdict |
 |---|---|
-| The fault checker's `is_ended_by_a_recovery` | Demanded, but **weaker than it need be.** After any rollback it accepts that refusal for the rest of the run, even for a stream that was opened after the recovery. The stories in `ended_streams.rs` do check that such streams go on |
+| The fault checker's `is_ended_by_a_recovery` | Demanded, but it was **weaker than it need be**, and is [now strict](#the-fault-checker-made-strict). After any rollback it accepted that refusal for the rest of the run, even for a stream that was opened after the recovery. The stories in `ended_streams.rs` do check that such streams go on |
 | The checker's `recover --failover` | Demanded, since that is the manual's step. Its runs no longer try whether a plain `recover` notices a failover |
 | `allow_stops` in the seeds | Looser by one case, and rightly: a node may stop once it has lost both its witness and its birth, and must name that witness. `store/witness.rs` had that rule before. The seed is kept |
 | `stall_a_takeover` | As strict. The set-up keeps a read of the roster from being on its way, and no assertion changed |
@@ -63,6 +63,15 @@ Another tester, also a model that had written none of them, read the changes aft
 | The format tests' `append_after_a_restore` | Demanded, and stricter: each old stream must give `conflict`, and resends must still pass |
 | `mended_logs.rs`, `overlapping_recoveries_give_up_new_appends` | Demanded. An opening takes the place of an append, or the banks are chosen anew. The assertions stay |
 | Four scripts that lost their `# Open` mark | Stricter: they must now pass, and their verdicts are the same |
+
+### The fault checker, made strict
+
+A rollback's record now says when the operator's `recover` had ended. Only a stream whose opening began before then may be refused as ended, and only after that rollback. A named stream's opening begins with the first call for its name that may have taken effect. The checker's own tests have histories on both sides of that line.
+
+Two gaps remain:
+
+- With `--auto-recover`, nothing in the record shows when a recovery ends. Such a run still accepts the refusal at any time after a rollback.
+- The fault still runs only `recover --failover`. A plain `recover` suffices only if no node runs, and this fault keeps nodes running. It would need a second kind of rollback, which stops them all and holds them back.
 
 ## Two readings of new code
 

@@ -94,6 +94,8 @@ pub struct Rollback {
     pub end: Micros,
     /// Until then a node may still answer from its cache.
     pub noticed_by: Micros,
+    /// When the operator's `recover` had ended. Nothing shows that of a recovery that the nodes run.
+    pub recovered_by: Option<Micros>,
 }
 
 /// One HTTP request and what became of it. A retry is an `Op` of its own.

@@ -217,6 +217,23 @@ impl<'a> Tree<'a> {
         self.lost.iter().any(|lost| lost.end < time)
     }
 
+    /// Whether the store has gone back by `time`, and the stream's opening began before that recovery had ended.
+    pub fn recovery_may_have_ended(&self, stream: Id, time: Micros) -> bool {
+        let Some(stream) = self.streams.get(&stream) else { return false };
+        let began = self.opening_began(stream.opened);
+        self.lost.iter().any(|lost| lost.end < time && began < lost.recovered_by.unwrap_or(NEVER))
+    }
+
+    /// A named stream may have been opened by an earlier call, whose reply was lost.
+    fn opening_began(&self, opened: Line) -> Micros {
+        let Call::OpenNamed { name } = &opened.call else { return opened.start };
+        let may_have_opened = |line: &&Line| {
+            matches!(&line.call, Call::OpenNamed { name: other } if other == name)
+                && !matches!(line.outcome, Outcome::Failed(_))
+        };
+        self.lines.iter().filter(may_have_opened).map(|line| line.start).fold(opened.start, Micros::min)
+    }
+
     /// Whether a token from this time may cover lost writes.
     pub fn may_cover_a_loss(&self, given: &Range<Micros>) -> bool {
         self.lost.iter().any(|lost| lost.start < given.end && given.start < lost.noticed_by)

@@ -43,16 +43,17 @@ impl Judge<'_> {
         batch.twist.is_none()
             && self.tree.stream_lasts_until(batch.stream, line.end)
             && self.tree.streams[&batch.stream].possibly_sealed >= line.end
-            && !self.is_ended_by_a_recovery(line)
+            && !self.is_ended_by_a_recovery(line, batch)
             && batch.ids().zip(&batch.parents).all(is_good)
     }
 
-    /// The refusal must say so, and the store must have gone back.
-    fn is_ended_by_a_recovery(&self, line: Line) -> bool {
+    /// The refusal must say so, and the stream must be older than a recovery's end.
+    fn is_ended_by_a_recovery(&self, line: Line, batch: &Batch) -> bool {
         let says_so = |refusal: &Refusal| {
             refusal.code == "conflict" && refusal.message.contains("has ended its stream")
         };
-        line.outcome.refusal().is_some_and(says_so) && self.tree.has_gone_back_by(line.end)
+        line.outcome.refusal().is_some_and(says_so)
+            && self.tree.recovery_may_have_ended(batch.stream, line.end)
     }
 
     /// Only a seal or a recovery can make an unchanged batch conflict, by leaving its last node unsaved for good.
@@ -61,8 +62,8 @@ impl Judge<'_> {
             return;
         }
         let last = batch.ids().end - 1;
-        let may_be_sealed =
-            self.tree.streams[&batch.stream].possibly_sealed < line.end || self.is_ended_by_a_recovery(line);
+        let may_be_sealed = self.tree.streams[&batch.stream].possibly_sealed < line.end
+            || self.is_ended_by_a_recovery(line, batch);
         let proof = self.tree.nodes[&last].proof;
         self.findings.require(Promise::Resends, may_be_sealed && proof.is_none(), line, || match proof {
             Some(proof) => format!("a conflict, but {} proves the batch saved as it is", proof.line),

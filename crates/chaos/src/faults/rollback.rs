@@ -33,14 +33,9 @@ impl Injector {
         self.until_ended(STORE).await;
         let (end, lost, deadlines) =
             (self.recorder.now(), self.operator.dir.join("store-lost"), &self.recorder.deadlines);
-        let record = async {
+        let notice = async {
             deadlines.sleep(CACHE_GRACE).await;
-            self.recorder.record(&Entry::WentBack(Rollback {
-                start: copied,
-                end,
-                noticed_by: self.recorder.now(),
-            }));
-            Ok(())
+            self.recorder.now()
         };
         let go_back = async {
             fs::rename(&store, &lost)?;
@@ -48,12 +43,16 @@ impl Injector {
             sleep(Duration::from_secs(if rand::random_ratio(1, 3) { 2 } else { 0 })).await;
             self.restart(STORE).await?;
             deadlines.sleep(UNNOTICED).await;
-            anyhow::Ok(())
-        };
-        tokio::try_join!(record, go_back)?;
-        if !self.operator.is_away {
+            if self.operator.is_away {
+                return Ok(None);
+            }
             self.operator.expect_success(&["recover", "--failover"], &self.operator.bucket).await?;
-        }
+            anyhow::Ok(Some(self.recorder.now()))
+        };
+        let (noticed_by, recovery) = tokio::join!(notice, go_back);
+        let recovered_by = recovery.as_ref().ok().copied().flatten();
+        self.recorder.record(&Entry::WentBack(Rollback { start: copied, end, noticed_by, recovered_by }));
+        recovery?;
         Ok(tokio::fs::remove_dir_all(lost).await?)
     }
 }

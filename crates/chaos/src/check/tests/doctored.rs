@@ -94,6 +94,16 @@ const LIES: &[(Promise, &str, Plot)] = &[
     }),
     (NeverRefused, "forks from a saved node", |s| s.call(chain(205..206, Some(109)), unknown_parent(109))),
     (NeverRefused, "ended with no rollback", |s| s.call(chain(205..206, Some(204)), stream_has_ended())),
+    (NeverRefused, "ended, but opened after the recovery", |s| s.recover(0).open_an_ended_stream(Call::Open)),
+    (Resends, "ended, but named after the recovery", |s| s.recover(0).open_an_ended_stream(open_named())),
+    (NeverRefused, "ended before the next rollback", |s| {
+        s.recover(0).open_an_ended_stream(Call::Open).recover(0)
+    }),
+    (NeverRefused, "ended, and only another opening is older", |s| {
+        s.recover(500)
+            .call(Call::OpenNamed { name: "other".into() }, timed_out())
+            .open_an_ended_stream(open_named())
+    }),
     (NeverRefused, "too large", |s| s.call(chain(110..111, Some(109)), refused(refusal(413, "too_large")))),
     (Immutable, "changed resend", |s| s.call(twisted(105..108), DONE)),
     (Resends, "recut resend", |s| s.call(chain(105..108, Some(104)), refused(refusal(409, "conflict")))),

@@ -243,6 +243,16 @@ fn a_pruned_tree_counts_as_the_whole_one_did_or_refuses() {
 #[test]
 fn a_recovery_ends_streams_after_a_rollback() {
     allowed(|s| s.go_back().wait(10 * SECOND).call(chain(205..206, Some(204)), stream_has_ended()));
+    allowed(|s| s.recover(0).call(chain(205..206, Some(204)), stream_has_ended()));
+}
+
+#[test]
+fn a_recovery_ends_a_stream_whose_opening_began_before_its_end() {
+    allowed(|s| s.recover(500).open_an_ended_stream(Call::Open));
+    allowed(|s| s.recover(500).call(open_named(), timed_out()).open_an_ended_stream(open_named()));
+    allowed(|s| {
+        s.recover(0).call(Call::Open, id(300)).recover(0).call(chain(300..301, None), stream_has_ended())
+    });
 }
 
 #[test]

@@ -126,7 +126,21 @@ impl Story {
     }
 
     fn lose_since(&mut self, start: Micros) -> &mut Self {
-        self.note(Entry::WentBack(Rollback { start, end: self.now, noticed_by: self.now + 9 * SECOND }))
+        let (end, noticed_by) = (self.now, self.now + 9 * SECOND);
+        self.note(Entry::WentBack(Rollback { start, end, noticed_by, recovered_by: None }))
+    }
+
+    /// The store goes back and loses nothing. The recovery ends 10 s later, and the next call begins `early` before that.
+    pub fn recover(&mut self, early: Micros) -> &mut Self {
+        let end = self.wait(1).now;
+        let (noticed_by, recovered_by) = (end + 9 * SECOND, Some(end + 10 * SECOND));
+        self.note(Entry::WentBack(Rollback { start: end, end, noticed_by, recovered_by }))
+            .wait(10 * SECOND - early)
+    }
+
+    /// Stream 300 is opened, and its first batch is refused since it has ended.
+    pub fn open_an_ended_stream(&mut self, opening: Call) -> &mut Self {
+        self.call(opening, id(300)).call(chain(300..301, None), stream_has_ended())
     }
 
     pub fn heal(&mut self) -> &mut Self {
