@@ -124,3 +124,15 @@ Four others failed and stay too. `load/common_ancestors_pass_the_memory` measure
 | `stored/slow_twin_of_a_record_outlives_its_slot` | `records-overrule-late-slots` |
 | `stored/slow_twin_of_a_slot_hides_a_failover` | `nonces-of-a-look` |
 | `stored/two_clusters_merge_after_a_crash` | `callers-witness`, `voters-witness` |
+
+## The whole run
+
+Single runs on 32 cores. 0.9.0 took 1,273 s from a fresh checkout. No run below began from one, so ten minutes on a fresh machine is not shown.
+
+| what was built already | beside other builds | seconds |
+|---|---|---|
+| the dependencies | eight checkouts | 1,214 |
+| all test programs, but not SQL's crate | one checkout | 569 |
+| all but the engine's upper crates and their users | for some minutes | 514 |
+
+The scripts take 390 s and the simulation 330 s, side by side. A fresh machine adds the installs, about 5 minutes of building, and SQL's stage.
