@@ -42,7 +42,12 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts this many ingest, query and compact nodes.
-    pub async fn start(world: &Arc<World>, settings: Settings, counts: [usize; 3]) -> Arc<Self> {
+    ///
+    /// With `ROOTLINE_LEVELS=cells` in the environment, every tree's levels are sorted by cell.
+    pub async fn start(world: &Arc<World>, mut settings: Settings, counts: [usize; 3]) -> Arc<Self> {
+        if std::env::var("ROOTLINE_LEVELS").is_ok_and(|design| design == "cells") {
+            settings.level_design = rootline_engine::LevelDesign::Cells;
+        }
         let cluster = Arc::new(Cluster {
             world: world.clone(),
             settings: Mutex::new(settings),

@@ -31,8 +31,8 @@ pub use backup::{
     back_up_project, has_tree, list_backups, list_other_projects, list_trees, newest_first, restore_project,
 };
 pub use base::{
-    Caller, Environment, Holdings, Host, Peers, Rank, Settings, TableSettings, contained, is_contained,
-    may_be_refused, run_contained,
+    Caller, Environment, Holdings, Host, LevelDesign, Peers, Rank, RunSettings, Settings, TableSettings,
+    contained, is_contained, may_be_refused, run_contained,
 };
 pub use cluster::{Address, LARGE_FORWARD_BYTES};
 pub use format::inspect::inspect;

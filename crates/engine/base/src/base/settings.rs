@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use rootline_protocol::Role;
+use serde::{Deserialize, Serialize};
 
 use super::limits::{COMMAND_DEADLINE, STORE_DEADLINE};
 
@@ -91,6 +92,10 @@ pub struct Settings {
     pub orphan_search_interval: Duration,
     pub orphan_search_objects: usize,
 
+    /// Of the trees that this node creates. Cells keep up in every shape of tree. They are off until they have been compared
+    /// with spans on many machines, so turn them on only to do that. See journal/levels-by-cell.md.
+    pub level_design: LevelDesign,
+    pub runs: RunSettings,
     /// The fewest nodes between two anchors, which keeps spans from being tiny when every node is in another block.
     pub anchor_spacing: u32,
     /// Where eight blocks of a stream give a path this many nodes, its anchors are so far apart that one copy of
@@ -140,6 +145,32 @@ pub struct Settings {
     pub bug_table_nodes: u64,
     /// A pruning that needs more parents from older runs moves their ids to the store. They take a 25th of the memory.
     pub unspilled_parents: usize,
+}
+
+/// How a tree's levels are stored. It is fixed when the tree is created.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LevelDesign {
+    /// Copies of paths from one node of a level to the next.
+    #[default]
+    Spans,
+    /// Runs that are cut by time and sorted by cell.
+    Cells,
+}
+
+/// The sizes of the runs that are sorted by cell.
+#[derive(Clone, Copy, Debug)]
+pub struct RunSettings {
+    /// A window takes about so much of the logs, and at most a share of the node's memory.
+    pub window_bytes: u64,
+    /// Less than this is not worth a window, until it has waited for `longest_wait`.
+    pub least_window_bytes: u64,
+    pub longest_wait: Duration,
+    /// So many runs of one tier are merged into one.
+    pub fan_in: usize,
+    /// A merge is cut into jobs that each read about this much.
+    pub merge_bytes: u64,
+    /// Pages, chains and crowds are so small that a few hundred nodes have them all.
+    pub has_tiny_cells: bool,
 }
 
 /// The sizes of a table of rows.
@@ -244,6 +275,15 @@ impl Settings {
             auto_recover: false,
             orphan_search_interval: Duration::from_secs(60),
             orphan_search_objects: 2000,
+            level_design: LevelDesign::default(),
+            runs: RunSettings {
+                window_bytes: 512 * MIB,
+                least_window_bytes: 4 * MIB,
+                longest_wait: Duration::from_secs(600),
+                fan_in: 16,
+                merge_bytes: 256 * MIB,
+                has_tiny_cells: false,
+            },
             anchor_spacing: 64,
             dense_trail: 512,
             stored_levels: [8, 10, 14, 17],
@@ -310,6 +350,14 @@ impl Settings {
             recent_run_bytes: 0,
             collection_grace: Duration::ZERO,
             ballast_pieces: 0,
+            runs: RunSettings {
+                window_bytes: 16 << 10,
+                least_window_bytes: 1024,
+                longest_wait: Duration::from_secs(2),
+                fan_in: 3,
+                merge_bytes: 8 << 10,
+                has_tiny_cells: true,
+            },
             anchor_spacing: 4,
             dense_trail: 128,
             stored_levels: [2, 4, 6, 7],

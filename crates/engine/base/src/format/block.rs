@@ -13,7 +13,7 @@ use super::names::FileName;
 use super::stamps::{Stamp, Stamps};
 use super::tally::Sum;
 use crate::base::id::mix;
-use crate::base::wire::{Reader, frame, unframe};
+use crate::base::wire::{Reader, Writer, frame, unframe};
 use crate::skiptree::Topology;
 
 #[derive(Clone, Debug)]
@@ -21,6 +21,8 @@ pub struct Head {
     pub topology: Topology,
     pub contents: Contents,
     pub sum: Sum,
+    /// The cells of its entries, as the crate `cells` encodes them. Only a tree whose levels are sorted by cell has any.
+    pub labels: Option<Box<[u8]>>,
     pub stamps: Stamps,
     /// The log slot that it was read from, where it has no stamps. Otherwise 0.
     pub slot: u64,
@@ -33,9 +35,16 @@ impl Head {
         let (sum, rest) = unframe(bytes)?.split_first_chunk()?;
         let mut reader = Reader(rest);
         let (topology, contents) = (Topology::decode(&mut reader)?, Contents::decode(&mut reader)?);
+        // Stamps begin with a count of nodes, which is never 0.
+        let labels = if reader.0.first() == Some(&0) {
+            Some(reader.bytes(1).and(reader.field())?.into())
+        } else {
+            None
+        };
         Some(Head {
             topology,
             contents,
+            labels,
             sum: Sum(u64::from_le_bytes(*sum)),
             stamps: Stamps(reader.0.into()),
             slot: 0,
@@ -69,6 +78,7 @@ impl Head {
         size_of::<Head>()
             + self.topology.memory_bytes()
             + self.contents.byte_len()
+            + self.labels.as_ref().map_or(0, |labels| labels.len())
             + self.stamps.0.len()
             + keys
     }
@@ -118,6 +128,20 @@ impl Block {
         if self.head.stamps.0.is_empty() { self.with_stamps(Stamps::new([(nodes, stamp)])) } else { self }
     }
 
+    /// For a block that has none.
+    pub fn with_labels(mut self, labels: &[u8]) -> Block {
+        assert!(self.head.labels.is_none(), "a block is labelled once");
+        let stamps = &self.head.stamps.0;
+        let mut head = Vec::with_capacity(self.head_frame.len() + labels.len() + 8);
+        head.extend_from_slice(&self.head_frame[..self.head_frame.len() - size_of::<u32>() - stamps.len()]);
+        head.push(0);
+        head.field(labels);
+        head.extend_from_slice(stamps);
+        self.head_frame = frame(head).into();
+        Arc::make_mut(&mut self.head).labels = Some(labels.into());
+        self
+    }
+
     pub fn with_stamps(mut self, stamps: Stamps) -> Block {
         let unframed = &self.head_frame[..self.head_frame.len() - size_of::<u32>()];
         let mut head = Vec::with_capacity(self.head_frame.len() + stamps.0.len());
@@ -130,7 +154,7 @@ impl Block {
 
     /// Joins stamped blocks of consecutive ids into one. If they have `part_bytes` of payloads on average, their
     /// bodies become its parts. Otherwise they are compressed anew, as one. Either way its sum is made from its own
-    /// nodes, so that a merge balances only if those are the ones that it was given.
+    /// nodes, so that a merge balances only if those are the ones that it was given. It has no labels.
     pub fn join(blocks: &[Block], part_bytes: usize) -> Option<Block> {
         let heads = blocks.iter().map(|block| &block.head);
         let mut topology = Topology::starting_at(blocks.first()?.head.ids().start);
@@ -166,7 +190,15 @@ impl Block {
         encoded.extend(sum.0.to_le_bytes());
         topology.encode(&mut encoded);
         contents.encode(&mut encoded);
-        let head = Arc::new(Head { topology, contents, sum, stamps: Stamps::default(), slot: 0, keys: None });
+        let head = Arc::new(Head {
+            topology,
+            contents,
+            sum,
+            labels: None,
+            stamps: Stamps::default(),
+            slot: 0,
+            keys: None,
+        });
         Block { head, head_frame: frame(encoded).into(), body_frame: body.into() }
     }
 
@@ -263,6 +295,18 @@ mod tests {
             // Every checksum of a frame still holds.
             blocks[1].body_frame = blocks[2].body_frame.clone();
             assert_ne!(Block::join(&blocks, part_bytes).unwrap().head.sum, before);
+        }
+    }
+
+    #[test]
+    fn labels_and_stamps_are_told_apart_in_whichever_order_they_were_given() {
+        let (bare, stamp) = (block(1).0, Stamp { slot: 0, ms: 0 });
+        let (labelled, stamped) = (bare.clone().with_labels(&[0, 7]), bare.clone().stamped(stamp));
+        let both = labelled.clone().stamped(stamp);
+        assert_eq!(both.head_frame, stamped.clone().with_labels(&[0, 7]).head_frame);
+        for Block { head, head_frame, .. } in [bare, labelled, stamped, both] {
+            let read = Head::decode(&head_frame).unwrap();
+            assert_eq!((&read.labels, &read.stamps.0), (&head.labels, &head.stamps.0));
         }
     }
 

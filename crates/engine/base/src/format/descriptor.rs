@@ -11,6 +11,7 @@ use super::names::PartitionKey;
 use super::old::life::OldLife;
 use super::record::{Record, Versioned, framed};
 use super::{after_header, old};
+use crate::base::LevelDesign;
 use crate::base::id::{self, BANKS};
 use crate::base::wire::unframe;
 
@@ -29,7 +30,7 @@ pub struct Descriptor {
     pub banks: Banks,
     /// Of the levels and the index rows. It is the id of the current incarnation, or of the one that it was restored from.
     pub salt: u64,
-    /// Where each partition's log ended, at each restore that the tree has come through. These four follow the rest.
+    /// Where each partition's log ended, at each restore that the tree has come through. These five follow the rest.
     #[serde(skip)]
     pub restores: Vec<Vec<u64>>,
     #[serde(skip)]
@@ -40,6 +41,8 @@ pub struct Descriptor {
     /// Only streams of this **series** take more nodes. It is 0 until a restore or a recovery ends them and draws another.
     #[serde(skip)]
     pub series: u64,
+    #[serde(skip)]
+    pub level_design: LevelDesign,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -180,7 +183,11 @@ impl Record for Descriptor {
     const VERSION: u16 = 11;
 
     fn encode(&self) -> Bytes {
-        framed(Self::MAGIC, Self::VERSION, &(self, &self.restores, &self.life, &self.written, self.series))
+        framed(
+            Self::MAGIC,
+            Self::VERSION,
+            &(self, &self.restores, &self.life, &self.written, self.series, self.level_design),
+        )
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -197,8 +204,13 @@ impl Record for Descriptor {
         }
         let (_, rest) = postcard::take_from_bytes::<Descriptor>(fields).ok()?;
         if !is_before(9) {
-            (descriptor.restores, descriptor.life, descriptor.written, descriptor.series) =
-                old::extended(rest, (&descriptor.written, descriptor.series))?;
+            (
+                descriptor.restores,
+                descriptor.life,
+                descriptor.written,
+                descriptor.series,
+                descriptor.level_design,
+            ) = old::extended(rest, (&descriptor.written, descriptor.series, descriptor.level_design))?;
         } else if !is_before(8) {
             let (restores, life): (_, OldLife) = old::extended(rest, None::<u64>)?;
             (descriptor.restores, descriptor.life) = (restores, life.into());
@@ -311,8 +323,8 @@ mod tests {
             let parts = [b"RLTR\x0a\0", &parts[1..].concat()[..], &[19, 1, 2]];
             assert_eq!(Descriptor::decode(&frame(parts.concat())).as_ref(), Some(&descriptor));
 
-            descriptor.series = 20;
-            let parts = [b"RLTR\x0b\0", &parts[1..].concat()[..], &[20]];
+            (descriptor.series, descriptor.level_design) = (20, LevelDesign::Cells);
+            let parts = [b"RLTR\x0b\0", &parts[1..].concat()[..], &[20, 1]];
             assert_eq!(unframe(&descriptor.encode()).unwrap(), parts.concat());
             assert_eq!(Descriptor::decode(&descriptor.encode()), Some(descriptor));
         }

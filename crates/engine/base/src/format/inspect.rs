@@ -8,6 +8,7 @@ use super::acks::Acks;
 use super::backup::{BackupRecord, RestoreClaim};
 use super::block::Block;
 use super::bug_table::BugTable;
+use super::cell_runs::RunsManifest;
 use super::descriptor::Descriptor;
 use super::excerpt::Excerpt;
 use super::file::{BlockEntry, Index, Prelude};
@@ -47,6 +48,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| Acks::decode(&object).map(|acks| format!("{acks:?}\n")))
         .or_else(|| Watermark::decode(&object).map(|mark| format!("{mark:?}\n")))
         .or_else(|| StoredWitness::decode(&object).map(|witness| format!("{witness:?}\n")))
+        .or_else(|| RunsManifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| LevelsManifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))
         .or_else(|| {
             NodeList::decode(&object).map(|list| format!("{} nodes that wait for spans\n", list.nodes.len()))

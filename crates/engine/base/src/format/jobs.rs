@@ -83,6 +83,23 @@ impl<W> Claim<W> {
 }
 
 impl<W> Jobs<W> {
+    /// For a root of derived data, with its `version` and its `first_job`.
+    ///
+    /// Caches are keyed by file name, so no number may come back when a lost root is begun again. Each
+    /// starts at the store's time in milliseconds, which runs faster than jobs and swaps are counted.
+    ///
+    /// An absent one is first only created, since a copy of that write may land after it has been lost again.
+    pub fn begin(&mut self, version: &mut u64, first_job: &mut u64, unix_ms: u64) {
+        // guard late-first-manifest: if false
+        if *version == 0 {
+            *version = 1;
+        } else if *first_job == 0 {
+            // guard level-job-numbers: `.max(1)` -> `.min(1)`
+            let first = unix_ms.max(1);
+            (*version, *first_job, self.next, self.collected) = (first, first, first, first);
+        }
+    }
+
     /// A count goes back with its root, and the store's clock does not. So no job is numbered below the time of its
     /// claim, which runs faster than jobs are counted.
     pub fn catch_up(&mut self, unix_ms: u64) {

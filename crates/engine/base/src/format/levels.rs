@@ -29,20 +29,9 @@ pub struct LevelsManifest {
 }
 
 impl LevelsManifest {
-    /// Caches are keyed by file name, so no number may come back when a lost manifest is begun again. Each
-    /// starts at the store's time in milliseconds, which runs faster than jobs and swaps are counted.
-    ///
-    /// An absent one is first only created, since a copy of that write may land after it has been lost again.
+    /// As [`Jobs::begin`].
     pub fn begin(&mut self, unix_ms: u64) {
-        // guard late-first-manifest: if false
-        if self.version == 0 {
-            self.version = 1;
-        } else if !self.has_begun() {
-            // guard level-job-numbers: `.max(1)` -> `.min(1)`
-            let first = unix_ms.max(1);
-            (self.version, self.first_job, self.jobs.next, self.jobs.collected) =
-                (first, first, first, first);
-        }
+        self.jobs.begin(&mut self.version, &mut self.first_job, unix_ms);
     }
 
     pub fn has_begun(&self) -> bool {

@@ -264,6 +264,8 @@ pub enum Folder {
     Partition(PartitionKey),
     /// The stored levels of a tree's incarnation.
     Levels(u64),
+    /// The same, where they are runs that are sorted by cell.
+    Runs(u64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -379,7 +381,7 @@ impl PartitionKey {
 impl Folder {
     pub fn tree(self) -> u64 {
         match self {
-            Folder::Partition(PartitionKey { tree, .. }) | Folder::Levels(tree) => tree,
+            Folder::Partition(PartitionKey { tree, .. }) | Folder::Levels(tree) | Folder::Runs(tree) => tree,
         }
     }
 
@@ -387,6 +389,7 @@ impl Folder {
         match self {
             Folder::Partition(key) => tree_folder(key.tree).join(key.number.to_string()),
             Folder::Levels(tree) => tree_folder(tree).join("levels"),
+            Folder::Runs(tree) => tree_folder(tree).join("runs"),
         }
     }
 
@@ -407,8 +410,8 @@ impl Folder {
     pub fn of_file(path: &Path) -> Option<Folder> {
         let [_, tree, part] = path.as_ref().split('/').next_array()?;
         let tree = u64::from_str_radix(tree, 16).ok()?;
-        let folder =
-            part.parse().map_or(Folder::Levels(tree), |number| PartitionKey { tree, number }.folder());
+        let derived = if part == "runs" { Folder::Runs(tree) } else { Folder::Levels(tree) };
+        let folder = part.parse().map_or(derived, |number| PartitionKey { tree, number }.folder());
         Some(folder.file_at(path)?.folder)
     }
 

@@ -23,9 +23,10 @@ use super::used_names::load_descriptor;
 use super::written::Written;
 use crate::base::fault::broken_links;
 use crate::base::metrics::tree_label;
-use crate::base::{Trace, id};
+use crate::base::{LevelDesign, Trace, id};
 use crate::cluster::{Roster, WantedHead};
 use crate::format::block::Head;
+use crate::format::cell_runs::RunsManifest;
 use crate::format::descriptor::{Banks, Descriptor, Incarnation, State};
 use crate::format::levels::LevelsManifest;
 use crate::format::life::Life;
@@ -47,7 +48,10 @@ pub struct Tree {
     pub salt: u64,
     pub first_stream: u32,
     restores: Vec<Vec<u64>>,
+    /// It says which of the next two is in use.
+    pub level_design: LevelDesign,
     pub levels_manifest: Arc<Latest<LevelsManifest>>,
+    pub runs_manifest: Arc<Latest<RunsManifest>>,
     size: RwLock<Size>,
     /// With the version of the descriptor that it is from.
     life: RwLock<(u64, Arc<Life>)>,
@@ -94,7 +98,10 @@ impl Drop for Tree {
 impl Tree {
     pub fn new(storage: Arc<Storage>, name: &str, descriptor: &Descriptor) -> Arc<Tree> {
         let levels = Folder::Levels(descriptor.current.id).manifest();
+        let runs = Folder::Runs(descriptor.current.id).manifest();
         Arc::new(Tree {
+            level_design: descriptor.level_design,
+            runs_manifest: Latest::new(storage.store.clone(), runs, storage.settings.manifest_refresh),
             levels_manifest: Latest::new(storage.store.clone(), levels, storage.settings.manifest_refresh),
             storage,
             name: name.to_owned(),
@@ -130,6 +137,11 @@ impl Tree {
 
     pub fn levels(&self) -> Levels {
         Levels { salt: self.salt }
+    }
+
+    /// Whether its levels are runs that are sorted by cell, and not spans.
+    pub fn has_cells(&self) -> bool {
+        self.level_design == LevelDesign::Cells
     }
 
     pub fn stored_levels(&self) -> StoredLevels {
@@ -211,6 +223,7 @@ impl Tree {
             life: Life::clone(&life),
             written: Default::default(),
             series: self.series(),
+            level_design: self.level_design,
         }
     }
 

@@ -75,7 +75,7 @@ pub async fn make_room_to_collect(storage: &Storage, name: &str) -> Result<bool>
     }
     for &Incarnation { id: tree, partitions } in &retired {
         let partitions = (0..partitions).map(|number| PartitionKey { tree, number }.folder());
-        for folder in std::iter::once(Folder::Levels(tree)).chain(partitions) {
+        for folder in [Folder::Levels(tree), Folder::Runs(tree)].into_iter().chain(partitions) {
             let data = folder.path().join("data");
             let page = storage.store.list_page(&data, &data, PAGE_OBJECTS).await?;
             let files = page.into_iter().map(|object| object.location).collect_vec();

@@ -91,7 +91,7 @@ impl Storage {
         match folder {
             // guard lag-of-replicas: `.max(self.settings.replica_lag)` -> ``
             Folder::Partition(_) => self.settings.collection_grace.max(self.settings.replica_lag),
-            Folder::Levels(_) => self.settings.collection_grace,
+            Folder::Levels(_) | Folder::Runs(_) => self.settings.collection_grace,
         }
     }
 

@@ -46,7 +46,8 @@ pub async fn epoch_of_thinning(partition: &Partition, view: &View, start: u64) -
 
 /// They may repeat merged nodes that are given up, whose ids can be given out again. Compact nodes build them afresh.
 pub async fn discard_levels(partition: &Partition) -> Result<()> {
-    partition.storage.store.delete(&[Folder::Levels(partition.key.tree).manifest()]).await
+    let folders = [Folder::Levels, Folder::Runs].map(|folder| folder(partition.key.tree));
+    partition.storage.store.delete(&folders.map(Folder::manifest)).await
 }
 
 /// The same for all the tree's derived data, once every node has had to notice a thinning.

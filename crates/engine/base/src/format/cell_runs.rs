@@ -1,0 +1,165 @@
+//! The manifest of a tree's levels, where they are runs that are cut by time and sorted by cell.
+//!
+//! The crate `cells` has the bytes of the files that it names.
+
+use std::ops::{Range, RangeInclusive};
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+
+use super::file::Extent;
+use super::jobs::{HasJobs, Jobs};
+use super::record::{Record, Versioned};
+
+/// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RunsManifest {
+    pub version: u64,
+    /// 0 until [`Self::begin`]. Files of earlier jobs belonged to a manifest that was lost.
+    pub first_job: u64,
+    /// All that a query may ask, in the order of their first seconds. None has a node of another.
+    pub runs: Vec<CellRun>,
+    /// The slots that need no window. Those that had nothing to store are in no run.
+    pub taken: Slots,
+    pub merges: Vec<Merging>,
+    pub jobs: Jobs<Work>,
+    /// The key in the folder after which the search for orphans goes on.
+    pub searched_to: String,
+}
+
+/// Some slots of each partition.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Slots(pub Vec<RangeSet<u64>>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellRun {
+    /// How often its nodes have been merged. A window's is 0.
+    pub tier: u8,
+    pub slots: Slots,
+    /// The least and the greatest of its nodes' stamps, as Unix times.
+    pub seconds: RangeInclusive<u64>,
+    /// The nodes of its slots, of which it keeps only some.
+    pub appended: u64,
+    /// In the order of their cells, which do not overlap. There is at least one.
+    pub files: Vec<CellFile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CellFile {
+    /// Its name among the folder's data files. No number comes back.
+    pub number: u64,
+    pub cells: RangeInclusive<u32>,
+    /// The index ends the file.
+    pub index_at: Extent,
+    pub nodes: u64,
+}
+
+/// A merge, which is cut into ranges of cells. Its inputs stay among the runs until the last of those is done.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Merging {
+    /// By their [ids](CellRun::id), oldest first.
+    pub inputs: Vec<u64>,
+    /// The ranges of cells that are not merged yet.
+    pub left: Vec<RangeInclusive<u32>>,
+    pub output: Vec<CellFile>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Work {
+    /// Sorts these slots of each partition into a run.
+    Window(Vec<Range<u64>>),
+    /// One range of the merge of these runs.
+    Merge { inputs: Vec<u64>, cells: RangeInclusive<u32> },
+}
+
+impl RunsManifest {
+    /// As [`Jobs::begin`].
+    pub fn begin(&mut self, unix_ms: u64) {
+        self.jobs.begin(&mut self.version, &mut self.first_job, unix_ms);
+    }
+
+    pub fn has_begun(&self) -> bool {
+        self.first_job > 0
+    }
+
+    pub fn run(&self, id: u64) -> Option<&CellRun> {
+        self.runs.iter().find(|run| run.id() == id)
+    }
+
+    /// With those of unfinished merges.
+    pub fn files(&self) -> impl Iterator<Item = &CellFile> {
+        self.runs.iter().flat_map(|run| &run.files).chain(self.merges.iter().flat_map(|merge| &merge.output))
+    }
+}
+
+impl Slots {
+    pub fn of(ranges: &[Range<u64>]) -> Slots {
+        let set = |slots: &Range<u64>| RangeSet::from_iter((!slots.is_empty()).then(|| slots.clone()));
+        Slots(ranges.iter().map(set).collect())
+    }
+
+    /// The first slot of a partition that is not among them.
+    pub fn cursor(&self, partition: u16) -> u64 {
+        let first = self.0.get(usize::from(partition)).and_then(|slots| slots.get(&0));
+        first.map_or(0, |slots| slots.end)
+    }
+
+    pub fn contains(&self, partition: u16, slot: u64) -> bool {
+        self.0.get(usize::from(partition)).is_some_and(|slots| slots.contains(&slot))
+    }
+
+    pub fn add(&mut self, more: &Slots) {
+        self.0.resize(self.0.len().max(more.0.len()), RangeSet::new());
+        self.0.iter_mut().zip(&more.0).for_each(|(own, more)| own.extend(more.iter().cloned()));
+    }
+
+    pub fn remove(&mut self, some: &Slots) {
+        for (own, some) in self.0.iter_mut().zip(&some.0) {
+            some.iter().for_each(|slots| own.remove(slots.clone()));
+        }
+    }
+}
+
+impl CellRun {
+    /// The number of its first file.
+    pub fn id(&self) -> u64 {
+        self.files[0].number
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files.iter().map(CellFile::bytes).sum()
+    }
+
+    pub fn file_of(&self, cell: u32) -> Option<&CellFile> {
+        let file = self.files.get(self.files.partition_point(|file| *file.cells.end() < cell));
+        file.filter(|file| file.cells.contains(&cell))
+    }
+}
+
+impl CellFile {
+    pub fn bytes(&self) -> u64 {
+        u64::from(self.index_at.start) + u64::from(self.index_at.len)
+    }
+}
+
+impl Record for RunsManifest {
+    const MAGIC: [u8; 4] = *b"RLCM";
+}
+
+impl Versioned for RunsManifest {
+    fn version(&mut self) -> &mut u64 {
+        &mut self.version
+    }
+}
+
+impl HasJobs for RunsManifest {
+    type Work = Work;
+
+    fn jobs(&self) -> &Jobs<Work> {
+        &self.jobs
+    }
+
+    fn jobs_mut(&mut self) -> &mut Jobs<Work> {
+        &mut self.jobs
+    }
+}

@@ -1,0 +1,14 @@
+//! A tree's levels as runs in the object store. The crate `cells` says what a run is, and this one does the I/O.
+//!
+//! A tree has them if [`catalog::Tree::has_cells`]. Its `runs_manifest` names them, and their files are the data files of
+//! `Folder::Runs`. Each folder uses only those before it.
+//!
+//! | folder | job |
+//! |---|---|
+//! | `labels` | a tree's rules, and the labels of a stored block |
+
+pub mod labels;
+
+use rootline_engine_base::{base, format, skiptree};
+pub use rootline_engine_cells as cells;
+use rootline_engine_storage::catalog;
