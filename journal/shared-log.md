@@ -63,7 +63,7 @@ does that while it lives, and a compact node afterwards. Fences stay.
 
 ## The models
 
-`shared-log/core_model.rs` is the proposal's model of the core, with its results. `shared-log/model.rs` adds three small ones:
+`shared-log/core_model.rs` is the proposal's model of the core, with its results. Three small ones were added, which now lie in `crates/model`:
 
 | model | states | each of these, if removed, gives a violation |
 |---|---|---|
