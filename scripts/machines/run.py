@@ -10,7 +10,6 @@ import gzip
 import json
 import os
 import re
-import shutil
 import signal
 import subprocess
 import sys
@@ -19,11 +18,15 @@ import urllib.request
 from http.client import HTTPException
 from pathlib import Path
 
-SAMPLE_INTERVAL_S = 3
+from sampling import Sample, machine_sample
+
 START_PATIENCE_S = 120
-TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 # Buckets and the series of single trees would be most of the record.
 METRIC = re.compile(r"^rootline_(?!tree_|\w+_bucket)(\S+) (\S+)$", re.MULTILINE)
+JOBS = "rootline_engine_storage::jobs::worker=debug,rootline_engine_levels::levels=debug"
+REQUESTS = "rootline_server::telemetry::requests=debug"
+# An ingest node has too many requests to log each.
+LOGGED = {"ingest": JOBS, "query": REQUESTS, "compact": f"{JOBS},{REQUESTS}"}
 HTTP = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
@@ -34,11 +37,12 @@ def parse() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, required=True, help="a new folder for the log and the records")
     parser.add_argument("--address", metavar="HOST:PORT", help="where a store or a node is reached")
     parser.add_argument("--listen", metavar="IP:PORT", help="where it listens (default: the address)")
-    addresses = {"nargs": "+", "default": [], "metavar": "HOST:PORT"}
-    parser.add_argument("--stores", **addresses, help="all stores, in the same order everywhere")
-    parser.add_argument(
-        "--nodes", **addresses, help="the nodes that bench waits for; it asks the first for lags"
-    )
+    for name, meaning in [
+        ("--stores", "all stores, in the same order everywhere"),
+        ("--nodes", "the nodes that bench waits for; it asks the first for lags"),
+    ]:
+        parser.add_argument(name, nargs="+", default=[], metavar="HOST:PORT", help=meaning)
+    parser.add_argument("--interval", type=float, default=3, help="seconds from one sample to the next")
     parser.add_argument("options", nargs="*")
     args = parser.parse_args()
     needed = {"store": ["address"], "bench": ["stores", "nodes"]}.get(args.role, ["address", "stores"])
@@ -59,6 +63,7 @@ def command(args: argparse.Namespace) -> list[str]:
     if args.role == "store":
         return ["store", *listen]
     node = ["--role", args.role, "--advertise", f"http://{args.address}", "--allow-plaintext"]
+    node += ["--log-format", "json", "--log", f"info,{LOGGED[args.role]}"]
     # The stores have no replica, and their disks would not hold a quarter of an hour's garbage.
     return ["serve", *node, *listen, "--store", "s3://bench", "--endpoint", stores, "--replica-lag", "0"]
 
@@ -69,7 +74,7 @@ def get(address: str, path: str, token: str | None = None) -> str | None:
         with HTTP.open(
             urllib.request.Request(f"http://{address}{path}", headers=headers), timeout=2
         ) as reply:
-            return reply.read().decode()
+            return str(reply.read(), "utf-8")
     except (OSError, HTTPException):
         return None
 
@@ -83,35 +88,11 @@ def wait_for(addresses: list[str]) -> None:
             time.sleep(0.2)
 
 
-def table(path: str) -> list[list[str]]:
-    return [line.replace(":", " ").split() for line in Path(path).read_text().splitlines()]
-
-
-def machine_sample(pid: int, disk: Path) -> dict[str, float]:
-    user, nice, system, idle, io_wait, irq, soft_irq, stolen = map(int, table("/proc/stat")[0][1:9])
-    process = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    links = [row for row in table("/proc/net/dev")[2:] if row[0] != "lo"]
-    tcp = dict(zip(*(row for row in table("/proc/net/snmp") if row[0] == "Tcp")))
-    return {
-        "time": round(time.time(), 2),
-        "busy_s": (user + nice + system + irq + soft_irq) / TICKS_PER_S,
-        "idle_s": (idle + io_wait) / TICKS_PER_S,
-        "stolen_s": stolen / TICKS_PER_S,
-        "process_s": (int(process[11]) + int(process[12])) / TICKS_PER_S,
-        "resident_bytes": int(process[21]) * os.sysconf("SC_PAGE_SIZE"),
-        # A tunnel's bytes also cross the link beneath it.
-        "received_bytes": max((int(row[1]) for row in links), default=0),
-        "sent_bytes": max((int(row[9]) for row in links), default=0),
-        "resent_segments": int(tcp["RetransSegs"]),
-        "free_disk_bytes": shutil.disk_usage(disk).free,
-    }
-
-
-def role_sample(args: argparse.Namespace) -> dict[str, float]:
+def role_sample(args: argparse.Namespace) -> Sample:
     if args.role == "bench":
         return {}
     if args.role == "store":
-        return json.loads(get(args.address, "/_stats") or "{}")
+        return dict(json.loads(get(args.address, "/_stats") or "{}"))
     metrics = get(args.address, "/metrics", os.environ["ROOTLINE_TOKEN"]) or ""
     return {name: float(value) for name, value in METRIC.findall(metrics)}
 
@@ -139,7 +120,7 @@ def main() -> int:
                 file=samples,
                 flush=True,
             )
-            time.sleep(SAMPLE_INTERVAL_S)
+            time.sleep(args.interval)
     if process.returncode:
         print(*(args.out / "log").read_text().splitlines()[-5:], sep="\n", file=sys.stderr)
     return process.returncode
