@@ -121,6 +121,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Ten times the rate, with the shared log](ten-times-the-rate.md)
 - [A third of the machines lost](a-third-lost.md)
 - [The final design on separate machines](separate-machines.md)
+- [Where the time goes](where-the-time-goes.md)
 
 ## Clients
 

@@ -5,12 +5,13 @@ used in each quarter of it."""
 import argparse
 import json
 import re
-import zlib
-from collections import defaultdict
 from itertools import pairwise
 from pathlib import Path
 
-Samples = list[dict[str, float]]
+from records import read_roles, short
+from sampling import Sample
+
+Samples = list[Sample]
 
 FIGURES = r"^(trees?|appends|refusals|bill|queries|ack_ms|query_ms|query_mean|store)$|by_quarter|^per_node"
 SERIES = (
@@ -18,22 +19,9 @@ SERIES = (
     r"|throttled|bytes_stored|store_requests_total.*|(appended_nodes|store_hedges|takeovers)_total)$"
 )
 # These are shown as they stand at a quarter's end, and all others as their gain in a second.
-GAUGES = re.compile(r"resident|free_disk|bytes_stored|objects$|lag_milli|in_use|live_members|connections$")
-
-
-def read_samples(path: Path) -> Samples:
-    """The file of a role that still runs has no end, which `gzip` would refuse."""
-    text = zlib.decompressobj(wbits=31).decompress(path.read_bytes()).decode()
-    return [json.loads(line) for line in text.split("\n")[:-1]]
-
-
-def short(value: float | None) -> str:
-    if value is None:
-        return "-"
-    for unit, suffix in [(1e9, "G"), (1e6, "M"), (1e3, "k")]:
-        if abs(value) >= unit:
-            return f"{value / unit:.3g}{suffix}"
-    return f"{value:.3g}"
+GAUGES = re.compile(
+    r"resident|free_disk|bytes_stored|objects$|lag_milli|in_use|live_members|connections$|queue_bytes|yardstick"
+)
 
 
 def measure(samples: Samples, series: str, start: float, end: float) -> float:
@@ -65,17 +53,16 @@ def main() -> None:
     parser.add_argument("--figures", default=FIGURES, metavar="REGEX", help="the benchmark's rows to show")
     parser.add_argument("--series", default=SERIES, metavar="REGEX", help="the machines' series to show")
     args = parser.parse_args()
-    roles = defaultdict(list)
-    for path in sorted(path for folder in args.folders for path in folder.rglob("*.samples.gz")):
-        roles[path.name.partition(".")[0]].append(read_samples(path))
+    roles = read_roles(args.folders)
     for phase in json.loads(args.report.read_text())["phases"]:
         print(phase["phase"], *phase["notes"], sep="\n  note: ")
         for row, figures in phase["figures"].items():
             if re.search(args.figures, row):
                 print(f"  {row:<38}", *(f"{name} {short(value)} " for name, value in figures.items()))
         if times := phase["measured_unix_s"]:
-            for role, machines in sorted(roles.items()):
-                print_role(role, machines, args.series, times["start"], times["end"])
+            for role, machines in roles.items():
+                samples = [machine.samples for machine in machines]
+                print_role(role, samples, args.series, times["start"], times["end"])
 
 
 if __name__ == "__main__":
