@@ -101,6 +101,12 @@ pub struct Args {
     /// The Python processes that share the queriers, as threads
     #[arg(long, default_value = "8", value_parser = clap::value_parser!(u16).range(1..), help_heading = TRAFFIC)]
     pub(crate) python_processes: u16,
+    /// Bits a second, such as 1G, of a link between this generator's queriers and all query nodes [default: no limit]
+    #[arg(long, value_name = "BITS", value_parser = count, help_heading = TRAFFIC)]
+    pub(crate) link_rate: Option<u64>,
+    /// That link's round trip
+    #[arg(long, default_value_t = 0, value_name = "MS", requires = "link_rate", value_parser = clap::value_parser!(u16).range(..=1000), help_heading = TRAFFIC)]
+    pub(crate) link_delay: u16,
     /// Send compact batches, as the Rust writer does, and not Arrow, as the Python writer does
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) compress: bool,
@@ -224,6 +230,7 @@ impl Args {
         ensure!((1..=1_000_000_000_000).contains(&spec.nodes), "--nodes must be from 1 to 1000G");
         ensure!(spec.writer_changes > 0, "--writer-changes must be at least 1");
         ensure!(self.load_rate != Some(0), "--load-rate must be at least 1");
+        ensure!(self.link_rate.is_none_or(|bits| bits >= 100_000), "--link-rate must be at least 100k");
         let (fewest, most) = (self.shard.count, 100_000 * self.shard.count);
         ensure!((fewest..=most).contains(&self.writers), "--writers must be from {fewest} to {most}");
         ensure!((fewest..=most).contains(&self.queriers), "--queriers must be from {fewest} to {most}");

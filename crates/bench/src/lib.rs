@@ -6,6 +6,7 @@
 mod args;
 mod board;
 mod check;
+mod link;
 mod phases;
 mod report;
 mod target;

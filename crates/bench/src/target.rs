@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -15,6 +16,7 @@ use tokio::sync::{Mutex, MutexGuard};
 
 use crate::Args;
 use crate::board::Board;
+use crate::link::Link;
 
 /// A request that has no answer after this long, retries included, fails the run.
 const DEADLINE: Duration = Duration::from_secs(300);
@@ -29,7 +31,9 @@ pub struct Target {
     pub watcher: Client,
     pub compress: bool,
     ingest_urls: Vec<String>,
+    /// Over the link, if there is one.
     pub query_urls: Vec<String>,
+    pub link: Option<Arc<Link>>,
     pub stores: Stores,
     pub board: Board,
     pub local: Option<Local>,
@@ -57,6 +61,11 @@ impl Target {
             let [ingest, query] = discover(&args.url, &options).await?;
             (None, [ingest, query, args.store_url.clone()])
         };
+        let link = args.link_rate.map(|bits| Link::new(bits, Duration::from_millis(args.link_delay.into())));
+        let query_urls = match &link {
+            Some(link) => try_join_all(query_urls.iter().map(|url| link.to(url))).await?,
+            None => query_urls,
+        };
         let ingest = Client::with_options(&ingest_urls.join(","), options.clone())?;
         let watched = if args.url.is_empty() { &ingest_urls } else { &args.url };
         let watcher = Client::with_options(&watched.join(","), options.clone())?;
@@ -73,6 +82,7 @@ impl Target {
             compress: args.compress,
             ingest_urls,
             query_urls,
+            link,
             stores,
             board,
             local,
@@ -89,6 +99,7 @@ impl Target {
             compress: self.compress,
             ingest_urls: self.ingest_urls.clone(),
             query_urls: self.query_urls.clone(),
+            link: self.link.clone(),
             stores: self.stores.clone(),
             board: self.board.alone(),
             local: None,

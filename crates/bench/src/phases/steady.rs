@@ -39,13 +39,21 @@ impl Bench<'_> {
             live.stop.cancel();
             Ok(())
         };
+        let link = self.target.link.as_ref().map(|link| &link.from_nodes);
+        let carried_before = link.map_or(0, |link| link.carried_bytes());
         tokio::try_join!(live.write(), ask, direct)?;
+        let own_answers = answers.lock().answered;
 
         let (answers, acks) = (self.of_all(&answers).await?, self.of_all(&live.acks).await?);
         let mut report = PhaseReport::default();
         report.times(live.start, &window);
         if queriers.is_some() {
             report.queries(&answers);
+        }
+        if let Some(link) = link.filter(|_| own_answers > 0.0) {
+            let bytes = (link.carried_bytes() - carried_before) as f64 / own_answers;
+            let in_order_s = self.args.shard.share(self.args.queriers) as f64 * bytes / link.bytes_per_s;
+            report.row("link", [("mb_per_query", bytes / 1e6), ("all_in_order_ms", in_order_s * 1e3)]);
         }
         if pace.is_some() {
             report.appends(&acks);

@@ -99,7 +99,7 @@ pub struct QueryTally {
     /// Of the queries that ended before `trouble`, overlapped it, and began after it.
     third_ms: [Spread; 3],
     /// With those of the warm-up.
-    answered: f64,
+    pub answered: f64,
     ended: f64,
     ended_bytes: f64,
     seconds: Seconds,
