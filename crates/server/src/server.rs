@@ -26,6 +26,7 @@ use crate::telemetry::requests::Requests;
 use crate::tokens::TokenArgs;
 use crate::transport::connections::{Connections, listen};
 use crate::transport::is_exposed;
+use crate::transport::lanes::Line;
 use crate::transport::peers::HttpPeers;
 use crate::{TlsArgs, Tokens, host, routes};
 
@@ -91,6 +92,8 @@ pub(crate) struct App {
     pub bodies: Bodies,
     pub queries: Arc<Pool>,
     pub downloads: Queue,
+    /// Of the paths that wait for the link to the clients.
+    pub line: Line,
     /// Turns at compiling regular expressions, which can take seconds and cannot be interrupted.
     pub patterns: Queue,
     pub relay: routes::Relay,
@@ -150,6 +153,7 @@ impl Server {
             bodies,
             queries,
             downloads,
+            line: Line::new(rand::random()),
             patterns: Queue::of_turns((crate::host::cores() / 2).max(1)),
             relay: routes::Relay::new(peers.clone()),
             prover,

@@ -120,6 +120,7 @@ fn layers(app: Arc<App>, requests: Arc<Requests>) -> Router {
     router
         .fallback(refusal::unknown_route)
         .method_not_allowed_fallback(refusal::wrong_method)
+        .layer(middleware::map_response_with_state(app.clone(), queries::in_line))
         .layer(middleware::from_fn_with_state(repeats::Questions::default(), repeats::refuse))
         .layer(middleware::map_response(async |response| forbid_caching(response)))
         .layer(middleware::from_fn_with_state(requests, observe))

@@ -1,14 +1,17 @@
 //! A reader's calls. Each holds a place among the node's queries until its reply has left.
 
-use axum::Json;
+use std::sync::Arc;
+
 use axum::body::Body;
+use axum::extract::State;
 use axum::http::header::{CONTENT_LENGTH, CONTENT_TYPE, TRAILER, VARY};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use bytes::Bytes;
 use futures::stream::iter;
 use futures::{StreamExt, TryStreamExt};
 use http_body::Frame;
-use http_body_util::StreamBody;
+use http_body_util::{BodyStream, StreamBody};
 use rootline_engine::{Caller, PathReply, Queue};
 use rootline_protocol::held::Held;
 use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, UnknownKinds, unpack, unpacked_len};
@@ -20,6 +23,7 @@ use super::homes::after_reads;
 use super::openapi::{ArrowStream, EventFilter, Narrowing, TreeName};
 use super::refusal::Reply;
 use crate::admission::{Permit, query_places};
+use crate::server::App;
 use crate::tokens::Right;
 use crate::transport::download::{Ticket, in_turns};
 
@@ -68,7 +72,17 @@ pub async fn path(call: Call) -> Reply<impl IntoResponse> {
         ))
     };
     let (reply, permit) = call.ask(PathQuery::parse, answer).await?;
-    Ok(permit.hold_during(reply))
+    Ok((Extension(Asked(call.first_asked())), permit.hold_during(reply)))
+}
+
+/// Marks a path on its way to a client, with the age of its request.
+#[derive(Clone)]
+struct Asked(Instant);
+
+/// A path waits for the link as it is sent, so this comes after compression.
+pub(super) async fn in_line(State(app): State<Arc<App>>, reply: Response) -> Response {
+    let Some(&Asked(since)) = reply.extensions().get() else { return reply };
+    reply.map(|body| Body::new(StreamBody::new(app.line.join(since, BodyStream::new(body)))))
 }
 
 /// Hands the engine's buffers to the socket as they are.
@@ -164,8 +178,6 @@ pub(super) async fn render(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use axum::routing::get;
     use axum::{Router, middleware};
     use futures::stream::once;

@@ -46,6 +46,9 @@ use crate::reread::Live;
 const BACKLOG: u32 = 65_535;
 /// Caps a request's head, and what a connection keeps after a large body. A thousand ids in a URL fit.
 const BUFFER_BYTES: usize = 32 << 10;
+/// What a socket takes beyond what is on its way. The kernel would take megabytes, and send them out of turn.
+#[cfg(target_os = "linux")]
+const UNSENT_BYTES: u32 = 256 << 10;
 /// Longer than clients keep theirs. A full node closes idle connections sooner.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 /// Even a full node leaves a new connection this long for its request to arrive.
@@ -209,6 +212,8 @@ impl Connections {
         activity: &Activity,
     ) -> anyhow::Result<()> {
         socket.set_nodelay(true)?;
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
         // Dropping a connection that stopped reading drops its reply, and all that the reply holds.
         let socket = Patient::new(socket, self.limits.patience, activity.watch.clone());
         let tls = self.tls.read().clone();

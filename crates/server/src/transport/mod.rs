@@ -2,6 +2,7 @@
 
 pub mod connections;
 pub mod download;
+pub mod lanes;
 mod lines;
 mod names;
 pub mod parking;
