@@ -13,6 +13,7 @@ from rootline import outbox
 # The tests must not pick up the URL or the tokens of a developer's own cluster.
 for name in [name for name in os.environ if name.startswith("ROOTLINE_") and name != "ROOTLINE_BIN"]:
     del os.environ[name]
+os.environ["ROOTLINE_PATH_CACHE"] = "off"
 
 
 @pytest.fixture(autouse=True)

@@ -7,6 +7,8 @@ from pathlib import Path
 import pytest
 
 SLOWEST = Path(__file__).resolve().parents[1] / "slowest.txt"
+# The scripts leave the user's cache of paths alone.
+os.environ["ROOTLINE_PATH_CACHE"] = "off"
 
 
 def pytest_configure(config: pytest.Config) -> None:

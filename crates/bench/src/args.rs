@@ -9,7 +9,7 @@ use rootline_protocol::limits;
 use serde_json::{Map, Value};
 
 use crate::phases::{Phase, SurgeIn};
-use crate::traffic::UNEVEN_SPEEDS;
+use crate::traffic::{ClientCache, UNEVEN_SPEEDS};
 use crate::tree::{Shape, Spec};
 
 const TREE: &str = "Tree";
@@ -107,6 +107,9 @@ pub struct Args {
     /// That link's round trip
     #[arg(long, default_value_t = 0, value_name = "MS", requires = "link_rate", value_parser = clap::value_parser!(u16).range(..=1000), help_heading = TRAFFIC)]
     pub(crate) link_delay: u16,
+    /// What the queriers hold of earlier paths, unless they ask for JSON [default: off, or memory with --python]
+    #[arg(long, value_name = "WHERE", help_heading = TRAFFIC)]
+    pub(crate) client_cache: Option<ClientCache>,
     /// Send compact batches, as the Rust writer does, and not Arrow, as the Python writer does
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) compress: bool,

@@ -66,7 +66,7 @@ impl Target {
             Some(link) => try_join_all(query_urls.iter().map(|url| link.to(url))).await?,
             None => query_urls,
         };
-        let ingest = Client::with_options(&ingest_urls.join(","), options.clone())?;
+        let ingest = Client::with_options(&ingest_urls.join(","), options.clone())?.with_disk_cache(None);
         let watched = if args.url.is_empty() { &ingest_urls } else { &args.url };
         let watcher = Client::with_options(&watched.join(","), options.clone())?;
         let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).timeout(Duration::from_secs(30));
@@ -135,13 +135,14 @@ impl Target {
 
     /// Clients with connections of their own, spread evenly over the query nodes.
     pub fn queriers(&self, count: u64) -> Result<Vec<Client>> {
-        let all = Client::with_options(&self.query_urls.join(","), self.options.clone())?;
+        let all =
+            Client::with_options(&self.query_urls.join(","), self.options.clone())?.with_disk_cache(None);
         (0..count).map(|number| Ok(all.fork().with_caller(&format!("querier-{number}"))?)).collect()
     }
 
     /// A client that asks only the first query node.
     pub fn lone_querier(&self) -> Result<Client> {
-        Ok(Client::with_options(&self.query_urls[0], self.options.clone())?)
+        Ok(Client::with_options(&self.query_urls[0], self.options.clone())?.with_disk_cache(None))
     }
 
     /// Replaces the first `count` query nodes of a local cluster with new processes that have cached nothing.

@@ -8,7 +8,7 @@ use anyhow::Result;
 use clap::ArgMatches;
 use clap::error::ErrorKind;
 use clap::parser::ValueSource;
-use rootline_client::{Client, Options};
+use rootline_client::{Client, DiskCache, Options};
 
 use crate::output::note;
 
@@ -73,7 +73,9 @@ impl<A: clap::Args> Connected<A> {
         let token = leading.token.or(token).filter(|token| !token.is_empty());
         let options =
             Options { token, ca_file, deadline: Duration::from_secs(retry_for.into()), ..Options::default() };
-        let client = Client::with_options(&leading.url.unwrap_or(url), options)?.with_cache_bytes(0);
+        let client = Client::with_options(&leading.url.unwrap_or(url), options)?;
+        // The process will not ask again.
+        let client = client.with_cache_bytes(0).with_disk_cache(DiskCache::from_env()?);
         if io::stderr().is_terminal() {
             tokio::spawn(explain_silence(client.fork(), retry_for));
         }

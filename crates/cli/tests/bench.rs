@@ -82,6 +82,22 @@ fn unkeyed_writers_of_uneven_speed_restart_together_and_get_right_answers() {
 }
 
 #[test]
+fn a_link_holds_replies_to_its_rate_and_caches_spare_it_most_bytes() {
+    let options = |cache| {
+        let link = "--link-rate 100M --link-delay 30 --seconds 4 --phases all";
+        format!("--nodes 120k --depth 20k --writer-changes 20 {SMALL_CLUSTER} {link} --client-cache {cache}")
+    };
+    let runs = ["off", "memory", "disk"].map(|cache| start(None, &options(cache)));
+    let [off, memory, disk] = runs.map(|run| figures(run.wait_with_output().unwrap())["all"].take());
+    let megabytes = |run: &Value| number(&run["link"]["mb_per_query"]);
+    assert!(number(&off["queries"]["per_s"]) * megabytes(&off) < 13.0, "{off}");
+    for (run, round_trips) in [(memory, 1.0), (disk, 2.0)] {
+        assert!(number(&run["query_ms"]["p50"]) >= 30.0 * round_trips, "{run}");
+        assert!(megabytes(&run) < megabytes(&off) / 2.0, "{run}");
+    }
+}
+
+#[test]
 fn a_surge_offers_more_in_each_way_and_then_ends() {
     let options =
         |more| format!("{TREE} {SMALL_CLUSTER} --phases surge --seconds 15 --surge 4 --surge-in {more}");

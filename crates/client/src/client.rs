@@ -12,7 +12,7 @@ use rootline_protocol::{TreeDescription, TreeStatus};
 use rootline_protocol::{json, query_string, validate_tree_name};
 use serde::de::DeserializeOwned;
 
-use crate::held::{DEFAULT_CACHE_BYTES, HeldPaths};
+use crate::held::{DEFAULT_CACHE_BYTES, DiskCache, HeldPaths};
 use crate::transport::{Outcome, Reply, Request, Transport, unreadable};
 use crate::{NodeName, Options};
 
@@ -23,6 +23,8 @@ const ANCESTOR_GROUP: usize = 300;
 #[derive(Clone)]
 pub struct Client {
     pub(crate) transport: Transport,
+    /// As they were given. They name the cluster in the cache on disk.
+    pub(crate) urls: Arc<str>,
     pub(crate) held: Option<Arc<HeldPaths>>,
 }
 
@@ -33,18 +35,19 @@ impl Client {
     }
 
     pub fn with_options(urls: &str, options: Options) -> Result<Client> {
-        Ok(Client { transport: Transport::new(urls, &options)?, held: HeldPaths::new(DEFAULT_CACHE_BYTES) })
+        let held = HeldPaths::new(DEFAULT_CACHE_BYTES, DiskCache::from_env()?);
+        Ok(Client { transport: Transport::new(urls, &options)?, urls: urls.into(), held })
     }
 
     /// A cheap copy with its own connections and its own `Rootline-Route` hint, which prefers the next
     /// URL. Forks share the TLS set-up and what they learn about nodes being down.
     pub fn fork(&self) -> Client {
-        Client { transport: self.transport.fork(), held: self.held.clone() }
+        Client { transport: self.transport.fork(), urls: self.urls.clone(), held: self.held.clone() }
     }
 
     /// A fork for another runtime. It shares nothing that waits for this one's, or goes by its clock.
     pub(crate) fn detach(&self) -> Result<Client> {
-        Ok(Client { transport: self.transport.detach()?, held: None })
+        Ok(Client { transport: self.transport.detach()?, urls: self.urls.clone(), held: None })
     }
 
     pub fn with_caller(mut self, caller: &str) -> Result<Client> {
@@ -67,9 +70,15 @@ impl Client {
     }
 
     /// Memory for recent paths, so that only the rest of a related one is fetched. This client shares it with its later
-    /// clones and forks. It is 128 MiB by default, and 0 means none. Every query is still sent.
+    /// clones and forks. It is 128 MiB by default, and 0 means no cache at all, on disk either. Every query is still sent.
     pub fn with_cache_bytes(mut self, bytes: usize) -> Client {
-        self.held = HeldPaths::new(bytes);
+        self.held = HeldPaths::new(bytes, self.held.filter(|_| bytes > 0).and_then(|held| held.disk()));
+        self
+    }
+
+    /// Where recent paths are kept for other processes, in place of [`DiskCache::from_env`].
+    pub fn with_disk_cache(mut self, disk: Option<DiskCache>) -> Client {
+        self.held = HeldPaths::new(self.held.map_or(0, |held| held.most_bytes), disk);
         self
     }
 

@@ -37,6 +37,7 @@ mod writer;
 
 pub use across::{Export, Follower};
 pub use client::Client;
+pub use held::DiskCache;
 pub use names::NodeName;
 pub use options::Options;
 pub use path::{Path, RawPath, check_whole};

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use http::Method;
+use rootline_protocol::headers::CONTINUES;
 use rootline_protocol::held::Tags;
-use rootline_protocol::{Code, Format, NodeId, PathQuery, PathSummary, Result, Rows, reply};
+use rootline_protocol::{Code, Format, Keys, NodeId, PathQuery, PathSummary, Payloads, Result, Rows, reply};
 
 use crate::client::on_tree;
 use crate::decoding::{Cores, join, read_rows, undecodable};
-use crate::held::{Offer, Parts};
+use crate::held::{Above, Offer, Parts, Sort, rows_in};
 use crate::transport::{Outcome, Reply, Request, unreadable};
 use crate::{Client, NodeName};
 
@@ -30,6 +31,12 @@ pub struct RawPath<Chunks = Vec<Bytes>> {
     pub chunks: Chunks,
     /// The attempts that failed first.
     pub retries: u32,
+}
+
+struct Fetched {
+    summary: PathSummary,
+    tags: Tags,
+    parts: Parts,
 }
 
 impl RawPath {
@@ -56,32 +63,85 @@ impl Client {
         query: &PathQuery,
     ) -> Result<(PathSummary, Vec<Arc<Rows>>)> {
         let leaf = self.resolve(tree, leaf.into()).await?;
-        let is_whole = !query.matching_only && query.from_depth.or(query.to_depth).or(query.last).is_none();
-        let offer = match self.held.as_ref().filter(|_| is_whole) {
-            Some(held) => Some(held.offer(format!("{tree}?{}", query.to_query_string())).await),
-            None => None,
+        let is_whole = query.from_depth.or(query.to_depth).or(query.last).is_none();
+        let Some(held) = self.held.as_ref().filter(|_| is_whole) else {
+            return self.fetch(tree, leaf, query, None).await.map(|all| (all.summary, all.parts));
         };
-        let held = offer.as_ref().map(Offer::tags).unwrap_or_default();
+        let mut offer = held.offer(Sort::new(&self.urls, tree, query)).await;
+        let mut path = self.fetch(tree, leaf, query, Some(&offer)).await?;
+        if let Some(continued) = path.tags.continued {
+            let above = match offer.above(continued, &path.parts).await {
+                Some(Above::Nodes(above)) => Some(above),
+                Some(Above::Keys(above)) => self.with_events(&above, tree, leaf, query, path.tags).await?,
+                None => None,
+            };
+            match above.filter(|above| query.matching_only || rows_in(above) == continued.depth as usize) {
+                Some(above) => {
+                    path.summary.rows += rows_in(&above) as u64;
+                    path.parts.splice(..0, above);
+                }
+                None => path = self.fetch(tree, leaf, query, None).await?,
+            }
+        }
+        offer.end(path.tags, path.summary.nodes, &path.parts).await;
+        Ok((path.summary, path.parts))
+    }
+
+    /// The path, or its rest if the tags say that it continues one of the `offer`.
+    async fn fetch(
+        &self,
+        tree: &str,
+        leaf: NodeId,
+        query: &PathQuery,
+        offer: Option<&Offer<'_>>,
+    ) -> Result<Fetched> {
         let read = |reply: Reply| async {
-            let (mut reply, mut rest) = (reply, Parts::new());
+            let (mut reply, mut parts) = (reply, Parts::new());
             let keep = |rows: Rows| {
-                rest.push(rows.into());
+                parts.push(rows.into());
                 Ok(())
             };
             read_rows(&mut reply, Cores::All, keep).await?;
-            let mut summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
-            let tags = Tags::from_headers(&reply.head.headers);
-            let mut whole = offer.as_ref().map(|offer| offer.above(tags, &rest)).unwrap_or_default();
-            let held_rows = whole.iter().map(|rows| rows.len() as u64).sum();
-            summary.rows = summary.rows.saturating_add(held_rows);
-            check_parts(&summary, held_rows, &Vec::from_iter(rest.iter().map(Arc::as_ref)), leaf, query)?;
-            whole.extend_from_slice(&rest);
-            Ok((summary, tags, whole, rest))
+            let summary = PathSummary::from_headers(&reply.head.headers).map_err(unreadable)?;
+            let mut tags = Tags::from_headers(&reply.head.headers);
+            tags.continued.take_if(|continued| !offer.is_some_and(|offer| offer.may_be(*continued, &parts)));
+            let from_depth = tags.continued.map(|continued| continued.depth).or(query.from_depth);
+            let rest = PathQuery { from_depth, ..query.clone() };
+            // Gaps would hide that the start is missing.
+            if tags.continued.is_none() && query.matching_only && reply.head.headers.contains_key(CONTINUES) {
+                return Err(unreadable("it continues a path that is not held"));
+            }
+            check_parts(&summary, &Vec::from_iter(parts.iter().map(Arc::as_ref)), leaf, &rest)?;
+            Ok(Fetched { summary, tags, parts })
         };
+        let held = offer.map(Offer::tags).unwrap_or_default();
         let request = Request { held, ..request(tree, leaf, query, query.best_format())? };
-        let (summary, tags, whole, rest) = self.transport.call(&request, read).await.result?;
-        offer.into_iter().for_each(|offer| offer.end(tags, &whole, &rest));
-        Ok((summary, whole))
+        self.transport.call(&request, read).await.result
+    }
+
+    /// Gives the `keyed` nodes, with which the path of these `tags` begins, the query's events in place of their own.
+    /// `None` if the leaf may have become another node since.
+    async fn with_events(
+        &self,
+        keyed: &Parts,
+        tree: &str,
+        leaf: NodeId,
+        query: &PathQuery,
+        tags: Tags,
+    ) -> Result<Option<Parts>> {
+        let Some(last) = keyed.last() else { return Ok(Some(Parts::new())) };
+        let query = PathQuery { keys: Keys::None, to_depth: last.depths.last().copied(), ..query.clone() };
+        let events = self.fetch(tree, leaf, &query, None).await?;
+        let mut nodes = keyed.iter().flat_map(|rows| rows.ids.iter().zip(rows.payloads.iter()));
+        let with_keys = |rows: Arc<Rows>| {
+            let mut payloads = Payloads::with_capacity(rows.len(), rows.payloads.byte_len());
+            for (id, payload) in rows.ids.iter().zip(rows.payloads.iter()) {
+                payloads.push_with_key(nodes.next().filter(|node| node.0 == id)?.1.key(), payload);
+            }
+            Some(Arc::new(Rows { payloads, ..Arc::unwrap_or_clone(rows) }))
+        };
+        let is_same = tags.own.is_some() && tags.own == events.tags.own;
+        Ok(is_same.then(|| events.parts.into_iter().map(with_keys).collect()).flatten())
     }
 
     /// The reply's bytes as they came, neither copied nor decoded. A broken transfer is retried.
@@ -130,20 +190,13 @@ fn request(tree: &str, leaf: NodeId, query: &PathQuery, format: Format) -> Resul
 ///
 /// With `matching_only` gaps are expected, so there only the count, the order and the range are known.
 pub fn check_whole(summary: &PathSummary, rows: &Rows, leaf: NodeId, query: &PathQuery) -> Result<()> {
-    check_parts(summary, 0, &[rows], leaf, query)
+    check_parts(summary, &[rows], leaf, query)
 }
 
-/// The `parts` follow so many rows from the root on, which were checked before.
-fn check_parts(
-    summary: &PathSummary,
-    held_rows: u64,
-    parts: &[&Rows],
-    leaf: NodeId,
-    query: &PathQuery,
-) -> Result<()> {
+fn check_parts(summary: &PathSummary, parts: &[&Rows], leaf: NodeId, query: &PathQuery) -> Result<()> {
     let broken =
         |why: String| Err(Code::Unavailable.error(format!("the path to {leaf} is not whole: {why}")));
-    let count = held_rows + parts.iter().map(|rows| rows.len() as u64).sum::<u64>();
+    let count = parts.iter().map(|rows| rows.len() as u64).sum::<u64>();
     if count != summary.rows || summary.nodes == 0 {
         return broken(format!(
             "{count} nodes came, but {} of {} were announced",
@@ -157,7 +210,7 @@ fn check_parts(
         return broken(format!("{count} nodes came where {most} were asked for"));
     }
     if !query.matching_only {
-        start = end - most + held_rows;
+        start = end - most;
     }
     // Rising depths that fill their range can have no gap.
     for depth in parts.iter().flat_map(|rows| &rows.depths).copied().map(u64::from) {

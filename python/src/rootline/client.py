@@ -33,7 +33,8 @@ class Client:
         ca_file: PEM certificates to trust instead of the system's. Default: `ROOTLINE_CA_FILE`.
         caller: The name under which the server shares out its capacity.
         retry_for: Seconds for which a call is retried before its retryable error is raised.
-        cache_bytes: Memory for recent paths, so that only the rest of a related one is fetched; 0 for none.
+        cache_bytes: Memory for recent paths, so that only the rest of a related one is fetched. With 0, none
+            are kept on disk either, in the folder that `ROOTLINE_PATH_CACHE` can name or turn `off`.
     """
 
     def __init__(
@@ -48,7 +49,7 @@ class Client:
     ) -> None:
         if cache_bytes < 0:
             raise BadRequest(f"cache_bytes is {cache_bytes}; use 0 for no cache")
-        self._held = HeldPaths(cache_bytes)
+        self._held = HeldPaths.of_this_user(cache_bytes)
         urls = _parse_urls((os.environ.get("ROOTLINE_URL") or DEFAULT_URL) if url is None else url)
         headers = {}
         if token := tokens.from_environment() if token is None else token.strip():

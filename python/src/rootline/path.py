@@ -2,13 +2,14 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from typing import Literal, get_args
+from typing import Literal, NamedTuple, get_args
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
 from rootline import tables
 from rootline.decoding import decode
+from rootline.disk import Entry, Sort
 from rootline.errors import IncompleteReply, UnexpectedReply
 from rootline.filters import Parameters, exact_number
 from rootline.held import Continued, Held, HeldPaths
@@ -33,13 +34,21 @@ def narrowing(
     }
 
 
-def _continued(reply: Reply, offered: Sequence[Held], rest: pa.Table, start: int) -> Continued | None:
+def _continued(reply: Reply, offered: Sequence[Held | Entry], rest: pa.Table) -> Continued | None:
     match reply.headers.get("Rootline-Continues", "").split(" "):
-        case [tag, depth, renewed_tag] if depth == str(start):
+        case [tag, depth, renewed_tag] if depth.isdecimal():
             for path in offered:
-                if path.tag == tag and path.nodes.slice(start, 1) == rest[:1]:
-                    return Continued(path, renewed_tag)
+                if path.tag == tag and (isinstance(path, Entry) or path.fits(int(depth), rest)):
+                    return Continued(path, int(depth), renewed_tag)
     return None
+
+
+class Fetched(NamedTuple):
+    nodes: pa.Table
+    summary: PathSummary
+    tag: str | None
+    #: If it starts later than it was asked to.
+    continued: Continued | None
 
 
 @dataclass(frozen=True)
@@ -53,27 +62,64 @@ class PathQuery:
     keys: Keys = "all"
 
     def fetch(self, transport: Transport, tree_path: str, held: HeldPaths) -> pa.Table:
-        narrowed = narrowing(self.matching_only, self.from_depth, self.to_depth, self.last, self.keys)
-        query = {**self.filter, **narrowed}
-        request = Request("GET", f"{tree_path}/nodes/{self.leaf}/path", query, {"Accept": ARROW})
-        if self.matching_only or any(
+        if not held.most_bytes or any(
             each is not None for each in (self.from_depth, self.to_depth, self.last)
         ):
-            rest, summary, *_ = transport.call(request, lambda reply: self._read(reply, []))
-            return tables.with_summary(rest, summary)
+            return tables.with_summary(*self._ask(transport, tree_path)[:2])
+        with held.offer(self._sort(transport, tree_path)) as offer:
+            rest, summary, tag, continued = self._ask(transport, tree_path, offer.paths)
+            base, family = None, self.leaf
+            if continued:
+                base = held.load(offer, continued)
+                above = self._above(base, continued.depth, rest)
+                if base and above is not None and base.sort != offer.sort:
+                    above, base = self._with_events(above, transport, tree_path, tag), None
+                if above is None:
+                    base, (rest, summary, tag, continued) = None, self._ask(transport, tree_path)
+                else:
+                    rest = rest if base else pa.concat_tables([above, rest])
+                    family = continued.base.family if continued.depth >= summary.nodes // 2 else family
+            new = Entry(offer.sort, family, tag) if tag else None
+            return tables.with_summary(held.join(offer, new, base, continued, rest), summary)
 
-        sort = replace(request, path=tree_path).target()
-        with held.offer(sort) as offered:
-            if offered:
-                tags = ",".join(path.tag for path in offered)
-                request = replace(request, headers={**request.headers, "Rootline-Held-Tags": tags})
-            rest, summary, tag, continued = transport.call(request, lambda reply: self._read(reply, offered))
-            return tables.with_summary(held.join(sort, tag, continued, rest), summary)
+    def _above(self, base: Held | None, depth: int, rest: pa.Table) -> pa.Table | None:
+        if not base or not base.fits(depth, rest):
+            return None
+        rows = base.rows_above(depth)
+        return base.nodes[:rows] if self.matching_only or rows == depth else None
 
-    def _read(
-        self, reply: Reply, offered: Sequence[Held]
-    ) -> tuple[pa.Table, PathSummary, str | None, Continued | None]:
-        """Also gives its tag, and the held path that it continues if it starts later than it was asked to."""
+    def _parameters(self) -> Parameters:
+        narrowed = narrowing(self.matching_only, self.from_depth, self.to_depth, self.last, self.keys)
+        return {**self.filter, **narrowed}
+
+    def _sort(self, transport: Transport, tree_path: str) -> Sort:
+        query = self._parameters()
+        if isinstance(kinds := query.get("kinds"), str):
+            query["kinds"] = ",".join(sorted(set(kinds.split(","))))
+        tree, text = tree_path.rpartition("/")[2], Request("GET", "", query).target()[1:]
+        return Sort.of(transport.urls, tree, text, self.keys == "all" and not self.matching_only)
+
+    def _ask(self, transport: Transport, tree_path: str, offered: Sequence[Held | Entry] = ()) -> Fetched:
+        headers = {"Accept": ARROW}
+        if offered:
+            headers["Rootline-Held-Tags"] = ",".join(path.tag for path in offered)
+        request = Request("GET", f"{tree_path}/nodes/{self.leaf}/path", self._parameters(), headers)
+        return transport.call(request, lambda reply: self._read(reply, offered))
+
+    def _with_events(
+        self, keyed: pa.Table, transport: Transport, tree_path: str, tag: str | None
+    ) -> pa.Table | None:
+        """Gives the `keyed` nodes, with which the path of this tag begins, this query's events.
+
+        `None` if the leaf may have become another node since.
+        """
+        if not len(keyed):
+            return keyed
+        events = replace(self, keys="none", to_depth=len(keyed) - 1)._ask(transport, tree_path)
+        is_same = tag and events.tag == tag and events.nodes["id"].equals(keyed["id"])
+        return events.nodes.set_column(2, "key", keyed["key"]) if is_same else None
+
+    def _read(self, reply: Reply, offered: Sequence[Held | Entry]) -> Fetched:
         try:
             rows, nodes, *cost = (
                 int(reply.headers[f"Rootline-{name}"])
@@ -88,11 +134,14 @@ class PathQuery:
             table = decode(reply.read_into)
         except IncompleteReply as error:
             raise IncompleteReply(f"the path from {reply.url} {error}") from error.__cause__
-        start = nodes - rows
-        continued = _continued(reply, offered, table, start) if rows and start > 0 else None
-        if flaw := (replace(self, from_depth=start) if continued else self).flaw(table, rows, nodes):
+        continued = _continued(reply, offered, table)
+        if flaw := (replace(self, from_depth=continued.depth) if continued else self).flaw(
+            table, rows, nodes
+        ):
             raise IncompleteReply(f"the path from {reply.url} {flaw}")
-        return table, summary, reply.headers.get("Rootline-Path-Tag"), continued
+        if self.matching_only and not continued and "Rootline-Continues" in reply.headers:
+            raise IncompleteReply(f"the path from {reply.url} continues one that is not held")
+        return Fetched(table, summary, reply.headers.get("Rootline-Path-Tag"), continued)
 
     def flaw(self, table: pa.Table, rows: int, nodes: int) -> str | None:
         from_depth, to_depth, last = map(exact_number, (self.from_depth, self.to_depth, self.last))

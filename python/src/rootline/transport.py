@@ -141,7 +141,7 @@ class Transport:
     ) -> None:
         """A pickle gives `token_name` in place of the header `Authorization`."""
         self.retry_for = retry_for
-        self._urls = urls
+        self.urls = urls
         self._headers = dict(headers)
         self._token = self._headers.pop("Authorization", "").removeprefix("Bearer ")
         self._token_name = token_name or tokens.name_of(self._token)
@@ -159,7 +159,7 @@ class Transport:
 
     def __reduce__(self) -> tuple[type[Self], tuple[object, ...]]:
         name = self._token_name if self._is_unpickled else tokens.name_of(self._token)
-        return type(self), (self._urls, self._headers, self._ca_file, self.retry_for, name, self._has_worked)
+        return type(self), (self.urls, self._headers, self._ca_file, self.retry_for, name, self._has_worked)
 
     def json(self, method: str, path: str, **query: str | bytes | int | None) -> Any:
         return self.call(Request(method, path, query), Reply.json)
@@ -217,7 +217,7 @@ class Transport:
         # A hint must not take a token from HTTPS to plain HTTP.
         if not route or not route.startswith(("https://", reply.url.partition("//")[0] + "//")):
             return None
-        if route not in self._urls:
+        if route not in self.urls:
             self._connections().hints.consider(route, lambda: self._prove(tree, route))
         return route
 
@@ -255,7 +255,7 @@ class Transport:
 
     def _connections(self) -> _Connections:
         if not (connections := self._by_process.get(os.getpid())):
-            connections = _Connections({url: Pool(url, self._tls) for url in self._urls}, Hints())
+            connections = _Connections({url: Pool(url, self._tls) for url in self.urls}, Hints())
             self._by_process = {os.getpid(): connections}
         return connections
 
@@ -286,7 +286,7 @@ class Transport:
         # Not looked up earlier: a spawned worker gets its settings only after its arguments are unpickled.
         if token := tokens.named(self._token_name) if self._is_unpickled else self._token:
             headers["Authorization"] = f"Bearer {token}"
-        may_move = request.is_question and len(self._urls) > 1 and self.retry_for >= silence_s
+        may_move = request.is_question and len(self.urls) > 1 and self.retry_for >= silence_s
         is_awaited = True
 
         def is_hopeless(seconds: float) -> bool:
@@ -300,10 +300,10 @@ class Transport:
             raise errors.Unavailable(f"cannot connect to {url}: {cause}") from None
         except FAILURES as cause:
             # A refused certificate fails the call only if no given node is left.
-            if url in self._urls and isinstance(cause, ssl.SSLCertVerificationError):
+            if url in self.urls and isinstance(cause, ssl.SSLCertVerificationError):
                 advice = "pass its authority's certificate as ca_file"
                 self._untrusted.add(url)
-                error = errors.TlsError if self._untrusted.issuperset(self._urls) else errors.Unavailable
+                error = errors.TlsError if self._untrusted.issuperset(self.urls) else errors.Unavailable
                 raise error(f"{url} is not trusted ({cause}); {advice}") from cause
             raise errors.Unavailable(f"no whole reply from {url}: {cause!r}") from cause
         finally:

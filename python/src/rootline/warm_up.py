@@ -11,7 +11,8 @@ import pyarrow as pa
 from rootline import forest, tables
 from rootline.batch import Batch
 from rootline.decoding import SENT_FOREST_SCHEMA, decode
-from rootline.held import HeldPaths
+from rootline.disk import Sort, encode
+from rootline.held import HeldPaths, Offer
 from rootline.path import PathQuery, narrowing
 
 
@@ -33,7 +34,9 @@ def _read(sent: pa.Table) -> None:
     for matching_only in (False, True):
         PathQuery(1, {}, matching_only, None, None, None).flaw(path, 2, 2)
     forest.warm_up(sent, narrowing(False, None, None, None, "all"))
-    tables.events(HeldPaths(1).join("", "tag", None, path), text=True)
+    encode(path)
+    offer = Offer(Sort.of([], "", "", True), [], None)
+    tables.events(HeldPaths(1).join(offer, None, None, None, path), text=True)
     tables.kinds_not_in(path, ["kind"])
 
 

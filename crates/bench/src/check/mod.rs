@@ -57,11 +57,11 @@ fn check_path(tree: &Tree, leaf: Node, nodes: u64, body: &Body) -> Result<()> {
             Content::Verified(stretch) => stretch.clone(),
             Content::Unverified(bytes) => {
                 let whole = [reply::opening(body.format), bytes.clone(), reply::closing(body.format)];
-                let stretch = verify(tree, last, body.kinds, &reply::decode_chunks(body.format, whole)?)?;
-                *content = Content::Verified(stretch.clone());
-                stretch
+                verify(tree, last, body.kinds, &reply::decode_chunks(body.format, whole)?)?
             }
+            Content::Decoded(rows) => verify(tree, last, body.kinds, rows)?,
         };
+        *content = Content::Verified(stretch.clone());
         ensure!(stretch.last == tree.id(last), "got node {} in place of {}", stretch.last, tree.id(last));
         ensure!(stretch.depths.end == depth_end, "the depths break before {depth_end}");
         (next, depth_end) = (stretch.above, stretch.depths.start);

@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use rootline_protocol::Format;
+use rootline_protocol::{Format, Rows};
 use tokio::time::Instant;
 use twox_hash::XxHash3_128;
 
@@ -22,6 +22,8 @@ pub(super) type Piece = Mutex<Content>;
 
 pub(super) enum Content {
     Unverified(Bytes),
+    /// By the client.
+    Decoded(Arc<Rows>),
     Verified(Stretch),
 }
 
@@ -95,6 +97,27 @@ pub struct Intake<'a> {
 }
 
 impl Pieces {
+    /// For a path that the client has decoded.
+    pub fn of_rows(&self, kinds: Kinds, parts: Vec<Arc<Rows>>) -> Body {
+        let mut body = Body { kinds, format: Format::Arrow, pieces: Vec::new(), new_bytes: 0 };
+        for rows in parts {
+            let (mut hasher, mut numbers) = (XxHash3_128::new(), Vec::with_capacity(rows.len()));
+            let lengths = rows.payloads.iter().map(|payload| payload.as_bytes().len() as u128);
+            let nodes = rows.ids.iter().zip(&rows.depths).zip(lengths);
+            numbers.extend(nodes.map(|((&id, &depth), length)| {
+                (u128::from(id) << 64 | u128::from(depth) << 32 | length).to_le_bytes()
+            }));
+            hasher.write(numbers.as_flattened());
+            hasher.write(rows.payloads.bytes_of(0..rows.len()));
+            let piece = self.0.get_or_insert_with(&(hasher.finish_128(), kinds), || {
+                body.new_bytes += rows.memory_bytes();
+                Ok::<_, std::convert::Infallible>(Arc::new(Mutex::new(Content::Decoded(rows))))
+            });
+            body.pieces.extend(piece);
+        }
+        body
+    }
+
     pub fn intake(&self, kinds: Kinds, format: Format) -> Intake<'_> {
         let body = Body { kinds, format, pieces: Vec::new(), new_bytes: 0 };
         Intake {

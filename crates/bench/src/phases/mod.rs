@@ -27,7 +27,7 @@ use crate::Args;
 use crate::check::Checker;
 use crate::report::{Merge, Monitor, PhaseReport};
 use crate::target::Target;
-use crate::traffic::{Pace, Python, Queriers};
+use crate::traffic::{ClientCache, Holding, Pace, Python, Queriers};
 use crate::tree::{Kinds, Tree};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -230,6 +230,15 @@ impl Bench<'_> {
             token: self.args.token.clone(),
             ca_file: self.args.ca_file.clone(),
         });
-        Queriers::new(&self.target.tree, &self.checker, mix.iter().map(as_asked).collect(), format, python)
+        let usual = if python.is_some() { ClientCache::Memory } else { ClientCache::Off };
+        let holding = match self.args.client_cache.filter(|_| format != Format::Json).unwrap_or(usual) {
+            ClientCache::Off => Holding::Nowhere,
+            ClientCache::Memory => Holding::InMemory,
+            ClientCache::Disk => {
+                Holding::OnDisk(tempfile::tempdir().expect("a temporary folder can be made"))
+            }
+        };
+        let mix = mix.iter().map(as_asked).collect();
+        Queriers::new(&self.target.tree, &self.checker, mix, format, python, holding)
     }
 }

@@ -16,7 +16,7 @@ pub use crews::{Crew, UNEVEN_SPEEDS};
 pub use history::write_history;
 pub use leaves::{Leaf, LeafClass, Leaves};
 pub use python::Python;
-pub use queriers::{Answer, Queriers};
+pub use queriers::{Answer, ClientCache, Holding, Queriers};
 pub use streams::{OPENS_IN_FLIGHT, open_streams};
 pub use writers::{Ack, Pace, Writers};
 

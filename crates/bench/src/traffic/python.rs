@@ -18,6 +18,7 @@ use tokio::net::UnixStream;
 use tokio::process::{Child, Command};
 use tokio::time::Instant;
 
+use super::Holding;
 use crate::check::{Body, KnownBatch};
 use crate::tree::Kinds;
 
@@ -55,18 +56,29 @@ struct Summary {
 
 impl Python {
     /// New processes, whose clients hold nothing yet. Each prefers another query node.
-    pub async fn start(&self, tree: &str, queriers: usize) -> Result<Readers> {
+    pub async fn start(&self, tree: &str, queriers: usize, holding: &Holding) -> Result<Readers> {
         let sockets = tempfile::tempdir()?;
         let readers = (0..self.processes.min(queriers))
-            .map(|number| self.start_one(tree, number, sockets.path().join(number.to_string())));
+            .map(|number| self.start_one(tree, number, sockets.path().join(number.to_string()), holding));
         Ok(Readers { all: try_join_all(readers).await?, turn: AtomicUsize::new(0), _sockets: sockets })
     }
 
-    async fn start_one(&self, tree: &str, number: usize, socket: PathBuf) -> Result<Reader> {
+    async fn start_one(
+        &self,
+        tree: &str,
+        number: usize,
+        socket: PathBuf,
+        holding: &Holding,
+    ) -> Result<Reader> {
         let mut urls = self.urls.clone();
         urls.rotate_left(number % self.urls.len());
         let mut command = Command::new(&self.program);
         command.args(["-c", include_str!("reader.py")]).arg(&socket).args([&urls.join(","), tree]);
+        match holding {
+            Holding::Nowhere => command.arg("off"),
+            Holding::InMemory => command.arg("memory").env("ROOTLINE_PATH_CACHE", "off"),
+            Holding::OnDisk(folder) => command.arg("disk").env("ROOTLINE_PATH_CACHE", folder.path()),
+        };
         command.envs(self.token.iter().map(|token| ("ROOTLINE_TOKEN", token)));
         command.envs(self.ca_file.iter().map(|file| ("ROOTLINE_CA_FILE", file)));
         let process = command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn();

@@ -5,8 +5,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::seq::IndexedRandom;
-use rootline_client::Client;
+use rootline_client::{Client, DiskCache};
 use rootline_protocol::{Format, StoreCost};
+use tempfile::TempDir;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -40,6 +41,23 @@ impl Answer {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum ClientCache {
+    /// Every path is fetched whole
+    Off,
+    /// The queriers of one process share its memory
+    Memory,
+    /// Each query has a new client, as a new process has, and all share a folder that each phase starts empty
+    Disk,
+}
+
+/// Where the queriers hold paths.
+pub enum Holding {
+    Nowhere,
+    InMemory,
+    OnDisk(TempDir),
+}
+
 pub struct Queriers {
     name: String,
     /// Each with its share of the queries.
@@ -48,6 +66,7 @@ pub struct Queriers {
     checker: Arc<Checker>,
     /// Reads in the Rust clients' place.
     python: Option<Python>,
+    holding: Holding,
 }
 
 impl Queriers {
@@ -57,8 +76,9 @@ impl Queriers {
         mix: Vec<(Kinds, u32)>,
         format: Format,
         python: Option<Python>,
+        holding: Holding,
     ) -> Arc<Self> {
-        Arc::new(Queriers { name: name.into(), mix, format, checker: checker.clone(), python })
+        Arc::new(Queriers { name: name.into(), mix, format, checker: checker.clone(), python, holding })
     }
 
     /// Each client asks again as soon as it has an answer, until `stop`.
@@ -120,7 +140,7 @@ impl Queriers {
 
     async fn readers(&self, queriers: usize) -> Result<Option<Arc<Readers>>> {
         let Some(python) = &self.python else { return Ok(None) };
-        Ok(Some(Arc::new(python.start(&self.name, queriers).await?)))
+        Ok(Some(Arc::new(python.start(&self.name, queriers, &self.holding).await?)))
     }
 
     async fn ask(
@@ -137,6 +157,19 @@ impl Queriers {
         let asked = Instant::now();
         let ((answered, summary, body), began, retries, reply_bytes) = match readers {
             Some(readers) => (readers.path(id, kinds).await.with_context(no_path)?, None, 0, 0),
+            None if !matches!(self.holding, Holding::Nowhere) => {
+                let client = match &self.holding {
+                    Holding::OnDisk(folder) => {
+                        let disk =
+                            DiskCache { folder: folder.path().into(), most_bytes: DiskCache::DEFAULT_BYTES };
+                        client.fork().with_cache_bytes(0).with_disk_cache(Some(disk))
+                    }
+                    _ => client.clone(),
+                };
+                let (summary, parts) =
+                    client.path_in_parts(&self.name, id, &query).await.with_context(no_path)?;
+                ((Instant::now(), summary, self.checker.pieces.of_rows(kinds, parts)), None, 0, 0)
+            }
             None => {
                 let reply = client.path_raw_into(&self.name, id, &query, self.format, intake).await;
                 let (answered, reply) = (Instant::now(), reply.with_context(no_path)?);

@@ -17,6 +17,7 @@ import threading
 import warnings
 from collections import OrderedDict
 from dataclasses import asdict
+from typing import Any
 
 import pyarrow as pa
 import rootline
@@ -48,7 +49,7 @@ class Numbers:
 class Querier(socketserver.StreamRequestHandler):
     def handle(self) -> None:
         for question in self.rfile:
-            path = tree.path(**json.loads(question))
+            path = (new_tree() if cache == "disk" else tree).path(**json.loads(question))
             self.send(asdict(rootline.summary(path)))
             batches = {numbers.of(batch): batch for batch in path.to_batches() if len(batch)}
             self.send(list(batches))
@@ -66,9 +67,14 @@ class Server(socketserver.ThreadingUnixStreamServer):
     request_queue_size = 4096
 
 
+def new_tree() -> rootline.Tree:
+    no_cache: dict[str, Any] = {"cache_bytes": 0} if cache == "off" else {}
+    return rootline.Client(urls, caller=f"python-{os.getpid()}", retry_for=300, **no_cache).tree(name)
+
+
 warnings.simplefilter("ignore", rootline.UnknownKindWarning)
-address, urls, name = sys.argv[1:]
-tree, numbers = rootline.Client(urls, caller=f"python-{os.getpid()}", retry_for=300).tree(name), Numbers()
+address, urls, name, cache = sys.argv[1:]
+tree, numbers = new_tree(), Numbers()
 threading.Thread(target=Server(address, Querier).serve_forever, daemon=True).start()
 print("ready", flush=True)
 sys.stdin.read()  # It ends with the benchmark.

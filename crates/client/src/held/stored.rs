@@ -1,0 +1,122 @@
+//! What one query takes from the [`DiskCache`], and leaves there.
+
+use std::fs::File;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rootline_protocol::held::{Continued, PathTag};
+use rootline_protocol::{Rows, limits};
+use tokio::task::spawn_blocking;
+use tokio::time::{Instant, sleep};
+
+use super::disk::{DiskCache, Entry, PATHS_OF_A_SORT, Sort};
+use super::{FIRST_WAIT, Held, Parts, bytes_of};
+use crate::decoding::{decode_stream, encode_stream};
+
+/// Paths of other filters that are offered for their keys.
+const OFFERED_FOR_KEYS: usize = 2;
+const GLANCE: Duration = Duration::from_millis(10);
+/// A record batch of a file has about so many bytes, decoded, or is one part of a reply.
+const BATCH_BYTES: usize = 512 << 10;
+/// Arrow could not hold a larger part.
+const LARGEST_PATH_BYTES: u64 = 1 << 30;
+
+pub(super) struct Stored {
+    disk: Arc<DiskCache>,
+    sort: Sort,
+    /// Those of the query's own sort come first.
+    pub offered: Vec<Entry>,
+    /// The folder has no path of this sort.
+    pub is_first: bool,
+    _first: Option<File>,
+}
+
+impl Stored {
+    /// Offers the families that are not `in_memory`. Of a burst of processes, one fetches the trunk for all.
+    pub async fn look(disk: &Arc<DiskCache>, sort: &Sort, in_memory: &[Arc<Held>]) -> Option<Stored> {
+        let mut stored = Stored {
+            disk: disk.clone(),
+            sort: sort.clone(),
+            offered: Vec::new(),
+            is_first: true,
+            _first: None,
+        };
+        let mut entries = stored.on_disk(DiskCache::list).await?;
+        if in_memory.is_empty() && entries.iter().all(|entry| entry.sort != *sort) {
+            match stored.on_disk(DiskCache::claim_first).await {
+                Some(Ok(lock)) => stored._first = Some(lock),
+                Some(Err(theirs)) => {
+                    let began = Instant::now();
+                    while matches!(theirs.try_lock_shared(), Err(std::fs::TryLockError::WouldBlock))
+                        && began.elapsed() < FIRST_WAIT
+                    {
+                        sleep(GLANCE).await;
+                    }
+                    entries = stored.on_disk(DiskCache::list).await?;
+                }
+                None => {}
+            }
+        }
+        stored.is_first = entries.iter().all(|entry| entry.sort != *sort);
+        entries.retain(|entry| in_memory.iter().all(|path| path.family != entry.family));
+        let (mut own, others): (Vec<_>, Vec<_>) = entries.into_iter().partition(|entry| entry.sort == *sort);
+        own.truncate(PATHS_OF_A_SORT.min(limits::HELD_PATHS - OFFERED_FOR_KEYS - in_memory.len()));
+        let most = own.len() + OFFERED_FOR_KEYS;
+        for other in others.into_iter().filter(|other| other.sort.has_keys && sort.has_keys) {
+            if own.len() < most && own.iter().all(|entry| entry.family != other.family) {
+                own.push(other);
+            }
+        }
+        Some(Stored { offered: own, ..stored })
+    }
+
+    /// The path that the server has confirmed, which may be of another sort. It keeps the tag under which it was offered.
+    pub async fn load(&mut self, Continued { tag, renewed, .. }: Continued) -> Option<Held> {
+        let place = self.offered.iter().position(|entry| entry.tag == tag)?;
+        let mut entry = self.offered.swap_remove(place);
+        let (bytes, entry) =
+            self.on_disk(move |disk, _| Ok((disk.read(&mut entry, renewed)?, entry))).await?;
+        let parts = Parts::from_iter(decode_stream(bytes).await.ok()?.into_iter().map(Arc::new));
+        let held =
+            Held { sort: entry.sort.clone(), tag, family: entry.family, bytes: bytes_of(&parts), parts };
+        self.offered = vec![entry];
+        Some(held)
+    }
+
+    /// If it `replaces` the family's other path that was loaded, that goes.
+    pub async fn keep(&self, tag: PathTag, family: u64, path: &Parts, replaces: bool) -> Option<()> {
+        (bytes_of(path) as u64 <= self.disk.most_bytes.saturating_mul(4).min(LARGEST_PATH_BYTES))
+            .then_some(())?;
+        let chunks = encode_stream(in_batches(path)).await.ok()?;
+        let replaced = self.offered.first().filter(|loaded| replaces && loaded.tag != tag).cloned();
+        self.on_disk(move |disk, sort| {
+            disk.write(sort, family, tag, &chunks)?;
+            replaced.inspect(|entry| disk.remove(entry));
+            Ok(())
+        })
+        .await
+    }
+
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&DiskCache, &Sort) -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let (disk, sort) = (self.disk.clone(), self.sort.clone());
+        spawn_blocking(move || work(&disk, &sort)).await.ok()?.ok()
+    }
+}
+
+/// A path's end comes in many small parts, which would pile up in a path that is extended often.
+fn in_batches(path: &Parts) -> Parts {
+    let (mut batches, mut small) = (Parts::new(), Rows::default());
+    for part in path {
+        let is_large = part.memory_bytes() >= BATCH_BYTES / 2;
+        if !small.is_empty() && (is_large || small.memory_bytes() >= BATCH_BYTES) {
+            batches.push(std::mem::take(&mut small).into());
+        }
+        if is_large { batches.push(part.clone()) } else { small.extend_from(part, 0..part.len()) }
+    }
+    batches.extend((!small.is_empty()).then(|| small.into()));
+    batches
+}

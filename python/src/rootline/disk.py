@@ -1,0 +1,231 @@
+"""The held paths on disk, which one user's processes share. The Rust client's `disk.rs` uses the same files.
+
+    TREE-QUERY-KEYS-FAMILY-TAG-CHECK.arrows   a path, as an Arrow stream
+    TREE-QUERY-RANDOM.part                    one that is being written
+    TREE-QUERY.first                          empty; locked while the first path of its sort is fetched
+
+`docs/internals/formats.md` defines the fields. A file is whole before it gets its name, and is never changed.
+So processes need no lock, and nothing is synced: what a crash has damaged fails its check. Every failure here
+only means that a path is fetched.
+"""
+
+import hashlib
+import io
+import os as programs_os
+import re
+import stat
+import zlib
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import NamedTuple, Self
+
+import pyarrow as pa
+
+from rootline.bell import sleep
+from rootline.decoding import SENT_SCHEMA, decode
+from rootline.errors import BadRequest, IncompleteReply
+from rootline.host import os, time
+
+with suppress(ImportError):  # On Windows, which has no such cache.
+    import fcntl
+
+DEFAULT_BYTES = 1 << 30
+#: Every listing takes longer with more.
+MOST_FILES = 512
+#: More are never offered.
+PATHS_OF_A_SORT = 6
+#: A record batch has about so many bytes, decoded.
+BATCH_BYTES = 1 << 20
+GLANCE_S = 0.01
+
+_OURS = re.compile(r"[0-9a-f]{32}-[0-9a-f]{32}(-.*\.arrows|-.*\.part|\.first)")
+_PATH = re.compile(
+    r"(\w{32})-(\w{32})-([01])-([0-9a-f]{1,16})-([\w.]{1,100})-([0-9a-f]{8})\.arrows", re.ASCII
+)
+
+
+class Sort(NamedTuple):
+    """A tree of one cluster and a query, as files name them."""
+
+    tree: str
+    query: str
+    #: Its paths have every node with its key.
+    has_keys: bool
+
+    @classmethod
+    def of(cls, urls: Sequence[str], tree: str, query: str, has_keys: bool) -> Self:
+        pairs = sorted(query.replace("%2C", ",").split("&"))
+        return cls(_hash(f"1 {','.join(sorted(urls))} {tree}"), _hash("&".join(pairs)), has_keys)
+
+
+@dataclass(frozen=True)
+class Entry:
+    """A file's name."""
+
+    sort: Sort
+    family: int
+    tag: str
+    check: int = 0
+
+    @classmethod
+    def parse(cls, name: str) -> Self | None:
+        if not (found := _PATH.fullmatch(name)):
+            return None
+        tree, query, keys, family, tag, check = found.groups()
+        return cls(Sort(tree, query, keys == "1"), int(family, 16), tag, int(check, 16))
+
+    @property
+    def stem(self) -> str:
+        return f"{self.sort.tree}-{self.sort.query}-{self.sort.has_keys:d}-{self.family:x}-{self.tag}"
+
+    @property
+    def name(self) -> str:
+        return f"{self.stem}-{self.check:08x}.arrows"
+
+    def checked(self, content_crc: int) -> Self:
+        return replace(self, check=zlib.crc32(self.stem.encode(), content_crc))
+
+
+@dataclass(frozen=True)
+class DiskCache:
+    folder: Path
+    most_bytes: int
+
+    @classmethod
+    def from_environment(cls) -> Self | None:
+        named, size = (programs_os.environ.get(f"ROOTLINE_PATH_CACHE{end}", "") for end in ("", "_BYTES"))
+        if named == "off" or programs_os.name != "posix":
+            return None
+        if named and not named.startswith("/"):
+            raise BadRequest("ROOTLINE_PATH_CACHE must be off, or an absolute path")
+        if not re.fullmatch("[0-9]{0,19}", size):
+            raise BadRequest("ROOTLINE_PATH_CACHE_BYTES must be a whole number of bytes")
+        caches, home = (programs_os.environ.get(name, "") for name in ("XDG_CACHE_HOME", "HOME"))
+        folders = Path(named), Path(caches, "rootline/paths"), Path(home, ".cache/rootline/paths")
+        folder, most_bytes = next(filter(Path.is_absolute, folders), None), int(size or DEFAULT_BYTES)
+        return cls(folder, most_bytes) if folder and most_bytes else None
+
+    def list(self, sort: Sort) -> Sequence[Entry] | None:
+        """The paths of this sort's tree, the most recently used first. `None` if the folder is unusable."""
+        try:
+            self.folder.mkdir(0o700, parents=True, exist_ok=True)
+            _require_own(os.stat(self.folder))
+            if len(names := self._names()) > MOST_FILES:
+                self._trim(0)
+        except OSError:
+            return None
+        files = self._newest_first(name for name in names if name.startswith(sort.tree))
+        return [entry for name, _ in files if (entry := Entry.parse(name))]
+
+    @contextmanager
+    def first(self, sort: Sort, longest_wait_s: float) -> Iterator[None]:
+        """Has others wait if nobody has asked for this sort lately. Otherwise waits for whoever was first."""
+        name, deadline = f"{sort.tree}-{sort.query}.first", time.monotonic() + longest_wait_s
+        with ExitStack() as held:
+            with suppress(OSError):
+                try:
+                    mine = held.enter_context(self._create(name))
+                    fcntl.flock(mine, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                    held.callback(fcntl.flock, mine, fcntl.LOCK_UN)  # A forked child would keep it.
+                except FileExistsError:
+                    with self._open(name) as theirs:
+                        while _is_locked(theirs) and time.monotonic() < deadline:
+                            sleep(GLANCE_S)
+            yield
+
+    def read(self, entry: Entry, renewed_tag: str) -> tuple[pa.Table, Entry] | None:
+        """Marks it as used, and names it by its renewed tag. A damaged one is deleted."""
+        try:
+            with self._open(entry.name) as file:
+                _require_own(about := os.fstat(file.fileno()))
+                content = file.read(min(about.st_size, self.most_bytes))
+            if entry != entry.checked(crc := zlib.crc32(content)):
+                raise OSError("damaged")
+            nodes = decode(io.BytesIO(content).readinto)
+        except (OSError, IncompleteReply):
+            self.remove(entry.name)
+            return None
+        renewed = replace(entry, tag=renewed_tag).checked(crc)
+        with suppress(OSError):
+            os.utime(self.folder / entry.name)
+            if renewed != entry and Entry.parse(renewed.name):
+                os.rename(self.folder / entry.name, self.folder / renewed.name)
+                entry = renewed
+        return nodes, entry
+
+    def write(self, entry: Entry, nodes: pa.Table) -> bool:
+        """The tag is the server's text, so it is not trusted to make a name."""
+        if not Entry.parse(entry.name) or len(content := encode(nodes)) > self.most_bytes:
+            return False
+        part = f"{entry.sort.tree}-{entry.sort.query}-{os.urandom(8).hex()}.part"
+        try:
+            self._trim(len(content))
+            with io.BufferedWriter(self._create(part)) as file:
+                file.write(content)
+            os.rename(self.folder / part, self.folder / entry.checked(zlib.crc32(content)).name)
+            for old in [each for each in self.list(entry.sort) or () if each.sort == entry.sort][
+                PATHS_OF_A_SORT:
+            ]:
+                self.remove(old.name)
+            self._trim(0)  # Others may have written meanwhile.
+        except OSError:
+            self.remove(part)
+            return False
+        return True
+
+    def remove(self, name: str) -> None:
+        with suppress(OSError):
+            os.unlink(self.folder / name)
+
+    def _trim(self, used: int) -> None:
+        """Deletes what was used the longest ago, until so many more bytes fit."""
+        for number, (name, about) in enumerate(self._newest_first(self._names())):
+            used += about.st_size
+            if used > self.most_bytes or number >= MOST_FILES // 4 * 3:
+                self.remove(name)
+
+    def _names(self) -> Sequence[str]:
+        """Only ours, since the folder may hold the user's other files."""
+        return [name for name in os.listdir(self.folder) if _OURS.fullmatch(name)]
+
+    def _newest_first(self, names: Iterable[str]) -> Sequence[tuple[str, programs_os.stat_result]]:
+        files = []
+        for name in names:
+            with suppress(OSError):
+                if stat.S_ISREG((about := os.lstat(self.folder / name)).st_mode):
+                    files.append((name, about))
+        return sorted(files, key=lambda file: -file[1].st_mtime_ns)
+
+    def _create(self, name: str) -> io.FileIO:
+        return io.FileIO(os.open(self.folder / name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w")
+
+    def _open(self, name: str) -> io.FileIO:
+        return io.FileIO(os.open(self.folder / name, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK))
+
+
+def _hash(text: str) -> str:
+    return hashlib.sha256(text.encode(errors="replace")).hexdigest()[:32]
+
+
+def _require_own(about: programs_os.stat_result) -> None:
+    if about.st_uid != os.geteuid() or about.st_mode & 0o022:
+        raise PermissionError("others may write to it")
+
+
+def _is_locked(file: io.FileIO) -> bool:
+    try:
+        fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    return False
+
+
+def encode(nodes: pa.Table) -> memoryview:
+    """In batches of one size, since a path's end comes in many small ones."""
+    stream, rows = pa.BufferOutputStream(), max(1, len(nodes) * BATCH_BYTES // nodes.nbytes)
+    with pa.ipc.new_stream(stream, SENT_SCHEMA, options=pa.ipc.IpcWriteOptions(compression="zstd")) as writer:
+        for start in range(0, len(nodes), rows):
+            writer.write_table(nodes.slice(start, rows).combine_chunks().cast(SENT_SCHEMA))
+    return memoryview(stream.getvalue())
