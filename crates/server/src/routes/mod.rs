@@ -5,6 +5,7 @@ mod appends;
 mod bugs;
 mod call;
 mod causes;
+mod compression;
 mod homes;
 mod lookups;
 mod meanings;
@@ -120,6 +121,7 @@ fn layers(app: Arc<App>, requests: Arc<Requests>) -> Router {
     router
         .fallback(refusal::unknown_route)
         .method_not_allowed_fallback(refusal::wrong_method)
+        .layer(middleware::from_fn(compression::compress_json))
         .layer(middleware::map_response_with_state(app.clone(), queries::in_line))
         .layer(middleware::from_fn_with_state(repeats::Questions::default(), repeats::refuse))
         .layer(middleware::map_response(async |response| forbid_caching(response)))

@@ -100,3 +100,46 @@ async fn a_body_that_no_one_would_read_is_refused() {
     }
     assert!(json(rig.post("/v1/trees/t/streams").body("{}")).await["first_id"].is_string());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn long_json_is_compressed_for_a_client_that_asks_and_nothing_else_is() {
+    let rig = Rig::with_tree(|_| {}).await;
+    let batch = chain(rig.open_stream().await, 20_000, b"a \"line\" of text\n");
+    json(rig.append(Format::Arrow, &batch)).await;
+    let (path, search) = (path_to(batch.end_id() - 1), "/v1/trees/t/events?limit=500");
+    let ask = async |route: &str, format: Format, accepted: &str| {
+        let request =
+            rig.get(route).header("accept", format.media_type()).header("accept-encoding", accepted);
+        let reply = request.send().await.unwrap().error_for_status().unwrap();
+        let coding =
+            reply.headers().get("content-encoding").map(|coding| coding.to_str().unwrap().to_owned());
+        (coding, reply.bytes().await.unwrap())
+    };
+    let cases = [
+        ("gzip", Some("gzip")),
+        ("deflate, gzip, br, zstd", Some("zstd")),
+        ("zstd;q=0.5, GZIP", Some("gzip")),
+        ("zstd; q=0, gzip;q=0", None),
+        ("identity, gzip;q=0.1", None),
+        ("br, *, gzipped", None),
+    ];
+    for route in [&path, search] {
+        let nodes = |text: &[u8]| serde_json::from_slice::<serde_json::Value>(text).unwrap()["nodes"].take();
+        let plain = rig.get(route).send().await.unwrap().bytes().await.unwrap();
+        for (accepted, expected) in cases {
+            let (coding, sent) = ask(route, Format::Json, accepted).await;
+            assert_eq!(coding.as_deref(), expected, "{accepted}");
+            let mut text = Vec::new();
+            match expected {
+                Some("gzip") => {
+                    std::io::copy(&mut flate2::read::GzDecoder::new(&sent[..]), &mut text).map(drop).unwrap()
+                }
+                Some(_) => text = zstd::decode_all(&sent[..]).unwrap(),
+                None => text = sent.to_vec(),
+            }
+            assert!(nodes(&text) == nodes(&plain) && (expected.is_none() || 4 * sent.len() < plain.len()));
+        }
+    }
+    assert_eq!(ask(&path, Format::Arrow, "zstd").await.0, None);
+    assert_eq!(ask("/v1/trees", Format::Json, "zstd").await.0, None);
+}
