@@ -68,7 +68,7 @@ impl Health {
             sleep(CHECKUP_PAUSE).await;
             let failures = node.store_failures();
             if std::mem::replace(&mut seen_failures, failures) != failures || is_failing {
-                let verdict = checkup.run().await.and(node.check_roster_is_writable());
+                let verdict = checkup.run().await;
                 match &verdict {
                     Err(error) => tracing::error!(%error, "not ready"),
                     Ok(()) if is_failing => tracing::info!("the object store works again"),

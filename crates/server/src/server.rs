@@ -31,7 +31,7 @@ use crate::transport::peers::HttpPeers;
 use crate::{TlsArgs, Tokens, host, routes};
 
 /// The two together stay under the 20 to 30 s that supervisors commonly allow before SIGKILL.
-const DRAIN_DEADLINE: Duration = Duration::from_secs(10);
+const DRAIN_DEADLINE: Duration = Duration::from_secs(12);
 /// After a long drain, for the last ingest node to give up its seat.
 const LEAVING_TIME: Duration = Duration::from_secs(2);
 const LAST_REPLIES_DEADLINE: Duration = Duration::from_secs(8);

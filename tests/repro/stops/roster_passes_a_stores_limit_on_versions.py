@@ -1,13 +1,11 @@
 """The bucket has versioning, and the store keeps at most 10,000 versions of a key, as MinIO can be set to. The roster is replaced every
 1.5 s even in an idle cluster, so it gets there after 4.2 hours. This proxy begins the roster's count ten short of the limit.
-Afterwards a failed ingest node is never replaced.
+Afterwards a failed ingest node was never replaced.
 
 Promise: the other nodes take over from one that has failed.
-Cause: the coordinator writes the one key `members/roster` for ever. journal/outside-faults.md weighs the cures.
+Cause: the coordinator wrote the one key `members/roster` for ever. journal/outside-faults.md weighs the cures.
 Right: appends resume. --control: the store has no limit.
 """
-
-# Open: no node replaces another once the roster has reached a store's limit on versions
 
 from collections import Counter
 

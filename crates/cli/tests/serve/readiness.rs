@@ -59,14 +59,7 @@ async fn a_starting_node_waits_out_a_gateways_page() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_running_node_is_not_ready_while_its_store_refuses_it_or_is_down() {
     let down: (Rule, _) = (|_| Some((500, "InternalError")), "InternalError");
-    let out_of_versions: (Rule, _) = (
-        |head| {
-            let is_roster = head.method == "PUT" && head.uri.path().ends_with("members/roster");
-            is_roster.then_some((400, "MaxVersionsExceeded"))
-        },
-        "keeps only the newest",
-    );
-    let cases = [REFUSALS[0], REFUSALS[4], down, out_of_versions].map(async |(rule, advice)| {
+    let cases = [REFUSALS[0], REFUSALS[4], down].map(async |(rule, advice)| {
         let store = Guarded::start().await;
         let mut node = Node::spawn(&mut store.serve()).await;
         node.started().await;

@@ -171,11 +171,6 @@ impl Node {
             + metrics.store_timeouts.get()
     }
 
-    /// Fails while the store's limit on an object's versions keeps the roster from changing.
-    pub fn check_roster_is_writable(&self) -> Result<()> {
-        self.0.membership.check_roster_is_writable()
-    }
-
     pub fn cluster_status(&self) -> ClusterStatus {
         let status = |member: &Member| MemberStatus { role: member.role, url: member.url.clone() };
         ClusterStatus { members: self.0.membership.roster().serving().iter().map(status).collect() }

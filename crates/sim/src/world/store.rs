@@ -220,6 +220,7 @@ impl Trip {
             if request.verb == Verb::List { Mishap::CorruptListing } else { Mishap::CorruptRead };
         let outcome = match mishap {
             Some(Mishap::Error) => Err(failure("500 Internal Server Error")),
+            Some(Mishap::OutOfVersions) => Err(failure("400 Bad Request: <Code>MaxVersionsExceeded</Code>")),
             Some(Mishap::Throttle) => Err(failure("503 Service Unavailable: SlowDown")),
             None if world.store.is_too_soon(request, world.now()) => Err(failure("429 Too Many Requests")),
             Some(Mishap::Denial) => {

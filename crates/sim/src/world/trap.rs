@@ -15,6 +15,8 @@ pub enum Mishap {
     Error,
     /// Nothing happens, and the caller gets a 503 SlowDown.
     Throttle,
+    /// Nothing happens, and the caller is told that the object has too many versions.
+    OutOfVersions,
     /// Nothing happens, and a conditional write gets a 409.
     Clash,
     /// The request takes effect, and the caller gets an error.

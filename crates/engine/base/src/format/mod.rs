@@ -24,6 +24,7 @@ pub mod manifest;
 pub mod names;
 pub mod old;
 mod parts;
+pub mod placement;
 pub mod project;
 pub mod record;
 pub mod roster;

@@ -1,4 +1,4 @@
-//! The cluster's one shared record: who is in it, who coordinates it, and which partitions were moved.
+//! The cluster's one shared record: who is in it, who coordinates it, and who owns which partitions.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::after_header;
 use super::names::PartitionKey;
+use super::placement::Placement;
 use super::record::{Record, Versioned, framed};
 use crate::base::wire::unframe;
 
@@ -33,13 +34,16 @@ pub struct StoredRoster {
     pub coordinator_has_clients: bool,
     /// A member that is suspended moves to the end.
     pub seats: Vec<Seat>,
-    /// Partitions that were moved, to even out the load, from the ingest node that their hash names.
+    /// Partitions that were moved, to even out the load, from the owner that the `placement` names.
     pub pins: BTreeMap<PartitionKey, MemberId>,
     /// Since then, some member would have noticed a store that went back.
     pub up_since_ms: u64,
     /// The cluster's time. Only the stored roster has it, after the other fields.
     #[serde(skip)]
     pub written_ms: Option<u64>,
+    /// It follows the time. Until a coordinator has filled it, partitions are hashed over the ingest nodes that serve.
+    #[serde(skip)]
+    pub placement: Placement,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -81,7 +85,7 @@ impl Record for StoredRoster {
     const VERSION: u16 = 11;
 
     fn encode(&self) -> Bytes {
-        framed(Self::MAGIC, Self::VERSION, &(self, self.written_ms))
+        framed(Self::MAGIC, Self::VERSION, &(self, self.written_ms, &self.placement))
     }
 
     fn decode(bytes: &[u8]) -> Option<Self> {
@@ -90,7 +94,11 @@ impl Record for StoredRoster {
             // Earlier rosters end before the uptime, or have their time in its place.
             (roster, []) => roster,
             (roster, [0]) => StoredRoster { written_ms: Some(roster.up_since_ms), ..roster },
-            (roster, rest) => StoredRoster { written_ms: postcard::from_bytes(rest).ok()?, ..roster },
+            // Those with no placement find an empty one in the padding.
+            (roster, rest) => {
+                let (written_ms, placement) = postcard::from_bytes(rest).ok()?;
+                StoredRoster { written_ms, placement, ..roster }
+            }
         })
     }
 }
@@ -113,7 +121,10 @@ mod tests {
         let timed = StoredRoster::decode(&framed(StoredRoster::MAGIC, 8, &(fields, 900u64))).unwrap();
         assert_eq!(timed.written_ms, Some(900));
         for written_ms in [None, Some(900)] {
-            let roster = StoredRoster { up_since_ms: 700, written_ms, ..plain.clone() };
+            let mut roster = StoredRoster { up_since_ms: 700, written_ms, ..plain.clone() };
+            let unplaced = framed(StoredRoster::MAGIC, 10, &(&roster, written_ms));
+            assert_eq!(StoredRoster::decode(&unplaced).as_ref(), Some(&roster));
+            roster.placement.set(crate::format::placement::Share { bucket: 63, home: 5 }, Some(6));
             assert_eq!(StoredRoster::decode(&roster.encode()), Some(roster));
         }
     }

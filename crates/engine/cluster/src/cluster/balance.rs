@@ -11,7 +11,9 @@ use itertools::Itertools;
 use tokio::time::Instant;
 
 use super::load::{Load, WINDOW};
+use super::mover::BUDGET;
 use crate::format::names::PartitionKey;
+use crate::format::placement::Placement;
 use crate::format::roster::{MemberId, StoredRoster};
 
 /// A node with more room than this keeps what it has.
@@ -37,8 +39,8 @@ const REST: Duration = Duration::from_secs(60);
 const QUIET: Duration = Duration::from_secs(600);
 
 pub struct Balancer {
-    /// The epoch and the pins, and since when they have stood.
-    placement: (u64, BTreeMap<PartitionKey, MemberId>),
+    /// Where the partitions are, and since when they have been.
+    placement: (u64, Placement, BTreeMap<PartitionKey, MemberId>),
     since: Instant,
     /// Remembered, or a slow node that was relieved would look like any other.
     costs: BTreeMap<MemberId, Cost>,
@@ -91,13 +93,14 @@ impl Balancer {
         Balancer { placement: Default::default(), since: Instant::now(), costs, pinned }
     }
 
-    /// Updates the pins from the loads of the serving ingest nodes.
-    pub fn revise(&mut self, roster: &mut StoredRoster, loads: &[(MemberId, &Load)]) {
+    /// Updates the pins from the loads of the ingest nodes that may be given work.
+    pub fn revise(&mut self, roster: &mut StoredRoster, loads: &[(MemberId, &Load)], may_move: bool) {
         self.drop_stale_pins(roster, loads);
-        if (self.placement.0, &self.placement.1) != (roster.epoch, &roster.pins) {
-            (self.placement, self.since) = ((roster.epoch, roster.pins.clone()), Instant::now());
+        let placement = (roster.epoch, roster.placement.clone(), roster.pins.clone());
+        if self.placement != placement {
+            (self.placement, self.since) = (placement, Instant::now());
         }
-        if self.since.elapsed() > WINDOW.mul_f64(2.2) {
+        if may_move && self.since.elapsed() > WINDOW.mul_f64(2.2) {
             self.since = Instant::now();
             let last_move = self.pinned.values().map(|pinned| pinned.moved).max();
             let inertia = if last_move.is_some_and(|moved| moved.elapsed() > REST) { INERTIA } else { 1.0 };
@@ -150,7 +153,9 @@ fn plan(mut nodes: Vec<Node>, inertia: f64) -> Vec<(PartitionKey, MemberId)> {
     let mut moves = Vec::new();
     nodes.sort_by(|a, b| b.busy.total_cmp(&a.busy));
     for from in 0..nodes.len() {
-        while let Some(Exchange { to, given, taken, work }) = best_exchange(&nodes, &nodes[from], inertia) {
+        while moves.len() < BUDGET
+            && let Some(Exchange { to, given, taken, work }) = best_exchange(&nodes, &nodes[from], inertia)
+        {
             moves.push((nodes[from].movable.remove(given).0, nodes[to].id));
             moves.extend(taken.map(|taken| (nodes[to].movable.remove(taken).0, nodes[from].id)));
             nodes[from].busy -= work * nodes[from].cost;
@@ -204,9 +209,10 @@ mod tests {
                 busy: peak * pace * work(node) / speeds[node] * random.random_range(0.95..1.05),
                 work: pace * work(node),
                 largest: parts(node).map(|part| (key(part), pace * sizes[part])).collect(),
+                partitions: parts(node).count(),
             };
             let (loads, before) = ((0..speeds.len()).map(load).collect_vec(), roster.pins.clone());
-            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec());
+            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec(), true);
             late_moves += usize::from(second > 300 && roster.pins != before);
             tokio::time::advance(Duration::from_secs(1)).await;
         }
@@ -250,11 +256,11 @@ mod tests {
                     keys.filter(|key| *roster.pins.get(key).unwrap_or(&(key.number as u64 % 8)) == node);
                 let largest = own.map(|key| (key, work)).collect_vec();
                 let work = work * largest.len() as f64;
-                Load { busy: work + if node == 0 { other_work } else { 0.0 }, work, largest }
+                Load { busy: work + if node == 0 { other_work } else { 0.0 }, work, largest, partitions: 2 }
             };
             let loads = (0..8).map(load).collect_vec();
             counts.extend((second % 60 == 59).then_some(loads[0].largest.len()));
-            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec());
+            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec(), true);
             tokio::time::advance(Duration::from_secs(1)).await;
         }
         counts

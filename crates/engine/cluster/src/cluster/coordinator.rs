@@ -9,12 +9,17 @@ use rootline_protocol::Role;
 
 use super::balance::Balancer;
 use super::detector::{Detector, Health, Watch, most, peers};
+use super::load::Pace;
 use super::messages::Plan;
+use super::mover::{Mover, Owner};
+use super::placement::{bequeath, site_of};
 use super::roster::last_resorts;
 use super::stuck::Rescues;
 use super::timing::{
-    ABANDONED_AFTER, FORGIVEN_AFTER, FORGOTTEN_AFTER, LATE_AFTER, RENEWAL, SILENT_AFTER, probation,
+    ABANDONED_AFTER, FORGIVEN_AFTER, FORGOTTEN_AFTER, HEARTBEAT, LATE_AFTER, SILENT_AFTER, SLOW_WINDOW,
+    WRITE_GAP, probation,
 };
+use crate::format::placement::Site;
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 
 /// Of a role's members that answer, at most one in this many is kept from work.
@@ -24,13 +29,19 @@ const MOST_SHARED_STRIKES: u8 = 2;
 
 pub struct Coordinator {
     pub detector: Detector,
+    mover: Mover,
     balancer: Balancer,
     rescues: Rescues,
 }
 
 impl Coordinator {
     pub fn new() -> Self {
-        Coordinator { detector: Detector::default(), balancer: Balancer::new(), rescues: Rescues::default() }
+        Coordinator {
+            detector: Detector::default(),
+            mover: Mover::new(),
+            balancer: Balancer::new(),
+            rescues: Rescues::default(),
+        }
     }
 
     /// Judges every member anew, and returns those that should lose their work now. Slowness counts only if
@@ -48,13 +59,22 @@ impl Coordinator {
         let has_twin = |member: &Member| {
             self.detector.all().any(|at| at.member.url == member.url && at.member != *member && at.answers())
         };
-        let slow = serving.clone().find(|Watch { member, health, .. }| {
+        let slow = serving.clone().filter(|Watch { member, health, .. }| {
             // Those that are only on probation would take its place.
             let stays_out = |peer: &Watch| !peer.has_been_well_for(Duration::ZERO);
-            *health == Health::Slow && !has_twin(member) && self.can_spare(roster, member, stays_out)
+            matches!(health, Health::Late | Health::Slow)
+                && !has_twin(member)
+                && self.can_spare(roster, member, stays_out)
         });
+        let slow =
+            slow.min_by_key(|watch| (Reverse(watch.health), !self.mover.is_resting(site_of(&watch.member))));
         // guard slow-members: `heeds_slowness` -> `$ && false`
         let slow = slow.filter(|_| heeds_slowness);
+        // guard late-owners-release: `watch.health == Health::Late` -> `$ && false`
+        let late = slow.filter(|watch| watch.health == Health::Late && watch.member.role == Role::Ingest);
+        let late = late.map(|watch| site_of(&watch.member));
+        // It is suspended only if it is still late with no work, by which time it has released all that it will.
+        let slow = slow.filter(|_| late.is_none_or(|site| self.mover.has_been_empty_for(site, SLOW_WINDOW)));
         let mut failed = serving.filter(|watch| watch.health > Health::Slow).collect_vec();
         failed.sort_by_key(|watch| Reverse(watch.pulse.silence()));
         failed.retain(|watch| {
@@ -63,6 +83,7 @@ impl Coordinator {
             announced.extend((!is_waited_for).then_some(watch.member.id));
             !is_waited_for
         });
+        self.mover.relieve(late);
         failed.into_iter().chain(slow).collect()
     }
 
@@ -99,49 +120,87 @@ impl Coordinator {
         roster.seats.retain(|seat| !self.is_leaving(stored, &seat.member));
         failed.for_each(|id| suspend(&mut roster, id, |seat| self.strikes_after_failure(stored, seat)));
         self.seat_newcomers(&mut roster);
-        let serving = roster.serving().count();
-        self.reinstate(&mut roster, Duration::ZERO);
-        // Those that were lost together come back a moment apart. Their work should move in one step.
-        if roster.serving().count() > serving {
-            self.reinstate(&mut roster, RENEWAL);
-        }
+        self.reinstate(&mut roster);
         self.forget(&mut roster);
         if roster.coordinator().is_none() {
             let successor = roster.serving().min_by_key(|member| self.of(member).pulse.silence());
             roster.coordinator = successor.map(|member| member.id);
         }
         roster.epoch += u64::from(!roster.serving().eq(stored.serving()));
-        let ingest = roster.serving().filter(|member| member.role == Role::Ingest);
-        let owners = ingest.map(|member| self.detector.of(member)).collect_vec();
-        let reports = self.detector.all().filter(|watch| watch.answers()).flat_map(|watch| &watch.report);
-        let stuck = reports.flat_map(|report| &report.stuck).copied().collect();
-        self.rescues.revise(&mut roster, &owners, &stuck);
-        let loads = owners.iter().map(|owner| Some((owner.member.id, &owner.report.as_ref()?.load)));
-        if let Some(loads) = loads.collect::<Option<Vec<_>>>() {
-            self.balancer.revise(&mut roster, &loads);
-        }
+        self.place(&mut roster);
         assert!(roster.seats.iter().map(|seat| &seat.member.url).all_unique(), "an address has one seat");
         roster
+    }
+
+    /// Those that should inherit nothing. Owners that fail together are found up to a heartbeat apart, but by the time of
+    /// the first, the others have missed one.
+    pub fn doubtful(&self) -> BTreeSet<Site> {
+        let is_fit = |watch: &&Watch| {
+            watch.pulse.silence() < 2 * HEARTBEAT
+                && watch.plan() == Plan::Stay
+                && !self.mover.is_resting(site_of(&watch.member))
+        };
+        let site = |watch: &Watch| site_of(&watch.member);
+        // An address may have had several lives.
+        let fit: BTreeSet<_> = self.detector.all().filter(is_fit).map(site).collect();
+        self.detector.all().map(site).filter(|site| !fit.contains(site)).collect()
+    }
+
+    /// Decides where the partitions go, once it is settled who serves.
+    fn place(&mut self, roster: &mut StoredRoster) {
+        bequeath(roster, &self.doubtful());
+        let suspended = roster.seats.iter().filter(|seat| !seat.is_serving);
+        suspended.for_each(|seat| self.mover.end_rest(site_of(&seat.member)));
+        let ingest = roster.serving().filter(|member| member.role == Role::Ingest);
+        let mut watches = ingest.map(|member| self.detector.of(member)).collect_vec();
+        let owners = Vec::from_iter(watches.iter().map(|watch| Owner {
+            site: site_of(&watch.member),
+            is_leaving: watch.plan() != Plan::Stay,
+            partitions: watch.partitions(),
+            busy: watch.report.as_ref().map_or(0.0, |report| report.busy),
+        }));
+        let reports = || self.detector.all().filter(|watch| watch.answers()).flat_map(|watch| &watch.report);
+        let may_move = self.mover.step(roster, &owners, Pace::is_prompt(reports().map(|it| it.pace)));
+        // The others lose their pins.
+        let takers = self.mover.takers(&owners);
+        watches.retain(|watch| takers.is_empty() || takers.contains(&site_of(&watch.member)));
+        self.rescues.revise(roster, &watches, &reports().flat_map(|report| &report.stuck).copied().collect());
+        let loads = watches.iter().map(|owner| Some((owner.member.id, &owner.report.as_ref()?.load)));
+        if let Some(loads) = loads.collect::<Option<Vec<_>>>() {
+            self.balancer.revise(roster, &loads, may_move);
+        }
     }
 
     fn of(&self, member: &Member) -> &Watch {
         self.detector.of(member)
     }
 
-    /// An ingest node that drains keeps its partitions while there is nobody to hand them to.
+    /// An ingest node stays until its heirs have had the time to ask for its partitions. One that only drains also keeps
+    /// them while there is nobody to hand them to.
     fn is_leaving(&self, roster: &StoredRoster, member: &Member) -> bool {
         let stays = |seat: &Seat| seat.is_serving && self.of(&seat.member).plan() == Plan::Stay;
-        match self.of(member).plan() {
+        let watch = self.of(member);
+        let has_work = roster.serving().contains(member)
+            && watch.report.as_ref().is_some_and(|report| report.has_had_work);
+        match watch.plan() {
             Plan::Stay => false,
-            Plan::Drain => member.role != Role::Ingest || peers(roster, member).any(stays),
-            Plan::Leave => true,
+            _ if member.role != Role::Ingest => true,
+            // guard leavers-release: `!has_work` -> `$ || true`
+            _ if peers(roster, member).any(stays) => {
+                !has_work || self.mover.has_been_empty_for(site_of(member), WRITE_GAP)
+            }
+            plan => plan == Plan::Leave,
         }
     }
 
-    /// Whether the peers are enough without this member, and without each suspended one that `stays_out`.
+    /// Whether the peers are enough without this member, those that rest, and each suspended one that `stays_out`.
     fn can_spare(&self, roster: &StoredRoster, member: &Member, stays_out: impl Fn(&Watch) -> bool) -> bool {
         let peers = peers(roster, member).filter(|seat| self.of(&seat.member).answers()).collect_vec();
-        let out = peers.iter().filter(|seat| !seat.is_serving && stays_out(self.of(&seat.member))).count();
+        let is_out = |seat: &Seat| match seat.is_serving {
+            true => self.mover.is_resting(site_of(&seat.member)),
+            false => stays_out(self.of(&seat.member)),
+        };
+        let out = peers.iter().filter(|seat| is_out(seat)).count();
         // guard a-third-at-most: `ONE_SUSPENDED_IN` -> `1`
         !peers.is_empty() && out < (peers.len() + 1).div_ceil(ONE_SUSPENDED_IN)
     }
@@ -194,8 +253,8 @@ impl Coordinator {
             && holder.chain(twin).all(|ousted| self.of(ousted).pulse.promise() < pulse.promise())
     }
 
-    /// Ends the suspension of those that have proven themselves, or are needed. Their probation is cut by `ahead`.
-    fn reinstate(&self, roster: &mut StoredRoster, ahead: Duration) {
+    /// Ends the suspension of those that have proven themselves, or are needed.
+    fn reinstate(&self, roster: &mut StoredRoster) {
         let promise = |seat: &Seat| (self.of(&seat.member).health, seat.strikes);
         for index in (0..roster.seats.len()).sorted_by_key(|&index| promise(&roster.seats[index])) {
             let Seat { member, strikes, .. } = &roster.seats[index];
@@ -206,8 +265,7 @@ impl Coordinator {
             let is_last = !has_better_peer && roster.serving().all(|other| other.role != member.role);
             // Slow peers excuse a silence, but do not end one.
             let is_heard = watch.pulse.has_answered && !watch.pulse.is_silent();
-            roster.seats[index].is_serving |=
-                is_heard && (is_last || watch.has_been_well_for(probation.saturating_sub(ahead)));
+            roster.seats[index].is_serving |= is_heard && (is_last || watch.has_been_well_for(probation));
         }
     }
 

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use super::messages::{Plan, Progress, Report};
 use super::pulse::Pulse;
 use super::timing::{
-    FORGOTTEN_AFTER, HEARTBEAT, LATE_AFTER, PROMPT, RECONNECT, SILENT_AFTER, SLOW_WINDOW, STEADY_AFTER,
+    FORGOTTEN_AFTER, LATE_AFTER, PROMPT, RECONNECT, SILENT_AFTER, SLOW_WINDOW, STEADY_AFTER,
 };
 use crate::base::limits::percent;
 use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
@@ -35,6 +35,8 @@ pub enum Health {
     Well,
     /// It does badly, but its peers may do no better with its work.
     Doubtful,
+    /// It answers late, but can still commit, and so can release its partitions.
+    Late,
     Slow,
     /// It gets nothing done, so a few peers that reach the store do better.
     WithoutStore,
@@ -133,15 +135,9 @@ impl Detector {
         // guard lone-coordinators: `.filter(is_alone)` -> `$.filter(|_| false)`
         let alone = roster.coordinator().filter(is_alone);
         self.0.values_mut().for_each(|watch| watch.leads_alone = Some(&watch.member) == alone);
-        let judge = |watch: &Watch, ahead| {
-            watch.beside(&self.peers(roster, &watch.member), ahead).max(self.as_coordinator(watch))
-        };
-        // Owners that fail together were last heard up to a heartbeat apart. Their partitions should move in one step.
-        let is_owner = |watch: &&Watch| watch.is_serving && watch.member.role == Role::Ingest;
-        let is_one_lost =
-            self.all().filter(is_owner).any(|owner| judge(owner, Duration::ZERO) == Health::Silent);
-        let ahead = |watch| HEARTBEAT * (is_one_lost && is_owner(&watch)).into();
-        let healths = self.all().map(|watch| judge(watch, ahead(watch))).collect_vec();
+        let judge =
+            |watch: &Watch| watch.beside(&self.peers(roster, &watch.member)).max(self.as_coordinator(watch));
+        let healths = self.all().map(judge).collect_vec();
         for (watch, health) in self.0.values_mut().zip(healths) {
             let is_well = health == Health::Well && watch.pulse.is_known();
             watch.health = health;
@@ -177,23 +173,31 @@ impl Watch {
     }
 
     pub fn is_down_or_new(&self) -> bool {
-        !self.pulse.is_prompt() || self.was_unseated.is_some_and(|at| at.elapsed() < SLOW_WINDOW)
+        !self.pulse.is_prompt() || self.is_new()
+    }
+
+    fn is_new(&self) -> bool {
+        self.was_unseated.is_some_and(|at| at.elapsed() < SLOW_WINDOW)
+    }
+
+    /// How many it has lately had commands for, if that is known.
+    pub fn partitions(&self) -> Option<usize> {
+        self.report.as_ref().map(|report| report.load.partitions).or(self.is_new().then_some(0))
     }
 
     fn progress(&self) -> Option<Progress> {
         self.report.as_ref()?.progress
     }
 
-    fn beside(&self, peers: &[&Watch], ahead: Duration) -> Health {
-        let patience = self.patience(peers, ahead);
-        if self.pulse.silence() > if patience == SILENT_AFTER { patience - ahead } else { patience } {
+    fn beside(&self, peers: &[&Watch]) -> Health {
+        if self.pulse.silence() > self.patience(peers) {
             return Health::Silent;
         }
         let peers = &peers.iter().copied().filter(|peer| !peer.pulse.is_silent()).collect_vec();
         self.by_answers(peers).max(self.by_connections(peers)).max(self.by_progress(peers))
     }
 
-    fn patience(&self, peers: &[&Watch], ahead: Duration) -> Duration {
+    fn patience(&self, peers: &[&Watch]) -> Duration {
         let peers = &peers.iter().copied().filter(|peer| peer.is_serving).collect_vec();
         // Here the better median, since one peer's hiccup must not keep a dead node's partitions waiting.
         let usual_gap = median(peers, |peer| Reverse(peer.pulse.longest_gap())).map(|Reverse(gap)| gap);
@@ -203,7 +207,7 @@ impl Watch {
             false => 2 * SILENT_AFTER,
             // Its peers have found the new coordinator, so it has probably died with the last.
             true if self.pulse.is_unheard() => SILENT_AFTER,
-            true => self.pulse.patience_in(ahead),
+            true => self.pulse.patience(),
         };
         // guard shared-stalls: `WORSE` -> `0`
         own.max(WORSE * usual_gap.unwrap_or_default())
@@ -219,7 +223,7 @@ impl Watch {
         let room: f64 = reports.map(|report| (FULL - report.busy).max(0.0)).sum();
         // guard room-for-the-work: `.max(FULL / 2.0)` -> `+ 100.0`
         let fits = self.report.as_ref().is_none_or(|report| report.busy < room.max(FULL / 2.0));
-        if fits && most(peers, |peer| peer.pulse.is_prompt()) { Health::Slow } else { Health::Doubtful }
+        if fits && most(peers, |peer| peer.pulse.is_prompt()) { Health::Late } else { Health::Doubtful }
     }
 
     fn by_connections(&self, peers: &[&Watch]) -> Health {

@@ -8,6 +8,8 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::stuck::Outcome;
+use super::timing::PROMPT;
 use crate::format::names::PartitionKey;
 
 pub const WINDOW: Duration = Duration::from_secs(5);
@@ -15,6 +17,10 @@ pub const WINDOW: Duration = Duration::from_secs(5);
 const MEASURABLE: f64 = 0.15;
 /// Smaller partitions than these are not worth moving.
 const REPORTED_PARTITIONS: usize = 32;
+/// What is left of a count of commands after a heartbeat.
+const FADING: f32 = 0.7;
+/// A few slow keys make up to this share of commands late.
+const MOST_LATE: f32 = 0.05;
 
 /// One node's last window. Work is in any unit that all nodes share, for each second.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -23,12 +29,41 @@ pub struct Load {
     pub busy: f64,
     pub work: f64,
     pub largest: Vec<(PartitionKey, f64)>,
+    /// All that had any work.
+    pub partitions: usize,
 }
 
 impl Load {
     /// How busy one unit of work makes the node.
     pub fn cost(&self) -> Option<f64> {
         (self.busy > MEASURABLE && self.work > 0.0).then(|| self.busy / self.work)
+    }
+}
+
+/// Of the commands that a node has taken to their owners in the last second or so.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Pace {
+    done: f32,
+    late: f32,
+}
+
+impl Pace {
+    pub fn note(&mut self, outcome: Outcome) {
+        match outcome {
+            Outcome::Succeeded => self.done += 1.0,
+            Outcome::Unanswered { began } if began.elapsed() < 2 * PROMPT => {}
+            Outcome::Unanswered { .. } | Outcome::Failed { .. } => self.late += 1.0,
+        }
+    }
+
+    /// At each beat.
+    pub fn read(&mut self) -> Pace {
+        std::mem::replace(self, Pace { done: FADING * self.done, late: FADING * self.late })
+    }
+
+    pub fn is_prompt(of_all_nodes: impl Iterator<Item = Pace>) -> bool {
+        let (done, late) = of_all_nodes.fold((0.0, 0.0), |sum, pace| (sum.0 + pace.done, sum.1 + pace.late));
+        late < MOST_LATE * done + 0.5
     }
 }
 
@@ -84,6 +119,7 @@ impl Meter {
                 busy: busy_time.saturating_sub(busy_before).div_duration_f64(elapsed),
                 work: rate(work.values().sum()),
                 largest: largest.map(|(&key, &work)| (key, rate(work))).collect(),
+                partitions: work.len(),
             };
         }
         self.last.clone()

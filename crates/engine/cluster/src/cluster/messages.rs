@@ -7,10 +7,11 @@ use bytes::Bytes;
 use rootline_protocol::{Error, NodeId, Received};
 use serde::{Deserialize, Serialize};
 
-use super::load::Load;
+use super::load::{Load, Pace};
 use super::turns::{Question, Turn};
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
+use crate::format::placement::Placement;
 use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId, StoredRoster};
 use crate::format::slot::Mark;
@@ -206,9 +207,9 @@ pub enum Liveness {
     /// Have you lost this coordinator too?
     Poll { coordinator: MemberId },
     /// These members are about to be suspended, so their work can move now. The sender knows this `version`.
-    Failed { members: Vec<MemberId>, version: u64 },
+    Failed { members: Vec<MemberId>, placement: Placement, version: u64 },
     /// One that moves work, or names a new coordinator.
-    Roster(StoredRoster),
+    Roster(SentRoster),
     /// From a node that is about to lead: which time do you keep?
     Time,
     /// To an owner, whose link a batch may share with others': may I go on sending?
@@ -231,6 +232,25 @@ pub struct Report {
     /// The share of its cores that it has used in the last second or so.
     pub busy: f64,
     pub load: Load,
+    pub pace: Pace,
+    /// As an owner, since it started.
+    pub has_had_work: bool,
+}
+
+/// All of a roster but its time.
+#[derive(Serialize, Deserialize)]
+pub struct SentRoster(StoredRoster, Placement);
+
+impl From<&StoredRoster> for SentRoster {
+    fn from(roster: &StoredRoster) -> Self {
+        SentRoster(roster.clone(), roster.placement.clone())
+    }
+}
+
+impl From<SentRoster> for StoredRoster {
+    fn from(SentRoster(roster, placement): SentRoster) -> Self {
+        StoredRoster { placement, ..roster }
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -276,7 +296,7 @@ pub enum Reply {
     Accepted(Vec<bool>),
     /// To a heartbeat.
     Roster {
-        newer: Option<Box<StoredRoster>>,
+        newer: Option<Box<SentRoster>>,
         /// Its own, and the time since 1970, if it is the coordinator.
         report: Option<Report>,
         time: Option<Duration>,

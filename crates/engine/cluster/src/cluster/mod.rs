@@ -9,7 +9,8 @@
 //! ```
 //!
 //! One member is the `coordinator`. It takes each member's `pulse`, suspends those that its `detector` finds
-//! worse than their peers, and moves partitions to `balance` their `load`, or because they are `stuck`.
+//! worse than their peers, and keeps the `placement` of partitions. Its `mover` changes that a step at a time. Single
+//! partitions also move to `balance` the `load`, or because they are `stuck`.
 //! If it fails, the others hold an `election`.
 //! `membership` runs all this in one node, and `roster` turns the result into a node for each partition.
 //! The `messenger` carries the other `messages`, round a broken link if need be, and paces `forwards`, which take `turns` at a
@@ -27,6 +28,8 @@ mod load;
 mod membership;
 mod messages;
 mod messenger;
+mod mover;
+mod placement;
 mod pulse;
 mod roster;
 mod stuck;

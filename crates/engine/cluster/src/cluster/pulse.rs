@@ -95,11 +95,7 @@ impl Pulse {
     }
 
     pub fn is_calling(&self) -> bool {
-        self.has_called_within(SILENT_AFTER)
-    }
-
-    fn has_called_within(&self, time: Duration) -> bool {
-        self.called.is_some_and(|called| called.elapsed() <= time)
+        self.called.is_some_and(|called| called.elapsed() <= SILENT_AFTER)
     }
 
     /// A third member's probe has reached it.
@@ -130,17 +126,8 @@ impl Pulse {
 
     /// The silence that is too long for this node, by its own record.
     pub fn patience(&self) -> Duration {
-        self.patience_in(Duration::ZERO)
-    }
-
-    /// The same, so far `ahead` and with no further call.
-    pub fn patience_in(&self, ahead: Duration) -> Duration {
         let is_steady = self.is_known() && !self.was_lately_late();
-        if is_steady && !self.has_called_within(SILENT_AFTER - ahead) {
-            SILENT_AFTER
-        } else {
-            2 * SILENT_AFTER
-        }
+        if is_steady && !self.is_calling() { SILENT_AFTER } else { 2 * SILENT_AFTER }
     }
 
     pub fn was_lately_late(&self) -> bool {

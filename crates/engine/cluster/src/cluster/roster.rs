@@ -8,16 +8,18 @@ use rootline_protocol::Role;
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::placement::{bucket_of, site_of};
 use crate::base::id::mix;
 use crate::format::names::PartitionKey;
+use crate::format::placement::{BUCKETS, Placement, Share};
 use crate::format::roster::{Member, MemberId, StoredRoster};
 
-/// Placements that a roster remembers before it starts afresh.
-const REMEMBERED: usize = 4096;
+/// Spreads that a roster remembers before it starts afresh.
+const REMEMBERED: usize = 1 << 14;
 const FEW_OWNERS: usize = 6;
 
 /// For each part, the position of its member.
-type Placement = Vec<usize>;
+type Spread = Vec<usize>;
 
 /// Who works at one moment.
 #[derive(Default)]
@@ -31,7 +33,8 @@ pub struct Roster {
     /// With those that have just failed.
     seated_owners: usize,
     pins: BTreeMap<PartitionKey, MemberId>,
-    placements: Mutex<FxHashMap<(Role, u64, u16), Placement>>,
+    pub(super) placement: Placement,
+    spreads: Mutex<FxHashMap<(Role, u64, u16), Spread>>,
 }
 
 impl Roster {
@@ -43,13 +46,14 @@ impl Roster {
             seated_owners: stored.seats.iter().filter(|seat| seat.member.role == Role::Ingest).count(),
             members: serving.chain(last_resorts(stored)).cloned().collect(),
             pins: stored.pins.clone(),
-            placements: Mutex::default(),
+            placement: stored.placement.clone(),
+            spreads: Mutex::default(),
         }
     }
 
     pub(super) fn is_same(&self, other: &Roster) -> bool {
-        (self.epoch, self.serving, &self.members, &self.pins)
-            == (other.epoch, other.serving, &other.members, &other.pins)
+        (self.epoch, self.serving, &self.members, &self.pins, &self.placement)
+            == (other.epoch, other.serving, &other.members, &other.pins, &other.placement)
     }
 
     /// The members that are alive and well, by role and address. A node that restarts has a new id.
@@ -103,36 +107,57 @@ impl Roster {
 
     /// The node of `role` for one of so many `parts` of the thing that `seed` stands for.
     pub fn member_for(&self, role: Role, seed: u64, part: u16, parts: u16) -> Option<&Member> {
-        let mut placements = self.placements.lock();
-        if placements.len() > REMEMBERED {
-            placements.clear();
+        let mut spreads = self.spreads.lock();
+        if spreads.len() > REMEMBERED {
+            spreads.clear();
         }
-        let placement =
-            placements.entry((role, seed, parts)).or_insert_with(|| self.place(role, seed, parts));
-        Some(&self.members[*placement.get(usize::from(part))?])
+        let spread = spreads.entry((role, seed, parts)).or_insert_with(|| {
+            let stored = (role == Role::Ingest).then(|| self.look_up(seed, parts)).flatten();
+            stored.unwrap_or_else(|| self.place(role, seed, parts))
+        });
+        Some(&self.members[*spread.get(usize::from(part))?])
     }
 
     /// The owner that a partition has unless loads are in the way, however many partitions its tree has.
     pub(super) fn first_choice(&self, PartitionKey { tree, number }: PartitionKey) -> Option<&Member> {
-        self.owners().max_by_key(|owner| weight(tree, xxh3_64(owner.url.as_bytes()), number.into()))
+        self.owners().max_by_key(|owner| weight(tree, site_of(owner), number.into()))
     }
 
-    /// Rendezvous hashing with bounded loads: no node gets two parts more than another, and a change of
-    /// members moves few parts.
-    fn place(&self, role: Role, seed: u64, parts: u16) -> Placement {
-        let candidates = self.members.iter().enumerate().filter(|(_, member)| member.role == role);
-        let mut loads: Vec<_> =
-            candidates.map(|(index, member)| (index, xxh3_64(member.url.as_bytes()), 0)).collect();
-        let (nodes, parts) = (loads.len().max(1), usize::from(parts));
-        let place_one = |part: usize| {
-            let room = parts / nodes + usize::from(part >= parts / nodes * nodes);
-            let open = loads.iter_mut().filter(|(_, _, load)| *load < room);
-            let (index, _, load) = open.max_by_key(|(_, hash, _)| weight(seed, *hash, part as u64))?;
-            *load += 1;
-            Some(*index)
+    /// The owners of a tree's partitions. `None` if the placement is empty, or no ingest node serves.
+    fn look_up(&self, tree: u64, partitions: u16) -> Option<Spread> {
+        let (bucket, placement) = (bucket_of(tree), &self.placement);
+        let owner = |bucket, home| placement.owner(Share { bucket: bucket % BUCKETS, home });
+        let homes = placement.homes().filter(|&home| owner(bucket, home).is_some()).collect_vec();
+        let serving = self.serving().iter().enumerate().filter(|(_, member)| member.role == Role::Ingest);
+        let positions: FxHashMap<_, _> = serving.map(|(index, member)| (site_of(member), index)).collect();
+        // Its further partitions at one home go with the next buckets' shares, so that heirs divide them.
+        let mut earlier = vec![0; homes.len()];
+        let position = |index: usize| {
+            earlier[index] += 1;
+            let site = owner(bucket + earlier[index] - 1, homes[index]).or(owner(bucket, homes[index]))?;
+            positions.get(&site).copied()
         };
-        (0..parts).map_while(place_one).collect()
+        spread(tree, partitions, &homes).map(position).collect::<Option<_>>().filter(|_| !homes.is_empty())
     }
+
+    fn place(&self, role: Role, seed: u64, parts: u16) -> Spread {
+        let candidates = self.members.iter().enumerate().filter(|(_, member)| member.role == role);
+        let (positions, hashes): (Vec<_>, Vec<_>) = candidates.map(|(at, it)| (at, site_of(it))).unzip();
+        spread(seed, parts, &hashes).map(|index| positions[index]).collect()
+    }
+}
+
+/// For each part, the position of one of these `hashes` of addresses. This is rendezvous hashing with bounded loads: none
+/// gets two parts more than another, and one address more or less moves few parts.
+fn spread(seed: u64, parts: u16, hashes: &[u64]) -> impl Iterator<Item = usize> {
+    let (mut loads, nodes, parts) = (vec![0; hashes.len()], hashes.len().max(1), usize::from(parts));
+    (0..parts).map_while(move |part| {
+        let room = parts / nodes + usize::from(part >= parts / nodes * nodes);
+        let open = loads.iter().positions(|&load| load < room);
+        let index = open.max_by_key(|&index| weight(seed, hashes[index], part as u64))?;
+        loads[index] += 1;
+        Some(index)
+    })
 }
 
 /// How well a part suits the member whose address has this `hash`.

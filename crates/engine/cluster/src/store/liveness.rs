@@ -10,7 +10,7 @@ use object_store::PutMode;
 use object_store::path::Path;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Error, Result};
+use rootline_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -19,13 +19,10 @@ use crate::base::Trace;
 use crate::base::limits::{PROMPT, percent};
 use crate::base::metrics::Verb;
 use crate::format::file::Extent;
-use crate::format::names::{PROBES, ROSTER, stripe_of};
+use crate::format::names::{PROBES, stripe_of};
 use crate::format::record::{Beat, Record};
-use crate::format::roster::StoredRoster;
 
-const LONGEST_PROBE: Duration = Duration::from_secs(10);
-/// Longer than the roster of several hundred nodes, since a link may spare short replies.
-const LONG_PROBE_BYTES: usize = 64 << 10;
+pub(super) const LONGEST_PROBE: Duration = Duration::from_secs(10);
 /// A probe tries so many keys at once, and each request has so long.
 // guard several-keys: `4` -> `1`
 pub const PROBE_KEYS: usize = 4;
@@ -58,58 +55,12 @@ impl Exchange {
 }
 
 impl Store {
-    pub async fn load_roster(&self) -> Result<StoredRoster> {
-        Ok(self.load_roster_with_mode().await?.0)
-    }
-
-    /// One that is damaged counts as lost, so the members write it again. But not while another object reads badly too.
-    #[boxed]
-    async fn load_roster_with_mode(&self) -> Result<(StoredRoster, PutMode)> {
-        let path = Path::from(ROSTER);
-        let load = async || self.load_with_mode(Class::Liveness, &path, &Trace::default()).await;
-        match load().await {
-            Err(error) if error.code == Code::Corrupt => {
-                let probe = Beat(0).encode().iter().copied().cycle().take(LONG_PROBE_BYTES).collect();
-                // guard probe-before-a-damaged-roster: `!= Some(true)` -> `== None`
-                if self.reads_back_within(probe, LONGEST_PROBE).await != Some(true) {
-                    return Err(error);
-                }
-                let Some(broken) = self.find_broken(&path).await? else { return load().await };
-                tracing::warn!("{path} is damaged, and counts as lost");
-                Ok((StoredRoster::default(), broken.unchanged))
-            }
-            loaded => loaded,
-        }
-    }
-
-    /// Writes `next` as the version after its own, if that is still the newest. Returns the newest either way.
-    pub async fn replace_roster(&self, next: StoredRoster) -> Result<StoredRoster> {
-        self.supersede_roster(next.version, StoredRoster { version: next.version + 1, ..next }).await
-    }
-
-    /// Writes `next` as it is, if the store has this `version`. Returns the newest either way.
-    #[boxed]
-    pub async fn supersede_roster(&self, version: u64, next: StoredRoster) -> Result<StoredRoster> {
-        let path = Path::from(ROSTER);
-        let (found, mode) = self.load_roster_with_mode().await?;
-        if found.version != version {
-            return Ok(found);
-        }
-        let bytes = next.encode();
-        let write = || self.clone().put(path.clone(), bytes.clone(), mode.clone());
-        if self.write(Class::Liveness, &path, bytes.len(), write).await? {
-            Ok(next)
-        } else {
-            self.load_roster().await
-        }
-    }
-
     pub async fn takes_writes(&self) -> bool {
         self.reads_back_within(Beat(0).encode(), LONGEST_PROBE).await.is_some()
     }
 
     /// Whether this node reads what it has written, if it can do both in `time`.
-    async fn reads_back_within(&self, probe: Bytes, time: Duration) -> Option<bool> {
+    pub(super) async fn reads_back_within(&self, probe: Bytes, time: Duration) -> Option<bool> {
         let path = self.scratch_key();
         let check = async {
             let write = || self.clone().put(path.clone(), probe.clone(), PutMode::Create);

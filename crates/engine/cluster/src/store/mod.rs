@@ -11,6 +11,7 @@ mod probe;
 mod quirks;
 mod replace;
 mod replies;
+mod roster;
 mod slots;
 mod suspects;
 mod traffic;
@@ -37,7 +38,7 @@ use object_store::{Error as StoreError, GetOptions, GetRange, ObjectMeta, Object
 use object_store::{PutMode, UpdateVersion};
 use parking_lot::Mutex;
 pub use replace::{Examined, Held};
-pub use replies::{FULL, Throttling, had_no_reply, is_full, is_out_of_versions, refuse_if_it_lists_badly};
+pub use replies::{FULL, Throttling, had_no_reply, is_full, refuse_if_it_lists_badly};
 use replies::{found, written};
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
@@ -80,6 +81,7 @@ struct Inner {
     records: Refreshers<Path, Option<Fetched>>,
     listed: Refreshers<Path, bool>,
     suspects: Suspects,
+    roster_keys: roster::Keys,
     written_late: Mutex<BTreeSet<Folder>>,
     /// Of the writes that the store has taken.
     stored_bytes: AtomicU64,
@@ -107,6 +109,7 @@ impl Store {
             records: Refreshers::with_patience(SHARED_READ_PATIENCE),
             listed: Refreshers::with_patience(SHARED_READ_PATIENCE),
             suspects: Suspects::default(),
+            roster_keys: Default::default(),
             written_late: Mutex::default(),
             stored_bytes: 0.into(),
         }))

@@ -57,9 +57,9 @@ pub fn given_up(last: &(dyn Error + 'static)) -> rootline_protocol::Error {
     // MinIO and Ceph say the second when a bucket has used its quota.
     let is_full =
         ["507 Insufficient Storage", "QuotaExceeded</Code>"].iter().any(|sign| reply.contains(sign));
-    let what = match code_in(&reply) {
-        _ if is_full => FULL,
-        Some("MaxVersionsExceeded") => OUT_OF_VERSIONS,
+    let what = match (is_full, is_out_of_versions(last)) {
+        (true, _) => FULL,
+        (_, true) => OUT_OF_VERSIONS,
         _ => "the object store does not answer",
     };
     let status = causes(last).find_map(|cause| cause.downcast_ref::<RetryError>()?.status());
@@ -77,9 +77,9 @@ fn code_in(reply: &str) -> Option<&str> {
     (is_name && code.len() <= CODE_BYTES).then_some(code)
 }
 
-/// Whether a write was [given up](given_up) for the store's limit on one object's versions.
-pub fn is_out_of_versions(error: &rootline_protocol::Error) -> bool {
-    error.message.contains(OUT_OF_VERSIONS)
+/// Whether a write has failed for the store's limit on one object's versions.
+pub(super) fn is_out_of_versions(failure: &(dyn Error + 'static)) -> bool {
+    causes(failure).last().is_some_and(|reply| code_in(&reply.to_string()) == Some("MaxVersionsExceeded"))
 }
 
 /// For a check or a command. A bad listing has been asked for until its deadline, so it is no accident.

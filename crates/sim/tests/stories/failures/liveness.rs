@@ -417,6 +417,44 @@ fn a_roster_that_nobody_can_read_or_write_moves_nothing() {
     }
 }
 
+#[test]
+fn a_roster_whose_key_takes_no_more_versions_goes_on_under_the_next() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        let fill = |key: &'static str| {
+            world.store.trap_all(Mishap::OutOfVersions, move |it| it.is_write() && it.key.as_ref() == key)
+        };
+        let first = fill("members/roster");
+        writers.assert_calm(5.0).await;
+        // Its old versions expire, and the coordinator dies just as the second key is full.
+        first.release();
+        let _second = fill("members/roster.1");
+        writers.cluster.kill("ingest-0");
+        writers.assert_taken_from("ingest-0", 1.5).await;
+        assert_eq!(world.stored(Object::Roster).len(), 3);
+        writers.cluster.restart("ingest-0").await;
+        writers.assert_given_back_to("ingest-0").await;
+    });
+}
+
+#[test]
+fn a_coordinator_that_goes_on_with_a_key_that_the_others_have_left_follows_them() {
+    story(|world| async move {
+        let mut writers = Writers::start(&world, [3, 1, 1]).await;
+        let is_refused = |it: &rootline_sim::world::Request| it.is_write() && !it.is_from("ingest-0");
+        let _full = world
+            .store
+            .trap_all(Mishap::OutOfVersions, move |it| is_refused(it) && it.key.as_ref() == "members/roster");
+        let cuts = [true, false].map(|inwards| writers.cuts_around("ingest-0", inwards)).concat();
+        cuts.iter().for_each(|(from, to)| world.network.cut(from, to));
+        writers.assert_taken_from("ingest-0", 3.0).await;
+        let writes = world.store.requests_during(wait(5.0)).await;
+        assert!(!writes.iter().any(|it| it.is_write() && it.key.as_ref() == "members/roster"));
+        cuts.iter().for_each(|(from, to)| world.network.mend(from, to));
+        writers.assert_given_back_to("ingest-0").await;
+    });
+}
+
 fn delete_all(world: &World, object: Object) {
     world.stored(object).iter().for_each(|key| world.store.bucket.lock().delete(key));
 }

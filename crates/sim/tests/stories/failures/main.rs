@@ -4,6 +4,7 @@
 mod kit;
 
 mod cut_off_compactors;
+mod fleets;
 mod hot_objects;
 mod last_resorts;
 mod liveness;

@@ -31,7 +31,7 @@ fn takeovers(cluster: &Cluster) -> usize {
     cluster.named(|role| role == Role::Ingest).iter().map(count).sum()
 }
 
-fn fenced_logs(world: &World) -> usize {
+pub fn fenced_logs(world: &World) -> usize {
     let fences = world.stored(Object::Slot).into_iter().filter(|key| world.is_fence(key));
     fences.map(|key| SlotKey::parse(&key).unwrap().keys()).sorted().dedup().count()
 }

@@ -30,20 +30,20 @@ impl Membership {
                     self.runtime().spawn(self.clone().probe(from));
                 }
                 Ok(Reply::Roster {
-                    newer: (state.stored.version > version).then(|| state.stored.clone().into()),
+                    newer: (state.stored.version > version).then(|| Box::new((&state.stored).into())),
                     report: state.coordinator.as_ref().map(|_| state.report.clone().unwrap_or_default()),
                     probe,
                     time: state.coordinator.as_ref().map(|_| self.runtime().clock.lead(time)),
                 })
             }
-            Liveness::Failed { members, version } => {
+            Liveness::Failed { members, placement, version } => {
                 if state.coordinator.is_none() {
-                    self.expect_suspension(&mut state, &members, version);
+                    self.expect_suspension(&mut state, &members, placement, version);
                 }
                 Ok(Reply::Done)
             }
             Liveness::Roster(roster) => {
-                self.install(&mut state, roster);
+                self.install(&mut state, roster.into());
                 Ok(Reply::Done)
             }
             Liveness::Stopped { up_since_ms } => {

@@ -132,7 +132,7 @@ impl Membership {
                 return Ok(());
             }
             latest_ms.inspect(|&ms| self.runtime().clock.take_back_leap(ms));
-            let found = self.judge_as_candidate(state);
+            let (found, stored) = (self.judge_as_candidate(state), state.with_heirs());
             let failed = found.iter().map(|&(id, _)| id).chain(state.failed.keys().copied());
             let Candidate { coordinator, has_clients, .. } = state.candidate.as_mut().expect("it has judged");
             let led = StoredRoster {

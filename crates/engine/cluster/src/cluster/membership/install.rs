@@ -17,8 +17,8 @@ use crate::cluster::pulse::Pulse;
 use crate::cluster::roster::last_resorts;
 use crate::cluster::timing::{FORGOTTEN_AFTER, HEARTBEAT, RENEWAL, SLOW_WINDOW};
 use crate::format::names::ROSTER;
+use crate::format::placement::Placement;
 use crate::format::roster::{MemberId, StoredRoster};
-use crate::store::is_out_of_versions;
 
 /// A node that can be called has a seat well before this many.
 const UNSEATED_ROSTERS: u32 = 6;
@@ -49,31 +49,24 @@ impl Membership {
         if ahead > NOTABLY_AHEAD {
             tracing::warn!(
                 ?ahead,
-                "the cluster's time is ahead of the store's clock; to set it back, stop every node and delete {ROSTER}"
+                "the cluster's time is ahead of the store's clock; to set it back, stop every node and delete {ROSTER}*"
             );
         }
-    }
-
-    /// Fails while no member could replace another, although the store takes other writes.
-    pub fn check_roster_is_writable(&self) -> Result<()> {
-        self.state.lock().version_limit.clone().map_or(Ok(()), Err)
     }
 
     /// Writes `next` unless the roster that it was made from has been replaced.
     pub(super) async fn write_roster(&self, next: StoredRoster) -> Result<()> {
         let up_since_ms = self.next_up_since_ms(&next).await;
         let next = StoredRoster { up_since_ms, written_ms: Some(self.runtime().unix_ms()), ..next };
-        let gist = |state: &State| (state.stored.coordinator, state.stored.epoch, state.stored.pins.clone());
+        let gist = |State { stored, .. }: &State| {
+            (stored.coordinator, stored.epoch, stored.pins.clone(), stored.placement.clone())
+        };
         let before = gist(&self.state.lock());
-        let (version, written) = (next.version, self.store.replace_roster(next).await);
-        if let Some(refusal) = written.as_ref().err().filter(|error| is_out_of_versions(error)) {
-            self.state.lock().version_limit = Some(refusal.clone().at(ROSTER));
-        }
-        self.install_from_store(version, written?).await?;
+        self.install_from_store(next.version, self.store.replace_roster(next).await?).await?;
         // While nodes disagree on a partition's owner, its appends wait.
         let state = self.state.lock();
         if state.coordinator.is_some() && gist(&state) != before {
-            self.tell_all(&state, || Liveness::Roster(state.stored.clone()));
+            self.tell_all(&state, || Liveness::Roster((&state.stored).into()));
         }
         Ok(())
     }
@@ -154,7 +147,7 @@ impl Membership {
             .retain(|&id, due| stored.version < *due && stored.serving().any(|member| member.id == id));
         // guard breaks-end-the-uptime: `state.learned.elapsed() < FORGOTTEN_AFTER` -> `true || $`
         state.was_in_touch = state.learned.elapsed() < FORGOTTEN_AFTER;
-        (state.stored, state.learned, state.version_limit) = (stored, Instant::now(), None);
+        (state.stored, state.learned) = (stored, Instant::now());
         self.publish(&state.expected());
     }
 
@@ -173,8 +166,14 @@ impl Membership {
             return;
         }
         let version = state.stored.version;
-        self.expect_suspension(state, &members, version);
-        self.tell_all(state, || Liveness::Failed { members: members.clone(), version });
+        self.expect_suspension(state, &members, state.expected().placement, version);
+        state.heirs = state.expected().placement;
+        let placement = || state.heirs.clone();
+        self.tell_all(state, || Liveness::Failed {
+            members: members.clone(),
+            placement: placement(),
+            version,
+        });
     }
 
     /// Tells those that serve. One that misses the message learns the same from the roster, a little later.
@@ -186,9 +185,16 @@ impl Membership {
     }
 
     /// The version after the sender's may be on its way already, without the suspension. The next one settles it.
-    pub(super) fn expect_suspension(&self, state: &mut State, members: &[MemberId], version: u64) {
+    pub(super) fn expect_suspension(
+        &self,
+        state: &mut State,
+        members: &[MemberId],
+        heirs: Placement,
+        version: u64,
+    ) {
         if state.stored.version < version + 2 {
             state.failed.extend(members.iter().map(|&id| (id, version + 2)));
+            state.heirs = heirs;
             self.publish(&state.expected());
         }
     }
@@ -197,12 +203,14 @@ impl Membership {
         let roster = Roster::new(stored);
         if !roster.is_same(&self.roster()) {
             let is_serving = roster.serving().contains(&self.me);
-            tracing::info!(members = roster.serving().len(), is_serving, suspended = ?stored.seats.iter().filter(|seat| !seat.is_serving).map(|seat| (&seat.member.url, seat.strikes)).collect_vec(), "the roster changed");
+            if roster.serving() != self.roster().serving() {
+                tracing::info!(members = roster.serving().len(), is_serving, suspended = ?stored.seats.iter().filter(|seat| !seat.is_serving).map(|seat| (&seat.member.url, seat.strikes)).collect_vec(), "the roster changed");
+            }
             self.store.metrics().live_members.set(roster.serving().len() as i64);
             if self.roster().owners().any(|was| !roster.serves(was.id)) {
                 *self.owner_lost.lock() = Some(Instant::now());
             }
-            if !roster.owners().eq(self.roster().owners()) {
+            if !roster.owners().eq(self.roster().owners()) || roster.placement != self.roster().placement {
                 *self.owners_changed.lock() = Instant::now();
             }
             let (roster, earlier) = (Arc::new(roster), self.rosters());

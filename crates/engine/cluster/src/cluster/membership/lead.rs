@@ -25,13 +25,18 @@ impl Membership {
             coordinator.find_failed(&state.stored, state.failed.keys().copied().collect(), heeds_slowness);
         failed.retain(|watch| !is_minority || watch.pulse.silence() > MINORITY_PATIENCE);
         let failed = failed.iter().map(|watch| (watch.member.id, watch.health)).collect_vec();
-        let all_failed = failed.iter().map(|&(id, _)| id).chain(state.failed.keys().copied());
-        let next =
-            (!state.is_at_store && age >= WRITE_GAP).then(|| coordinator.revise(&state.stored, all_failed));
+        let all_failed = failed.iter().map(|&(id, _)| id).chain(state.failed.keys().copied()).collect_vec();
         if !is_minority {
             self.announce(state, failed);
         }
-        let Some(next) = next.filter(|next| *next != state.stored || age >= RENEWAL) else { return };
+        if state.is_at_store || age < WRITE_GAP {
+            return;
+        }
+        let known = state.with_heirs();
+        let next = state.coordinator.as_mut().expect("it leads").revise(&known, all_failed.into_iter());
+        if next == state.stored && age < RENEWAL {
+            return;
+        }
         state.is_at_store = true;
         let membership = self.clone();
         self.runtime().spawn(async move {

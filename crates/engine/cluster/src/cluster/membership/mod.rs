@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::gate::Gate;
-use super::load::{Busy, Meter};
+use super::load::{Busy, Meter, Pace};
 use super::messages::{Liveness, Plan, Report};
 use super::stuck::{Failures, Outcome};
 use super::timing::{ABANDONED_AFTER, HEARTBEAT, PROMPT, RECONNECT, SILENT_AFTER, SLOW_WINDOW};
@@ -38,6 +38,8 @@ use crate::store::{Store, Witness};
 const URL_BYTES: usize = 300;
 /// Time to replace a dead coordinator, and for its successor to write.
 const LEAVING_TIME: Duration = Duration::from_secs(6);
+/// An owner goes on waiting while its shares are being handed on, up to this long.
+const LONGEST_LEAVING: Duration = Duration::from_secs(11);
 
 pub struct Membership {
     pub me: Member,
@@ -51,12 +53,14 @@ pub struct Membership {
     roster_changed: Notify,
     /// When an ingest node last stopped serving.
     owner_lost: Mutex<Option<Instant>>,
-    /// When one last began or ceased to serve.
+    /// When one last began or ceased to serve, or shares last moved.
     owners_changed: Mutex<Instant>,
     state: Mutex<State>,
     meter: Mutex<Meter>,
     busy: Mutex<Busy>,
     failures: Mutex<Failures>,
+    pace: Mutex<Pace>,
+    has_had_work: AtomicBool,
     client_called: AtomicBool,
     /// Until when it has followed the cluster's time.
     awake: Mutex<Instant>,
@@ -91,6 +95,8 @@ impl Membership {
             meter: Mutex::new(Meter::new(runtime.busy_time())),
             busy: Mutex::new(Busy::new(runtime.busy_time())),
             failures: Mutex::default(),
+            pace: Mutex::default(),
+            has_had_work: false.into(),
             client_called: false.into(),
             awake: runtime.now_counting_sleep().into(),
             waking: Default::default(),
@@ -232,11 +238,13 @@ impl Membership {
 
     pub fn note_work(&self, partition: PartitionKey, work: u64) {
         self.meter.lock().add(partition, work);
+        self.has_had_work.store(true, Ordering::Relaxed);
     }
 
     /// For a command with so much `work` that this node has taken to the partition's `owner`, which may be itself.
     pub fn note_outcome(&self, partition: PartitionKey, owner: MemberId, work: u64, outcome: Outcome) {
         self.failures.lock().note((partition, owner), work, outcome);
+        self.pace.lock().note(outcome);
     }
 
     /// Hands this node's work over, if and when another can do it.
@@ -247,12 +255,18 @@ impl Membership {
     /// Gives up this node's work, and returns once the others have heard of that.
     pub async fn leave(&self) {
         self.state.lock().plan = Plan::Leave;
+        let began = Instant::now();
         let unseated = async {
+            let last_step = || self.owners_changed().max(began);
             while self.state.lock().stored.seat(self.me.id).is_some() {
+                if last_step().elapsed() > LEAVING_TIME {
+                    return false;
+                }
                 sleep(HEARTBEAT / 4).await;
             }
+            true
         };
-        if timeout(LEAVING_TIME, unseated).await.is_err() {
+        if timeout(LONGEST_LEAVING, unseated).await != Ok(true) {
             tracing::warn!("cannot leave the roster; the others will find this node silent");
         }
         sleep(3 * HEARTBEAT).await;
@@ -341,7 +355,9 @@ impl Membership {
         self.ask_if_in_doubt(&mut state);
         let progress = state.probing.report(&self.store);
         let (stuck, has_failed_probes) = (self.failures.lock().stuck(), state.probing.has_lately_failed());
-        let report = Report { progress, has_failed_probes, stuck, plan: state.plan, busy, load };
+        let (pace, has_had_work) = (self.pace.lock().read(), self.has_had_work.load(Ordering::Relaxed));
+        let report =
+            Report { progress, has_failed_probes, stuck, plan: state.plan, busy, load, pace, has_had_work };
         let version = state.stored.version;
         let coordinator = state.stored.coordinator().filter(|&coordinator| *coordinator != self.me).cloned();
         // One stalled heartbeat must not hold up the next.
@@ -378,7 +394,7 @@ impl Membership {
             state.wanted_probe = probe;
         }
         if let Some(newer) = newer {
-            self.install(&mut state, *newer);
+            self.install(&mut state, (*newer).into());
         }
     }
 

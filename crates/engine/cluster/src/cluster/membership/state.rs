@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use rootline_protocol::Error;
 use tokio::time::Instant;
 
 use super::progress::Probing;
@@ -12,10 +11,12 @@ use crate::cluster::coordinator::{Coordinator, suspend};
 use crate::cluster::detector::LEAST_PROMPTNESS;
 use crate::cluster::election::Candidate;
 use crate::cluster::messages::{Plan, Report};
+use crate::cluster::placement::bequeath;
 use crate::cluster::pulse::Pulse;
 use crate::cluster::timing::{
     ABANDONED_AFTER, HEARTBEAT, LATE_AFTER, SILENT_AFTER, SLOW_WINDOW, STALE_AFTER,
 };
+use crate::format::placement::Placement;
 use crate::format::roster::{MemberId, StoredRoster};
 use crate::store::Stall;
 
@@ -30,6 +31,8 @@ pub struct State {
     pub ended_uptime: Option<u64>,
     /// Members whose suspension is announced, each with the version that must have it.
     pub failed: BTreeMap<MemberId, u64>,
+    /// Where the last announcement has put their partitions.
+    pub heirs: Placement,
     /// Present while `stored` names this node.
     pub coordinator: Option<Coordinator>,
     /// The coordinator's, while that is another node.
@@ -38,8 +41,6 @@ pub struct State {
     pub report: Option<Report>,
     /// A task is writing the roster, or campaigning.
     pub is_at_store: bool,
-    /// Set if the store has refused the next version of `stored`, since it keeps no more of them.
-    pub version_limit: Option<Error>,
     pub has_had_seat: bool,
     pub plan: Plan,
     pub probing: Probing,
@@ -67,11 +68,11 @@ impl State {
             contact: Contact::new(),
             ended_uptime: None,
             failed: BTreeMap::new(),
+            heirs: Placement::default(),
             coordinator: None,
             pulse: Pulse::gone(),
             report: None,
             is_at_store: false,
-            version_limit: None,
             has_had_seat: false,
             plan: Plan::Stay,
             probing: Probing::default(),
@@ -89,9 +90,19 @@ impl State {
 
     /// The roster with the announced suspensions.
     pub fn expected(&self) -> StoredRoster {
-        let mut roster = self.stored.clone();
-        self.failed.keys().for_each(|&id| suspend(&mut roster, id, |seat| seat.strikes));
+        let mut roster = self.with_heirs();
+        if !self.failed.is_empty() {
+            self.failed.keys().for_each(|&id| suspend(&mut roster, id, |seat| seat.strikes));
+            let judge = self.coordinator.as_ref().or(self.candidate.as_ref().map(|it| &it.coordinator));
+            bequeath(&mut roster, &judge.map(Coordinator::doubtful).unwrap_or_default());
+        }
         roster
+    }
+
+    /// The roster with the announced placement. The next is made from this, so that nothing moves twice.
+    pub fn with_heirs(&self) -> StoredRoster {
+        let placement = if self.failed.is_empty() { &self.stored.placement } else { &self.heirs };
+        StoredRoster { placement: placement.clone(), ..self.stored.clone() }
     }
 
     /// Whether this node is fit to call another slow.

@@ -1,0 +1,266 @@
+//! Nine owners take appends to many trees, while a third of them fail, return, restart or crawl. The settings are those of
+//! production. Each story bounds the waits, the takeovers and the requests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rootline_engine::Settings;
+use rootline_sim::layout::Object;
+use rootline_sim::world::{Mishap, World};
+use rootline_sim::{Cluster, Tree};
+use tokio::time::Instant;
+
+use crate::kit::*;
+use crate::stalls::fenced_logs;
+
+const TREES: usize = 180;
+const PARTITIONS: u16 = 2;
+/// In seconds, between a writer's appends.
+const INTERVAL: f64 = 2.0;
+/// The first is the coordinator.
+const ZONE: [&str; 3] = ["ingest-0", "ingest-3", "ingest-6"];
+
+/// A writer for each partition.
+struct Fleet {
+    cluster: Arc<Cluster>,
+    pens: Vec<Pen>,
+    /// A second.
+    calm_requests: f64,
+}
+
+#[derive(Debug, Default)]
+struct Seen {
+    /// The longest, in seconds.
+    wait: f64,
+    /// When the last append ended that took over 1.5 s.
+    normal_after: f64,
+    takeovers: usize,
+    /// The partitions that left each owner for each other.
+    moves: BTreeMap<(String, String), usize>,
+    /// In any two seconds.
+    most_moves_at_once: usize,
+    extra_requests: f64,
+    fenced_logs: usize,
+    fewest_members: usize,
+}
+
+impl Fleet {
+    async fn start(world: &Arc<World>) -> Fleet {
+        let cluster = Cluster::start(world, Settings::for_memory(4 << 30), [9, 1, 2]).await;
+        wait(3.0).await;
+        let start = async |number| {
+            let tree = Tree::create(&cluster, format!("light-{number}").leak(), PARTITIONS).await;
+            join_all((0..PARTITIONS).map(|partition| pen_in(&tree, partition.into()))).await
+        };
+        let pens = join_all((0..TREES).map(start)).await.into_iter().flatten().collect();
+        world.store.faults.lock().latency_ms = 40;
+        let mut fleet = Fleet { cluster, pens, calm_requests: 0.0 };
+        fleet.watch(6.0, async {}).await;
+        fleet.calm_requests = fleet.watch(8.0, async {}).await.extra_requests / 8.0;
+        fleet
+    }
+
+    async fn watch(&mut self, seconds: f64, fault: impl Future<Output = ()>) -> Seen {
+        let (world, began, count) = (&self.cluster.world, Instant::now(), self.pens.len());
+        let (seen, moved, fenced) = (Mutex::new(Seen::default()), Mutex::new(Vec::new()), fenced_logs(world));
+        let now = || began.elapsed().as_secs_f64();
+        let write = async |(number, pen): (usize, &mut Pen)| {
+            wait(INTERVAL * number as f64 / count as f64).await;
+            while now() < seconds {
+                let (sent, owner) = (now(), pen.owner.clone());
+                pen.write(1).await;
+                let took = now() - sent;
+                {
+                    let mut seen = seen.lock();
+                    seen.wait = seen.wait.max(took);
+                    seen.normal_after = if took > 1.5 { now() } else { seen.normal_after };
+                    if !owner.is_empty() && owner != pen.owner {
+                        *seen.moves.entry((owner, pen.owner.clone())).or_default() += 1;
+                        moved.lock().push(now());
+                    }
+                }
+                wait((sent + INTERVAL).min(seconds).max(now()) - now()).await;
+            }
+        };
+        let mut fewest_members = usize::MAX;
+        let count_members = async {
+            while now() < seconds {
+                if let Ok((_, node)) = world.network.listener("query-0") {
+                    fewest_members = fewest_members.min(node.cluster_status().members.len());
+                }
+                wait(0.1).await;
+            }
+        };
+        let writers = join_all(self.pens.iter_mut().enumerate().map(write));
+        let all = async { drop(tokio::join!(biased; fault, writers, count_members)) };
+        let (requests, moved) = (world.store.requests_during(all).await, moved.into_inner());
+        // Each epoch leaves a receipt.
+        let receipts = requests.iter().filter(|request| request.writes(Object::FolderSlot));
+        let near = |at: &f64| moved.iter().filter(|other| (*at..at + 2.0).contains(other)).count();
+        let seen = Seen {
+            takeovers: receipts.unique_by(|request| &request.key).count(),
+            most_moves_at_once: moved.iter().map(near).max().unwrap_or(0),
+            extra_requests: requests.len() as f64 - self.calm_requests * seconds,
+            fenced_logs: fenced_logs(world).saturating_sub(fenced),
+            fewest_members,
+            ..seen.into_inner()
+        };
+        println!("{seen:.1?}");
+        seen
+    }
+
+    fn owned_by(&self, nodes: &[&str]) -> usize {
+        self.pens.iter().filter(|pen| nodes.contains(&&*pen.owner)).count()
+    }
+
+    fn owners(&self) -> Vec<String> {
+        self.pens.iter().map(|pen| pen.owner.clone()).collect()
+    }
+
+    /// The `fault` takes the zone out.
+    async fn assert_lost_zone(&mut self, fault: impl Future<Output = ()>) {
+        let lost = self.owned_by(&ZONE);
+        let seen = self.watch(10.0, fault).await;
+        assert!(seen.wait < 3.0 && seen.normal_after < 5.0, "{seen:?}");
+        assert_eq!((seen.takeovers, seen.fenced_logs, seen.fewest_members), (lost, 3, 9));
+        let heirs = seen.moves.keys().map(|(from, _)| from).counts();
+        assert!(heirs.iter().all(|(from, &heirs)| ZONE.contains(&from.as_str()) && heirs <= 3), "{heirs:?}");
+        assert!(seen.extra_requests < 70.0 * lost as f64, "{seen:?}");
+    }
+
+    /// The `cure` brings it back, and then each partition has its owner of `before`.
+    async fn assert_returned(&mut self, before: &[String], cure: impl Future<Output = ()>) {
+        let seen = self.watch(20.0, cure).await;
+        assert!(self.owners() == before, "{seen:?}");
+        assert!(seen.wait < 1.5 && seen.most_moves_at_once < 80 && seen.fenced_logs == 0, "{seen:?}");
+        assert_eq!(seen.takeovers, self.owned_by(&ZONE));
+        assert!(seen.extra_requests < 50.0 * seen.takeovers as f64, "{seen:?}");
+    }
+}
+
+fn fleet_story(tell: impl AsyncFn(Fleet, Arc<Cluster>) + Sync) {
+    let tell = &tell;
+    stories(0..1, |world| async move {
+        let fleet = Fleet::start(&world).await;
+        let cluster = fleet.cluster.clone();
+        tell(fleet, cluster).await;
+    });
+}
+
+#[test]
+fn a_third_that_is_killed_moves_its_partitions_once_and_gets_them_back_slowly() {
+    fleet_story(async |mut fleet, cluster| {
+        let before = fleet.owners();
+        fleet.assert_lost_zone(async { ZONE.iter().for_each(|node| cluster.kill(node)) }).await;
+        fleet
+            .assert_returned(&before, async { drop(join_all(ZONE.map(|it| cluster.restart(it))).await) })
+            .await;
+    });
+}
+
+#[test]
+fn a_third_that_is_paused_moves_its_partitions_once_and_gets_them_back_slowly() {
+    fleet_story(async |mut fleet, cluster| {
+        let before = fleet.owners();
+        fleet.assert_lost_zone(async { ZONE.iter().for_each(|node| cluster.pause(node)) }).await;
+        fleet.assert_returned(&before, async { ZONE.iter().for_each(|node| cluster.resume(node)) }).await;
+    });
+}
+
+#[test]
+fn nodes_that_return_get_nothing_while_appends_are_late() {
+    fleet_story(async |mut fleet, cluster| {
+        fleet.watch(6.0, async { ZONE.iter().for_each(|node| cluster.kill(node)) }).await;
+        let slots = cluster.world.store.trap_all(Mishap::SlowRequest, |request| request.writes(Object::Slot));
+        let stall = async {
+            wait(2.0).await;
+            join_all(ZONE.map(|node| cluster.restart(node))).await;
+            wait(4.0).await;
+            slots.release();
+        };
+        assert_eq!(fleet.watch(6.0, stall).await.takeovers, 0);
+        assert!(fleet.watch(10.0, async {}).await.takeovers > 0);
+    });
+}
+
+#[test]
+fn a_rolling_restart_hands_over_by_releases() {
+    fleet_story(async |mut fleet, cluster| {
+        let (before, owned) = (fleet.owners(), fleet.owned_by(&ZONE));
+        let roll = async {
+            for node in ZONE {
+                cluster.drain(node).await;
+                cluster.restart(node).await;
+                wait(2.0).await;
+            }
+        };
+        let seen = fleet.watch(36.0, roll).await;
+        assert!(fleet.owners() == before && seen.wait < 1.5, "{seen:?}");
+        assert!(
+            seen.takeovers <= 5 * owned / 2 && seen.extra_requests < 40.0 * seen.takeovers as f64,
+            "{seen:?}"
+        );
+    });
+}
+
+#[test]
+fn hosts_that_take_half_of_a_thirds_time_move_nothing() {
+    fleet_story(async |mut fleet, cluster| {
+        let limp = async |node| {
+            for _ in 0..30 {
+                let spell = cluster.world.dice.roll(0.1..0.45);
+                cluster.pause(node);
+                wait(spell).await;
+                cluster.resume(node);
+                wait(spell).await;
+            }
+        };
+        let seen = fleet.watch(20.0, async { drop(join_all(ZONE.map(limp)).await) }).await;
+        assert_eq!((seen.takeovers, seen.fewest_members), (0, 12));
+        assert!(seen.extra_requests < 0.1 * 20.0 * fleet.calm_requests, "{seen:?}");
+    });
+}
+
+#[test]
+fn slow_owners_release_their_partitions_one_after_another() {
+    fleet_story(async |mut fleet, cluster| {
+        let (slow, delays) = (["ingest-3", "ingest-6"], &cluster.world.network.delays);
+        let owned = fleet.owned_by(&slow);
+        delays.lock().extend(slow.map(|node| (node.into(), Duration::from_millis(300))));
+        let seen = fleet.watch(24.0, async {}).await;
+        assert_eq!(fleet.owned_by(&slow), 0);
+        assert!(seen.wait < 5.0 && seen.most_moves_at_once < 50 && seen.takeovers == owned, "{seen:?}");
+    });
+}
+
+#[test]
+fn an_owner_that_is_slow_for_a_while_is_not_suspended_and_gets_its_work_back() {
+    fleet_story(async |mut fleet, cluster| {
+        let (before, delays) = (fleet.owners(), &cluster.world.network.delays);
+        let crawl = async {
+            delays.lock().insert("ingest-3".into(), Duration::from_millis(300));
+            wait(4.0).await;
+            delays.lock().clear();
+        };
+        let seen = fleet.watch(36.0, crawl).await;
+        assert_eq!((seen.fenced_logs, seen.fewest_members), (0, 12));
+        assert!(fleet.owners() == before && seen.takeovers <= 2 * fleet.owned_by(&["ingest-3"]), "{seen:?}");
+    });
+}
+
+#[test]
+fn a_cold_start_takes_each_partition_over_once() {
+    fleet_story(async |mut fleet, cluster| {
+        let before = fleet.owners();
+        let seen = fleet.watch(16.0, cluster.restart_all()).await;
+        assert!(fleet.owners() == before && seen.normal_after < 10.0, "{seen:?}");
+        assert!(
+            seen.takeovers == before.len() && seen.extra_requests < 160.0 * before.len() as f64,
+            "{seen:?}"
+        );
+    });
+}
