@@ -126,6 +126,8 @@ fn a_writer_finishes_a_close_whose_node_has_died() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let mut pen = Pen::start(&tree, 5).await;
+        // So that the close loses no race with the owner's own write.
+        wait(1.0).await;
         tree.model.lock().close_requested = true;
         let begun = world.store.trap_next(Mishap::SlowReply, |request| {
             request.is_from("query-0") && request.writes(Object::Descriptor)
