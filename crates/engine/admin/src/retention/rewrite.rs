@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
+use futures::future::try_join_all;
 use rootline_protocol::{Code, NodeId, Result};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -39,7 +40,7 @@ pub struct RewriteTask {
     pub bytes: u64,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Rewritten {
     pub run: Run,
     /// Without its kinds.
@@ -77,8 +78,14 @@ impl RewriteTask {
         let name = xxh3_128(&postcard::to_stdvec(&identity).expect("a task is plain data"));
         let (store, path) = (&tree.storage.store, &names::scratch_file(tree.id, name));
         let found = store.examine(path, |bytes| Rewritten::decode(&bytes)).await?;
-        if let Ok(rewritten) = found.content {
-            return Ok(rewritten);
+        // The record may have landed in an older copy of the store. The copy's check would find that only at the very end.
+        let folder = &names::Folder::Partition(PartitionKey { tree: self.staged, ..partition.key });
+        if let Ok(rewritten) = &found.content {
+            let is_stored = async |name| store.lists(&folder.data(name).path()).await;
+            let files = Vec::from_iter(rewritten.run.files.iter().map(|file| is_stored(file.name)));
+            if !try_join_all(files).await?.contains(&false) {
+                return Ok(rewritten.clone());
+            }
         }
         let rewritten =
             partition.despite_compaction(&Trace::default(), || self.run(tree, partition, job)).await?;

@@ -11,6 +11,7 @@ use futures::future::join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{BugsQuery, Causes, CausesQuery, Code, Error, Result, Signature};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::causes::Shared;
@@ -167,8 +168,13 @@ impl Triage {
             timeout(tree.storage.settings.query_deadline, causes).await.map_err(too_slow)?
         };
         let (first, others) = bugs.split_at(bugs.len().min(1));
-        for bugs in first.chunks(1).chain(others.chunks(BUGS_AT_ONCE)) {
-            let attempts = join_all(bugs.iter().map(|&bug| in_time(move || ask(bug))).collect_vec()).await;
+        let turns = &Semaphore::new(BUGS_AT_ONCE);
+        let attempt = |bug| async move {
+            let _turn = turns.acquire().await;
+            in_time(move || ask(bug)).await
+        };
+        for bugs in [first, others] {
+            let attempts = join_all(bugs.iter().copied().map(attempt).collect_vec()).await;
             for (&signature, attempt) in bugs.iter().zip(attempts) {
                 let causes = match attempt {
                     Ok(causes) => causes,
