@@ -82,6 +82,11 @@ pub(super) fn is_out_of_versions(failure: &(dyn Error + 'static)) -> bool {
     causes(failure).last().is_some_and(|reply| code_in(&reply.to_string()) == Some("MaxVersionsExceeded"))
 }
 
+/// The same for a write that was [given up](given_up).
+pub(super) fn is_full_of_versions(error: &rootline_protocol::Error) -> bool {
+    error.message.contains(OUT_OF_VERSIONS)
+}
+
 /// For a check or a command. A bad listing has been asked for until its deadline, so it is no accident.
 pub fn refuse_if_it_lists_badly(error: rootline_protocol::Error) -> rootline_protocol::Error {
     if is_bad_listing(&error) { Code::BadRequest.error(error.message) } else { error }

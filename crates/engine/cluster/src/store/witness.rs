@@ -26,6 +26,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Store;
+use super::replies::is_full_of_versions;
 use crate::base::{Refresher, Trace};
 use crate::format::file::Voucher;
 use crate::format::names::{self, LogId, WITNESSES};
@@ -51,7 +52,7 @@ pub struct Witness {
     pub store: Store,
     pub id: u64,
     /// One for each store.
-    paths: Vec<Path>,
+    paths: Mutex<Vec<Path>>,
     /// The store has confirmed this count. It stays 0 in a program that only reads.
     written: AtomicU64,
     /// It may have this one.
@@ -80,7 +81,7 @@ impl Witness {
         let id = store.runtime().random();
         Arc::new(Witness {
             id,
-            paths: paths_of(id, stripes),
+            paths: paths_of(id, stripes).into(),
             store,
             written: 0.into(),
             offered: 0.into(),
@@ -100,7 +101,7 @@ impl Witness {
     pub async fn start(self: &Arc<Self>, role: Role) -> Result<()> {
         self.raise().await?;
         self.confirm_roster().await?;
-        let births = Vec::from_iter(self.paths.iter().map(|path| names::birth_of(path, self.stores())));
+        let births = Vec::from_iter(self.paths().iter().map(|path| names::birth_of(path, self.stores())));
         try_join_all(births.iter().map(|birth| self.store.create(birth, Count::ONE.encode()))).await?;
         self.births.store((role == Role::Ingest).into(), SeqCst);
         self.store.runtime().spawn(self.clone().keep_raising());
@@ -121,11 +122,12 @@ impl Witness {
         let witness = self.clone();
         let read = |trace: Trace| async move {
             let (began, written) = (Instant::now(), witness.written.load(SeqCst));
+            let paths = witness.paths();
             let check = |path| witness.check(path, written, trace.fork());
             match written {
                 // guard rosters-stand-in-for-witnesses: `witness.confirm_roster().await?` -> `()`
                 0 => witness.confirm_roster().await?,
-                _ => _ = try_join_all(witness.paths.iter().map(check)).await?,
+                _ => _ = try_join_all(paths.iter().map(check)).await?,
             }
             witness.note_found(began);
             Ok(())
@@ -140,7 +142,7 @@ impl Witness {
         if written == 0 {
             return Ok(());
         }
-        self.check(&self.paths[names::stripe_of(object, self.paths.len())], written, Trace::default()).await
+        self.check(&self.paths()[names::stripe_of(object, self.stores())], written, Trace::default()).await
     }
 
     /// The first slot of a log that its writer's witness does not vouch for. Only those of formats 8 and 9 vouch for any.
@@ -166,7 +168,7 @@ impl Witness {
     pub fn note_deleted_roster(&self) -> Result<()> {
         self.was_roster_deleted.store(true, SeqCst);
         // guard witness-and-roster-both-lost: if false
-        if self.was_deleted.load(SeqCst) { Err(self.store.has_lost(&self.paths[0])) } else { Ok(()) }
+        if self.was_deleted.load(SeqCst) { Err(self.store.has_lost(&self.paths()[0])) } else { Ok(()) }
     }
 
     /// Whether each of this node's stores has the witness `id`.
@@ -176,10 +178,10 @@ impl Witness {
 
     /// Lets a program that is no node make `calls` to nodes, under the id of a witness that lasts as long.
     pub async fn visit<T, F: Future<Output = T>>(&self, calls: impl FnOnce(u64) -> F) -> Result<T> {
-        let visitor = Witness::new(self.store.clone(), self.paths.len());
+        let visitor = Witness::new(self.store.clone(), self.stores());
         visitor.raise().await?;
         let outcome = calls(visitor.id).await;
-        let _or_in_a_week = self.store.delete(&visitor.paths).await;
+        let _or_in_a_week = self.store.delete(&visitor.paths()).await;
         Ok(outcome)
     }
 
@@ -188,7 +190,11 @@ impl Witness {
     }
 
     pub fn stores(&self) -> usize {
-        self.paths.len()
+        self.paths.lock().len()
+    }
+
+    fn paths(&self) -> Vec<Path> {
+        self.paths.lock().clone()
     }
 
     /// Whether all the stores have gone back to before another node gave this. A witness that is gone shows nothing.
@@ -200,7 +206,7 @@ impl Witness {
     }
 
     async fn counts_of(&self, id: u64, trace: &Trace) -> Result<Vec<StoredWitness>> {
-        let paths = paths_of(id, self.paths.len());
+        let paths = paths_of(id, self.stores());
         try_join_all(paths.iter().map(|path| self.store.load(path, trace))).await
     }
 
@@ -212,7 +218,7 @@ impl Witness {
                 let is_last = self.used.lock().elapsed() > IN_USE_FOR;
                 failures = if self.raise().await.is_ok() { 0 } else { failures + 1 };
                 if failures >= FAILURES_BEFORE_DAMAGED {
-                    join_all(self.paths.iter().map(|path| self.stop_if_damaged(path))).await;
+                    join_all(self.paths().iter().map(|path| self.stop_if_damaged(path))).await;
                 }
                 if failures == 0 && is_last || self.store.runtime().unless_stopped().is_err() {
                     break;
@@ -233,15 +239,42 @@ impl Witness {
             }
             Ok(())
         };
+        let paths = self.paths();
         let raise_one = |path| self.find(path, written + 1, move || self.store.swap(path, raise));
-        try_join_all(self.paths.iter().map(raise_one)).await?;
+        match try_join_all(paths.iter().map(raise_one)).await {
+            // guard witnesses-move-on: `is_full_of_versions(&error)` -> `$ && false`
+            Err(error) if is_full_of_versions(&error) => return self.move_on(written).await,
+            raised => raised?,
+        };
         if self.was_deleted.load(SeqCst) {
-            try_join_all(self.paths.iter().map(|path| self.confirm_birth(path))).await?;
+            try_join_all(self.paths().iter().map(|path| self.confirm_birth(path))).await?;
         }
         self.note_found(began);
         self.written.store(written + 1, SeqCst);
         if has_births {
             self.births.store(written + 1, SeqCst);
+        }
+        Ok(())
+    }
+
+    /// Goes on with a new witness, since the store keeps no more versions of this one. Only this node reads the count. The first
+    /// stays, to show others that the node belongs here.
+    #[boxed]
+    async fn move_on(&self, written: u64) -> Result<()> {
+        let (next, mut witness) =
+            (paths_of(self.store.runtime().random(), self.stores()), StoredWitness::default());
+        let mut birth = Count::ONE;
+        (witness.count, birth.count) = (written + 1, written + 1);
+        for path in &next {
+            self.store.create(path, witness.encode()).await?;
+            self.store.create(&names::birth_of(path, next.len()), birth.encode()).await?;
+        }
+        // The new one may have landed in an older copy of the store.
+        try_join_all(self.paths().iter().map(|path| self.check(path, written, Trace::default()))).await?;
+        *self.paths.lock() = next;
+        [&self.offered, &self.written].iter().for_each(|count| count.store(witness.count, SeqCst));
+        if self.births.load(SeqCst) > 0 {
+            self.births.store(witness.count, SeqCst);
         }
         Ok(())
     }
@@ -258,7 +291,7 @@ impl Witness {
             let birth = self.store.swap(&names::birth_of(path, self.stores()), raise).await;
             birth.is_ok_and(|birth| birth.count == count)
         };
-        last > 0 && !join_all(Vec::from_iter(self.paths.iter().map(is_raised))).await.contains(&false)
+        last > 0 && !join_all(Vec::from_iter(self.paths().iter().map(is_raised))).await.contains(&false)
     }
 
     #[boxed]
@@ -371,7 +404,7 @@ impl Witness {
         let listed = self.store.list(&WITNESSES.into()).await?;
         let written =
             |path: &Path| listed.iter().find(|own| own.location == *path).map(|own| own.last_modified);
-        let now = Vec::from_iter(self.paths.iter().map(written));
+        let now = Vec::from_iter(self.paths().iter().map(written));
         let (old, recent): (Vec<_>, Vec<_>) = listed.iter().partition(|object| {
             Some(object.last_modified + ENDED_AFTER) < now[names::stripe_of(&object.location, now.len())]
         });

@@ -473,6 +473,34 @@ fn lost_witnesses_are_written_again_and_stop_nobody() {
     });
 }
 
+#[test]
+fn a_node_whose_witness_takes_no_more_versions_still_notices_a_store_that_goes_back() {
+    story(|world| async move {
+        let Writers { cluster, tree, .. } = Writers::start(&world, [1, 1, 0]).await;
+        let full = [Object::Witness, Object::Birth].map(|sort| world.stored(sort)).concat();
+        let _limit = world
+            .store
+            .trap_all(Mishap::OutOfVersions, move |it| it.is_write() && full.contains(&it.key.to_string()));
+        let use_for = async |seconds| {
+            for _ in 0..seconds {
+                let _until_it_stops = tree.describe("query-0").await;
+                wait(1.0).await;
+            }
+        };
+        use_for(30).await;
+        let copy = |key: String| (world.store.bucket.lock().get(&key).unwrap().1, key);
+        let older = Vec::from_iter(world.stored(Object::Witness).into_iter().map(copy));
+        use_for(10).await;
+        assert!(!cluster.has_stopped("query-0"));
+        cluster.excuses_stops.store(true, Ordering::Relaxed);
+        for (bytes, key) in older {
+            world.store.bucket.lock().damage(&key, |stored| *stored = bytes.to_vec());
+        }
+        use_for(5).await;
+        assert!(cluster.has_stopped("query-0"));
+    });
+}
+
 /// As in a store that is emptied slowly, where each could be written again before the other goes.
 #[test]
 fn nodes_that_have_seen_both_their_witness_and_the_roster_go_stop() {
