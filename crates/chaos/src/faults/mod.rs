@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::audit::Operator;
 use crate::bucket::Objects;
 use crate::check::LOSS_ECHO;
-use crate::history::{Entry, Fault, Harm, Recorder, SECOND, Victim};
+use crate::history::{Entry, Fault, Harm, Recorder, Victim};
 use crate::http::plain_client;
 pub use links::Rule;
 pub use losses::Loss;
@@ -167,7 +167,7 @@ impl Injector {
     }
 
     async fn strike(&self, began: Instant, fault: Planned) -> anyhow::Result<()> {
-        let Planned { at, lasts, harm, mut victims, aim, is_timed } = fault;
+        let Planned { at, lasts, harm, mut victims, aim, family } = fault;
         sleep_until(began + at).await;
         let mut held = Vec::new();
         for &victim in &victims {
@@ -200,8 +200,7 @@ impl Injector {
             role: self.processes[index].role.name().into(),
             url: self.processes[index].url.clone(),
         };
-        let seconds = if harm == Harm::Kill && victims.len() == 1 { 3 } else { 5 };
-        let bound = is_timed.then_some(seconds * SECOND);
+        let bound = family.bound(&harm, victims.len()).map(|bound| bound.as_micros() as u64);
         let victims = victims.iter().map(name).collect();
         let tree = matches!(harm, Harm::Lose(_)).then(|| self.operator.tree.clone());
         self.recorder.record(&Entry::Fault(Fault { start, end, harm, victims, tree, bound }));

@@ -24,8 +24,7 @@ pub struct Planned {
     /// Indexes of processes, ascending.
     pub victims: Vec<usize>,
     pub aim: Aim,
-    /// Whether appends must resume in time.
-    pub is_timed: bool,
+    pub family: Family,
 }
 
 /// Who coordinates is known only when the fault strikes.
@@ -52,6 +51,8 @@ pub enum Family {
     TimedStops,
     /// One cut around a node at a time. Appends must resume within 5 s
     TimedCuts,
+    /// A third of the owners is killed, frozen, stopped or slowed. Appends must resume within 3 s, or 1.5 s of a stop
+    TimedThirds,
     /// One object is lost for 15 s
     Losses,
     /// The objects of one kind are denied or garbled, which may only cost time
@@ -62,7 +63,17 @@ pub enum Family {
 
 impl Family {
     pub fn is_timed(self) -> bool {
-        matches!(self, Self::TimedStops | Self::TimedCuts)
+        matches!(self, Self::TimedStops | Self::TimedCuts | Self::TimedThirds)
+    }
+
+    /// For how long an append may wait, if that is checked.
+    pub fn bound(self, harm: &Harm, victims: usize) -> Option<Duration> {
+        let ms = match (self, harm, victims) {
+            (Self::TimedThirds, Harm::Terminate, _) => 1_500,
+            (Self::TimedThirds, ..) | (_, Harm::Kill, 1) => 3_000,
+            _ => 5_000,
+        };
+        self.is_timed().then_some(Duration::from_millis(ms))
     }
 
     pub fn loses_objects(self) -> bool {
@@ -118,7 +129,7 @@ pub fn draw(
             harm,
             victims,
             aim,
-            is_timed: family.is_timed(),
+            family,
         });
     }
     plan
@@ -137,6 +148,7 @@ fn shuffled_deck(roles: &[Role], families: &[Family], rng: &mut StdRng) -> Vec<C
             Family::Kills => kills(roles, rng),
             Family::TimedStops => timed_stops(roles, rng),
             Family::TimedCuts => around_an_owner(links::cuts(rng), 3, roles, rng),
+            Family::TimedThirds => thirds(roles, rng),
             Family::Losses => Loss::ALL.map(Harm::Lose).map(of_the_store).into(),
             Family::BadReads => bad_reads().map(of_the_store).collect(),
             Family::Rollbacks => {
@@ -263,6 +275,16 @@ fn timed_stops(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>, Aim)>
     cards
 }
 
+fn thirds(roles: &[Role], rng: &mut StdRng) -> Vec<(Harm, Vec<usize>, Aim)> {
+    let owners = with_role(roles, Role::Ingest);
+    let card = |harm| {
+        let mut third = owners.iter().copied().choose_multiple(rng, owners.len().div_ceil(3));
+        third.sort();
+        (harm, third, Aim::Victims)
+    };
+    [Harm::Kill, Harm::Freeze, Harm::Terminate, Harm::Slow(50)].map(card).into()
+}
+
 fn bad_reads() -> impl Iterator<Item = Harm> {
     let kinds = [
         "/log-",
@@ -329,7 +351,7 @@ fn length_ms(family: Family, harm: &Harm, role: Role, rng: &mut StdRng) -> u64 {
     let range = match (harm, role, rng.random_range(0..4)) {
         (Harm::Freeze, _, 0) if family == Family::Long => 28_000..40_000,
         _ if family == Family::Long => 65_000..75_000,
-        _ if family == Family::TimedStops => return 8_000,
+        _ if matches!(family, Family::TimedStops | Family::TimedThirds) => return 8_000,
         _ if family == Family::TimedCuts => return 10_000,
         _ if family == Family::Kills => 0..4_000,
         (Harm::Lose(_), _, _) => return 15_000,
