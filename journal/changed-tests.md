@@ -577,3 +577,11 @@ These are still weaker:
 
 One change loosens the seeds. A policy may be held if an incident began in the first 1.5 s and a first node had no seat by then, as it already might after any later node joined. In seed 4250700002157 the roster was unreadable until second 5.8, and the coordinator then seated five nodes while it was in doubt, which holds policies by design.
 A tester, a model, judged its first form weaker, since that needed no incident. The manual now names a join as a reason too.
+
+## The stored placement
+
+No second reader has checked these yet.
+
+- `a_writer_finishes_a_close_whose_node_has_died` waits a second before its close. With other timings the close's swap lost a race with the owner's write of the descriptor, so no close had begun. Its assertions are the same.
+- `a_running_node_is_not_ready_while_its_store_refuses_it_or_is_down` loses its case of a full roster, which no longer stops a node. `a_roster_whose_key_takes_no_more_versions_goes_on_under_the_next` demands a takeover instead.
+- `stops/roster_passes_a_stores_limit_on_versions` is no longer open.

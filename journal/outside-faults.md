@@ -65,6 +65,13 @@ roster alone would only have put the failure off. **A takeover still does not ha
 We guessed that MinIO applies its rule `NewerNoncurrentVersions` at each write. It did so once in 160 s, which took the roster from 15 versions to 6 and made the node ready again. So the rule is too slow for a limit of 15.
 Added after the limit was reached, it had not acted 90 s later. We did not run for the four hours that 10,000 would need.
 
+**The later fix** is the second option, with the successor found by its name. A refused roster goes on as `members/roster.1`, and each reader also asks whether the next key exists.
+A coordinator that reads its own last write asks only once in 16 renewals, so an idle cluster costs almost the same. If old versions expire at the wrong moment, there can be two coordinators until then. That costs only time, since the store decides who owns a partition.
+The new key begins 1,024 versions ahead, so the older coordinator does not take it for a rollback. A store with no limit never sees a second key.
+
+Only its own node reads a witness's count. So a node whose witness is refused writes a new one under a random name, checks the old one once more, and goes on with the new. The keys under `acks/` change with each section, and reach only limits far below 10,000.
+**A manifest still cannot move,** so the rule that counts versions is still needed beside busy partitions. The fix was not run on MinIO.
+
 ## The others
 
 | fault | fix | what else was weighed |
