@@ -18,6 +18,41 @@ The script failed once in four whole test runs, which now run more tests at once
 | 120 at once, beside 120 busy loops | 1 of 60 | 5 of 60 |
 
 MinIO's own listing of `catalog/` was empty in as many runs as lost the tree, while the descriptor lay on one present drive and one absent one. So the bug is old, and a listing cannot prove absence on that layout.
-These runs are too few to say whether it has become more likely. Why MinIO leaves the key out only under load is not traced.
+These runs are too few to say whether it has become more likely.
 
-The script is unchanged, but marked open, so it no longer guards the listed case on real processes. The story above still does. What is left to try is refusing that MinIO at the start, or only its layouts with too few drives.
+## Which layouts replace an object
+
+MinIO's `listPath` takes a key if half of the drives that it believes to be online have it. So a key that lies on one present drive of three is left out for as long as MinIO has not noticed the outage, and is listed afterwards.
+Load is not needed for that. [hide.py](../minio-layouts/hide.py) lists just before an outage and just after it, with no Rootline. It ran once for each row on the release 2025-01-20, and three times on three drives.
+
+| drives | write quorum | away at the first write | others away later | listed at once | after 1.5 s | read | a second create |
+|---|---|---|---|---|---|---|---|
+| 2 | 2 | 1 | 1 | | | | both writes are refused |
+| 3 | 2 | 1 | 1 | `NoSuchBucket` | yes | denied | **replaces it** |
+| 4 | 3 | 1 | 1 | yes | yes | found | 412 |
+| 4 | 3 | 1 | 2 | `NoSuchBucket` | yes | denied | 503 |
+| 5 | 3 | 1 | 1 | yes | yes | found | 412 |
+| 5 | 3 | 1 | 2 | `NoSuchBucket` | yes | denied | **replaces it** |
+| 5 | 3 | 2 | 1 | **no** | yes | denied | **replaces it** |
+| 6 | 4 | 1 or 2 | 1 | yes | yes | found | 412 |
+| 6 | 4 | 2 | 2 | **no** | yes | denied | **replaces it** |
+| 8 | 5 | 2 | 2 | yes | yes | found | 412 |
+| 8 | 5 | 3 | 2 | **no** | yes | denied | **replaces it** |
+
+On three drives this script got an error and not the empty listing, so that case is explained by the source and by the larger layouts, and was not caught again.
+A wrong guess was that four drives or more are safe. Of those tried, only four are. The larger ones need two drives away at once, and more in all than their parity.
+
+## What was done
+
+| option | verdict |
+|---|---|
+| List again after a second | Time proves nothing, and every new tree would wait. MinIO also stops listing the key once it has formatted the vanished drives anew |
+| A record of all names, so that a create needs a present object and not an absent one | That record can be hidden too, and then looks like a new cluster's. It would also be one hot object for all creates. Fences and manifests would stay replaceable |
+| A record for each incarnation, under a key of its own | Nothing is overwritten, but two trees then have acknowledged nodes under one name. It reports the loss, for a listing at each read of a descriptor |
+| Refuse each MinIO that takes `If-Match` on an absent key | That refuses one drive and four, which are safe, and the only release that the tests have |
+| **Refuse a write quorum of 2** | Chosen. It is the manual's rule, and costs one unsigned request at a start |
+
+Only the last was built. No client can be safe on a store that hides a key and ignores conditions, so the layout in which one drive at a time suffices is refused. Two drives have the same quorum and go with it, although they took no write in an outage.
+The script passes by that refusal, and its control still runs on four drives. `a_cluster_on_minio_with_too_few_drives_can_only_move` covers the commands.
+
+**Left:** five drives or more, as in the table; a gateway that hides the health check; and the backups' bucket.

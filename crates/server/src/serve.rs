@@ -123,7 +123,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     output::print(format!("listening on {}", server.url()));
     let start = async {
         wait_for_store(|| args.store.check_endpoints()).await?;
-        server.start(stores, settings).await
+        server.start_if(stores, settings, || args.store.check_drives()).await
     };
     tokio::select! {
         started = start => started?,

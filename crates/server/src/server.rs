@@ -194,11 +194,22 @@ impl Server {
 
     /// Starts the engine over these stores, and waits for them as long as they are down.
     pub async fn start(&self, stores: Vec<Arc<dyn ObjectStore>>, settings: Settings) -> anyhow::Result<()> {
+        self.start_if(stores, settings, || std::future::ready(Ok(()))).await
+    }
+
+    /// The same, with a `check` between the stores' first answer and the engine's first request.
+    pub(crate) async fn start_if<F: Future<Output = Result<(), Error>>>(
+        &self,
+        stores: Vec<Arc<dyn ObjectStore>>,
+        settings: Settings,
+        check: impl Fn() -> F,
+    ) -> anyhow::Result<()> {
         let mut store = Striped::new(stores);
         store.limit_rewrites = settings.one_write_a_second;
         let checkup = Checkup::new(store.clone());
         let attempt = async || {
             store.claim().await?;
+            check().await?;
             let environment = host::environment(store.clone(), self.peers.clone());
             match Node::start(self.app.role, self.app.url.clone(), environment, settings.clone()).await {
                 // The engine retries whatever fails, and does not tell a refusal from an outage.

@@ -10,7 +10,6 @@ apart; and Store::swap replaces a descriptor on one NoSuchKey, although the list
 Expected: the nodes refuse such a store, or the acknowledged node is there at the end. Needs MINIO.
 --control has four drives, where a quorum is left."""
 
-# Open: Now and then MinIO leaves the descriptor out of its listing too, and the tree is replaced.
 # Needs: MINIO
 
 from rig_minio import *

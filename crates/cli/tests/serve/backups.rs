@@ -73,6 +73,50 @@ async fn a_cluster_that_is_striped_over_real_stores_can_only_move_to_one() {
     assert_eq!(path.rows.len(), 30);
 }
 
+/// A store that says of itself what MinIO does.
+async fn as_minio(store: &Standin, status: u16, quorum: Option<&'static str>) -> [String; 2] {
+    use axum::response::{AppendHeaders, IntoResponse};
+    let behind = store.url().to_owned();
+    let url = mock(move |request| {
+        let ((head, body), behind) = (request.into_parts(), behind.clone());
+        async move {
+            if head.uri.path() != "/minio/health/cluster" {
+                return forward(&behind, head, body).await;
+            }
+            let headers = AppendHeaders(quorum.map(|quorum| ("X-Minio-Write-Quorum", quorum)));
+            (axum::http::StatusCode::from_u16(status).unwrap(), headers, "").into_response()
+        }
+    });
+    ["--endpoint".to_owned(), url.await]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_on_minio_with_too_few_drives_can_only_move() {
+    let (store, backups) = (&store().await, store().await);
+    let words =
+        |verb| format!("{verb} --all --backups s3://bucket/kept --backups-endpoint {}", backups.url());
+    let mut node = Node::spawn(&mut serve(&[store])).await;
+    node.save_path(3).await;
+    node.child.kill().await.unwrap();
+
+    for status in [200, 503] {
+        let minio = as_minio(store, status, Some("2")).await;
+        let serve = "serve --role ingest --listen 127.0.0.1:0";
+        for words in [serve, "recover", "verify t --repair", &words("restore")] {
+            let said = failure(rootline(words, &[]).args(&minio)).await;
+            assert!(said.contains("one drive, or at least four"), "{words}: {said}");
+        }
+        assert!(success(rootline("verify t", &[]).args(&minio)).await.contains("t is sound: 3 nodes"));
+        assert!(success(rootline(&words("backup"), &[]).args(&minio)).await.contains("t: 3 nodes"));
+    }
+
+    let mut node = Node::spawn(serve(&[]).args(as_minio(store, 503, None).await)).await;
+    node.logged("waiting for the object store").await;
+    for (status, quorum) in [(200, Some("1")), (503, Some("3")), (403, None), (501, None)] {
+        Node::spawn(serve(&[]).args(as_minio(store, status, quorum).await)).await.started().await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_node_waits_for_a_stand_in_that_is_down() {
     let (up, down) = (&store().await, Guarded::start().await);

@@ -7,12 +7,14 @@ mod diagnosis;
 mod dns;
 mod google;
 mod marker;
+mod minio;
 mod pages;
 mod renewal;
 mod retry;
 mod services;
 mod stand_ins;
 mod striped;
+mod unsigned;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -84,11 +86,23 @@ impl StoreArgs {
         }
     }
 
-    /// The same for a command that changes trees. `backup` and a plain `verify` read any stores, so that a cluster can move.
+    /// The same for a command that changes trees, with the check of the drives. `backup` and a plain `verify` read any stores, so that a cluster can move.
     pub(crate) async fn admit_endpoints(&self) -> anyhow::Result<()> {
         // No request may precede the checks of the URLs.
         self.connect(Limits::MOST_STORE_READS)?;
-        Ok(retry([OPEN_PAUSE; OPEN_ATTEMPTS - 1].into_iter(), || self.check_endpoints()).await?)
+        let pauses = || [OPEN_PAUSE; OPEN_ATTEMPTS - 1].into_iter();
+        retry(pauses(), || self.check_endpoints()).await?;
+        // This names the cause if the store cannot be reached.
+        self.open_checked().await?;
+        Ok(retry(pauses(), || self.check_drives()).await?)
+    }
+
+    /// Refuses MinIO with too few drives. Errors that may pass are retryable.
+    pub(crate) async fn check_drives(&self) -> rootline_protocol::Result<()> {
+        match (self.store.service, self.endpoints().as_deref()) {
+            (Service::S3, Ok([endpoint])) => minio::refuse_too_few_drives(endpoint).await,
+            _ => Ok(()),
+        }
     }
 
     /// Marks the stores as a node would, before anything is written to them.
