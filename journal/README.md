@@ -193,6 +193,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Telling twins apart in an import or a copy](telling-twins-apart.md)
 - [A node is known by its birth](births.md)
 - [Checking the fixes of 0.10.0](checks-of-0.10.0.md)
+- [Stalls, moves and bad listings on real processes](stalls-on-processes.md)
 - [Four simulations that the changes of 0.10.0 shifted](seeds-of-0.10.0.md)
 - [The Python client under gevent](python-under-gevent.md)
 - [The Python client at C's `exit`](python-at-the-exit-of-c.md)

@@ -68,7 +68,7 @@ A third tester, a model that wrote none of them, read these and ran nothing. It 
 | The search for orphans ends early | The new path only returns. A deletion still needs a root that was read after the listing |
 | A finding of damage stands | Only the levels' manifest is read so, and its callers get the error that they got before |
 
-None of these suspicions has a test.
+None of these suspicions had a test. The last two have [since been tried](stalls-on-processes.md).
 
 | suspicion | the order of events that would show it | cost |
 |---|---|---|

@@ -14,6 +14,10 @@ Some code served only programs that nobody should still run, and its scripts nee
 | Hints about nodes of 0.3.0 in both clients | | The checks themselves stay, since another server can give the same reply |
 | Eight scripts | Six ran two releases at once, one compared rates with 0.3.0, and one tested only what 0.8.0 does | `nodes_and_commands_refuse_to_write_until_an_earlier_release_has_stopped` and `only_a_node_locks_that_release_out`, which run in CI |
 
+A node of 0.9.0 stops only for a lost write, a damaged witness or a twin at its address. Nothing that a current cluster needs gives it one of those, so no fix was found that does not serve old programs alone.
+The cause was in the current program too: a node that could not read the roster went on with the last that it knew. It now stops if that roster is sound and of a later format, so the next upgrade needs no such code. Three paused nodes exited within 0.7 s of waking beside such a roster. Without the change all were still ready after 20 s.
+Between its waking and that read, it can still answer `corrupt`.
+
 `upgrades_under_load` lost its rolling upgrades between old releases, and now goes from 0.9.0.
 
 One check was lost: that a short row of a key which 2,000 blocks have costs at most 50 reads. The answers from such rows are still tested, and so is the bound for today's rows.

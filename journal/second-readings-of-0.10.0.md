@@ -73,6 +73,15 @@ Two gaps remain:
 - With `--auto-recover`, nothing in the record shows when a recovery ends. Such a run still accepts the refusal at any time after a rollback.
 - The fault still runs only `recover --failover`. A plain `recover` suffices only if no node runs, and this fault keeps nodes running. It would need a second kind of rollback, which stops them all and holds them back.
 
+### The last two edits
+
+A third tester, a model that had written neither, read these.
+
+| edit | verdict |
+|---|---|
+| The stricter fault checker, 330d9b9d | Stricter. The new excuse is the old one with a further condition, so no history passes that failed before. The rollback is now recorded later, but `end` and `noticed_by` are taken as before, and the checker gathers rollbacks before it judges. A run with one real failover passed. It is still lenient in one more case: if the rollback lost a name's first opening, the stream that the name gets after the recovery counts as old |
+| Four seeds for `trees_that_have_just_fallen_idle_cost_no_node_much`, 4d6cd7c9 | Sound, and stricter for a fix. The old seed, the load and the bound stay, and the passing test that shares its code is unchanged. The test only says that one of eight tellings is over the bound, so it cannot show the cost growing |
+
 ## Two readings of new code
 
 Neither found a fault.

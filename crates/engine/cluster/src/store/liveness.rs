@@ -14,7 +14,7 @@ use rootline_protocol::{Error, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Attempt, Class, Request, Store};
+use super::{Attempt, Class, Request, Store, is_full};
 use crate::base::Trace;
 use crate::base::limits::{PROMPT, percent};
 use crate::base::metrics::Verb;
@@ -56,11 +56,16 @@ impl Exchange {
 
 impl Store {
     pub async fn takes_writes(&self) -> bool {
-        self.reads_back_within(Beat(0).encode(), LONGEST_PROBE).await.is_some()
+        self.reads_back_within(Beat(0).encode(), LONGEST_PROBE).await.is_ok()
+    }
+
+    /// A store that is full has not, nor one that answers each request by its deadline.
+    pub async fn has_stalled(&self) -> bool {
+        self.reads_back_within(Beat(0).encode(), 2 * LONGEST_PROBE).await.is_err_and(|error| !is_full(&error))
     }
 
     /// Whether this node reads what it has written, if it can do both in `time`.
-    pub(super) async fn reads_back_within(&self, probe: Bytes, time: Duration) -> Option<bool> {
+    pub(super) async fn reads_back_within(&self, probe: Bytes, time: Duration) -> Result<bool> {
         let path = self.scratch_key();
         let check = async {
             let write = || self.clone().put(path.clone(), probe.clone(), PutMode::Create);
@@ -70,7 +75,8 @@ impl Store {
                 self.0.traffic.run(read, || self.clone().get(path.clone(), None, Trace::default())).await?;
             Ok::<_, Error>(found.is_some_and(|found| found.bytes == probe))
         };
-        let is_right = timeout(time, check).await.ok().and_then(Result::ok);
+        let is_right =
+            timeout(time, check).await.unwrap_or_else(|_| Err(Error::unavailable("the probe is late")));
         let store = self.clone();
         self.runtime().spawn(async move { store.delete(&[path]).await });
         is_right

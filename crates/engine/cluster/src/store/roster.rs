@@ -135,11 +135,15 @@ impl Store {
         match load().await {
             Err(error) if error.code == Code::Corrupt => {
                 let probe = Beat(0).encode().iter().copied().cycle().take(LONG_PROBE_BYTES).collect();
-                // guard probe-before-a-damaged-roster: `!= Some(true)` -> `== None`
-                if self.reads_back_within(probe, LONGEST_PROBE).await != Some(true) {
+                // guard probe-before-a-damaged-roster: `!= Ok(true)` -> `.is_err()`
+                if self.reads_back_within(probe, LONGEST_PROBE).await != Ok(true) {
                     return Err(error);
                 }
-                let Some(broken) = self.find_broken(&path).await? else { return load().await };
+                let Some(broken) = self.find_broken(&path).await? else {
+                    // guard upgrades-stop-sleepers (formats): drop
+                    self.stop_if_upgraded(&path).await?;
+                    return load().await;
+                };
                 tracing::warn!("{path} is damaged, and counts as lost");
                 Ok(Found { key, roster: StoredRoster::default(), mode: broken.unchanged })
             }

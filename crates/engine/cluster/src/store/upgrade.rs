@@ -24,8 +24,7 @@ type EarlierRoster = (StoredRoster, Examined<(bool, Bytes)>);
 pub async fn refuse_beside_another_release(environment: Environment) -> Result<()> {
     let (runtime, settings) = (Runtime::new(&environment), Settings::for_command(1 << 30));
     let store = Store::new(environment.store, environment.stripes, runtime, &settings, Role::Ingest);
-    let found = store.examine(&ROSTER.into(), |bytes| StoredRoster::is_of_later_format(&bytes)).await?;
-    if matches!(found.content, Ok(true)) {
+    if store.has_later_format(&ROSTER.into()).await? {
         return Err(Code::Conflict.error(
             "this store is in a later format, which this command would take for damage; use the nodes' release of it",
         ));
@@ -45,6 +44,23 @@ impl Store {
             self.replace(&ROSTER.into(), found, empty.encode()).await?;
         }
         Ok(())
+    }
+
+    /// For a node that cannot read the roster. One that was paused through an upgrade would take sound trees for damaged.
+    #[boxed]
+    pub(super) async fn stop_if_upgraded(&self, roster: &Path) -> Result<()> {
+        if !self.has_later_format(roster).await? {
+            return Ok(());
+        }
+        let cause = "a later release has upgraded this store, and this program cannot read what it writes; use that release";
+        self.runtime().stop(Error::unavailable(cause));
+        // Final, or a node that starts would wait for ever.
+        Err(Code::Conflict.error(cause))
+    }
+
+    async fn has_later_format(&self, roster: &Path) -> Result<bool> {
+        let found = self.examine(roster, |bytes| StoredRoster::is_of_later_format(&bytes)).await?;
+        Ok(matches!(found.content, Ok(true)))
     }
 
     /// The roster, if it is of an earlier format. Fails if somebody still rewrites it. A paused node does not show.

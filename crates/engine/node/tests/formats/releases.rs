@@ -161,3 +161,23 @@ async fn nodes_and_commands_refuse_to_write_until_an_earlier_release_has_stopped
     refuse_beside_another_release(cluster.environment()).await.unwrap();
     start().await.unwrap();
 }
+
+/// As one that was paused through the next upgrade. It would call that release's trees `corrupt`.
+#[tokio::test(start_paused = true)]
+async fn a_node_stops_once_it_meets_the_roster_of_a_later_release() {
+    let cluster = Cluster::default();
+    let nodes = [cluster.start(Role::Ingest).await, cluster.start(Role::Query).await];
+    sleep(Duration::from_secs(10)).await;
+    let mut later = roster_of(&cluster).await.to_vec();
+    later.truncate(later.len() - 4);
+    later[4] += 1;
+    let later = rootline_engine_base::base::wire::frame(later);
+    cluster.environment().store.put(&ROSTER.into(), later.clone().into()).await.unwrap();
+    for node in nodes {
+        let cause = tokio::time::timeout(Duration::from_secs(30), node.stopped()).await.expect("it runs on");
+        assert!(cause.message.contains("later release"), "{cause}");
+    }
+    let start = Node::start(Role::Query, "http://query".into(), cluster.environment(), Settings::tiny());
+    assert!(start.await.is_err_and(|refusal| !refusal.is_retryable()));
+    assert_eq!(roster_of(&cluster).await, later);
+}

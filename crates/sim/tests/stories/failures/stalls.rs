@@ -1,6 +1,7 @@
 //! The store stalls for longer than a request may take. That ends no log, unless the stall is one owner's or one log's, or the
 //! store comes back as an older copy.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use prometheus_client::registry::Registry;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Role};
 use rootline_sim::layout::{Object, SlotKey};
+use rootline_sim::workload::read_back;
 use rootline_sim::world::{Mishap, Network, Request, SlowKeys, Trap, World};
 use rootline_sim::{Cluster, Tree, persist};
 use tokio::time::{Instant, timeout};
@@ -287,5 +289,101 @@ fn a_receipt_is_not_repeated_into_a_copy_that_lacks_its_epoch() {
         let stall = world.store.trap_all(Mishap::Error, |request| request.writes(Object::FolderSlot));
         let copy = Backup::of(&pen.tree);
         assert_kept_out(&mut pen, stall, copy).await;
+    });
+}
+
+/// A call whose outcome does not matter.
+fn send_off<T: Send + 'static, F>(cluster: &Cluster, via: &str, request: impl FnOnce(Node) -> F)
+where
+    F: Future<Output = rootline_protocol::Result<T>> + Send + 'static,
+{
+    let (process, node) = cluster.world.network.listener(via).unwrap();
+    let request = request(node);
+    cluster.world.spawn(async move { process.call(request).await.map(drop) });
+}
+
+/// The tree `other` is dropped while a check of its first piece waits. The store passes a new probe before
+/// it lets the slot of `main` go.
+#[test]
+fn a_stalled_owner_gives_no_tree_the_final_error_of_another() {
+    // About one seed in four meets the moment.
+    stories(0..32, |world| async move {
+        let mut pen = quiet_pen(&world).await;
+        let (cluster, mut bystander) = (pen.tree.cluster.clone(), Pen::start(&pen.tree, 5).await);
+        Tree::create(&cluster, "other", 1).await;
+        let receipt = world.store.trap_all(Mishap::Error, |request| request.writes(Object::FolderSlot));
+        send_off(&cluster, "ingest-0", |node| async move { node.open_stream("other").await });
+        receipt.sprung().await;
+        let closing = hold(&world, "query-0", |request| request.concerns(Object::Manifest));
+        send_off(&cluster, "query-0", |node| async move { node.drop_tree("other", None).await });
+        closing.sprung().await;
+
+        let slot = hold(&world, "ingest-0", |request| request.writes(Object::Slot));
+        let (end, doomed) = (world.now() + Duration::from_secs(20), Mutex::new(BTreeSet::new()));
+        let clock = Arc::downgrade(&world);
+        // A probe that began in the stall fails, however often it is repeated.
+        let _stall = world.store.trap_all(Mishap::Error, move |request| {
+            let is_stalled = clock.upgrade().is_some_and(|world| world.now() < end);
+            let mut doomed = doomed.lock();
+            doomed.extend((is_stalled && request.writes(Object::Probe)).then(|| request.key.clone()));
+            request.is_write() && (is_stalled || doomed.contains(&request.key))
+        });
+        let _waiting = pen.attempt("ingest-0", 1);
+        wait(20.0).await;
+        receipt.release();
+        let (ids, mut appends) = (bystander.number(1), Vec::new());
+        for _ in 0..1000 {
+            let (tree, ids) = (pen.tree.clone(), ids.clone());
+            appends.push(world.spawn(async move { tree.append("ingest-0", ids).await }));
+            wait(0.01).await;
+        }
+        slot.release();
+        join_all(appends).await;
+        bystander.send(ids).await;
+    });
+}
+
+/// A failed check of one tree may end the log, but the other trees' appends go on in the next.
+#[test]
+fn a_descriptor_that_is_damaged_in_a_stall_costs_other_trees_no_append() {
+    story(|world| async move {
+        let mut pen = quiet_pen(&world).await;
+        let cluster = pen.tree.cluster.clone();
+        let mut other = Pen::open(&Tree::create(&cluster, "other", 1).await, "query-0").await;
+        other.tree.grow_to(2).await;
+        other.tree.describe("ingest-0").await.unwrap();
+        let stall = world.store.trap_all(Mishap::Error, Request::is_write);
+        let ids = other.number(1);
+        let batch = other.tree.model.lock().batch(ids);
+        send_off(&cluster, "ingest-0", |node| async move { node.append("other", batch).await });
+        let end = async {
+            wait(3.0).await;
+            world.store.bucket.lock().damage("catalog/other", |bytes| bytes[9] ^= 1);
+            wait(17.0).await;
+            stall.release();
+            Instant::now()
+        };
+        let (_, ended) = tokio::join!(biased; pen.write(5), end);
+        assert!(ended.elapsed() < Duration::from_secs(12), "{:?}", ended.elapsed());
+        read_back(&pen.tree).await;
+    });
+}
+
+#[test]
+fn a_check_that_has_met_a_stall_passes_on_a_store_that_stays_slow() {
+    story(|world| async move {
+        let mut pen = quiet_pen(&world).await;
+        wait(3.0).await;
+        let stall = world.store.trap_all(Mishap::Error, |request| {
+            request.concerns(Object::Manifest) || request.concerns(Object::Probe)
+        });
+        let (tree, ids) = (pen.tree.clone(), pen.number(1));
+        let slow_down = async {
+            wait(9.0).await;
+            world.store.faults.lock().slow_keys =
+                Some(SlowKeys { one_in: 1, salt: 0, delay: Duration::from_millis(5500) });
+            stall.release();
+        };
+        tokio::join!(biased; persist(|| tree.append("ingest-0", ids.clone())), slow_down).0.unwrap();
     });
 }

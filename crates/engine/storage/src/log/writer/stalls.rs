@@ -10,6 +10,8 @@
 //! | passed at once | has no reply, as on a slow link | after [`LONGEST_WAIT`] |
 //! | passed after a stall | | after [`LONGEST_WAIT`] |
 //!
+//! A store that says that it is full passes the probe.
+//!
 //! A stall may be this node's alone. The coordinator sees that, and the heirs then fence the log.
 
 use std::time::Duration;
@@ -24,6 +26,11 @@ use crate::store::{Store, had_no_reply, is_full};
 
 /// From a probe that has passed. The attempt that ends after this is the last that an append could wait for.
 const LONGEST_WAIT: Duration = percent(COMMAND_DEADLINE, 50);
+
+/// A final error is an answer, and is about one tree. That of a stall is shown to the writers of all.
+fn may_be_a_stall(error: &Error) -> bool {
+    error.is_retryable() && !is_full(error)
+}
 
 pub(super) struct Stalls {
     store: Store,
@@ -69,7 +76,7 @@ impl Stalls {
             loop {
                 let began = Instant::now();
                 let error = match request().await {
-                    Err(error) if began.elapsed() >= self.deadline && !is_full(&error) => error,
+                    Err(error) if began.elapsed() >= self.deadline && may_be_a_stall(&error) => error,
                     outcome => return outcome,
                 };
                 // guard stalls-end-no-log: `works_since()` -> `$.or(Some(first - LONGEST_WAIT))`
@@ -104,7 +111,7 @@ impl Stalls {
     async fn probe(&self) -> bool {
         let probe = |_| {
             let store = self.store.clone();
-            async move { Ok(store.takes_writes().await) }
+            async move { Ok(!store.has_stalled().await) }
         };
         let has_passed = self.probes.any(self.store.runtime(), &Trace::default(), probe).await == Ok(true);
         self.last.lock().take_if(|_| has_passed);
