@@ -15,18 +15,26 @@ proxy = Proxy(small_cluster().url("store0"))
 url = Node("ingest", "s3://own", proxy.url).url
 chain = Chain(url, "t").grow(3)
 time.sleep(3)  # After a silence, a piece reads the manifest.
-request = ["POST", "/v1/trees/t/nodes", {"nodes": [node(chain.first + 3, chain.first + 2, ("log", "x"))]}]
+saved = 3
+
+
+def next_append():
+    id = chain.first + saved
+    return "POST", "/v1/trees/t/nodes", {"nodes": [node(id, id - 1, ("log", "x"))]}
+
+
 if not CONTROL:
     proxy.answer = lambda _, path, __: STALLED if "manifest" in path or "probes/" in path else None
-    assert call(url, *request, timeout=9)[0] != 200
+    assert call(url, *next_append(), timeout=9)[0] != 200
 
 proxy.answer = lambda method, *_: FULL if method == "PUT" else None
 began, body = time.time(), b""
 while b"is full" not in body and time.time() - began < 30:
-    status, body, _ = call(url, *request)
+    status, body, _ = call(url, *next_append())
     print(f"after {time.time() - began:.0f} s: {status} {body[:130]}")
+    saved += status == 200  # The waiting append had its slot before the store was full.
 took = time.time() - began
 proxy.answer = lambda *_: None
-must(url, *request)
-assert counted(url, "t") == 4
+must(url, *next_append())
+assert counted(url, "t") == saved + 1
 verdict(took > 30, f"for {took:.0f} s, no error said that the store is full")
