@@ -11,7 +11,7 @@ All three are in `log/writer/stalls.rs`, and are new since 0.9.0.
 |---|---|---|---|
 | A tree is dropped while a check of its piece waits out a stall, and another tree's slot is still held | An append to the sound tree got the **final** error "there is no tree named other". That ends a writer, and shows it another tree's name | An attempt includes its wait for the store, so any answer came "after the deadline", and was kept as the stall's error for all callers | Only a retryable error can be a stall's. `a_stalled_owner_gives_no_tree_the_final_error_of_another` |
 | The store comes back full | Each append hung for 28 s and named no cause, until there was room. 0.9.0 named it after 7 s | [A reader's suspicion](checks-of-0.10.0.md#four-late-changes-to-the-engine-only-read) | A store that says that it is full has not stalled. `log/store_that_comes_back_full_holds_appends` |
-| The store comes back with 5.5 s for each request | Nothing was saved in 71 s. 0.9.0 saved the append after 66 s | The same suspicion, with [waiting_check.py](stalls-on-processes/waiting_check.py) | The probe has time for two requests that each meet their deadline. `a_check_that_has_met_a_stall_passes_on_a_store_that_stays_slow` |
+| The store comes back with 5.5 s for each request | Nothing was saved in 71 s. 0.9.0 saved the append after 66 s | The same suspicion, with [waiting_check.py](stalls-on-processes/waiting_check.py) | The probe has time for two requests that each meet their deadline, and the script's append is saved after 29 s. `a_check_that_has_met_a_stall_passes_on_a_store_that_stays_slow` |
 
 The first needs a moment of about 10 ms, between the check's answer and the next probe. The story's first version met it with one seed of 60. It now lets each probe fail that began in the stall, and has 32 seeds.
 
@@ -44,3 +44,5 @@ The two runs behind the proxy had first had the others' load, which that proxy c
 
 In the first run, three logs were fenced by other nodes as the slow stall and the late writes ended. No member was suspended. The checker was growing, closing and dropping trees meanwhile.
 My guess was `ask_to_release`, which waits only 2 s for an owner once the roster is no longer renewed and that owner has not been heard. But a story that grew a tree as the store stalled showed a fence with about one seed in 24, and one that dropped a tree with one in 16. Neither was kept.
+
+`stored/two_repairs_undo_each_other` missed its 30 s in both runs after these fixes, with a development build at a load of over 120. In the second, one repair had ended with a sound tree. No build without the fixes was run beside it.
