@@ -13,9 +13,12 @@ mod output;
 use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use rootline_protocol::sql::messages;
+#[cfg(feature = "sql")]
+use rootline_sql::serve_parent as evaluate_sql;
 
 use commands::{
-    bugs, causes, compare, copy, counts, demo, export, find, inspect, outcomes, path, retention, status,
+    bugs, causes, compare, copy, counts, demo, export, find, inspect, outcomes, path, retention, sql, status,
     trees, up,
 };
 use connection::{Connected, Leading};
@@ -52,6 +55,8 @@ enum Command {
     Children(Connected<find::ChildrenArgs>),
     /// Count events by kind or by body, with each group's shallowest and newest node
     Counts(Connected<counts::Args>),
+    /// Answer an SQL query, with windows along the tree's paths
+    Sql(Connected<sql::Args>),
     /// Group a tree's crashes into bugs, and say which are new
     Bugs(Connected<bugs::Args>),
     /// Name the earlier faults that predict a bug
@@ -117,6 +122,7 @@ impl Command {
             Command::Paths(command) => command.run(leading, path::union).await,
             Command::Children(command) => command.run(leading, find::children).await,
             Command::Counts(command) => command.run(leading, counts::run).await,
+            Command::Sql(command) => command.run(leading, sql::run).await,
             Command::Bugs(command) => command.run(leading, bugs::run).await,
             Command::Causes(command) => command.run(leading, causes::run).await,
             Command::Mark(command) => command.run(leading, bugs::mark).await,
@@ -153,6 +159,9 @@ fn print_completions(shell: clap_complete::Shell) -> anyhow::Result<()> {
 }
 
 fn main() -> ExitCode {
+    if std::env::args_os().skip(1).eq([messages::ARGUMENT]) {
+        return exit::report(evaluate_sql().map_err(Into::into));
+    }
     let matches = Cli::command().get_matches();
     let parsed = Leading::refuse_repeats(&matches).and_then(|()| Cli::from_arg_matches(&matches));
     let Cli { leading, command } = parsed.unwrap_or_else(|error| error.format(&mut Cli::command()).exit());
@@ -177,6 +186,15 @@ fn main() -> ExitCode {
         outcome if is_server => end_server(outcome),
         outcome => outcome,
     }))
+}
+
+/// Tells the node that has started this process that there is no SQL.
+#[cfg(not(feature = "sql"))]
+fn evaluate_sql() -> std::io::Result<()> {
+    use std::io::Write;
+    let refusal = rootline_protocol::Code::BadRequest.error("this node was built without the feature `sql`");
+    let end = messages::Request::End(messages::Ending::Failed(refusal));
+    std::io::stdout().write_all(&messages::frame(&end))
 }
 
 /// Waits neither for tasks that are still running nor for a log that nobody reads.

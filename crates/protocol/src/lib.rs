@@ -28,6 +28,7 @@ mod retention;
 mod rules;
 mod scope;
 mod signature;
+pub mod sql;
 mod surveys;
 pub mod varint;
 

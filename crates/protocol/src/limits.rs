@@ -20,6 +20,8 @@ pub const PARTITIONS: u16 = 512;
 pub const SEARCH_PAGE_NODES: usize = 100_000;
 pub const COMMON_ANCESTOR_IDS: usize = 1000;
 pub const HELD_PATHS: usize = 8;
+/// Of a query's text.
+pub const SQL_BYTES: usize = 256 << 10;
 pub const REGEX_BYTES: usize = 4096;
 /// Of a regular expression once it is compiled.
 pub const COMPILED_REGEX_BYTES: usize = 1 << 20;

@@ -16,6 +16,7 @@ mod reread;
 mod routes;
 mod serve;
 mod server;
+mod sql_process;
 mod store;
 mod telemetry;
 mod tokens;

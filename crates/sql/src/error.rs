@@ -8,10 +8,10 @@ use std::time::Duration;
 use datafusion::common::DataFusionError;
 use datafusion::sql::sqlparser::tokenizer::Span;
 
+use rootline_protocol::sql::NARROW_IT;
+
 use crate::statement::only_call;
 use crate::{Limits, SnapshotError};
-
-const NARROW_IT: &str = "Narrow it with WHERE kind IN (…) or under(ID), or ask for fewer rows";
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum Error {

@@ -8,10 +8,17 @@
 //!                                           │                 │
 //!                                Snapshot::ancestors       tables ──► Snapshot::parts, Snapshot::read
 //! ```
+//!
+//! A node runs each query in a child `process`, whose snapshot is the node itself.
+
+#![cfg(feature = "datafusion")]
 
 mod error;
+mod hints;
 mod json;
+mod process;
 mod query;
+mod render;
 mod snapshot;
 mod statement;
 mod tables;
@@ -19,5 +26,9 @@ mod window;
 
 pub use datafusion::arrow;
 pub use error::{Error, Place};
+pub use process::serve_parent;
 pub use query::{Answer, Limits, query};
-pub use snapshot::{Column, NodeId, Part, Scan, Snapshot, SnapshotError, Table, Within};
+pub use render::render;
+pub use rootline_protocol::NodeId;
+pub use rootline_protocol::sql::{Column, Hints, Scan, Table, Within};
+pub use snapshot::{Part, Snapshot, SnapshotError};

@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::num::NonZeroUsize;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use datafusion::arrow::array::RecordBatch;
@@ -18,7 +19,7 @@ use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser::Statement;
 use futures::{FutureExt, TryStreamExt};
 
-use crate::{Error, Snapshot, json, statement, tables, window};
+use crate::{Error, Snapshot, hints, json, statement, tables, window};
 
 /// These make a value of any size from a number, and DataFusion does not count that memory.
 const UNBOUNDED_FUNCTIONS: [&str; 9] = [
@@ -35,7 +36,7 @@ const UNBOUNDED_FUNCTIONS: [&str; 9] = [
 
 /// Parsing and planning recurse, and twenty nested subqueries overflow the 2 MiB of a thread in an unoptimised build.
 /// Only the pages that are touched take memory.
-const STACK_BYTES: usize = 64 << 20;
+pub(crate) const STACK_BYTES: usize = 64 << 20;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -56,7 +57,8 @@ pub struct Answer {
 /// Gives the whole answer or an error. The work runs on the current runtime, and stops when the future is dropped.
 pub async fn query(snapshot: Arc<dyn Snapshot>, text: &str, limits: Limits) -> Result<Answer, Error> {
     let mut answer = Box::pin(answer(snapshot, text, &limits));
-    let answer = poll_fn(|context| stacker::grow(STACK_BYTES, || answer.poll_unpin(context)));
+    let answer =
+        poll_fn(|context| stacker::maybe_grow(STACK_BYTES, STACK_BYTES, || answer.poll_unpin(context)));
     let answer = AssertUnwindSafe(answer).catch_unwind();
     match tokio::time::timeout(limits.time, answer).await {
         Ok(Ok(answer)) => answer.map_err(|error| Error::of_datafusion(&error, text, &limits)),
@@ -69,7 +71,8 @@ async fn answer(snapshot: Arc<dyn Snapshot>, text: &str, limits: &Limits) -> Res
     let mut statement = statement::parse(text)?;
     let calls = window::mark(&mut statement)?;
     let session = session(snapshot.clone(), calls.clone(), limits)?;
-    tables::bind(&mut statement, &session, &snapshot)?;
+    let seq_only_orders = Arc::default();
+    tables::bind(&mut statement, &session, &snapshot, &seq_only_orders)?;
     let plan = session.state().statement_to_plan(Statement::Statement(Box::new(statement))).await;
     let plan = plan.map_err(|error| window::explain(error, &calls))?;
     SQLOptions::new()
@@ -77,6 +80,7 @@ async fn answer(snapshot: Arc<dyn Snapshot>, text: &str, limits: &Limits) -> Res
         .with_allow_dml(false)
         .with_allow_statements(false)
         .verify_plan(&plan)?;
+    seq_only_orders.store(hints::seq_only_orders(&plan)?, Relaxed);
 
     let mut stream = session.execute_logical_plan(plan).await?.execute_stream().await?;
     let memory = MemoryConsumer::new("answer").register(&session.runtime_env().memory_pool);

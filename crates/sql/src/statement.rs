@@ -12,10 +12,10 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use rootline_protocol::limits::SQL_BYTES;
 
 use crate::{Error, Place};
 
-const MOST_BYTES: usize = 256 << 10;
 /// Values and commas are not counted, so that a list may be long. This bounds a chain such as `1 + 1 + …`, which the
 /// parser builds without recursion, but which is dropped with it.
 const MOST_WORDS: usize = 4000;
@@ -83,8 +83,8 @@ pub fn normalized(name: &Ident) -> String {
 
 /// Without spaces and comments.
 fn tokens(text: &str) -> Result<Vec<TokenWithSpan>, Error> {
-    if text.len() > MOST_BYTES {
-        return Err(Error::invalid(format!("a query may have {} KiB at most", MOST_BYTES >> 10), None));
+    if text.len() > SQL_BYTES {
+        return Err(Error::invalid(format!("a query may have {} KiB at most", SQL_BYTES >> 10), None));
     }
     let text = text.strip_prefix('\u{feff}').unwrap_or(text);
     let mut tokens = Tokenizer::new(&GenericDialect, text).tokenize_with_location().map_err(|error| {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
@@ -19,16 +20,23 @@ use datafusion::sql::sqlparser::ast::{
     VisitMut, VisitorMut,
 };
 use futures::{StreamExt, TryStreamExt, stream};
+use rootline_protocol::sql::schema_of;
 
-use crate::snapshot::schema_of;
 use crate::statement::normalized;
-use crate::{Error, NodeId, Part, Place, Scan, Snapshot, Table, Within};
+use crate::{Error, Hints, NodeId, Part, Place, Scan, Snapshot, Table, Within, hints};
 
 /// Registers the tables that the statement reads, and refuses others while their place is known.
 ///
 /// Each call such as `under(2)` becomes a table of that name. As a table function it would be named `under()`, and
 /// DataFusion takes scans with one name for equal: it gave one subquery's count for another's.
-pub fn bind(statement: &mut Statement, session: &SessionContext, snapshot: &Arc<dyn Snapshot>) -> Result<()> {
+///
+/// `seq_only_orders` is set later, once there is a plan.
+pub fn bind(
+    statement: &mut Statement,
+    session: &SessionContext,
+    snapshot: &Arc<dyn Snapshot>,
+    seq_only_orders: &Arc<AtomicBool>,
+) -> Result<()> {
     let whole = [("nodes", Table::Nodes), ("events", Table::Events)];
     let tables = whole.map(|(name, table)| (name.into(), (table, Within::Tree))).into();
     let mut binder = Binder { tables, defined: BTreeSet::new() };
@@ -38,7 +46,12 @@ pub fn bind(statement: &mut Statement, session: &SessionContext, snapshot: &Arc<
     for (name, (table, within)) in binder.tables {
         session.register_table(
             TableReference::bare(name),
-            Arc::new(Rows { snapshot: snapshot.clone(), table, within }),
+            Arc::new(Rows {
+                snapshot: snapshot.clone(),
+                table,
+                within,
+                seq_only_orders: seq_only_orders.clone(),
+            }),
         )?;
     }
     Ok(())
@@ -106,6 +119,7 @@ struct Rows {
     snapshot: Arc<dyn Snapshot>,
     table: Table,
     within: Within,
+    seq_only_orders: Arc<AtomicBool>,
 }
 
 #[async_trait]
@@ -122,6 +136,9 @@ impl TableProvider for Rows {
         let support = |filter: &&Expr| match Kinds::of(filter) {
             Some(Kinds { is_exact: true, .. }) => TableProviderFilterPushDown::Exact,
             Some(_) => TableProviderFilterPushDown::Inexact,
+            None if hints::ids(filter).is_some() || hints::text(filter).is_some() => {
+                TableProviderFilterPushDown::Inexact
+            }
             None => TableProviderFilterPushDown::Unsupported,
         };
         Ok(filters.iter().map(support).collect())
@@ -140,6 +157,15 @@ impl TableProvider for Rows {
             within: self.within,
             kinds: filters.iter().filter_map(Kinds::of).map(|kinds| kinds.names).reduce(|a, b| &a & &b),
             columns: projection.map_or(all.to_vec(), |wanted| wanted.iter().map(|&at| all[at]).collect()),
+            hints: Hints {
+                ids: filters.iter().filter_map(hints::ids).reduce(|a, b| &a & &b),
+                contains: filters
+                    .iter()
+                    .filter_map(hints::text)
+                    .max_by_key(|text| text.len())
+                    .map(String::from),
+                seq_only_orders: self.seq_only_orders.load(Relaxed),
+            },
         });
         let (parts, schema) = (self.snapshot.parts(&scan).await.map_err(Error::Snapshot)?, scan.schema());
         let readers = parts.len().clamp(1, session.config().target_partitions());

@@ -14,6 +14,7 @@ pub mod inspect;
 pub mod outcomes;
 pub mod path;
 pub mod retention;
+pub mod sql;
 pub mod status;
 pub mod trees;
 pub mod up;

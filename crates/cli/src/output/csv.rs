@@ -71,6 +71,23 @@ pub fn rows(rows: &Rows, shape: &Shape, is_terminal: bool) -> Vec<u8> {
     out.bytes
 }
 
+/// Any other row. `None` is an empty cell, and an empty text is in quotes.
+pub fn line(cells: impl Iterator<Item = Option<impl AsRef<str>>>, is_terminal: bool) -> Vec<u8> {
+    let mut line = Cells { bytes: Vec::new(), is_terminal };
+    for (at, cell) in cells.enumerate() {
+        if at > 0 {
+            line.comma();
+        }
+        match cell.as_ref().map(AsRef::as_ref) {
+            None => &mut line,
+            Some("") => line.raw(b"\"\""),
+            Some(text) => line.name(text.as_bytes()),
+        };
+    }
+    line.raw(b"\n");
+    line.bytes
+}
+
 /// A spreadsheet may also split at `;` or a tab, and run what follows as a formula. CSV libraries do not quote those.
 fn needs_quotes(text: &[u8]) -> bool {
     text.iter().fold(false, |needs, byte| needs | matches!(byte, b',' | b';' | b'\t' | b'"' | b'\r' | b'\n'))

@@ -30,16 +30,16 @@ impl OutputArgs {
 
     /// `ids`: text also shows each node's id and key.
     pub fn open(&self, shape: Shape, ids: bool) -> Result<NodeWriter> {
+        let out = self.draft()?;
+        let lines = if self.file().is_some() { EventLines::default() } else { EventLines::for_stdout() };
+        Ok(NodeWriter::new(out, self.format(), shape, EventLines { ids, ..lines }, self.is_terminal()))
+    }
+
+    pub fn draft(&self) -> Result<Draft> {
         let is_garbled = self.format() == NodeFormat::Parquet && self.is_terminal();
         ensure!(!is_garbled, "Parquet is not for a terminal; add --output FILE");
-        let (out, lines) = match self.file() {
-            None => (Draft::of_stdout()?, EventLines::for_stdout()),
-            Some(path) => {
-                let draft = refuse_compressed(path).and_then(|()| Draft::create(path));
-                (draft.with_context(|| self.failure())?, EventLines::default())
-            }
-        };
-        Ok(NodeWriter::new(out, self.format(), shape, EventLines { ids, ..lines }, self.is_terminal()))
+        let Some(path) = self.file() else { return Draft::of_stdout() };
+        refuse_compressed(path).and_then(|()| Draft::create(path)).with_context(|| self.failure())
     }
 
     /// For nodes that are all at hand.

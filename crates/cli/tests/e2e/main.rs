@@ -26,5 +26,7 @@ mod pruned;
 mod reads;
 mod real_trees;
 mod retention;
+#[cfg(feature = "sql")]
+mod sql;
 mod support;
 mod trees;

@@ -85,6 +85,6 @@ fn check_parents(rows: &Rows) -> Result<()> {
     }
 }
 
-fn not_whole(why: impl std::fmt::Display) -> Error {
+pub(crate) fn not_whole(why: impl std::fmt::Display) -> Error {
     Error::unavailable(format!("the reply is not whole: {why}"))
 }

@@ -48,6 +48,8 @@ pub(crate) struct Request {
     pub target: String,
     /// Of the body, if there is one.
     pub format: Format,
+    /// The body is a query's text instead.
+    pub is_sql: bool,
     /// Of the reply.
     pub accepted: Format,
     pub body: Bytes,
@@ -72,6 +74,7 @@ impl Request {
             method,
             target: target.into(),
             format: Format::Json,
+            is_sql: false,
             accepted: Format::Json,
             body: Bytes::new(),
             is_quick: true,
@@ -295,8 +298,9 @@ impl Transport {
         if request.body.is_empty() {
             sent.headers_mut().insert(http::header::TE, HeaderValue::from_static("trailers"));
         } else {
-            sent.headers_mut()
-                .insert(CONTENT_TYPE, HeaderValue::from_static(request.format.media_type_of_batch()));
+            let media_type =
+                if request.is_sql { "application/sql" } else { request.format.media_type_of_batch() };
+            sent.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(media_type));
         }
 
         let upload = Duration::from_secs(request.body.len() as u64 / SLOW_UPLOAD_BYTES_PER_S);

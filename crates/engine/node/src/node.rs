@@ -460,6 +460,13 @@ impl Node {
         self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
+    /// Lets `evaluate` answer an SQL query from the tables of one snapshot.
+    #[boxed]
+    pub async fn sql(&self, tree: &str, evaluate: across::Evaluate<'_>) -> Result<Vec<Bytes>> {
+        let ask = |tree| across::sql(&self.0.queries, tree, evaluate);
+        self.query(tree, Freshness::All, &Trace::default(), ask).await
+    }
+
     /// Each of `kinds` that the tree has never seen, with the nearest ones that it has.
     #[boxed]
     pub async fn unknown_kinds(

@@ -137,6 +137,11 @@ pub async fn receive_question(permit: &mut Permit, body: Body) -> Result<Bytes> 
     Arrival::new(body, limits::UNION_REQUEST_BYTES, "ask for fewer paths").collect(charge).await
 }
 
+pub async fn receive_sql(permit: &mut Permit, body: Body) -> Result<Bytes> {
+    let charge = |size| permit.resize(query_places(PARSED_GROWTH * size));
+    Arrival::new(body, limits::SQL_BYTES, "send a shorter query").collect(charge).await
+}
+
 /// An append also holds its own state and its connection's buffers, which grow with the body up to a limit.
 /// Beside a body of 1 MiB they no longer matter.
 fn with_overhead(size: usize) -> usize {

@@ -10,7 +10,7 @@ mod pool;
 use std::hash::{Hash, Hasher};
 use std::time::Duration;
 
-pub use bodies::{Bodies, receive_question};
+pub use bodies::{Bodies, receive_question, receive_sql};
 pub use pool::{PEERS, Permit, Pool, PoolMetrics};
 pub use rootline_engine::Caller;
 use xxhash_rust::xxh3::Xxh3Default;

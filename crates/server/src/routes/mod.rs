@@ -18,6 +18,7 @@ mod queries;
 mod refusal;
 mod repeats;
 mod retention;
+mod sql;
 mod trees;
 mod unread;
 mod web;
@@ -74,6 +75,7 @@ fn api(role: Role) -> OpenApiRouter<Arc<App>> {
         .routes(routes!(across::counts))
         .routes(routes!(across::outcomes))
         .routes(routes!(across::paths))
+        .routes(routes!(sql::sql))
         .routes(routes!(bugs::bugs))
         .routes(routes!(causes::causes))
         .routes(routes!(bugs::mark))

@@ -89,6 +89,7 @@ impl VisitorMut for Marker {
         }
         self.scopes.push(select.named_window.clone());
         select.projection.iter_mut().for_each(|item| _ = name_as_written(item));
+        name_a_window_in_qualify(select);
         ControlFlow::Continue(())
     }
 
@@ -272,4 +273,33 @@ fn alias_of(name: &Ident) -> WindowSpec {
 
 fn is_ours(window: &Ident) -> bool {
     matches!(normalized(window).as_str(), "path" | "subtree")
+}
+
+/// DataFusion refuses a `QUALIFY` that names no window, even if the `SELECT` has one. So it gets
+/// `AND (true OR window IS NULL)`, which the optimiser removes again.
+fn name_a_window_in_qualify(select: &mut Select) {
+    let has_window = |expr: &Expr| {
+        let stop = |expr: &Expr| match expr {
+            Expr::Function(ast::Function { over: Some(_), .. }) => ControlFlow::Break(()),
+            _ => ControlFlow::Continue(()),
+        };
+        visit_expressions(expr, stop).is_break()
+    };
+    let window = select.projection.iter().find_map(|item| match item {
+        SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } if has_window(expr) => {
+            Some(expr)
+        }
+        _ => None,
+    });
+    if let Some(window) = window
+        && let Some(condition) = select.qualify.take_if(|condition| !has_window(condition))
+    {
+        let join = |left, op, right| Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) };
+        let always = join(
+            Expr::value(Value::Boolean(true)),
+            BinaryOperator::Or,
+            Expr::IsNull(Box::new(window.clone())),
+        );
+        select.qualify = Some(join(condition, BinaryOperator::And, always));
+    }
 }

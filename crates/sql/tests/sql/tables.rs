@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rootline_sql::{Column, Error, Scan, Table, Within, query};
+use rootline_sql::{Column, Error, Hints, Scan, Table, Within, query};
 
 use crate::kit::{LIMITS, chain, check, rows, small};
 
@@ -68,8 +68,63 @@ async fn a_scan_reads_only_the_kinds_and_columns_that_are_needed() {
         let tree = small();
         rows(&tree, text).await;
         let kinds = kinds.map(|kinds| kinds.iter().map(|kind| kind.to_string()).collect());
-        let expected = Scan { table: Table::Events, within, kinds, columns: columns.to_vec() };
+        let hints = Hints { seq_only_orders: true, ..Hints::default() };
+        let expected = Scan { table: Table::Events, within, kinds, columns: columns.to_vec(), hints };
         assert_eq!(*tree.scans.lock().unwrap(), [expected], "{text}");
+    }
+}
+
+async fn hints_of(text: &str) -> Hints {
+    let tree = small();
+    rows(&tree, text).await;
+    tree.scans.lock().unwrap()[0].hints.clone()
+}
+
+#[tokio::test]
+async fn a_scan_is_told_the_ids_and_the_text_that_every_row_must_have() {
+    for (filter, ids, text) in [
+        ("id = 3", Some(&[3][..]), None),
+        ("id = '3' AND body LIKE 'a%long_er%'", Some(&[3]), Some("long")),
+        ("id IN (3, 18446744073709551615)", Some(&[3, u64::MAX]), None),
+        ("id IN (1, 2, 3, 4, 5) AND contains(body, 'a%')", Some(&[1, 2, 3, 4, 5]), Some("a%")),
+        ("body = 'boom'", None, Some("boom")),
+        ("id = 3 OR body LIKE '%a%'", None, None),
+        ("id NOT IN (1, 2, 3, 4, 5) AND body NOT LIKE '%a%'", None, None),
+        ("parent = 3 AND key LIKE '%a%' AND body ILIKE '%a%'", None, None),
+        (r"body LIKE '%a\%b%'", None, None),
+    ] {
+        let hints = hints_of(&format!("SELECT depth FROM events WHERE {filter}")).await;
+        let found = (hints.ids.map(Vec::from_iter), hints.contains);
+        assert_eq!((found.0.as_deref(), found.1.as_deref()), (ids, text), "{filter}");
+    }
+}
+
+#[tokio::test]
+async fn seq_is_exact_wherever_a_query_could_see_its_value() {
+    for (text, only_orders) in [
+        ("SELECT id, count(*) OVER path FROM events", true),
+        ("WITH e AS (SELECT id, seq, time FROM events) SELECT lag(time) OVER path FROM e", true),
+        ("SELECT max(n) FROM (SELECT *, count(*) OVER path AS n FROM events)", true),
+        ("SELECT * FROM events", false),
+        ("SELECT seq AS s FROM events", false),
+        ("SELECT s FROM (SELECT id, seq FROM events) AS e (id, s)", false),
+        ("SELECT s FROM events AS e (a, b, c, d, f, s, g, h, i, j)", false),
+        ("SELECT id FROM events WHERE seq = 1", false),
+        ("SELECT id FROM events ORDER BY seq", false),
+        ("SELECT count(*) FROM events GROUP BY seq", false),
+        ("SELECT sum(seq) OVER path FROM events", false),
+        ("SELECT count(*) FILTER (WHERE seq > 0) OVER path FROM events", false),
+        ("SELECT count(*) OVER (path PARTITION BY seq) FROM events", false),
+        ("SELECT count(*) FROM (SELECT DISTINCT seq FROM events)", false),
+        ("SELECT n FROM (SELECT 1 AS n UNION ALL SELECT seq FROM events)", false),
+        ("SELECT count(*) FROM (SELECT id, seq FROM events EXCEPT SELECT id, seq FROM under(2))", false),
+        ("SELECT count(*) FROM events a JOIN events b USING (seq)", false),
+        ("SELECT count(*) FROM (SELECT seq FROM events) a NATURAL JOIN (SELECT seq FROM under(2)) b", false),
+        ("SELECT id FROM nodes WHERE depth IN (SELECT seq FROM events)", false),
+        ("SELECT (SELECT seq FROM under(4)) AS s", false),
+        ("SELECT id FROM events e WHERE EXISTS (SELECT 1 FROM nodes WHERE depth = e.seq)", false),
+    ] {
+        assert_eq!(hints_of(text).await.seq_only_orders, only_orders, "{text}");
     }
 }
 

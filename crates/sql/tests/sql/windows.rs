@@ -13,6 +13,8 @@ async fn a_window_works_wherever_its_rows_keep_their_id() {
         ("SELECT count(*) OVER subtree FROM nodes ORDER BY depth LIMIT 1 OFFSET 0", "5"),
         ("SELECT DISTINCT count(*) OVER subtree FROM nodes ORDER BY count(*) OVER subtree", "1; 3; 5"),
         ("SELECT parent AS id, count(*) OVER PATH AS n FROM nodes QUALIFY n = 3", "2 3; 2 3"),
+        ("SELECT id, count(*) OVER path FROM events QUALIFY kind = 'pass' OR time = 8 ORDER BY id", "3 4; 4 3"),
+        ("SELECT row_number() OVER (ORDER BY time) + 1 AS n FROM events QUALIFY time = 8", "5"),
         ("SELECT count(*) OVER path, rank() OVER (ORDER BY id), count(*) OVER subtree FROM nodes WHERE id < 4 ORDER BY 2", "1 1 3; 2 2 2; 3 3 1"),
         ("SELECT count(kind) OVER path FROM events RIGHT JOIN nodes USING (id) ORDER BY 1", "1; 2; 2; 3; 3; 3; 4"),
         ("SELECT count(*) OVER subtree FROM (SELECT parent AS id FROM nodes WHERE depth > 0) ORDER BY 1", "2; 2; 4; 4"),

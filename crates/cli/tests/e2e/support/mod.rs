@@ -13,6 +13,8 @@ use tempfile::TempDir;
 use tokio::time::{Instant, sleep};
 
 pub use gateway::failing_gateway;
+#[cfg(feature = "sql")]
+pub use http::Reply;
 pub use http::{Http, chain, event, ids_of, node};
 pub use program::{Ended, PROGRAM, Program};
 

@@ -12,6 +12,8 @@ const PLACE_BYTES: u64 = 3 << 20;
 /// So many heavy queries keep a node busy while they wait for the store, unless it has more than twice the cores.
 const PLACES: u64 = 16;
 const PLACES_PER_TURN: u64 = 8;
+/// With less, a process could not even scan.
+const LEAST_PROCESS_BYTES: u64 = 32 << 20;
 /// A query may hold this much without asking, so that a small one never queues behind large ones.
 pub(super) const FREE_BYTES: usize = 128 << 10;
 
@@ -24,11 +26,15 @@ pub enum Class {
     Stream,
     /// A regular expression may take minutes on one event.
     Pattern,
+    /// It may read the tree many times, for minutes.
+    Sql,
 }
 
 /// What a query wants memory for. It may wait for one only while it holds none of a later one, so there is no deadlock.
 #[derive(Clone, Copy)]
 pub enum Need {
+    /// A process that evaluates SQL.
+    Process,
     /// What grows with the answer.
     Answer,
     /// What a heavy query works in, from its admission to its end.
@@ -54,8 +60,10 @@ pub enum Need {
 }
 
 pub struct Limits {
-    classes: [Arc<ClassLimits>; 4],
+    classes: [Arc<ClassLimits>; 5],
     pub largest_answer: u64,
+    /// What the process of an SQL query gets at first, and what it gets if that is too little.
+    pub process_bytes: [u64; 2],
 }
 
 pub(super) struct ClassLimits {
@@ -64,7 +72,7 @@ pub(super) struct ClassLimits {
     pub places: u64,
     pub place_bytes: usize,
     /// By [`Need`].
-    queues: [Queue; 11],
+    queues: [Queue; 12],
     /// The queries that have become too old for a refusal.
     pub old: Mutex<Vec<Weak<Standing>>>,
 }
@@ -76,6 +84,7 @@ impl Limits {
             let in_places = bytes * percent_in_places / 100;
             let places = (in_places / PLACE_BYTES).clamp(2, most_places);
             let mut shares = [Share::Percent(percent); _];
+            shares[Need::Process as usize] = Share::Percent(50);
             shares[Need::Answer as usize] = Share::Percent(percent_for_answers);
             shares[Need::Place as usize] = Share::Permits(places);
             shares[Need::LongWork as usize] = Share::Permits(places.div_ceil(PLACES_PER_TURN));
@@ -93,8 +102,10 @@ impl Limits {
                 class("scans", 33, 50, 10, most_places),
                 class("exports and unions of paths", 33, 33, 10, most_places),
                 class("queries with a regular expression", 12, 12, 4, most_places),
+                class("SQL queries", 25, 33, 6, most_places),
             ],
             largest_answer: (bytes / 7).max(4 << 20),
+            process_bytes: [bytes / 8, bytes / 2].map(|bytes| bytes.max(LEAST_PROCESS_BYTES)),
         }
     }
 

@@ -21,4 +21,5 @@ mod path_costs;
 mod properties;
 mod reads;
 mod repairs;
+mod sql;
 mod streaming;

@@ -195,13 +195,18 @@ async fn part(scan: Arc<Scan>, group: Arc<Group>, format: Format) -> Result<repl
     survey.part((bytes, format), now, again).await
 }
 
-/// It holds these nodes, which are in order. Until a tree is pruned, the first and last of each stream vouch for the rest.
+/// It holds these nodes, which are in order.
 async fn snapshot_with(tree: &Tree, ids: &[NodeId]) -> Result<Snapshot> {
+    refuse_unknown(tree, ids).await?;
+    tree.snapshot(&Trace::default()).await
+}
+
+/// The ids are in order. Until a tree is pruned, the first and last of each stream vouch for the rest.
+pub(super) async fn refuse_unknown(tree: &Tree, ids: &[NodeId]) -> Result<()> {
     let is_whole = tree.life().pruned.is_empty();
     let streams = ids.chunk_by(|&a, &b| is_whole && id::same_stream(a, b));
     let ends = streams.flat_map(|ids| [ids[0], ids[ids.len() - 1]]);
     let check = async |id| find(tree, id, &Trace::default()).await.map(drop);
     let checks = stream::iter(ends.dedup().collect_vec()).map(check).buffer_unordered(HEADS_IN_FLIGHT);
-    checks.boxed().try_collect::<()>().await?;
-    tree.snapshot(&Trace::default()).await
+    checks.boxed().try_collect().await
 }

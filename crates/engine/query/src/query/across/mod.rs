@@ -12,6 +12,8 @@
 //! that are in the right place: `line` finds where a hit's path leaves a given one, and `precursors` what comes
 //! earlier on it. Both remember what they learn about ancestors, which most hits share.
 //!
+//! `sql` lets another process scan the `tables` of one snapshot, and ask for the `nearest` ancestors among some nodes.
+//!
 //! `children` and `union` start from given nodes, and need no snapshot.
 
 mod census;
@@ -27,6 +29,7 @@ mod last_events;
 mod line;
 mod matches;
 mod memo;
+mod nearest;
 mod outcomes;
 mod page;
 mod pieces;
@@ -37,7 +40,9 @@ mod scan;
 mod search;
 mod sieve;
 mod sources;
+mod sql;
 mod survey;
+mod tables;
 mod token;
 mod turning_point;
 mod union;
@@ -54,5 +59,7 @@ pub use reply::Chunks;
 pub use scan::{Scan, Wanted};
 pub use search::search;
 pub use sources::{all_blocks, events_of};
+pub use sql::{Evaluate, Evaluator, sql};
 pub use survey::Survey;
+pub use tables::Tables;
 pub use union::union;

@@ -1,6 +1,7 @@
 //! Reads blocks in two steps: their heads, which say which nodes are wanted, and then those nodes' events. Where a
 //! file's excerpts are the shorter way, they stand in for both.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -43,6 +44,8 @@ pub enum Wanted {
     All,
     /// In order.
     Among(Vec<NodeId>),
+    /// Those of the blocks that have one of these kinds.
+    Near(BTreeSet<String>),
     ChildrenOf(NodeId),
     Under(Arc<Line>),
     NotCountedBy(Arc<Counter>),
@@ -73,6 +76,13 @@ enum Events {
     /// With what they decode to.
     Excerpts(Vec<(String, Bytes)>, usize),
     Blocks(Vec<StampedHead>),
+}
+
+impl Group {
+    /// None if excerpts stand in for them.
+    pub fn heads(&self) -> &[StampedHead] {
+        if let Events::Blocks(heads) = &self.events { heads } else { &[] }
+    }
 }
 
 impl Scan {
@@ -205,6 +215,9 @@ impl Scan {
         heads.retain(|block| !self.selector.matching_only || block.head.contents.has_any(kinds));
         match &self.wanted {
             Wanted::All | Wanted::NotCountedBy(_) => Ok(heads),
+            Wanted::Near(kinds) => {
+                Ok(heads.into_iter().filter(|block| block.head.contents.has_any(Some(kinds))).collect())
+            }
             Wanted::Among(ids) => {
                 let among = |block: StampedHead| {
                     let [start, end] = [block.head.ids().start, block.head.ids().end]

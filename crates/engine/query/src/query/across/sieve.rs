@@ -115,8 +115,7 @@ impl Sieve {
             );
             return Err(Code::TooLarge.error(message));
         }
-        // Not left to the scan's tasks, which hold memory while they wait.
-        self.subtree().await?;
+        self.prepare().await?;
         for (precursors, _) in &mut self.precursors {
             let filter = precursors.selector.filter.clone();
             let theirs = events_of(&snapshot.views, filter.kinds.as_ref());
@@ -145,6 +144,11 @@ impl Sieve {
             let _either_will_do = self.subtree.set(Subtree::Walked(nodes));
             blocks
         }))
+    }
+
+    /// To be called after [`Self::blocks_under`], and before a scan whose tasks hold memory while they sift.
+    pub async fn prepare(&self) -> Result<()> {
+        self.subtree().await.map(drop)
     }
 
     async fn subtree(&self) -> Result<Option<&Subtree>> {

@@ -76,6 +76,20 @@ impl Survey {
             let store = tree.storage.store.clone();
             admission.standing.share_link(move || store.is_link_behind());
         }
+        Survey::within(admission, queries, tree, is_stream)
+    }
+
+    /// One of several streams of an admitted query. Each reads ahead by itself, so one that pauses stops no other.
+    pub fn stream_within(admission: &Arc<Admission>, queries: &Arc<Queries>, tree: Arc<Tree>) -> Arc<Self> {
+        Survey::within(admission.clone(), queries, tree, true)
+    }
+
+    fn within(
+        admission: Arc<Admission>,
+        queries: &Arc<Queries>,
+        tree: Arc<Tree>,
+        is_stream: bool,
+    ) -> Arc<Self> {
         let paths_at_once = (admission.most_bytes() / PATH_BYTES).min(MOST_PATHS);
         Arc::new(Survey {
             read_ahead: admission.read_ahead(Need::Read),

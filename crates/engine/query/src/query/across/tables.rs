@@ -1,0 +1,256 @@
+//! The tables that SQL reads, as scans of one snapshot.
+//!
+//! A scan is one stream, which reads side by side and only a little ahead of its consumer. It gives whole nodes, and
+//! leaves it to the consumer to make a row of each event.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use rootline_macros::boxed;
+use rootline_protocol::sql::{self, Caveats, Column, Found, Table, Within, messages};
+use rootline_protocol::{Code, EventFilter, Format, Keys, NodeId, Result, Rows, Selection};
+
+use super::hits::Hits;
+use super::nearest::nearest_ancestors;
+use super::scan::{Scan, Wanted};
+use super::sieve::Sieve;
+use super::sources::{Candidates, blocks_with};
+use super::survey::Survey;
+use crate::admission::Admission;
+use crate::base::Trace;
+use crate::catalog::{Cut, Snapshot, Tree};
+use crate::format::stamps::Stamp;
+use crate::query::resolve::{self, find, unknown_node};
+use crate::query::select::Selector;
+use crate::query::{Queries, kinds};
+
+const HEADS_IN_FLIGHT: usize = 256;
+
+/// Each item is an encoded [`Found`].
+type Findings = BoxStream<'static, Result<Bytes>>;
+
+pub struct Tables {
+    queries: Arc<Queries>,
+    tree: Arc<Tree>,
+    snapshot: Snapshot,
+    admission: Arc<Admission>,
+}
+
+/// What a scan of a table asks of each node.
+struct Reading {
+    scan: sql::Scan,
+    filter: EventFilter,
+    /// `seq` counts all of a node's events, which digests and excerpts do not have. So whole nodes are read, and this
+    /// keeps those that match.
+    of_whole_nodes: Option<Selector>,
+}
+
+impl Tables {
+    pub(super) fn new(
+        queries: &Arc<Queries>,
+        tree: Arc<Tree>,
+        snapshot: Snapshot,
+        admission: &Arc<Admission>,
+    ) -> Self {
+        Tables { queries: queries.clone(), tree, snapshot, admission: admission.clone() }
+    }
+
+    /// Each node that has rows comes once, in no order. Each item is an encoded [`Found`].
+    #[boxed]
+    pub async fn scan(&self, scan: sql::Scan) -> Result<(Caveats, Findings)> {
+        let (survey, caveats) = (self.survey().await, self.caveats(&scan).await?);
+        let reading = Arc::new(Reading::of(scan));
+        let findings = match reading.scan.within {
+            Within::Tree => self.in_blocks(survey, reading, None).await?,
+            Within::Under(top) => {
+                self.in_blocks(survey, reading, Some(self.node(top).await?.link.id)).await?
+            }
+            Within::PathTo(leaf) => self.on_path(survey, reading, self.node(leaf).await?).await?,
+        };
+        Ok((caveats, findings))
+    }
+
+    /// For each of `ids`, which are distinct and in order, the index of its nearest ancestor among them.
+    #[boxed]
+    pub async fn ancestors(&self, ids: Vec<NodeId>) -> Result<Vec<Option<u32>>> {
+        nearest_ancestors(&self.survey().await, &self.snapshot, ids.into()).await
+    }
+
+    async fn survey(&self) -> Arc<Survey> {
+        self.admission.enter().await;
+        Survey::stream_within(&self.admission, &self.queries, self.tree.clone())
+    }
+
+    async fn caveats(&self, scan: &sql::Scan) -> Result<Caveats> {
+        let Tables { queries, tree, snapshot, admission } = self;
+        let (kinds, trace) = (scan.kinds.clone().unwrap_or_default(), &Trace::default());
+        Ok(Caveats {
+            // A pruning keeps or removes whole paths.
+            thinned: !matches!(scan.within, Within::PathTo(_))
+                && tree.is_thinned(scan.kinds.as_ref()).await?,
+            unknown_kinds: kinds::unknown_in(queries, admission, tree, &snapshot.views, &kinds, trace)
+                .await?,
+        })
+    }
+
+    /// Refuses one that was committed after the snapshot too.
+    async fn node(&self, id: NodeId) -> Result<resolve::Found> {
+        let found = find(&self.tree, id, &Trace::default()).await?;
+        let regions = self.snapshot.cut.regions_since(&Cut::default(), &self.tree);
+        let (files, _) = Candidates::new(&*self.survey().await, regions, None).blocks(&[id], 0).await?;
+        for blocks in files {
+            if blocks.heads().await?.into_iter().any(|block| block.only(&[id]).is_some()) {
+                return Ok(found);
+            }
+        }
+        Err(unknown_node(&self.tree, id))
+    }
+
+    /// Those of these ids that are nodes.
+    async fn existing(&self, ids: Vec<NodeId>) -> Result<Vec<NodeId>> {
+        let look_up = async |id| match find(&self.tree, id, &Trace::default()).await {
+            Err(error) if matches!(error.code, Code::UnknownNode | Code::Removed) => Ok(Vec::new()),
+            found => found.map(|_| vec![id]),
+        };
+        stream::iter(ids).map(look_up).buffered(HEADS_IN_FLIGHT).boxed().try_concat().await
+    }
+
+    async fn in_blocks(
+        &self,
+        survey: Arc<Survey>,
+        reading: Arc<Reading>,
+        under: Option<NodeId>,
+    ) -> Result<Findings> {
+        // A table of nodes has no kinds, but is as large as one of all events.
+        let filter = EventFilter { kinds: reading.scan.kinds.clone(), ..EventFilter::default() };
+        let sieve = Sieve::new(&survey, &filter, &Selection { under, ..Selection::default() }).await?;
+        let named = match &reading.scan.hints.ids {
+            Some(ids) => Some(self.existing(ids.iter().copied().collect()).await?),
+            None => sieve.blocks_under(&self.snapshot.views).await?,
+        };
+        sieve.prepare().await?;
+        let sieve = Arc::new(sieve);
+        Ok(self.run(survey, reading, named, move |hits| {
+            let sieve = sieve.clone();
+            async move { sieve.keep(hits).await }
+        }))
+    }
+
+    /// Scans the blocks that are `named`, or all that may have rows.
+    fn run<F: Future<Output = Result<Vec<Hits>>> + Send + 'static>(
+        &self,
+        survey: Arc<Survey>,
+        reading: Arc<Reading>,
+        named: Option<Vec<NodeId>>,
+        sift: impl Fn(Vec<Hits>) -> F + Clone + Send + Sync + 'static,
+    ) -> Findings {
+        let kinds = reading.scan.kinds.clone();
+        let sources = blocks_with(&survey, &self.snapshot, kinds.as_ref(), named);
+        let scan = Scan::new(&survey, reading.selector(), kinds.map_or(Wanted::All, Wanted::Near));
+        scan.run(sources, survey.parts_ahead(Format::Arrow), move |hits| {
+            let (hits, survey, reading) = (sift(hits), survey.clone(), reading.clone());
+            async move {
+                let lists = hits.await?.into_iter().map(|hits| (hits.rows, hits.stamps)).collect();
+                Ok(reading.encode(&survey, lists).await)
+            }
+        })
+    }
+
+    async fn on_path(
+        &self,
+        survey: Arc<Survey>,
+        reading: Arc<Reading>,
+        leaf: resolve::Found,
+    ) -> Result<Findings> {
+        let (ahead, for_pieces, leaf) = (survey.parts_ahead(Format::Arrow), survey.clone(), Arc::new(leaf));
+        let depths = 0..leaf.link.depth + 1;
+        let next = move |mut depths: Range<u32>| {
+            let (survey, leaf) = (for_pieces.clone(), leaf.clone());
+            // A task of its own, so that a consumer that pauses leaves no read half done.
+            for_pieces.queries.runtime.spawn_child(async move {
+                if depths.is_empty() {
+                    return Result::<_>::Ok(None);
+                }
+                let pieces = survey.last_pieces(&leaf, &mut depths, None).await?;
+                Ok(Some((stream::iter(pieces).map(Result::<_>::Ok), depths)))
+            })
+        };
+        let mut pieces = stream::try_unfold(depths, next).try_flatten().boxed();
+
+        // Only blocks know when a node was committed. The levels, which are the shorter way, do not.
+        if reading.scan.has(Column::Committed) {
+            let mut ids = Vec::new();
+            while let Some(piece) = pieces.try_next().await? {
+                survey
+                    .keep(2 * size_of::<NodeId>() * piece.depths.len(), "leave out the column committed")?;
+                ids.extend(piece.ids()?.iter());
+            }
+            let sort = move || Arc::<[_]>::from_iter(ids.into_iter().sorted_unstable());
+            let ids = survey.queries.runtime.compute(usize::MAX, sort).await;
+            return Ok(self.run(survey, reading, Some(ids.to_vec()), move |mut found| {
+                for hits in &mut found {
+                    let is_on = hits.rows.ids.iter().map(|id| ids.binary_search(id).is_ok()).collect_vec();
+                    hits.retain(|row| is_on[row]);
+                }
+                async { Ok(found) }
+            }));
+        }
+        let selector = Arc::new(reading.selector());
+        let read = move |piece| {
+            let (runtime, survey, reading, selector) =
+                (&survey.queries.runtime, survey.clone(), reading.clone(), selector.clone());
+            runtime.spawn_child(async move {
+                let rows = survey.rows_of(&piece, &selector).await?;
+                Ok(reading.encode(&survey, vec![(rows, Vec::new())]).await)
+            })
+        };
+        Ok(pieces.map_ok(read).try_buffer_unordered(ahead).boxed())
+    }
+}
+
+impl Reading {
+    fn of(scan: sql::Scan) -> Reading {
+        let contains = scan.hints.contains.clone().map(String::into_bytes);
+        let filter = match scan.table {
+            Table::Nodes => EventFilter::of_kinds([""; 0]),
+            Table::Events => EventFilter { kinds: scan.kinds.clone(), contains, ..EventFilter::default() },
+        };
+        let counts_events = scan.has(Column::Seq) && !scan.hints.seq_only_orders;
+        let of_whole_nodes = counts_events.then(|| Selector::new(filter.clone(), true));
+        Reading { scan, filter, of_whole_nodes }
+    }
+
+    fn selector(&self) -> Selector {
+        let filter = if self.of_whole_nodes.is_some() { EventFilter::default() } else { self.filter.clone() };
+        let keys = if self.scan.has(Column::Key) { Keys::All } else { Keys::None };
+        Selector::new(filter, self.scan.table == Table::Events).with_keys(keys)
+    }
+
+    async fn encode(self: Arc<Self>, survey: &Survey, lists: Vec<(Rows, Vec<Stamp>)>) -> Bytes {
+        let bytes = lists.iter().map(|(rows, _)| rows.memory_bytes()).sum();
+        let encode = move || {
+            let mut found = Found::default();
+            lists.iter().for_each(|(rows, stamps)| self.add(&mut found, rows, stamps));
+            messages::encode(&found).into()
+        };
+        survey.queries.runtime.compute(bytes, encode).await
+    }
+
+    fn add(&self, found: &mut Found, rows: &Rows, stamps: &[Stamp]) {
+        let is_kept =
+            |&row: &usize| self.of_whole_nodes.as_ref().is_none_or(|fine| fine.keeps(rows.payloads.get(row)));
+        let kept = (0..rows.len()).filter(is_kept).collect_vec();
+        let of = |column| if self.scan.has(column) { &kept[..] } else { &[] }.iter();
+        found.ids.extend(of(Column::Id).map(|&row| rows.ids[row]));
+        found.parents.extend(of(Column::Parent).map(|&row| rows.parents[row]));
+        found.depths.extend(of(Column::Depth).map(|&row| rows.depths[row]));
+        found.committed.extend(of(Column::Committed).map(|&row| stamps[row].ms));
+        for run in kept.chunk_by(|a, b| a + 1 == *b) {
+            found.payloads.extend_from(&rows.payloads, run[0]..run[0] + run.len());
+        }
+    }
+}
