@@ -40,6 +40,16 @@ def tree(client: rootline.Client) -> rootline.Tree:
     return client.create_tree(f"t-{uuid.uuid4().hex[:12]}", partitions=8)
 
 
+@pytest.fixture(scope="session")
+def has_sql(client: rootline.Client) -> None:
+    try:
+        client.create_tree("empty").sql("SELECT 1")
+    except rootline.BadRequest as error:
+        if "built without" not in str(error):
+            raise
+        pytest.skip(str(error))
+
+
 @pytest.fixture
 def proxy(cluster: Cluster) -> Iterator[Proxy]:
     with Proxy(cluster.url) as proxy:

@@ -4,6 +4,7 @@ import re
 import shutil
 import subprocess
 import sys
+from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -35,6 +36,7 @@ def blocks(page: str, language: str) -> list[str]:
     return re.findall(rf"```{language}\n(.*?)```", (REPOSITORY / "docs" / page).read_text(), re.DOTALL)
 
 
+@pytest.mark.usefixtures("has_sql")
 def test_the_tutorial_runs_and_its_sql_agrees(
     cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -47,7 +49,7 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     prose = re.sub(r"(?s)```.*?```", "", (REPOSITORY / "docs/start/tutorial.md").read_text())
     shown = re.findall(r"(?m)(?:^    .*\n+)+", prose)
     printed, *shown = (" ".join(re.sub(r"\b\d{10,}\b", "ID", text).split()) for text in [printed, *shown])
-    assert len(shown) == 2
+    assert len(shown) == 3
     assert all(output in printed for output in shown), printed
 
     tree = rootline.Client(cluster.url).tree("demo")
@@ -55,10 +57,11 @@ def test_the_tutorial_runs_and_its_sql_agrees(
     assert rootline.Client(cluster.url).tree("open-bugs").counts("crash").total == 1
     bugs = tree.counts("crash", group_by="body").groups
     with duckdb.connect() as db:
-        _, groups, preceded = [db.execute(query).fetchall() for query in blocks("start/tutorial.md", "sql")]
+        _, groups = [db.execute(query).fetchall() for query in blocks("start/tutorial.md", "sql")]
     assert groups == [(bug.text, bug.count, bug.shallowest_depth) for bug in bugs]
-    after_power_loss = tree.counts("crash", preceded_by="fault", preceded_by_contains="power_loss").total
-    assert preceded == [(after_power_loss,)]
+    paths = [tree.path(crash, kinds="fault") for crash in tree.search("crash")["id"].to_pylist()]
+    last_faults = Counter(rootline.events(path)["body"].drop_null()[-1].as_py().split()[0] for path in paths)
+    assert shown[2].endswith(" ".join(f"{fault.decode()} {n}" for fault, n in last_faults.most_common(3)))
 
     (in_polars,) = blocks("start/tutorial.md", "python")
     found: dict[str, Any] = {}

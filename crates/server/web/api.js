@@ -138,6 +138,8 @@ export function readOutcomes(tree, leaf, kinds, of, signal) {
   return get(`/${tree}/nodes/${leaf}/outcomes`, { kinds, of }, signal);
 }
 
+export const askSql = (tree, sql, signal) => get(`/${tree}/sql`, {}, signal, { sql, mostBytes: REPLY_BYTES });
+
 export async function unknownKinds(tree, kinds, signal) {
   return (await get(`/${tree}/kinds`, { kinds }, signal)).unknown_kinds;
 }

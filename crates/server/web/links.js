@@ -4,7 +4,7 @@
 import { parseFilter, splitKinds } from "./filter.js";
 
 const ROUTE =
-  /^#\/([a-z0-9][a-z0-9_-]*)(?:\/(groups|bugs)|\/bugs\/([0-9a-f]{16})|\/path\/(\d+)|\/diff\/(\d+)\/(\d+))?\/?$/;
+  /^#\/([a-z0-9][a-z0-9_-]*)(?:\/(groups|bugs|sql)|\/bugs\/([0-9a-f]{16})|\/path\/(\d+)|\/diff\/(\d+)\/(\d+))?\/?$/;
 /** Browsers limit how often a page may change its address. */
 const NOTE_EVERY_MS = 350;
 
@@ -77,6 +77,7 @@ export const bugsLink = (tree, values) => linkWithin(tree, "/bugs", values, "kin
 export const causesLink = (tree, signature, values) => linkWithin(tree, `/bugs/${signature}`, values, "kinds");
 export const treeLink = (tree, values) => linkWithin(tree, "", values);
 export const groupsLink = (tree, values) => linkWithin(tree, "/groups", values);
+export const sqlLink = (tree, values) => linkWithin(tree, "/sql", values);
 export const pathLink = (tree, id, values) => linkWithin(tree, `/path/${id}`, values);
 export const diffLink = (tree, a, b, values) => linkWithin(tree, `/diff/${a}/${b}`, values);
 

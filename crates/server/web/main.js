@@ -12,6 +12,7 @@ import { diffView } from "./views/diff.js";
 import { groupsView } from "./views/groups.js";
 import { pathView } from "./views/path.js";
 import { searchView } from "./views/search.js";
+import { sqlView } from "./views/sql.js";
 import { treesView } from "./views/trees.js";
 
 const VIEWS = {
@@ -20,6 +21,7 @@ const VIEWS = {
   causes: causesView,
   groups: groupsView,
   search: searchView,
+  sql: sqlView,
   path: pathView,
   diff: diffView,
 };
@@ -97,7 +99,7 @@ document.getElementById("copy-link").addEventListener("click", ({ target }) => c
 document.querySelector("#silence button").addEventListener("click", show);
 
 addEventListener("keydown", (event) => {
-  if (event.key !== "/" || event.target.closest("input")) return;
+  if (event.key !== "/" || event.target.closest("input, textarea")) return;
   event.preventDefault();
   main.querySelector('[type="search"]')?.select();
 });

@@ -21,16 +21,16 @@ export class ApiError extends Error {
 
 /**
  * Resolves to `{ body, headers }`. Retries for a few seconds what is retryable, and asks for a token.
- * With `json`, it is a POST. A reply of over `mostBytes` is given up as `too_large`.
+ * With `json` or `sql`, it is a POST. A reply of over `mostBytes` is given up as `too_large`.
  */
-export async function request(path, query, signal, { json = null, mostBytes = Infinity } = {}) {
+export async function request(path, query, signal, { json = null, sql = null, mostBytes = Infinity } = {}) {
   const given = Object.entries(query).filter(([, value]) => value != null);
   const url = `v1/trees${path}?${new URLSearchParams(given)}`;
   const deadline = performance.now() + RETRY_FOR_MS;
   for (let wait = 100; ; wait *= 2) {
     const token = currentToken();
     try {
-      return await watched(requestOnce(url, token, json, mostBytes, signal));
+      return await watched(requestOnce(url, token, { json, sql }, mostBytes, signal));
     } catch (error) {
       signal?.throwIfAborted();
       if (error.code === "unauthorized" || error.code === "forbidden") {
@@ -67,15 +67,16 @@ export class PageSize {
   }
 }
 
-async function requestOnce(url, token, json, mostBytes, signal) {
+async function requestOnce(url, token, { json, sql }, mostBytes, signal) {
   let response, body;
   try {
     response = await fetch(url, {
       ...(json && { method: "POST", body: JSON.stringify(json) }),
+      ...(sql !== null && { method: "POST", body: sql }),
       headers: token ? { Authorization: `Bearer ${token}` } : {},
       signal: AbortSignal.any([AbortSignal.timeout(GIVE_UP_MS), signal].filter(Boolean)),
     });
-    body = parse(await readText(response, mostBytes));
+    body = (sql === null ? parse : parseAnswer)(await readText(response, mostBytes));
   } catch (error) {
     if (error instanceof ApiError) throw error;
     if ([414, 431].includes(response?.status))
@@ -112,6 +113,14 @@ function parse(text) {
     const rounded = key === "time" && typeof value === "number" && !Number.isSafeInteger(value);
     return rounded ? (context?.source ?? `≈${value}`) : value;
   });
+}
+
+/** In an answer to SQL, any whole number may be that long. */
+function parseAnswer(text) {
+  if (!/[[,:]-?\d{16}/.test(text)) return JSON.parse(text);
+  return JSON.parse(text, (_, value, context) =>
+    Number.isInteger(value) && !Number.isSafeInteger(value) ? (context?.source ?? `≈${value}`) : value,
+  );
 }
 
 export async function isHealthy() {

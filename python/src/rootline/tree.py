@@ -11,7 +11,7 @@ from urllib.parse import quote
 
 import pyarrow as pa
 
-from rootline import forest, limits, streams, tables, triage
+from rootline import forest, limits, sql, streams, tables, triage
 from rootline.batch import check_id, exact_text
 from rootline.causes import Causes, read_causes
 from rootline.errors import AmbiguousKey, BadRequest, ThinnedWarning, UnknownKindWarning, UnknownNode
@@ -248,6 +248,15 @@ class Tree:
             for group in reply["groups"]
         ]
         return Counts(reply["total"], reply["total_groups"], groups)
+
+    def sql(self, query: str) -> pa.Table:
+        """The answer to one `SELECT` over `nodes`, `events`, `path_to(ID)` and `under(ID)`.
+
+        It reads one snapshot. `OVER path` and `OVER subtree` carry aggregates along the tree.
+        """
+        table, caveats = sql.answer(self._transport, self._path, query)
+        self._warn(caveats["unknown_kinds"], caveats["thinned"])
+        return table
 
     def outcomes(
         self, leaf: NodeName, kinds: str | Iterable[str], *, of: Kinds = None, **where: Unpack[Selection]

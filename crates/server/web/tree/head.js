@@ -3,7 +3,18 @@
 import { describeTree } from "../api.js";
 import { form, h, put, shortId } from "../dom.js";
 import { filterValues, hasSelection, SELECTION, typedKinds } from "../filter.js";
-import { bugChoice, bugsLink, causesLink, changedLink, go, groupsLink, pathLink, remember, treeLink } from "../links.js";
+import {
+  bugChoice,
+  bugsLink,
+  causesLink,
+  changedLink,
+  go,
+  groupsLink,
+  pathLink,
+  remember,
+  sqlLink,
+  treeLink,
+} from "../links.js";
 import { filterBar } from "../parts/filter-bar.js";
 import { ALL_CRASHES, bugKinds, outcomeKinds, spelledOut } from "../parts/kinds.js";
 import { afterClick } from "../parts/pointer.js";
@@ -125,6 +136,7 @@ export class TreeHead {
         "Nodes",
         treeLink(tree, { ...values, kinds: this.#kinds, implied: isImplied ? this.#kinds : null }),
       ],
+      ["sql", "SQL", sqlLink(tree)],
     ];
     tabs.forEach(([name, label, href], at) => {
       const isCurrent = name === view && !params.has("key");
