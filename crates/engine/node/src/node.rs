@@ -489,8 +489,7 @@ impl Node {
             let found = describe::describe(&self.0.queries, tree.clone(), &trace).await?;
             // Nothing else tells the keeper of an idle tree that its levels were deleted.
             // guard deleted-levels-are-reported: if $ && false
-            if found.pack_lag_s > 0.0 && found.merge_lag_s == 0.0 && tree.levels_manifest.known().version == 0
-            {
+            if found.pack_lag_s > 0.0 && found.merge_lag_s == 0.0 && tree.has_no_levels_manifest() {
                 self.0.outbox.nudge(&tree, Some(0));
             }
             Ok(found)

@@ -5,18 +5,21 @@ use itertools::Itertools;
 use rootline_protocol::{NodeId, Result};
 use rustc_hash::FxHashMap;
 
-use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::base::wire::Reader;
+use crate::base::{Settings, Trace};
 use crate::catalog::Tree;
 use crate::cells::Rules;
 use crate::cells::label::Labels;
 use crate::format::block::Head;
-use crate::skiptree::Ancestry;
+use crate::skiptree::{Ancestry, Levels};
 
 pub fn rules(tree: &Tree) -> Rules {
-    let settings = &tree.storage.settings;
-    let usual = Rules { top_level: settings.stored_levels[2], ..Rules::new(tree.levels()) };
+    rules_for(&tree.storage.settings, tree.levels())
+}
+
+pub fn rules_for(settings: &Settings, levels: Levels) -> Rules {
+    let usual = Rules { top_level: settings.stored_levels[2], ..Rules::new(levels) };
     if !settings.runs.has_tiny_cells {
         return usual;
     }
@@ -42,10 +45,15 @@ pub fn stored(head: &Head) -> Option<Labels> {
     Labels::decode(&mut Reader(head.labels.as_deref()?))
 }
 
-/// The stored ones, or else those that its towers give. That takes the head of each node that a thin entry rests on.
+/// The stored ones, or else those that its towers give, if they are whole.
+pub fn at_hand(head: &Head, rules: &Rules) -> Option<Labels> {
+    stored(head).or_else(|| Labels::from_towers(&head.topology, rules, |_| None))
+}
+
+/// The same in any case. That may take the head of each node that a thin entry rests on.
 pub async fn of(tree: &Tree, head: &Head, trace: &Trace) -> Result<Labels> {
     let (rules, topology) = (&rules(tree), &head.topology);
-    if let Some(labels) = stored(head).or_else(|| Labels::from_towers(topology, rules, |_| None)) {
+    if let Some(labels) = at_hand(head, rules) {
         return Ok(labels);
     }
     let bases = topology.entry_ids().filter_map(|id| topology.climb(id)?.0.base()).unique();

@@ -6,9 +6,12 @@
 //! | folder | job |
 //! |---|---|
 //! | `labels` | a tree's rules, and the labels of a stored block |
+//! | `write` | the jobs that make runs, and who does which |
 
 pub mod labels;
+pub mod write;
 
 use rootline_engine_base::{base, format, skiptree};
 pub use rootline_engine_cells as cells;
-use rootline_engine_storage::catalog;
+use rootline_engine_cluster::{cluster, store};
+use rootline_engine_storage::{catalog, jobs, lsm};

@@ -162,7 +162,7 @@ pub enum LevelDesign {
 pub struct RunSettings {
     /// A window takes about so much of the logs, and at most a share of the node's memory.
     pub window_bytes: u64,
-    /// Less than this is not worth a window, until it has waited for `longest_wait`.
+    /// Less than this waits longer for its window the more trees a node works on, up to `longest_wait`.
     pub least_window_bytes: u64,
     pub longest_wait: Duration,
     /// So many runs of one tier are merged into one.
@@ -278,10 +278,10 @@ impl Settings {
             level_design: LevelDesign::default(),
             runs: RunSettings {
                 window_bytes: 512 * MIB,
-                least_window_bytes: 4 * MIB,
-                longest_wait: Duration::from_secs(600),
+                least_window_bytes: 16 * MIB,
+                longest_wait: Duration::from_secs(300),
                 fan_in: 16,
-                merge_bytes: 256 * MIB,
+                merge_bytes: 192 * MIB,
                 has_tiny_cells: false,
             },
             anchor_spacing: 64,

@@ -17,10 +17,12 @@ pub struct RunsManifest {
     pub version: u64,
     /// 0 until [`Self::begin`]. Files of earlier jobs belonged to a manifest that was lost.
     pub first_job: u64,
-    /// All that a query may ask, in the order of their first seconds. None has a node of another.
+    /// All that a query may ask, about in the order of their last seconds. None has a node of another.
     pub runs: Vec<CellRun>,
     /// The slots that need no window. Those that had nothing to store are in no run.
     pub taken: Slots,
+    /// When the newest window began, or 0 if it has left some of its slots to the next.
+    pub last_window_ms: u64,
     pub merges: Vec<Merging>,
     pub jobs: Jobs<Work>,
     /// The key in the folder after which the search for orphans goes on.
@@ -40,6 +42,8 @@ pub struct CellRun {
     pub seconds: RangeInclusive<u64>,
     /// The nodes of its slots, of which it keeps only some.
     pub appended: u64,
+    /// The cell with the most nodes, and about how many.
+    pub largest_cell: (u32, u64),
     /// In the order of their cells, which do not overlap. There is at least one.
     pub files: Vec<CellFile>,
 }
@@ -62,6 +66,8 @@ pub struct Merging {
     /// The ranges of cells that are not merged yet.
     pub left: Vec<RangeInclusive<u32>>,
     pub output: Vec<CellFile>,
+    /// Of the output.
+    pub largest_cell: (u32, u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

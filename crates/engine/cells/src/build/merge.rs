@@ -102,6 +102,11 @@ impl Merge {
         Some(self.steps.last()?.pages.iter().map(|page| page.address).collect())
     }
 
+    /// What it will want from now on, step by step.
+    pub fn all_wants(&self) -> Vec<Vec<Address>> {
+        self.steps.iter().rev().map(|step| step.pages.iter().map(|page| page.address).collect()).collect()
+    }
+
     /// Takes the bytes of all that it [`Self::wants`], in that order. After an error it is of no further use.
     pub fn take(&mut self, frames: &[Bytes]) -> Result<(), Damaged> {
         let Step { pages, work } = self.steps.pop().expect("it wanted something");

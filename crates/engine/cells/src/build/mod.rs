@@ -10,4 +10,4 @@ mod window;
 mod writer;
 
 pub use merge::{Damaged, Merge, Plan};
-pub use window::Window;
+pub use window::{Part, Window};

@@ -1,7 +1,8 @@
 //! Sorts the blocks of a few seconds by cell. It holds their decoded nodes, and keeps all that are not loose.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
+use itertools::Itertools;
 use rootline_protocol::{NodeId, Payload, Payloads};
 
 use super::forest::{Forest, Piece, Runs};
@@ -94,36 +95,75 @@ impl Window {
 
     /// About what it holds. The caller must end a window well before this reaches 4 GiB.
     pub fn memory_bytes(&self) -> usize {
-        let bytes = |bucket: &Bucket| {
-            bucket.payloads.byte_len()
-                + 5 * bucket.pinned.len()
-                + size_of_val(&bucket.stays[..])
-                + size_of_val(&bucket.pins[..])
+        self.buckets.iter().map(Bucket::memory_bytes).sum()
+    }
+
+    pub fn finish(self) -> Written {
+        Window::divide(vec![self], 1).remove(0).finish()
+    }
+
+    /// Joins windows that were filled side by side, and cuts them into about so many equal ranges of cells.
+    pub fn divide(windows: Vec<Window>, parts: usize) -> Vec<Part> {
+        let Some(rules) = windows.first().map(|window| window.rules) else { return Vec::new() };
+        let buckets_each = (1 << BUCKET_BITS) / parts.next_power_of_two().min(1 << BUCKET_BITS);
+        let mut windows = windows.into_iter().map(|window| window.buckets.into_iter()).collect_vec();
+        let part = |first: usize| {
+            let next_of_each = |_| windows.iter_mut().filter_map(Iterator::next).collect();
+            let [start, end] = [first, first + buckets_each].map(|at| (at as u64) << (32 - BUCKET_BITS));
+            let cells = Cell(start as u32)..=Cell((end - 1) as u32);
+            Part { rules, cells, buckets: (0..buckets_each).map(next_of_each).collect() }
         };
-        self.buckets.iter().map(bytes).sum()
+        (0..1 << BUCKET_BITS).step_by(buckets_each).map(part).collect()
+    }
+}
+
+impl Bucket {
+    fn memory_bytes(&self) -> usize {
+        self.payloads.byte_len()
+            + 5 * self.pinned.len()
+            + size_of_val(&self.stays[..])
+            + size_of_val(&self.pins[..])
+    }
+}
+
+/// The nodes of a range of cells, which become one file.
+pub struct Part {
+    rules: Rules,
+    pub cells: RangeInclusive<Cell>,
+    /// Each bucket of the range, from each window.
+    buckets: Vec<Vec<Bucket>>,
+}
+
+impl Part {
+    pub fn memory_bytes(&self) -> usize {
+        self.buckets.iter().flatten().map(Bucket::memory_bytes).sum()
     }
 
     pub fn finish(self) -> Written {
         let mut writer = FileWriter::new(self.rules, Form::Rows, self.memory_bytes() / 2);
-        let mut forest = Forest::default();
-        for Bucket { stays, payloads, pinned, mut pins } in self.buckets {
-            let mut sorted: Vec<_> = stays.iter().zip(0u32..).map(|(stay, at)| (stay.cell, at)).collect();
+        let (mut forest, mut sorted) = (Forest::default(), Vec::new());
+        for buckets in self.buckets {
+            for (holder, bucket) in (0u32..).zip(&buckets) {
+                sorted.extend(bucket.stays.iter().zip(0u32..).map(|(stay, at)| (stay.cell, holder, at)));
+            }
             sorted.sort_unstable();
-            pins.sort_unstable();
-            pins.dedup();
-            let (mut sorted, mut pins) = (sorted.into_iter().peekable(), pins.into_iter().peekable());
+            let pins =
+                buckets.iter().flat_map(|bucket| bucket.pins.iter().copied()).sorted_unstable().dedup();
+            let holders = buckets.iter().map(|bucket| Holder::Decoded(&bucket.payloads)).collect_vec();
+            let (mut sorted, mut pins) = (sorted.drain(..).peekable(), pins.peekable());
             while let Some(cell) =
                 sorted.peek().map(|stay| stay.0).into_iter().chain(pins.peek().map(|pin| pin.0)).min()
             {
                 forest.clear();
-                while let Some((_, at)) = sorted.next_if(|stay| stay.0 == cell) {
+                while let Some((_, holder, at)) = sorted.next_if(|stay| stay.0 == cell) {
+                    let Bucket { stays, pinned, .. } = &buckets[holder as usize];
                     let Stay { first_id, piece, .. } = stays[at as usize];
                     let pinned = &pinned[piece.position as usize..][..piece.nodes as usize];
-                    forest.push(piece, (first_id..).zip(pinned.iter().copied()));
+                    forest.push(Piece { holder, ..piece }, (first_id..).zip(pinned.iter().copied()));
                 }
                 forest.pins.extend(std::iter::from_fn(|| Some(pins.next_if(|pin| pin.0 == cell)?.1)));
                 forest.arrange(cell, Runs { merged: 1, all: 1 }, &self.rules);
-                writer.push(cell, &forest, &[Holder::Decoded(&payloads)]).expect("they are decoded already");
+                writer.push(cell, &forest, &holders).expect("they are decoded already");
             }
         }
         writer.finish()

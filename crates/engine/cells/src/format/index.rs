@@ -73,6 +73,15 @@ impl Index {
         self.pages.iter().map(|page| u64::from(page.nodes)).sum()
     }
 
+    /// The cell with the most nodes in pages of its own, and their number.
+    pub fn largest_cell(&self) -> (Cell, u64) {
+        let cells =
+            self.pages.chunk_by(|a, b| a.first == b.last).filter(|pages| pages[0].first == pages[0].last);
+        let nodes =
+            |pages: &[PageFence]| (pages[0].first, pages.iter().map(|page| u64::from(page.nodes)).sum());
+        cells.map(nodes).max_by_key(|cell| cell.1).unwrap_or_default()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         frame([HEADER, &compress(&postcard::to_stdvec(self).expect("numbers are plain data"))].concat())
     }

@@ -49,6 +49,7 @@ use crate::format::names::{self, LogId, PartitionKey};
 use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect};
 use crate::levels::{Builder, Task};
 use crate::lsm::Storage;
+use crate::runs;
 use crate::store::is_full;
 
 const NUDGED_TREES_IN_FLIGHT: usize = 32;
@@ -69,6 +70,7 @@ pub struct Compactor {
     left_to_owners: Mutex<BTreeSet<PartitionKey>>,
     load: Arc<Load>,
     levels: Builder,
+    runs: runs::write::Builder,
     /// Of each partition in work, when the oldest slot that it has not taken in was written.
     waiting_since_ms: Mutex<BTreeMap<PartitionKey, (String, u64)>>,
 }
@@ -135,6 +137,7 @@ impl Compactor {
         outbox: Arc<Outbox>,
         shares: &Shares,
     ) -> Arc<Self> {
+        let levels = Builder::new(membership.clone(), shares.levels);
         Arc::new(Compactor {
             chores: Chores::new(storage.store.clone()),
             budgets: Arc::new(Budgets::new(shares.merges, storage.runtime.cores())),
@@ -142,7 +145,8 @@ impl Compactor {
             own_logs: Mutex::default(),
             inherited: Inherited::new(storage.clone()),
             left_to_owners: Mutex::default(),
-            levels: Builder::new(membership.clone(), shares.levels),
+            runs: runs::write::Builder::new(membership.clone(), outbox.clone(), levels.memory.held.clone()),
+            levels,
             load: Load::new(storage.runtime.cores()),
             storage,
             catalog,
@@ -256,7 +260,7 @@ impl Compactor {
         };
         let mut waiting: Vec<_> = self.waiting_since_ms.lock().values().cloned().collect();
         report(&waiting, &metrics.tree_merge_lag_milliseconds, &metrics.merge_lag_milliseconds);
-        waiting.extend(self.levels.behind_since_ms());
+        waiting.extend(self.levels.behind_since_ms().into_iter().chain(self.runs.behind_since_ms()));
         report(&waiting, &metrics.tree_pack_lag_milliseconds, &metrics.pack_lag_milliseconds);
     }
 
@@ -326,8 +330,12 @@ impl Compactor {
             }
             Chore::Levels { tree, id } => {
                 let tree = self.open_recent(tree, *id).await?;
-                let driver = Driver::new(tree.clone(), None, self.outbox.clone(), requests);
-                let result = self.levels.build(&tree, driver, interrupted).await;
+                let result = if tree.has_cells() {
+                    self.runs.build(&tree, requests, interrupted).await.map(|()| None)
+                } else {
+                    let driver = Driver::new(tree.clone(), None, self.outbox.clone(), requests);
+                    self.levels.build(&tree, driver, interrupted).await
+                };
                 if !tree.is_still_live().await? {
                     // guard levels-of-dropped-trees: `tree.id` -> `!$`
                     let key = PartitionKey { tree: tree.id, number: 0 };

@@ -334,6 +334,8 @@ impl<'a> Visit<'a> {
             (&tree.storage.settings, compactor.membership.me.id, compactor.membership.roster());
         let held_from = match duty {
             Duty::Owner => u64::MAX,
+            // A window finds its slots in any run, by their stamps.
+            _ if tree.has_cells() => u64::MAX,
             _ if policy::run_merge(&view.manifest, u64::MAX, settings).is_none() => 0,
             _ => levels::cursor(tree, view.key.number).await,
         };

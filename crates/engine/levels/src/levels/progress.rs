@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use rootline_protocol::Result;
 use tokio::time::timeout;
 
-use super::put_off;
+use super::{put_off, usable};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::levels::LevelsManifest;
@@ -28,12 +28,19 @@ pub async fn cursor(tree: &Tree, partition: u16) -> u64 {
 
 /// When the oldest append was written that the lowest level has not taken in. If there is none but the other
 /// levels have work left, when the newest was.
+///
+/// A tree whose levels are sorted by cell has no such `manifest`, and its own is read.
 pub async fn behind_since_ms(
     tree: &Tree,
     manifest: &LevelsManifest,
     views: &[Arc<View>],
     trace: &Trace,
 ) -> Result<Option<u64>> {
+    if tree.has_cells() {
+        let runs = usable(tree, tree.runs_manifest.reload(trace).await.map_err(Into::into))?;
+        return rootline_engine_runs::write::behind_since_ms(tree, &runs.unwrap_or_default(), views, trace)
+            .await;
+    }
     let oldest = async |view: &Arc<View>| {
         let number = view.key.number;
         let runs = tree.partition(number).runs_from(manifest.cursor(number), 1, &trace.fork()).await?;

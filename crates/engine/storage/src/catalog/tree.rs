@@ -144,6 +144,11 @@ impl Tree {
         self.level_design == LevelDesign::Cells
     }
 
+    /// Of either design, as of the last reads.
+    pub fn has_no_levels_manifest(&self) -> bool {
+        self.levels_manifest.known().version == 0 && self.runs_manifest.known().version == 0
+    }
+
     pub fn stored_levels(&self) -> StoredLevels {
         StoredLevels { levels: self.levels(), numbers: self.storage.settings.stored_levels }
     }

@@ -67,7 +67,8 @@ impl<T: Root> Driver<T> {
         outbox: Arc<Outbox>,
         requests: Arc<Requests>,
     ) -> Self {
-        let folder = partition.map_or(Folder::Levels(tree.id), |number| tree.key(number).folder());
+        let levels = if tree.has_cells() { Folder::Runs(tree.id) } else { Folder::Levels(tree.id) };
+        let folder = partition.map_or(levels, |number| tree.key(number).folder());
         let (storage, me) = (&tree.storage, outbox.membership.me.id);
         Driver {
             worker: Worker::new(storage.clone(), folder, me),

@@ -1,0 +1,174 @@
+//! Claims a tree's jobs, and starts them. Any number of compact nodes do this side by side.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use parking_lot::Mutex;
+use rootline_macros::boxed;
+use rootline_protocol::{Result, Role};
+use tokio::time::Instant;
+
+use super::root::{Output, RunJobs};
+use super::schedule::{Schedule, free_slots};
+use super::{behind_since_ms, merge, most_job_bytes, window};
+use crate::base::{Budget, Trace};
+use crate::catalog::Tree;
+use crate::cluster::Membership;
+use crate::format::cell_runs::{RunsManifest, Work};
+use crate::format::jobs::Claim;
+use crate::format::manifest::Run;
+use crate::format::names::Folder;
+use crate::jobs::{Driver, Interrupted, Outbox, Pause, Planner, Requests};
+use crate::lsm::View;
+use crate::lsm::table::{Files, Writer};
+
+/// Each archived run takes a read.
+const FIRST_RUNS: usize = 16;
+/// A light tree waits so long between two windows for each tree that the node works on. So however many there are, a node
+/// sorts two of them a second.
+const WAIT_FOR_A_TREE: Duration = Duration::from_millis(500);
+const MOST_MERGES_AT_ONCE: usize = 8;
+
+pub struct Builder {
+    membership: Arc<Membership>,
+    outbox: Arc<Outbox>,
+    memory: Arc<Budget>,
+    /// By the id of each tree in work whose runs lag, its name and since when.
+    behind: Mutex<BTreeMap<u64, (String, u64)>>,
+}
+
+/// One member's work on one tree.
+struct Shift<'a> {
+    builder: &'a Builder,
+    tree: &'a Arc<Tree>,
+}
+
+struct Survey {
+    manifest: Arc<RunsManifest>,
+    runs: Vec<Vec<Run>>,
+    /// Many runs wait in the archive, and `runs` has only the first.
+    is_far_behind: bool,
+}
+
+impl Builder {
+    pub fn new(membership: Arc<Membership>, outbox: Arc<Outbox>, memory: Arc<Budget>) -> Self {
+        Builder { membership, outbox, memory, behind: Mutex::default() }
+    }
+
+    /// For each tree that this node works on and whose runs lag, its name and since when.
+    pub fn behind_since_ms(&self) -> Vec<(String, u64)> {
+        self.behind.lock().values().cloned().collect()
+    }
+
+    /// Takes jobs until the runs hold all that the partitions have merged, or the tree is dropped.
+    #[boxed]
+    pub async fn build(
+        &self,
+        tree: &Arc<Tree>,
+        requests: Arc<Requests>,
+        interrupted: &Mutex<Option<Interrupted>>,
+    ) -> Result<()> {
+        tree.storage.store.doubt_damage_for(tree.storage.settings.damage_patience);
+        let driver = Driver::<RunJobs>::new(tree.clone(), None, self.outbox.clone(), requests);
+        let result = driver.run(&mut Shift { builder: self, tree }, interrupted).await;
+        self.behind.lock().remove(&tree.id);
+        result
+    }
+
+    async fn survey(&self, tree: &Tree) -> Result<Survey> {
+        let trace = &Trace::default();
+        let (views, manifest) = tokio::try_join!(tree.manifests(), tree.runs_manifest.reload(trace))?;
+        let runs = async |view: &Arc<View>| {
+            let first_free = free_slots(&manifest, view.key.number.into()).start;
+            let most = if first_free < view.manifest.archive.end { FIRST_RUNS } else { usize::MAX };
+            let runs = tree.partition(view.key.number).runs_from(first_free, most, trace).await?;
+            Result::<_>::Ok((runs.len() == most, runs))
+        };
+        let (are_cut, runs): (Vec<_>, _) =
+            try_join_all(views.iter().map(runs).collect_vec()).await?.into_iter().unzip();
+        match behind_since_ms(tree, &manifest, &views, trace).await? {
+            Some(ms) => self.behind.lock().insert(tree.id, (tree.name.clone(), ms)),
+            None => self.behind.lock().remove(&tree.id),
+        };
+        Ok(Survey { manifest, runs, is_far_behind: are_cut.contains(&true) })
+    }
+
+    fn start(
+        &self,
+        tree: &Arc<Tree>,
+        manifest: &RunsManifest,
+        claim: Claim<Work>,
+    ) -> impl Future<Output = Result<Output>> + use<> {
+        tree.runs_manifest.install(manifest.clone());
+        let (tree, manifest, memory) = (tree.clone(), manifest.clone(), self.memory.clone());
+        let files = Files { storage: tree.storage.clone(), folder: Folder::Runs(tree.id), is_lossy: true };
+        let writer = Writer::new(files, claim.job);
+        async move {
+            match claim.work {
+                Work::Window(slots) => window::run(&tree, &slots, &memory, &writer).await.map(Output::Window),
+                Work::Merge { inputs, cells } => {
+                    merge::run(&tree, &manifest, (&inputs, cells), &memory, &writer).await
+                }
+            }
+        }
+    }
+}
+
+impl Planner<RunJobs> for Shift<'_> {
+    async fn take_turn(&mut self, driver: &mut Driver<RunJobs>) -> Result<Option<Pause>> {
+        let Shift { builder, tree } = *self;
+        let (storage, settings) = (&tree.storage, &tree.storage.settings);
+        driver.take_requests();
+        let Survey { manifest, runs, is_far_behind } = builder.survey(tree).await?;
+        if !manifest.has_begun() {
+            let begin = |manifest: &mut RunsManifest| {
+                manifest.begin(storage.runtime.unix_ms());
+                Ok(())
+            };
+            storage.store.swap(&Folder::Runs(tree.id).manifest(), begin).await?;
+            return Ok(Some(Pause::of(Duration::ZERO)));
+        }
+
+        let (roster, me) = (builder.membership.roster(), builder.membership.me.id);
+        let light_interval = WAIT_FOR_A_TREE * builder.behind.lock().len() as u32;
+        let schedule = Schedule {
+            settings,
+            member: me,
+            merges_at_once: (storage.runtime.cores() / 2).clamp(1, MOST_MERGES_AT_ONCE),
+            runs: &runs,
+            is_far_behind,
+            window_bytes: settings.runs.window_bytes.min(most_job_bytes(&builder.memory) / window::GROWTH),
+            light_interval: light_interval.min(settings.runs.longest_wait).max(settings.window_interval),
+            now_ms: storage.runtime.unix_ms(),
+        };
+        let has_no_jobs =
+            |manifest: &RunsManifest| manifest.jobs.claims.is_empty() && manifest.merges.is_empty();
+        if driver.settle(&manifest, has_no_jobs(&manifest) && schedule.until_window(&manifest).is_none()) {
+            return Ok(None);
+        }
+        let next = |manifest: &RunsManifest| manifest.has_begun().then(|| schedule.next(manifest))?;
+        let start = |manifest: &RunsManifest, claim| builder.start(tree, manifest, claim);
+        // No append waits for these jobs.
+        if let Some(swapped) = driver.update(&manifest, |_| false, next, start).await? {
+            if schedule.has_work(&swapped) {
+                let others =
+                    roster.serving().iter().filter(|other| other.role == Role::Compact && other.id != me);
+                builder.outbox.remind(tree, None, others.map(|other| other.id).collect());
+            }
+            tree.runs_manifest.install(swapped);
+        }
+
+        // Together the members look about seven times in a window, however many they are. A light tree rests until
+        // its window is due, or a partition has another run.
+        let known = tree.runs_manifest.known();
+        let turn =
+            storage.runtime.jitter(settings.window_interval / 7 * roster.count(Role::Compact).max(1) as u32);
+        let until_window = schedule.until_window(&known);
+        let length = until_window.filter(|wait| !wait.is_zero()).map_or(turn, |wait| wait.min(turn));
+        let wake_at = until_window.map(|wait| Instant::now() + wait);
+        Ok(Some(Pause { length, may_rest: has_no_jobs(&known), wake_at }))
+    }
+}

@@ -1,0 +1,195 @@
+//! The job that merges one range of cells. It streams: it reads a few steps ahead, and holds only those and its output.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use itertools::Itertools;
+use rootline_macros::boxed;
+use rootline_protocol::{Error, Result};
+
+use super::root::{Merged, Output};
+use super::{Stored, most_job_bytes};
+use crate::base::fault::{Fault, Outcome};
+use crate::base::{Budget, Trace};
+use crate::catalog::Tree;
+use crate::cells::Rules;
+use crate::cells::build::{Damaged, Merge, Plan};
+use crate::cells::format::{Address, File, Index, Written};
+use crate::cells::label::Cell;
+use crate::format::cell_runs::{CellFile, CellRun, RunsManifest};
+use crate::format::names::{FileKey, Folder};
+use crate::format::span::Form;
+use crate::labels::rules;
+use crate::lsm::table::Writer;
+use crate::store::{BULK_GAP_BYTES, Fetched, neighbours};
+
+/// So many steps share their requests, which are then about as large as is useful.
+const STEPS_IN_A_READ: usize = 4;
+const READS_IN_FLIGHT: usize = 2;
+/// Pages take about so many times their bytes while they are decoded and arranged.
+const GROWTH: u64 = 8;
+
+enum Failure {
+    /// The number of a file that is lost or damaged.
+    Unreadable(u64),
+    Other(Error),
+}
+
+/// A run's files that have some of the job's cells, each by its number.
+type Indexes = Vec<(u64, Index)>;
+
+#[boxed]
+pub async fn run(
+    tree: &Arc<Tree>,
+    manifest: &RunsManifest,
+    (inputs, cells): (&[u64], RangeInclusive<u32>),
+    memory: &Budget,
+    writer: &Writer,
+) -> Result<Output> {
+    let cells = Cell(*cells.start())..=Cell(*cells.end());
+    let merged = async {
+        let (merge, bytes) = plan(tree, manifest, inputs, &cells, memory).await?;
+        let _memory = memory.reserve(bytes).await;
+        let written = take_steps(tree, merge).await?;
+        let stored = Stored::upload(writer, cells.clone(), written).await.map_err(Failure::Other)?;
+        Ok(Merged { stored })
+    };
+    match merged.await {
+        Ok(merged) => Ok(Output::Merged(merged)),
+        Err(Failure::Unreadable(file)) => Ok(Output::Unreadable(file)),
+        Err(Failure::Other(error)) => Err(error),
+    }
+}
+
+/// Also returns the memory that the merge needs.
+async fn plan(
+    tree: &Tree,
+    manifest: &RunsManifest,
+    inputs: &[u64],
+    cells: &RangeInclusive<Cell>,
+    memory: &Budget,
+) -> Result<(Merge, u64), Failure> {
+    let merged = manifest.runs.iter().filter(|run| inputs.contains(&run.id())).collect_vec();
+    let tier = merged.iter().map(|run| run.tier).max().unwrap_or(0);
+    let later = manifest.runs.rsplit(|run| inputs.contains(&run.id())).next().unwrap_or_default();
+    let ahead = later.iter().position(|run| run.tier >= tier).map_or(later.len(), |last| last + 1);
+    let mut indexes = read_indexes(tree, merged.iter().copied().chain(&later[..ahead]), cells).await?;
+
+    let pages = indexes.iter().flatten().flat_map(|(_, index)| index.pages_of(cells.clone()));
+    let (nodes, bytes) = pages.fold((0, 0), |(nodes, bytes), page| {
+        (nodes + u64::from(page.nodes), bytes + u64::from(page.whole().len))
+    });
+    // A cell is held whole unless it is giant, and nodes may be large.
+    let (usual, most_bytes) = (rules(tree), most_job_bytes(memory));
+    let fitting_nodes = (most_bytes / GROWTH * nodes / bytes.max(1)).max(usual.giant_tips as u64);
+    let rules = Rules { giant_nodes: usual.giant_nodes.min(fitting_nodes as usize), ..usual };
+    // Copies cost a microsecond for each node that is kept, which is too much where all is trunk.
+    let kept: u64 = merged.iter().flat_map(|run| &run.files).map(|file| file.nodes).sum();
+    let has_copies = tier > 0 && 2 * kept < merged.iter().map(|run| run.appended).sum();
+    let copies = if has_copies { Form::ColumnsAndKinds } else { Form::Rows };
+    let new = |indexes: &[Indexes]| {
+        let runs = indexes
+            .iter()
+            .map(|run| run.iter().map(|(number, index)| File { number: *number, index }).collect());
+        let ahead = indexes.len() - merged.len();
+        Merge::new(&Plan { runs: runs.collect(), ahead, cells: cells.clone(), copies }, rules)
+    };
+    let mut merge = new(&indexes);
+    if merge.has_giant() && tier == 0 {
+        let further = later.iter().take(tree.storage.settings.runs.fan_in).skip(ahead);
+        indexes.extend(read_indexes(tree, further, cells).await?);
+        merge = new(&indexes);
+    }
+    let steps = merge.all_wants().into_iter();
+    let largest_step =
+        steps.map(|step| step.iter().map(|page| u64::from(page.extent.len)).sum()).max().unwrap_or(0);
+    let in_flight = bytes.min((rules.step_bytes * STEPS_IN_A_READ * (READS_IN_FLIGHT + 1)) as u64);
+    Ok((merge, (bytes + in_flight + GROWTH * largest_step).min(most_bytes)))
+}
+
+/// They are read once, so they are not cached.
+async fn read_indexes<'a>(
+    tree: &Tree,
+    runs: impl Iterator<Item = &'a CellRun>,
+    cells: &RangeInclusive<Cell>,
+) -> Result<Vec<Indexes>, Failure> {
+    let read = async |&CellFile { number, index_at, .. }: &CellFile| {
+        let decode = |read: Fetched| Index::decode(&read.bytes);
+        let index =
+            tree.storage.store.read(&key(tree, number).path(), index_at, &Trace::default(), decode).await;
+        Ok((number, of_file(number, index)?))
+    };
+    let mut reads = Vec::new();
+    for run in runs {
+        let has_some =
+            |file: &&CellFile| *file.cells.start() <= cells.end().0 && cells.start().0 <= *file.cells.end();
+        reads.push(try_join_all(run.files.iter().filter(has_some).map(&read).collect_vec()));
+    }
+    try_join_all(reads).await
+}
+
+async fn take_steps(tree: &Arc<Tree>, mut merge: Merge) -> Result<Written, Failure> {
+    let runtime = &tree.storage.runtime;
+    let reads = merge.all_wants().chunks(STEPS_IN_A_READ).map(<[_]>::to_vec).collect_vec();
+    let start = |steps| runtime.spawn_child(read_steps(tree.clone(), steps));
+    let mut reads = stream::iter(reads).map(start).buffered(READS_IN_FLIGHT);
+    while let Some(steps) = reads.next().await {
+        for (addresses, frames) in steps? {
+            let (bytes, taken) = (frames.iter().map(Bytes::len).sum::<usize>(), frames.clone());
+            let outcome;
+            (outcome, merge) =
+                runtime.compute(GROWTH as usize * bytes, move || (merge.take(&taken), merge)).await;
+            if let Err(Damaged(address)) = outcome {
+                let read = addresses.iter().position(|own| *own == address).map(|at| &frames[at]);
+                return Err(judge(tree, address, read).await);
+            }
+        }
+    }
+    Ok(runtime.compute(usize::MAX, || merge.finish()).await)
+}
+
+/// Each step's addresses with their bytes, which are not verified yet.
+async fn read_steps(
+    tree: Arc<Tree>,
+    steps: Vec<Vec<Address>>,
+) -> Result<Vec<(Vec<Address>, Vec<Bytes>)>, Failure> {
+    let addresses = BTreeSet::from_iter(steps.iter().flatten().copied()).into_iter().collect_vec();
+    let mut reads = Vec::new();
+    for near in neighbours(&addresses, BULK_GAP_BYTES, |address| (address.file, address.extent)) {
+        let (number, extents) = (near[0].file, near.iter().map(|address| address.extent).collect());
+        let read = tree.storage.store.read_frames(key(&tree, number), extents, Some);
+        reads.push(async move { of_file(number, read.await) });
+    }
+    let frames = BTreeMap::from_iter(addresses.iter().zip(try_join_all(reads).await?.concat()));
+    let with_frames = |step: Vec<Address>| {
+        let frames = step.iter().map(|address| frames[address].clone()).collect();
+        (step, frames)
+    };
+    Ok(steps.into_iter().map(with_frames).collect())
+}
+
+/// A garbled read proves nothing, so the store is asked until it gives other bytes or calls the file damaged. A page that
+/// an earlier step has `read` had a sound checksum.
+async fn judge(tree: &Tree, Address { file, extent }: Address, read: Option<&Bytes>) -> Failure {
+    let Some(bad) = read else { return Failure::Unreadable(file) };
+    let (path, differs) = (key(tree, file).path(), |again: Fetched| (again.bytes != *bad).then_some(()));
+    match of_file(file, tree.storage.store.read(&path, extent, &Trace::default(), differs).await) {
+        Ok(()) => Failure::Other(Error::unavailable(format!("a read of {path} was garbled"))),
+        Err(failure) => failure,
+    }
+}
+
+fn key(tree: &Tree, number: u64) -> FileKey {
+    Folder::Runs(tree.id).data(number)
+}
+
+fn of_file<T>(number: u64, read: Outcome<T>) -> Result<T, Failure> {
+    read.map_err(|fault| match fault {
+        Fault::Missing(_) | Fault::Damaged(_) => Failure::Unreadable(number),
+        Fault::Other(error) => Failure::Other(error),
+    })
+}

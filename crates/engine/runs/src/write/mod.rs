@@ -1,0 +1,70 @@
+//! The jobs that make a tree's runs. Any compact node may claim any of them in the manifest.
+//!
+//! ```text
+//! partitions' runs --window--> tier 0 --merge--> tier 1 --merge--> tier 2 ...
+//! ```
+//!
+//! A `window` sorts some slots of every partition into a run. Once a tier has enough runs, the manifest lists their `merge`
+//! as ranges of cells, each of which is a job. `schedule` says what is due, `builder` claims and starts it, and `root` takes
+//! its output into the manifest.
+//!
+//! What always holds:
+//! - A node is in at most one run, and only if its slot is taken.
+//! - A job's size does not grow with the backlog, and it holds only memory that it has reserved.
+//! - Appends wait for nothing here. Partitions merge their runs whether or not a window has read them.
+//! - A run with a lost or damaged file is forgotten, and its slots are taken again.
+
+mod builder;
+mod merge;
+mod progress;
+mod root;
+mod schedule;
+mod window;
+
+use std::ops::RangeInclusive;
+
+pub use builder::Builder;
+pub use progress::behind_since_ms;
+pub use root::forget_run;
+use rootline_protocol::Result;
+
+use crate::base::Budget;
+use crate::cells::format::Written;
+use crate::cells::label::Cell;
+use crate::format::cell_runs::CellFile;
+use crate::lsm::table::Writer;
+
+/// Payloads and files count their bytes in 32 bits.
+const MOST_JOB_BYTES: u64 = 3 << 30;
+
+/// The files that a job has uploaded.
+#[derive(Default)]
+struct Stored {
+    files: Vec<CellFile>,
+    largest_cell: (u32, u64),
+}
+
+impl Stored {
+    /// A file with no pages is not worth a request.
+    async fn upload(writer: &Writer, cells: RangeInclusive<Cell>, written: Written) -> Result<Stored> {
+        let Written { bytes, index, index_at, .. } = written;
+        if index.pages.is_empty() {
+            return Ok(Stored::default());
+        }
+        let (number, (cell, nodes)) = (writer.file(0, |number| (number, bytes)).await?, index.largest_cell());
+        let file =
+            CellFile { number, cells: cells.start().0..=cells.end().0, index_at, nodes: index.nodes() };
+        Ok(Stored { files: vec![file], largest_cell: (cell.0, nodes) })
+    }
+
+    fn add(&mut self, more: &Stored) {
+        self.files.extend_from_slice(&more.files);
+        self.files.sort_by_key(|file| *file.cells.start());
+        self.largest_cell = std::cmp::max_by_key(self.largest_cell, more.largest_cell, |cell| cell.1);
+    }
+}
+
+/// A node has room for two of its largest jobs, so that one computes while the other waits for the store.
+fn most_job_bytes(memory: &Budget) -> u64 {
+    (memory.bytes() / 2).min(MOST_JOB_BYTES)
+}

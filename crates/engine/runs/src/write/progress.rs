@@ -1,0 +1,36 @@
+//! How far the runs have come.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use rootline_protocol::Result;
+
+use crate::base::Trace;
+use crate::catalog::Tree;
+use crate::format::cell_runs::RunsManifest;
+use crate::format::manifest::Run;
+use crate::lsm::View;
+
+/// When the oldest append was written that no window has taken. If there is none but a merge is left, when the newest was.
+pub async fn behind_since_ms(
+    tree: &Tree,
+    manifest: &RunsManifest,
+    views: &[Arc<View>],
+    trace: &Trace,
+) -> Result<Option<u64>> {
+    let oldest = async |view: &Arc<View>| {
+        let (number, cursor) = (view.key.number, manifest.taken.cursor(view.key.number));
+        let runs = tree.partition(number).runs_from(cursor, 1, &trace.fork()).await?;
+        Result::<_>::Ok(runs.first().map(|run| written_ms(run, cursor)).or(view.unmerged_since_ms()))
+    };
+    let oldest = try_join_all(views.iter().map(oldest).collect_vec()).await?.into_iter().flatten().min();
+    let newest = views.iter().map(|view| view.manifest.floor_ms()).max();
+    Ok(oldest.or(newest.filter(|_| !manifest.merges.is_empty())))
+}
+
+/// About when a slot was written. A run may have been merged from some that are taken and some that are not.
+fn written_ms(run: &Run, slot: u64) -> u64 {
+    let (before, all) = (slot.saturating_sub(run.slots.start), run.slots.end - run.slots.start);
+    run.first_ms + run.last_ms.saturating_sub(run.first_ms) * before / all.max(1)
+}

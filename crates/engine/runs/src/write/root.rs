@@ -1,0 +1,137 @@
+//! What the manifest takes in from a job, and which files it needs.
+
+use std::ops::{Range, RangeInclusive};
+
+use itertools::Itertools;
+
+use super::{Stored, schedule};
+use crate::base::fault::Outcome;
+use crate::base::{Settings, Stage};
+use crate::format::cell_runs::{CellFile, CellRun, Merging, RunsManifest, Slots, Work};
+use crate::format::names::FileName;
+use crate::jobs::Root;
+use crate::lsm::table::Files;
+
+pub enum Output {
+    Window(Sorted),
+    Merged(Merged),
+    /// A merge has found this file lost or damaged, and has written nothing.
+    Unreadable(u64),
+}
+
+pub struct Sorted {
+    /// The first of the slots that it had claimed, as far as its memory went.
+    pub(super) slots: Vec<Range<u64>>,
+    pub(super) began_ms: u64,
+    pub(super) seconds: RangeInclusive<u64>,
+    pub(super) appended: u64,
+    pub(super) stored: Stored,
+}
+
+#[derive(Default)]
+pub struct Merged {
+    pub(super) stored: Stored,
+}
+
+/// The jobs that make a tree's runs.
+pub struct RunJobs;
+
+impl Root for RunJobs {
+    type Record = RunsManifest;
+    type Work = Work;
+    type Output = Output;
+
+    fn stage(work: &Work, _: &RunsManifest) -> Stage {
+        match work {
+            Work::Window(_) => Stage::LowLevel,
+            Work::Merge { .. } => Stage::HighLevel,
+        }
+    }
+
+    fn publish(root: &mut RunsManifest, work: &Work, output: &Output, settings: &Settings) {
+        match (work, output) {
+            (Work::Window(claimed), Output::Window(sorted)) => add_window(root, claimed, sorted),
+            (Work::Merge { inputs, cells }, Output::Merged(merged)) => {
+                add_merged(root, inputs, cells, &merged.stored)
+            }
+            (Work::Merge { .. }, Output::Unreadable(file)) => forget_run(root, *file),
+            _ => unreachable!("a job's output is of its work's kind"),
+        }
+        while let Some(merging) = schedule::due_merge(root, settings) {
+            root.merges.push(merging);
+        }
+    }
+
+    fn searched_to(root: &mut RunsManifest) -> &mut String {
+        &mut root.searched_to
+    }
+
+    fn names(root: &RunsManifest, file: FileName) -> bool {
+        root.files().any(|own| FileName::Data(own.number) == file)
+    }
+
+    async fn needs(root: &RunsManifest, _: &Files, file: FileName, _: u64) -> Outcome<bool> {
+        Ok(file.data().is_none() || Self::names(root, file))
+    }
+}
+
+fn add_window(root: &mut RunsManifest, claimed: &[Range<u64>], sorted: &Sorted) {
+    let (slots, Stored { files, largest_cell }) = (Slots::of(&sorted.slots), &sorted.stored);
+    let is_taken =
+        |(taken, own): (&rangemap::RangeSet<u64>, &Range<u64>)| !own.is_empty() && taken.overlaps(own);
+    assert!(!root.taken.0.iter().zip(&sorted.slots).any(is_taken), "a slot is taken once");
+    root.taken.add(&slots);
+    root.last_window_ms =
+        if slots == Slots::of(claimed) { root.last_window_ms.max(sorted.began_ms) } else { 0 };
+    if !files.is_empty() {
+        let Sorted { seconds, appended, .. } = sorted;
+        let earlier = root.runs.iter().rposition(|run| run.seconds.end() <= seconds.end());
+        let (seconds, files) = (seconds.clone(), files.clone());
+        let run =
+            CellRun { tier: 0, slots, seconds, appended: *appended, largest_cell: *largest_cell, files };
+        root.runs.insert(earlier.map_or(0, |at| at + 1), run);
+    }
+}
+
+fn add_merged(root: &mut RunsManifest, inputs: &[u64], cells: &RangeInclusive<u32>, stored: &Stored) {
+    let is_it = |merging: &Merging| merging.inputs == inputs && merging.left.contains(cells);
+    let Some(at) = root.merges.iter().position(is_it) else { return discard(root, &stored.files) };
+    let merging = &mut root.merges[at];
+    let mut output =
+        Stored { files: std::mem::take(&mut merging.output), largest_cell: merging.largest_cell };
+    output.add(stored);
+    merging.left.retain(|left| left != cells);
+    let Stored { files, largest_cell } = output;
+    if !merging.left.is_empty() {
+        (merging.output, merging.largest_cell) = (files, largest_cell);
+        return;
+    }
+
+    root.merges.remove(at);
+    let last = root.runs.iter().rposition(|run| inputs.contains(&run.id())).expect("a merge has inputs");
+    let replaced = root.runs.extract_if(.., |run| inputs.contains(&run.id())).collect_vec();
+    assert_eq!(replaced.len(), inputs.len(), "a merge ends when one of its inputs is forgotten");
+    discard(root, replaced.iter().flat_map(|run| &run.files));
+    let join = |mut all: CellRun, run: CellRun| {
+        all.slots.add(&run.slots);
+        all.seconds =
+            *all.seconds.start().min(run.seconds.start())..=*all.seconds.end().max(run.seconds.end());
+        CellRun { tier: all.tier.max(run.tier), appended: all.appended + run.appended, ..all }
+    };
+    if let Some(all) = replaced.into_iter().reduce(join).filter(|_| !files.is_empty()) {
+        root.runs.insert(last + 1 - inputs.len(), CellRun { tier: all.tier + 1, largest_cell, files, ..all });
+    }
+}
+
+/// Leaves the slots of the run with this `file` to be taken again. It does nothing if a merge has replaced that run.
+pub fn forget_run(root: &mut RunsManifest, file: u64) {
+    let has_it = |run: &CellRun| run.files.iter().any(|own| own.number == file);
+    let Some(run) = root.runs.iter().position(has_it).map(|at| root.runs.remove(at)) else { return };
+    let ended = root.merges.extract_if(.., |merging| merging.inputs.contains(&run.id())).collect_vec();
+    discard(root, ended.iter().flat_map(|merging| &merging.output).chain(&run.files));
+    root.taken.remove(&run.slots);
+}
+
+fn discard<'a>(root: &mut RunsManifest, files: impl IntoIterator<Item = &'a CellFile>) {
+    root.jobs.discard_files(files.into_iter().map(|file| file.number));
+}

@@ -1,0 +1,181 @@
+//! Says which runs are merged, and picks a member's next job. Does no I/O.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use itertools::Itertools;
+
+use crate::base::Settings;
+use crate::format::cell_runs::{CellRun, Merging, RunsManifest, Work};
+use crate::format::jobs::Claim;
+use crate::format::manifest::Run;
+use crate::labels::rules_for;
+use crate::skiptree::Levels;
+
+/// Of one member in one tree.
+const WINDOWS_AT_ONCE: usize = 2;
+/// No window is cut while so many merges of windows are unfinished. It bounds the manifest, and makes all lag show in one place.
+const MOST_MERGES: usize = 3;
+/// From this tier on, runs that are large already are merged only once there are [`CROWDED_TIER`] times the usual number.
+const LAST_TIER: u8 = 2;
+const CROWDED_TIER: usize = 4;
+/// The jobs of a merge that is not large.
+const FEW_JOBS: u64 = 64;
+
+pub struct Schedule<'a> {
+    pub settings: &'a Settings,
+    pub member: u64,
+    /// How many merges the member has at once.
+    pub merges_at_once: usize,
+    /// Of each partition, from its first free slot on.
+    pub runs: &'a [Vec<Run>],
+    /// They are only the first of many.
+    pub is_far_behind: bool,
+    /// The runs that make a full window.
+    pub window_bytes: u64,
+    /// The time between two windows that are not worth their requests.
+    pub light_interval: Duration,
+    pub now_ms: u64,
+}
+
+/// The free slots of one of a partition's runs.
+struct Free {
+    partition: usize,
+    slots: Range<u64>,
+    bytes: u64,
+    last_ms: u64,
+    /// A later window has been cut, so nothing will be added to them.
+    is_hole: bool,
+}
+
+impl Schedule<'_> {
+    pub fn next(&self, manifest: &RunsManifest) -> Option<Work> {
+        let mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
+        let windows = mine.clone().filter(|claim| window_of(claim).is_some()).count();
+        let window = (windows < WINDOWS_AT_ONCE).then(|| self.window(manifest)).flatten();
+        window.or_else(|| (mine.count() - windows < self.merges_at_once).then(|| merge(manifest))?)
+    }
+
+    /// Whether any member could begin a job.
+    pub fn has_work(&self, manifest: &RunsManifest) -> bool {
+        merge(manifest).is_some() || self.window(manifest).is_some()
+    }
+
+    /// `None` if there is nothing to sort.
+    pub fn until_window(&self, manifest: &RunsManifest) -> Option<Duration> {
+        let free = self.free(manifest);
+        let bytes = free.iter().map(|free| free.bytes).sum::<u64>();
+        let interval =
+            if bytes >= self.window_bytes || self.is_far_behind || free.iter().any(|free| free.is_hole) {
+                Duration::ZERO
+            } else if bytes >= self.settings.runs.least_window_bytes {
+                self.settings.window_interval
+            } else {
+                self.light_interval
+            };
+        // A job's number is the time of its claim.
+        let claimed = manifest.jobs.claims.iter().filter(|claim| window_of(claim).is_some());
+        let last_ms = claimed.map(|claim| claim.job).fold(manifest.last_window_ms, u64::max);
+        let waited = Duration::from_millis(self.now_ms.abs_diff(last_ms));
+        (!free.is_empty()).then(|| interval.saturating_sub(waited))
+    }
+
+    fn window(&self, manifest: &RunsManifest) -> Option<Work> {
+        let of_windows = manifest.merges.iter().filter(|merging| tier_of(manifest, merging) == 0);
+        if of_windows.count() >= MOST_MERGES || !self.until_window(manifest)?.is_zero() {
+            return None;
+        }
+        let (mut window, mut bytes) = (vec![0..0; self.runs.len()], 0);
+        for Free { partition, slots, bytes: more, .. } in self.free(manifest) {
+            if bytes < self.window_bytes {
+                let own = &mut window[partition];
+                *own = if own.is_empty() { slots } else { own.start..slots.end };
+                bytes += more;
+            }
+        }
+        Some(Work::Window(window))
+    }
+
+    /// Of all partitions, oldest first. Each partition's are in order, with no gap.
+    fn free(&self, manifest: &RunsManifest) -> Vec<Free> {
+        let of_partition = self.runs.iter().enumerate().map(|(partition, runs)| {
+            let free = free_slots(manifest, partition);
+            let runs = &runs[runs.partition_point(|run| run.slots.end <= free.start)..];
+            // A forgotten run frees slots that are older than the survey's.
+            let is_surveyed = runs.first().is_some_and(|run| run.slots.start <= free.start);
+            runs.iter().take_while(move |run| is_surveyed && run.slots.start < free.end).map(move |run| {
+                let slots = run.slots.start.max(free.start)..run.slots.end.min(free.end);
+                let bytes = run.bytes() * (slots.end - slots.start) / (run.slots.end - run.slots.start);
+                Free { partition, slots, bytes, last_ms: run.last_ms, is_hole: free.end < u64::MAX }
+            })
+        });
+        of_partition.kmerge_by(|a, b| a.last_ms < b.last_ms).collect()
+    }
+}
+
+fn window_of(claim: &Claim<Work>) -> Option<&[Range<u64>]> {
+    if let Work::Window(slots) = &claim.work { Some(slots) } else { None }
+}
+
+/// The first slots of a partition that are neither taken nor claimed.
+pub fn free_slots(manifest: &RunsManifest, partition: usize) -> Range<u64> {
+    let mut busy = manifest.taken.0.get(partition).cloned().unwrap_or_default();
+    let claimed = manifest.jobs.claims.iter().filter_map(|claim| window_of(claim)?.get(partition));
+    busy.extend(claimed.filter(|slots| !slots.is_empty()).cloned());
+    busy.gaps(&(0..u64::MAX)).next().unwrap_or_default()
+}
+
+/// The lowest tier goes first, since queries gain most by it.
+fn merge(manifest: &RunsManifest) -> Option<Work> {
+    let merges = manifest.merges.iter().sorted_by_key(|merging| tier_of(manifest, merging));
+    let jobs = merges.flat_map(|Merging { inputs, left, .. }| {
+        left.iter().map(|cells| Work::Merge { inputs: inputs.clone(), cells: cells.clone() })
+    });
+    jobs.into_iter().find(|work| manifest.jobs.claims.iter().all(|claim| claim.work != *work))
+}
+
+fn tier_of(manifest: &RunsManifest, merging: &Merging) -> u8 {
+    merging.inputs.iter().filter_map(|&id| Some(manifest.run(id)?.tier)).max().unwrap_or(0)
+}
+
+/// A merge takes neighbouring runs: enough of one tier, and any of lower tiers that lie among them. It takes branches
+/// that end in them for dead. So no slot before them may wait for its window, and there must be a run to look ahead at.
+pub fn due_merge(manifest: &RunsManifest, settings: &Settings) -> Option<Merging> {
+    let is_free = |run: &CellRun| {
+        let is_whole = |(number, slots): (u16, &rangemap::RangeSet<u64>)| {
+            slots.last().is_none_or(|last| last.end <= manifest.taken.cursor(number))
+        };
+        (0..).zip(&run.slots.0).all(is_whole)
+            && manifest.merges.iter().all(|merging| !merging.inputs.contains(&run.id()))
+    };
+    let highest = manifest.runs.iter().map(|run| run.tier).max()?;
+    (0..=highest).find_map(|tier| {
+        let mut neighbours = manifest.runs.split(|run| run.tier > tier || !is_free(run));
+        neighbours.find_map(|runs| merge_of(runs, tier, settings))
+    })
+}
+
+fn merge_of(runs: &[CellRun], tier: u8, settings: &Settings) -> Option<Merging> {
+    let (fan_in, job_bytes) = (settings.runs.fan_in, settings.runs.merge_bytes);
+    let own = runs.iter().positions(|run| run.tier == tier).collect_vec();
+    let inputs = &runs[..=*own.get(fan_in - 1)?];
+    let jobs = inputs.iter().map(CellRun::bytes).sum::<u64>().div_ceil(job_bytes);
+    let cells = inputs.iter().map(|run| run.largest_cell).into_grouping_map().sum();
+    let giant_nodes = rules_for(settings, Levels { salt: 0 }).giant_nodes as u64;
+    let needed = if tier >= LAST_TIER && jobs > FEW_JOBS {
+        CROWDED_TIER * fan_in
+    } else if tier == 0 && cells.values().any(|&nodes| nodes > giant_nodes) {
+        // A giant keeps only a sample of its newest paths, so the merge must see which of them last.
+        2 * fan_in
+    } else {
+        fan_in + 1
+    };
+    // Cells are hashes, so equal ranges hold about as much. These end where the inputs' files do.
+    let width = (1u64 << 32) / jobs.next_power_of_two().min(1 << 12);
+    (own.len() >= needed).then(|| Merging {
+        inputs: inputs.iter().map(CellRun::id).collect(),
+        left: (0..(1 << 32) / width).map(|at| (at * width) as u32..=((at + 1) * width - 1) as u32).collect(),
+        output: Vec::new(),
+        largest_cell: (0, 0),
+    })
+}
