@@ -18,13 +18,17 @@
 //! A path whose parents are stale again and again is simply slow. It earns nothing while that lasts, and so is sorted
 //! like any other once it has spent its savings.
 
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Rules;
 use crate::base::id::mix;
-use crate::base::wire::{Reader, Writer};
-use crate::skiptree::{Ancestry, Topology};
+use crate::base::wire::Reader;
+use crate::skiptree::{Ancestry, RawLabel, Topology};
+use crate::stored::labels;
 
 /// Cells share so many counters. One that shares a crowd's is promoted with it, which is only a little waste.
 const COUNTERS: usize = 1 << 16;
@@ -100,25 +104,41 @@ pub struct Parent {
     pub second: u64,
 }
 
-/// One owner's count of the nodes that each cell of a tree has lately gained. Losing it does no harm.
+impl Parent {
+    /// From its whole ancestry. One that has no tag is taken to be from the second `now`.
+    pub fn of(id: NodeId, ancestry: &Ancestry, now: u64, rules: &Rules) -> Parent {
+        let Some(tag) = ancestry.tag else {
+            return Parent { id, label: Label::from_tower(ancestry, rules), second: now };
+        };
+        let above = Label::from(tag.label);
+        let mut between =
+            ancestry.tower.iter().rev().take_while(|link| link.depth + tag.at >= ancestry.depth);
+        let cell = between.find(|link| rules.is_high(link.id)).map_or(above.cell, |top| Cell::under(top.id));
+        let label = Label { cell, debt: above.debt.saturating_sub(tag.at), ..above };
+        Parent { id, label, second: if tag.second == 0 { now } else { tag.second.into() } }
+    }
+}
+
+/// One owner's count of the nodes that each cell of its trees has lately gained. Losing it does no harm, and nor does a count
+/// that two threads race for.
 pub struct Crowds(Box<[Counter]>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 struct Counter {
-    second: u32,
-    nodes: u32,
+    second: AtomicU32,
+    nodes: AtomicU32,
     /// In the second before.
-    earlier: u32,
+    earlier: AtomicU32,
 }
 
 impl Default for Crowds {
     fn default() -> Self {
-        Crowds(vec![Counter::default(); COUNTERS].into())
+        Crowds((0..COUNTERS).map(|_| Counter::default()).collect())
     }
 }
 
 impl Crowds {
-    pub fn enter(&mut self, Entry { id, parent, nodes, second }: Entry, rules: &Rules) -> Label {
+    pub fn enter(&self, Entry { id, parent, nodes, second }: Entry, rules: &Rules) -> Label {
         let mut label = parent.map_or(Label::default(), |Parent { id, label, .. }| {
             let child = Label { loose: None, ..label.child(id, rules) };
             if label.loose.is_some() { Label { cell: Cell::under(id), ..child } } else { child }
@@ -135,7 +155,8 @@ impl Crowds {
         let (is_stale, unreserved) =
             (age > rules.stale_seconds, rules.saved_promotions - rules.reserved_promotions);
         if is_stale && can_pay(unreserved)
-            || self.count(label.cell, nodes, second as u32) > rules.crowd && can_pay(rules.saved_promotions)
+            || self.count(label.cell, nodes, second as u32, rules) > rules.crowd
+                && can_pay(rules.saved_promotions)
         {
             label.loose = Some(if age > rules.old_seconds { Loose::UnderOld } else { Loose::UnderRecent });
             label.debt += rules.promotion_nodes;
@@ -146,23 +167,24 @@ impl Crowds {
     }
 
     /// A crowd counts for a second more, so that all its lineages are split, and not only the last to arrive.
-    fn count(&mut self, cell: Cell, nodes: u32, second: u32) -> u32 {
-        let counter = &mut self.0[cell.0 as usize % COUNTERS];
-        if counter.second != second {
-            let earlier = if counter.second.wrapping_add(1) == second { counter.nodes } else { 0 };
-            *counter = Counter { second, nodes: 0, earlier };
+    fn count(&self, cell: Cell, more: u32, now: u32, rules: &Rules) -> u32 {
+        // Every tree has the roots' cell.
+        let Counter { second, nodes, earlier } =
+            &self.0[(u64::from(cell.0) ^ rules.levels.salt) as usize % COUNTERS];
+        let (last, mut count) = (second.load(Relaxed), nodes.load(Relaxed));
+        // A batch that began in the last second may still be at work.
+        if last != now && last != now.wrapping_add(1) {
+            earlier.store(if last.wrapping_add(1) == now { count } else { 0 }, Relaxed);
+            second.store(now, Relaxed);
+            count = 0;
         }
-        counter.nodes = counter.nodes.saturating_add(nodes + ENTRY_NODES);
-        counter.nodes.max(counter.earlier)
+        count = count.saturating_add(more + ENTRY_NODES);
+        nodes.store(count, Relaxed);
+        count.max(earlier.load(Relaxed))
     }
 }
 
 /// The labels that a block stores: those of its entries, by position. Its other nodes inherit theirs.
-///
-/// ```text
-/// labels = count, (distance from the position before * 2 + differs from the label before, [label])*
-/// label  = debt * 4 + how it is loose, cell: u32
-/// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Labels(Vec<(u32, Label)>);
 
@@ -228,31 +250,26 @@ impl Labels {
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
-        out.number(self.0.len());
-        let mut before = (0, Label::default());
-        for &(position, label) in &self.0 {
-            out.number(u64::from(position - before.0) << 1 | u64::from(label != before.1));
-            if label != before.1 {
-                out.number(u64::from(label.debt) << 2 | label.loose.map_or(0, |how| how as u64 + 1));
-                out.extend(label.cell.0.to_le_bytes());
-            }
-            before = (position, label);
-        }
+        labels::encode(self.0.iter().map(|&(position, label)| (position, label.into())), out);
     }
 
     pub fn decode(reader: &mut Reader) -> Option<Labels> {
-        let (mut position, mut label) = (0u32, Label::default());
-        let labels = (0..reader.count()?).map(|_| {
-            let step: u32 = reader.number()?;
-            position = position.checked_add(step >> 1)?;
-            if step & 1 == 1 {
-                let (tagged, cell) = (reader.number::<u32>()?, reader.bytes(4)?.try_into().ok()?);
-                let loose = [None, Some(Loose::UnderRecent), Some(Loose::UnderOld), Some(Loose::UnderLoose)]
-                    [tagged as usize & 3];
-                label = Label { cell: Cell(u32::from_le_bytes(cell)), loose, debt: tagged >> 2 };
-            }
-            Some((position, label))
-        });
-        labels.collect::<Option<_>>().map(Labels)
+        Some(Labels(
+            labels::decode(reader)?.into_iter().map(|(position, raw)| (position, raw.into())).collect(),
+        ))
+    }
+}
+
+/// Its state is its debt * 4 + how it is loose.
+impl From<Label> for RawLabel {
+    fn from(Label { cell, loose, debt }: Label) -> RawLabel {
+        RawLabel { cell: cell.0, state: debt << 2 | loose.map_or(0, |how| how as u32 + 1) }
+    }
+}
+
+impl From<RawLabel> for Label {
+    fn from(RawLabel { cell, state }: RawLabel) -> Label {
+        let loose = [None, Some(Loose::UnderRecent), Some(Loose::UnderOld), Some(Loose::UnderLoose)];
+        Label { cell: Cell(cell), loose: loose[state as usize & 3], debt: state >> 2 }
     }
 }

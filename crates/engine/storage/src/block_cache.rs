@@ -52,7 +52,10 @@ impl ParentBlock {
 
     pub fn of(head: &Head) -> Option<Self> {
         let stamps = (!head.stamps.0.is_empty()).then(|| Arc::new(head.stamps.clone()));
-        Some(ParentBlock { stamps, ..ParentBlock::in_slot(PackedBlock::of(&head.topology)?, head.slot) })
+        Some(ParentBlock {
+            stamps,
+            ..ParentBlock::in_slot(PackedBlock::of(&head.topology, &head.tags())?, head.slot)
+        })
     }
 
     /// As [`Head::slot_of`].
@@ -217,7 +220,7 @@ mod tests {
     }
 
     fn block(ids: Range<NodeId>) -> ParentBlock {
-        ParentBlock::in_slot(PackedBlock::of(&topology(ids)).unwrap(), 0)
+        ParentBlock::in_slot(PackedBlock::of(&topology(ids), &[]).unwrap(), 0)
     }
 
     fn head(id: NodeId) -> Arc<Head> {

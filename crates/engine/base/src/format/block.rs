@@ -9,19 +9,20 @@ use rootline_protocol::{NodeId, Payloads};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::contents::{Contents, decode_body, encode_block_body, join_bodies};
+use super::labels;
 use super::names::FileName;
 use super::stamps::{Stamp, Stamps};
 use super::tally::Sum;
 use crate::base::id::mix;
 use crate::base::wire::{Reader, Writer, frame, unframe};
-use crate::skiptree::Topology;
+use crate::skiptree::{Ancestry, Levels, RawLabel, Tag, Topology};
 
 #[derive(Clone, Debug)]
 pub struct Head {
     pub topology: Topology,
     pub contents: Contents,
     pub sum: Sum,
-    /// The cells of its entries, as the crate `cells` encodes them. Only a tree whose levels are sorted by cell has any.
+    /// The cells of its entries, as [`labels`] encodes them. Only a tree whose levels are sorted by cell has any.
     pub labels: Option<Box<[u8]>>,
     pub stamps: Stamps,
     /// The log slot that it was read from, where it has no stamps. Otherwise 0.
@@ -61,6 +62,34 @@ impl Head {
     /// Where one of its nodes was committed, or 0 if that is not known.
     pub fn slot_of(&self, id: NodeId) -> u64 {
         self.stamps.slot_at(id - self.ids().start).unwrap_or(self.slot)
+    }
+
+    /// Its labels, each with the time of its node. There are none if it has no labels.
+    pub fn tags(&self) -> Vec<Tag> {
+        let mut stamps = self.stamps.iter(self.topology.len(), Stamp::default()).peekable();
+        let tag = |(at, label)| {
+            while stamps.next_if(|(nodes, _)| nodes.end <= at as usize).is_some() {}
+            Tag { at, label, second: stamps.peek().map_or(0, |(_, stamp)| (stamp.ms / 1000) as u32) }
+        };
+        self.raw_labels().into_iter().flatten().map(tag).collect()
+    }
+
+    /// What a child of this node needs: its ancestry, and the tag that it inherits from.
+    pub fn tagged_ancestry(&self, id: NodeId, levels: Levels) -> Option<Ancestry> {
+        let (ancestry, tags) = (self.topology.ancestry(id, levels)?, self.tags());
+        if tags.is_empty() {
+            return Some(ancestry);
+        }
+        let stay = self.topology.climb(id)?.1;
+        let own = |(id, steps): (NodeId, u32)| {
+            let at = tags.binary_search_by_key(&(id - self.ids().start), |tag| tag.at.into()).ok()?;
+            Some(Tag { at: steps, ..tags[at] })
+        };
+        Some(Ancestry { tag: stay.iter().zip((0..stay.len()).rev()).filter_map(own).last(), ..ancestry })
+    }
+
+    fn raw_labels(&self) -> Option<Vec<(u32, RawLabel)>> {
+        labels::decode(&mut Reader(self.labels.as_deref()?))
     }
 
     /// Keeps a copy of the frame, if that is sound. What was read may be a slice of a much larger buffer.
@@ -129,13 +158,15 @@ impl Block {
     }
 
     /// For a block that has none.
-    pub fn with_labels(mut self, labels: &[u8]) -> Block {
+    pub fn with_labels(mut self, raw: impl ExactSizeIterator<Item = (u32, RawLabel)>) -> Block {
         assert!(self.head.labels.is_none(), "a block is labelled once");
+        let mut labels = Vec::with_capacity(8 * raw.len());
+        labels::encode(raw, &mut labels);
         let stamps = &self.head.stamps.0;
         let mut head = Vec::with_capacity(self.head_frame.len() + labels.len() + 8);
         head.extend_from_slice(&self.head_frame[..self.head_frame.len() - size_of::<u32>() - stamps.len()]);
         head.push(0);
-        head.field(labels);
+        head.field(&labels);
         head.extend_from_slice(stamps);
         self.head_frame = frame(head).into();
         Arc::make_mut(&mut self.head).labels = Some(labels.into());
@@ -154,7 +185,7 @@ impl Block {
 
     /// Joins stamped blocks of consecutive ids into one. If they have `part_bytes` of payloads on average, their
     /// bodies become its parts. Otherwise they are compressed anew, as one. Either way its sum is made from its own
-    /// nodes, so that a merge balances only if those are the ones that it was given. It has no labels.
+    /// nodes, so that a merge balances only if those are the ones that it was given. It has labels if they all have.
     pub fn join(blocks: &[Block], part_bytes: usize) -> Option<Block> {
         let heads = blocks.iter().map(|block| &block.head);
         let mut topology = Topology::starting_at(blocks.first()?.head.ids().start);
@@ -181,6 +212,15 @@ impl Block {
             }
             (parents.len() == payloads.len()).then_some(())?;
             Block::encode(topology, &parents, &payloads, 0..parents.len())
+        };
+        // An entry that has become a fork keeps its label.
+        let moved = |block: &Block| {
+            let position = (block.head.ids().start - joined.head.ids().start) as u32;
+            Some(block.head.raw_labels()?.into_iter().map(|(at, label)| (position + at, label)).collect_vec())
+        };
+        let joined = match Option::<Vec<_>>::from_iter(blocks.iter().map(moved)) {
+            Some(labels) => joined.with_labels(labels.concat().into_iter()),
+            None => joined,
         };
         Some(joined.with_stamps(Stamps::new(stamps)))
     }
@@ -301,13 +341,27 @@ mod tests {
     #[test]
     fn labels_and_stamps_are_told_apart_in_whichever_order_they_were_given() {
         let (bare, stamp) = (block(1).0, Stamp { slot: 0, ms: 0 });
-        let (labelled, stamped) = (bare.clone().with_labels(&[0, 7]), bare.clone().stamped(stamp));
+        let labels = || [(0, RawLabel { cell: 7, state: 0 })].into_iter();
+        let (labelled, stamped) = (bare.clone().with_labels(labels()), bare.clone().stamped(stamp));
         let both = labelled.clone().stamped(stamp);
-        assert_eq!(both.head_frame, stamped.clone().with_labels(&[0, 7]).head_frame);
+        assert_eq!(both.head_frame, stamped.clone().with_labels(labels()).head_frame);
         for Block { head, head_frame, .. } in [bare, labelled, stamped, both] {
             let read = Head::decode(&head_frame).unwrap();
             assert_eq!((&read.labels, &read.stamps.0), (&head.labels, &head.stamps.0));
         }
+    }
+
+    #[test]
+    fn a_joined_block_has_the_labels_of_all_its_parts_or_none() {
+        let label = |cell| RawLabel { cell, state: 1 };
+        let labelled =
+            |(block, cell): (Block, u32)| block.with_labels([(0, label(cell)), (9, label(0))].into_iter());
+        let mut parts = blocks(&[1; 2], |_| false).0.into_iter().zip(1..).map(labelled).collect_vec();
+        let tags = |parts: &[Block]| Head::decode(&Block::join(parts, 0).unwrap().head_frame).unwrap().tags();
+        let found = tags(&parts).iter().map(|tag| (tag.at, tag.label.cell)).collect_vec();
+        assert_eq!(found, [(0, 1), (9, 0), (100, 2), (109, 0)]);
+        parts[1] = blocks(&[1; 2], |_| false).0.remove(1);
+        assert_eq!(tags(&parts), []);
     }
 
     #[test]

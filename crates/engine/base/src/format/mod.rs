@@ -18,6 +18,7 @@ pub mod findings;
 pub mod inspect;
 pub mod jobs;
 pub mod keys;
+pub mod labels;
 pub mod levels;
 pub mod life;
 pub mod manifest;

@@ -7,7 +7,7 @@ use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::Levels;
+use super::{Levels, Tag};
 use crate::base::id;
 use crate::base::wire::{Reader, Writer};
 
@@ -43,6 +43,8 @@ pub struct Ancestry {
     pub starts: SmallVec<[Link; 0]>,
     /// It lacks the starts, and of the tower all that follows from the trail and from its [`Self::base`].
     pub is_thin: bool,
+    /// From a block that has labels. It is packed with the rest, and never stored with it.
+    pub tag: Option<Tag>,
 }
 
 impl Ancestry {
@@ -174,7 +176,7 @@ impl Ancestry {
     /// In place, since moving an ancestry costs about as much as decoding it.
     pub fn decode_over(&mut self, near: NodeId, bytes: &[u8]) -> Option<()> {
         let mut reader = Reader(bytes);
-        self.depth = reader.number()?;
+        (self.depth, self.tag) = (reader.number()?, None);
         let node = Link { depth: self.depth, id: near };
         decode_links(&mut self.tower, node, &mut reader)?;
         decode_links(&mut self.trail, node, &mut reader)?;

@@ -40,6 +40,7 @@ mod coverage;
 mod descent;
 mod packed;
 mod stored;
+mod tag;
 mod topology;
 
 pub use ancestry::{Ancestry, Link, Spacing};
@@ -48,6 +49,7 @@ pub use descent::{Descent, Lookup};
 pub use packed::{PackedBlock, Packer};
 use rootline_protocol::NodeId;
 pub use stored::{STORED_LEVELS, SpanKey, StoredLevels};
+pub use tag::{RawLabel, Tag};
 pub use topology::{IdRuns, Topology};
 
 /// A tree's level function.

@@ -4,14 +4,15 @@
 //! numbers. It does not depend on its block, so passing it on is a copy.
 //!
 //! ```text
-//! block    = first id: u64, nodes: u32, chains: u32, (start: u32, origin: u32) for each chain, field(ancestry)*
+//! block    = first id: u64, nodes: u32, chains: u32, (start: u32, origin: u32) for each chain, field(ancestry)*, [tag*, tags: u32]
 //! origin   = its parent's position * 2    or    where its ancestry starts * 2 + 1
-//! ancestry = depth * 2 + is thin, tower, trail, anchors, starts, [nodes, tower]      each list: count, link*
+//! ancestry = [1, tag], depth * 2 + is thin, tower, trail, anchors, starts, [nodes, tower]      each list: count, link*
 //! link     = m * 16 + n, m bytes of its distance in depth, n bytes of its signed distance in ids
 //! ```
 //!
 //! Each list runs towards the root. A tower's first id counts from 0, and the other lists' from the parent. The last part
-//! is for a node below an entry: the nodes between the two, as if they were a path from a root.
+//! is for a node below an entry: the nodes between the two, as if they were a path from a root. A block has tags if the highest bit
+//! of its nodes is set. Its own ancestries then have none, and get theirs as they are copied.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,10 +21,14 @@ use rootline_protocol::NodeId;
 use rootline_protocol::varint::Number;
 use smallvec::SmallVec;
 
-use super::{Ancestry, Levels, Link, Topology};
+use super::tag::TAG_BYTES;
+use super::{Ancestry, Levels, Link, Tag, Topology};
 use crate::base::wire::{Reader, Writer};
 
 const HEADER_BYTES: usize = 16;
+const HAS_TAGS: u32 = 1 << 31;
+/// No ancestry starts with it otherwise, since a root's is not thin.
+const TAGGED: u8 = 1;
 
 /// It is one allocation, since following a pointer into a large cache takes as long as the rest of a lookup.
 #[derive(Clone)]
@@ -63,25 +68,32 @@ impl Packer {
         self.starts.extend(self.starts.last().copied());
     }
 
-    /// Leaves it empty.
-    pub fn finish(&mut self, topology: &Topology) -> PackedBlock {
+    /// Leaves it empty. If there are any `tags`, they are in order, and every entry has one.
+    pub fn finish(&mut self, topology: &Topology, tags: &[Tag]) -> PackedBlock {
         let (block, mut starts) = (&mut self.spare, self.starts.drain(..));
         block.clear();
         block.reserve(HEADER_BYTES + 8 * topology.chains().len() + self.fields.len());
         block.extend(topology.ids().start.to_le_bytes());
-        block.extend(pair(topology.len() as u32, topology.chains().len() as u32));
+        block.extend(pair(
+            topology.len() as u32 | if tags.is_empty() { 0 } else { HAS_TAGS },
+            topology.chains().len() as u32,
+        ));
         for (start, parent) in topology.chains() {
             let entry = || starts.next().expect("each entry was pushed") << 1 | 1;
             block.extend(pair(start, parent.map_or_else(entry, |parent| parent << 1)));
         }
         block.append(&mut self.fields);
+        if !tags.is_empty() {
+            tags.iter().for_each(|tag| block.extend(tag.pack()));
+            block.extend((tags.len() as u32).to_le_bytes());
+        }
         PackedBlock(block[..].into())
     }
 }
 
 impl PackedBlock {
     /// `None` if an entry is malformed, or if a pruning has left gaps. Nothing is appended to such a tree.
-    pub fn of(topology: &Topology) -> Option<Self> {
+    pub fn of(topology: &Topology, tags: &[Tag]) -> Option<Self> {
         if topology.nodes() < topology.len() {
             return None;
         }
@@ -94,17 +106,23 @@ impl PackedBlock {
                 packer.push_entry(last.insert(entry));
             }
         }
-        Some(packer.finish(topology))
+        Some(packer.finish(topology, tags))
     }
 
     pub fn ids(&self) -> Range<NodeId> {
         let words = self.0.as_chunks().0;
         let first_id = NodeId::from_le_bytes(words[0]);
-        first_id..first_id + u64::from(halves(words[1]).0)
+        first_id..first_id + u64::from(halves(words[1]).0 & !HAS_TAGS)
     }
 
     pub fn byte_len(&self) -> usize {
         self.0.len()
+    }
+
+    fn tags(&self) -> &[[u8; TAG_BYTES]] {
+        let has_tags = halves(self.0.as_chunks().0[1]).0 & HAS_TAGS != 0;
+        let Some((before, count)) = self.0.split_last_chunk().filter(|_| has_tags) else { return &[] };
+        before[before.len() - TAG_BYTES * u32::from_le_bytes(*count) as usize..].as_chunks().0
     }
 
     /// Appends the ancestry of `id`, which is one of its nodes.
@@ -112,11 +130,17 @@ impl PackedBlock {
         let (first_id, words) = (self.ids().start, self.0.as_chunks().0);
         let chains = &words[2..][..halves(words[1]).1 as usize];
         let (mut position, mut runs) = ((id - first_id) as u32, SmallVec::<[Range<NodeId>; 8]>::new());
+        let (mut tags, mut steps) = (self.tags(), 0);
         let entry = loop {
             // Where each node is a chain, there is nothing to search.
             let own = chains.get(position as usize).filter(|&&chain| halves(chain).0 == position);
             let search = || &chains[chains.partition_point(|&chain| halves(chain).0 <= position) - 1];
             let (start, origin) = halves(*own.unwrap_or_else(search));
+            if let Some(tag) = last_tag_up_to(tags, position).filter(|tag| tag.at >= start) {
+                Tag { at: steps + position - tag.at, ..tag }.prefix(out);
+                tags = &[];
+            }
+            steps += position + 1 - start;
             runs.push(first_id + u64::from(start)..id.min(first_id + u64::from(position) + 1));
             if origin & 1 == 1 {
                 break HEADER_BYTES + size_of_val(chains) + (origin >> 1) as usize;
@@ -133,8 +157,29 @@ impl PackedBlock {
     }
 }
 
+fn last_tag_up_to(tags: &[[u8; TAG_BYTES]], position: u32) -> Option<Tag> {
+    let own = tags.get(position as usize).map(Tag::unpack).filter(|tag| tag.at == position);
+    own.or_else(|| {
+        tags[..tags.partition_point(|tag| Tag::unpack(tag).at <= position)].last().map(Tag::unpack)
+    })
+}
+
+impl Tag {
+    fn prefix(self, out: &mut Vec<u8>) {
+        out.push(TAGGED);
+        out.extend(self.pack());
+    }
+
+    /// Takes it from the front of a packed ancestry.
+    fn split_off(bytes: &[u8]) -> (Option<Tag>, &[u8]) {
+        let tagged = bytes.strip_prefix(&[TAGGED]).and_then(<[u8]>::split_first_chunk);
+        tagged.map_or((None, bytes), |(tag, rest)| (Some(Tag::unpack(tag)), rest))
+    }
+}
+
 impl Ancestry {
     pub fn pack(&self, out: &mut Vec<u8>) {
+        self.tag.inspect(|tag| tag.prefix(out));
         out.number(u64::from(self.depth) << 1 | u64::from(self.is_thin));
         pack_links(&self.tower, Link { depth: self.depth, id: 0 }, out);
         for links in [&self.trail[..], &self.anchors, &self.starts] {
@@ -144,7 +189,9 @@ impl Ancestry {
 
     /// In place, as [`Self::decode_over`].
     pub fn unpack_over(&mut self, bytes: &[u8], levels: Levels) -> Option<()> {
+        let (tag, bytes) = Tag::split_off(bytes);
         let mut reader = Reader(bytes);
+        self.tag = tag;
         let tagged: u64 = reader.number()?;
         (self.depth, self.is_thin) = (u32::try_from(tagged >> 1).ok()?, tagged & 1 == 1);
         unpack_links(&mut self.tower, Link { depth: self.depth, id: 0 }, &mut reader)?;
@@ -163,7 +210,7 @@ impl Ancestry {
     }
 
     pub fn is_packed_thin(bytes: &[u8]) -> bool {
-        bytes.first().is_some_and(|first| first & 1 == 1)
+        Tag::split_off(bytes).1.first().is_some_and(|first| first & 1 == 1)
     }
 
     fn before_lists(&self) -> Link {
@@ -253,7 +300,7 @@ mod tests {
                     _ => topology.push_child(topology.ids().end - 1),
                 }
             }
-            let block = PackedBlock::of(&topology).unwrap();
+            let block = PackedBlock::of(&topology, &[]).unwrap();
             assert_eq!(block.ids(), topology.ids());
             for id in block.ids() {
                 packed.clear();
@@ -261,6 +308,23 @@ mod tests {
                 assert_eq!(unpacked.unpack_over(&packed[..packed.len() - 1], levels), None);
                 unpacked.unpack_over(&packed, levels).unwrap();
                 assert_eq!(Some(&unpacked), topology.ancestry(id, levels).as_ref());
+                assert_eq!(Ancestry::is_packed_thin(&packed), unpacked.is_thin);
+            }
+
+            // A join leaves tags on nodes that are no longer entries.
+            let position = |id: NodeId| (id - topology.ids().start) as u32;
+            let is_tagged = |id: &NodeId| topology.is_entry(*id) || mix(*id).is_multiple_of(5);
+            let tag = |id| Tag { at: position(id), label: Default::default(), second: id as u32 };
+            let tags: Vec<_> = topology.ids().filter(is_tagged).map(tag).collect();
+            let block = PackedBlock::of(&topology, &tags).unwrap();
+            for id in block.ids() {
+                packed.clear();
+                block.copy_ancestry(id, levels, &mut packed);
+                unpacked.unpack_over(&packed, levels).unwrap();
+                let stay: Vec<_> = topology.climb(id).unwrap().1.iter().collect();
+                let (steps, &above) = (0..).zip(stay.iter().rev()).find(|(_, id)| is_tagged(id)).unwrap();
+                let tag = Some(Tag { at: steps, ..tag(above) });
+                assert_eq!(unpacked, Ancestry { tag, ..topology.ancestry(id, levels).unwrap() });
                 assert_eq!(Ancestry::is_packed_thin(&packed), unpacked.is_thin);
             }
         }

@@ -192,7 +192,7 @@ impl Topology {
     }
 
     /// Where each chain starts and, unless it is an entry, where its parent is. Only for trees that are open.
-    pub(super) fn chains(&self) -> impl ExactSizeIterator<Item = (u32, Option<u32>)> {
+    pub fn chains(&self) -> impl ExactSizeIterator<Item = (u32, Option<u32>)> {
         let parent =
             |chain: &Chain| if let Origin::Fork { parent } = chain.origin { Some(parent) } else { None };
         self.chains.iter().map(move |chain| (chain.start, parent(chain)))

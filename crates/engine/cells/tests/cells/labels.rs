@@ -81,7 +81,7 @@ fn blocks_that_are_joined_keep_their_labels() {
 #[test]
 fn a_loose_rollout_stays_loose_past_the_end_of_one_batch_only() {
     let rules = Rules { stale_seconds: 1, ..small_rules(0) };
-    let (mut crowds, mut parent) = (Crowds::default(), Parent { id: 1, label: Label::default(), second: 0 });
+    let (crowds, mut parent) = (Crowds::default(), Parent { id: 1, label: Label::default(), second: 0 });
     let kinds = [50, 51, 52].map(|id| {
         let label = crowds.enter(Entry { id, parent: Some(parent), nodes: 1, second: 9 }, &rules);
         parent = Parent { id, label, second: 9 };

@@ -296,6 +296,7 @@ impl Group {
         if let (Group::Blocks { blocks, nodes, bytes, topology_bytes }, Item::Block(block)) = (self, &item)
             && blocks.last().is_some_and(|last| last.head.ids().end == block.head.ids().start)
             && [&blocks[0], block].iter().all(|block| block.head.topology.len() < JOINED_NODES)
+            && blocks[0].head.labels.is_some() == block.head.labels.is_some()
             && *nodes + block.head.topology.len() <= settings.block_nodes
             && *bytes + block.head.contents.bytes <= settings.block_bytes
             && *topology_bytes + block.head.topology.byte_len() <= settings.block_topology_bytes

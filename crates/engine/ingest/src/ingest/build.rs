@@ -6,6 +6,7 @@
 use itertools::Itertools;
 use rootline_protocol::{Batch, Code, Error, NodeId, Received, Result, limits};
 
+use super::labeller::{Labeller, LazyCrowds};
 use super::parents::{Ancestries, block_of};
 use super::pieces::Entry;
 use crate::base::fault::broken_links;
@@ -13,7 +14,7 @@ use crate::catalog::Tree;
 use crate::format::block::Block;
 use crate::format::file::Item;
 use crate::format::rows::{Term, mark};
-use crate::skiptree::{Ancestry, Packer, Spacing, Topology};
+use crate::skiptree::{Ancestry, PackedBlock, Packer, Spacing, Tag, Topology};
 
 /// About how much smaller a topology that is full of entries gets when it is stored thin.
 const THINNING: usize = 3;
@@ -33,9 +34,18 @@ pub fn memory_bytes(batch: &Batch) -> u64 {
 }
 
 /// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists.
-pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestries) -> Result<Draft> {
+pub fn build(
+    tree: &Tree,
+    batch: &Batch,
+    first_id: NodeId,
+    ancestries: &Ancestries,
+    crowds: &LazyCrowds,
+) -> Result<Draft> {
     let (settings, levels) = (&tree.storage.settings, tree.levels());
-    let spacing = Spacing { least: settings.anchor_spacing, dense_trail: settings.dense_trail };
+    let mut labeller = Labeller::new(tree, batch, crowds);
+    // Only spans need anchors, and the marks that those get.
+    let least = if tree.has_cells() { u32::MAX } else { settings.anchor_spacing };
+    let spacing = Spacing { least, dense_trail: settings.dense_trail };
     let (mut draft, mut blocks, mut packed) = (Draft::default(), Vec::new(), Vec::new());
     let begin = |id| {
         let (entries, nodes) = entries_ahead(batch, id, settings.block_nodes);
@@ -52,8 +62,7 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
             || packer.byte_len() >= THINNING * settings.block_topology_bytes
             || batch.payloads.bytes_of(position - topology.len()..position + 1).len() > settings.block_bytes;
         if is_full && !topology.is_empty() {
-            blocks.push(packer.finish(&topology));
-            draft.topologies.push(topology);
+            blocks.push(draft.add_block(topology, &mut packer, labeller.as_mut()));
             ((topology, is_thin), entered_from) = (begin(id), None);
         }
 
@@ -78,6 +87,10 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
                     }
                 };
                 entered_from = Some(decoded.map(|()| parent).ok_or_else(|| broken_links(parent))?);
+                if let Some(labeller) = &mut labeller {
+                    labeller.set_parent(Some((parent, &ancestry)));
+                }
+                ancestry.tag = None;
                 let marked = ancestry.cross(parent, levels, spacing);
                 draft.entry.rows.extend(marked.map(mark));
                 packer.push_entry(&ancestry);
@@ -90,10 +103,18 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
             None => {
                 topology.push_entry(&Ancestry::default());
                 packer.push_entry(&Ancestry::default());
+                if let Some(labeller) = &mut labeller {
+                    labeller.set_parent(None);
+                }
                 entered_from = None;
                 0
             }
         };
+        if let Some(labeller) = &mut labeller
+            && batch.parents[position].is_none_or(|parent| !(topology.ids().start..id).contains(&parent))
+        {
+            labeller.enter(id, topology.len() - 1);
+        }
         if depth >= limits::PATH_NODES {
             return Err(Code::TooLarge
                 .error(format!("node {id} would make a path of over {} nodes", limits::PATH_NODES)));
@@ -101,8 +122,7 @@ pub fn build(tree: &Tree, batch: &Batch, first_id: NodeId, ancestries: &Ancestri
         depths.push(depth);
         draft.entry.tally.count_nodes(levels.of(id) as usize, 1);
     }
-    blocks.push(packer.finish(&topology));
-    draft.topologies.push(topology);
+    blocks.push(draft.add_block(topology, &mut packer, labeller.as_mut()));
     draft.entry.blocks = blocks.into();
     draft.entry.tally.max_depth = depths.into_iter().max().unwrap_or(0);
     Ok(draft)
@@ -119,19 +139,32 @@ fn entries_ahead(batch: &Batch, first_id: NodeId, block_nodes: usize) -> (usize,
 /// The blocks of a batch, still without their payloads.
 #[derive(Default)]
 pub struct Draft {
-    topologies: Vec<Topology>,
+    topologies: Vec<(Topology, Vec<Tag>)>,
     pub entry: Entry,
 }
 
 impl Draft {
+    fn add_block(
+        &mut self,
+        topology: Topology,
+        packer: &mut Packer,
+        labeller: Option<&mut Labeller>,
+    ) -> PackedBlock {
+        let tags = labeller.map(|labeller| std::mem::take(&mut labeller.tags)).unwrap_or_default();
+        let packed = packer.finish(&topology, &tags);
+        self.topologies.push((topology, tags));
+        packed
+    }
+
     /// About its size in a log slot, if events shrink to half.
     pub fn stored_bytes(&self, batch: &Batch) -> usize {
-        batch.payloads.byte_len() / 2 + self.topologies.iter().map(Topology::byte_len).sum::<usize>()
+        batch.payloads.byte_len() / 2
+            + self.topologies.iter().map(|(topology, _)| topology.byte_len()).sum::<usize>()
     }
 
     pub fn encode(self, salt: u64, batch: &Received) -> Entry {
         let Draft { topologies, mut entry } = self;
-        for topology in topologies {
+        for (topology, tags) in topologies {
             let ids = topology.ids();
             let nodes = (ids.start - batch.first_id) as usize..(ids.end - batch.first_id) as usize;
             for (id, node) in ids.clone().zip(nodes.clone()) {
@@ -139,7 +172,10 @@ impl Draft {
                 entry.rows.extend(term.map(|term| term.row(id)));
             }
             let (packed, parents) = (batch.packed_events(&nodes), &batch.parents[nodes.clone()]);
-            let block = Block::encode_with(packed, topology, parents, &batch.payloads, nodes);
+            let mut block = Block::encode_with(packed, topology, parents, &batch.payloads, nodes);
+            if !tags.is_empty() {
+                block = block.with_labels(tags.iter().map(|tag| (tag.at, tag.label)));
+            }
             for kind in block.head.contents.kinds() {
                 entry.tally.count_events(kind.name, kind.events);
             }

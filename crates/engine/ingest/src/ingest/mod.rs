@@ -10,6 +10,7 @@ mod closed;
 mod growth;
 mod hand_over;
 mod index_rows;
+mod labeller;
 mod named;
 mod numbering;
 mod owner;

@@ -336,8 +336,8 @@ impl Owner {
         let own = own.into_iter().chain(saved_parents.copied()).collect();
         ancestries.extend(parents.look_up(&self.tree, own, &pending).await?);
 
-        let (tree, new) = (self.tree.clone(), batch.clone());
-        let work = move || build(&tree, &new, saved.end, &ancestries);
+        let (tree, new, parents) = (self.tree.clone(), batch.clone(), parents.clone());
+        let work = move || build(&tree, &new, saved.end, &ancestries, &parents.crowds);
         let size = work_bytes(batch);
         let draft = storage.runtime.compute(size, work).await?;
         let (blocks, bytes) = (draft.entry.blocks.clone(), draft.stored_bytes(batch));

@@ -20,6 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use super::bundles::Bundles;
+use super::labeller::LazyCrowds;
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::base::id;
@@ -165,6 +166,7 @@ pub struct Parents {
     bundles: Arc<Bundles>,
     /// Of all batches together, since a lookup holds far more memory than the node that asks for it.
     store_lookups: Arc<Semaphore>,
+    pub crowds: LazyCrowds,
 }
 
 /// The parents that lie before the batch in its own stream, from `committed` on; and all others outside it.
@@ -249,7 +251,7 @@ impl Parents {
     pub fn new(membership: Arc<Membership>, bundles: Arc<Bundles>, memory_bytes: u64) -> Arc<Self> {
         let store_lookups = STORE_LOOKUPS_IN_FLIGHT.max((memory_bytes / MEMORY_PER_STORE_LOOKUP) as usize);
         let store_lookups = Arc::new(Semaphore::new(store_lookups));
-        Arc::new(Parents { membership, bundles, store_lookups })
+        Arc::new(Parents { membership, bundles, store_lookups, crowds: LazyCrowds::new() })
     }
 
     /// Answers [`Request::Ancestries`].
@@ -365,7 +367,7 @@ impl Parents {
         let mut ties = Vec::new();
         while let Some((id, head)) = reads.next().await {
             if let Some(head) = head? {
-                let ancestry = head.topology.ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
+                let ancestry = head.tagged_ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
                 found.add(id, |out| ancestry.pack(out));
                 let tie = Tie { parent: id, slot: head.slot_of(id), epoch: tree.known_epoch_of(id) };
                 found.note_committed(tie);

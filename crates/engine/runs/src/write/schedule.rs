@@ -89,7 +89,7 @@ impl Schedule<'_> {
         for Free { partition, slots, bytes: more, .. } in self.free(manifest) {
             if bytes < self.window_bytes {
                 let own = &mut window[partition];
-                *own = if own.is_empty() { slots } else { own.start..slots.end };
+                *own = if own.end == 0 { slots } else { own.start..slots.end };
                 bytes += more;
             }
         }
