@@ -36,6 +36,9 @@ pub enum Object {
     /// A file or list of a level's table, or a list of nodes that wait for spans.
     Rows,
     LevelsManifest,
+    /// A file of the levels that are sorted by cell.
+    Cells,
+    RunsManifest,
     BugTable,
     Findings,
     /// What a pruning keeps while it runs.
@@ -70,6 +73,8 @@ impl Object {
                     Object::Spans
                 })
             }
+            ["trees", _, "runs", "manifest"] => Some(Object::RunsManifest),
+            ["trees", _, "runs", "data", ..] => Some(Object::Cells),
             ["trees", _, _, "manifest"] => Some(Object::Manifest),
             ["trees", _, _, "watermark"] => Some(Object::Watermark),
             ["log-a" | "log-b" | "log-c", _, _] => Some(Object::Slot),

@@ -242,7 +242,9 @@ impl Leader<'_> {
                 let (needs_levels, stored) = (needs_levels && stored.is_some(), stored.unwrap_or_default());
                 let built = levels::as_if_done(&stored);
                 if !needs_levels || levels::behind_since_ms(tree, &built, &views, trace).await?.is_none() {
-                    return Ok(built.bytes() + views.iter().map(|view| view.manifest.stored().1).sum::<u64>());
+                    return Ok(built.bytes()
+                        + tree.runs_manifest.known().bytes()
+                        + views.iter().map(|view| view.manifest.stored().1).sum::<u64>());
                 }
                 // A visit to a partition leads to one to the levels.
                 busy.push(0);

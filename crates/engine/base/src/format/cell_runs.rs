@@ -92,6 +92,14 @@ impl RunsManifest {
         self.runs.iter().find(|run| run.id() == id)
     }
 
+    pub fn file_count(&self) -> u64 {
+        self.files().count() as u64
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.files().map(CellFile::bytes).sum()
+    }
+
     /// With those of unfinished merges.
     pub fn files(&self) -> impl Iterator<Item = &CellFile> {
         self.runs.iter().flat_map(|run| &run.files).chain(self.merges.iter().flat_map(|merge| &merge.output))

@@ -34,6 +34,9 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
     tree.check_ties(&views, &Cut::of(&views), trace).await?;
     let (views, kinds) = kinds::count(&admission, &tree, &views, trace).await?;
     let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
+    let pack_lag_s = lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?);
+    // That has read it anew.
+    let runs = tree.runs_manifest.known();
     let tally = total(&views);
     // An append has started the time anew, even if the keeper has not noticed yet.
     let due_for =
@@ -43,8 +46,8 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         max_depth: tally.max_depth,
         nodes_by_level: (0..tally.levels.len()).map(|level| tally.levels[level..].iter().sum()).collect(),
         partitions: tree.partition_count(),
-        files: levels.files() + views.iter().map(|view| stored(view).0).sum::<u64>(),
-        bytes: levels.bytes() + views.iter().map(|view| stored(view).1).sum::<u64>(),
+        files: levels.files() + runs.file_count() + views.iter().map(|view| stored(view).0).sum::<u64>(),
+        bytes: levels.bytes() + runs.bytes() + views.iter().map(|view| stored(view).1).sum::<u64>(),
         state: match life.appends {
             Appends::Open => TreeState::Open,
             Appends::Closing => TreeState::Closing,
@@ -68,7 +71,7 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         created_ms: life.created_ms,
         last_write_ms: views.iter().map(|view| last_write_ms(view)).max().filter(|&ms| ms > 0),
         merge_lag_s,
-        pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),
+        pack_lag_s,
         kinds_truncated: kinds.has_more,
         events_by_kind: kinds.events,
     })

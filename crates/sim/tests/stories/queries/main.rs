@@ -7,6 +7,7 @@ mod across;
 mod admission;
 mod bugs;
 mod causes;
+mod cell_jobs;
 mod columns;
 mod exchange;
 mod freshness;

@@ -1,0 +1,291 @@
+//! Making the levels that are sorted by cell: labels, windows and merges. These stories read the stored runs themselves.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use rootline_engine::{LevelDesign, RunSettings, Settings};
+use rootline_engine_base::format::cell_runs::{RunsManifest, Work};
+use rootline_engine_base::format::descriptor::Descriptor;
+use rootline_engine_base::format::names::Folder;
+use rootline_engine_base::format::record::Record;
+use rootline_engine_base::skiptree::Levels;
+use rootline_engine_cells::format::{Index, Page};
+use rootline_engine_cells::label::Cell;
+use rootline_protocol::NodeId;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
+use rootline_sim::world::{Mishap, Request, World};
+use rootline_sim::{Cluster, Tree};
+
+use crate::kit::*;
+
+fn by_cell() -> Settings {
+    Settings { level_design: LevelDesign::Cells, ..Settings::tiny() }
+}
+
+fn record<T: Record>(world: &World, key: &str) -> T {
+    T::decode(&world.store.bucket.lock().get(key).unwrap().1).unwrap()
+}
+
+fn descriptor(tree: &Tree) -> Descriptor {
+    record(tree.world(), &format!("catalog/{}", tree.name))
+}
+
+fn folder(tree: &Tree) -> Folder {
+    Folder::Runs(descriptor(tree).current.id)
+}
+
+fn manifest(tree: &Tree) -> RunsManifest {
+    record(tree.world(), folder(tree).manifest().as_ref())
+}
+
+/// The cell and the parent of each node in the runs. None may be there twice.
+fn stored_nodes(tree: &Tree) -> BTreeMap<NodeId, (Cell, Option<NodeId>)> {
+    let (mut nodes, folder) = (BTreeMap::new(), folder(tree));
+    for file in manifest(tree).runs.iter().flat_map(|run| &run.files) {
+        let bytes = tree.world().store.bucket.lock().get(folder.data(file.number).path().as_ref()).unwrap().1;
+        for fence in Index::decode(&file.index_at.within(&bytes, 0).unwrap()).unwrap().pages {
+            let outline =
+                Page::open_whole(&fence, &fence.whole().within(&bytes, 0).unwrap()).unwrap().outline;
+            for fragment in &outline.fragments {
+                assert!(file.cells.contains(&fragment.cell.0));
+                let ids = &outline.ids[fragment.nodes.clone()];
+                for (&id, parent) in
+                    ids.iter().zip([fragment.parent].into_iter().chain(ids.iter().copied().map(Some)))
+                {
+                    assert_eq!(nodes.insert(id, (fragment.cell, parent)), None, "{id} is stored twice");
+                }
+            }
+        }
+    }
+    nodes
+}
+
+/// The runs have the whole path, and each of its nodes is in the cell that follows from its parent's.
+fn assert_sorted(tree: &Tree, leaf: NodeId) {
+    let (nodes, levels) = (stored_nodes(tree), Levels { salt: descriptor(tree).salt });
+    let top_level = tree.cluster.settings.lock().stored_levels[2];
+    let get = |id| *nodes.get(&id).unwrap_or_else(|| panic!("no run has {id}"));
+    let mut id = leaf;
+    while let (cell, Some(parent)) = get(id) {
+        assert_eq!(cell, if levels.of(parent) >= top_level { Cell::under(parent) } else { get(parent).0 });
+        id = parent;
+    }
+}
+
+async fn lag(tree: &Tree) -> f64 {
+    tree.describe("query-0").await.unwrap().pack_lag_s
+}
+
+/// A tree of two partitions, and a pen in each.
+async fn spread(world: &Arc<World>, settings: Settings, nodes: [usize; 3]) -> (Arc<Tree>, [Pen; 2]) {
+    let cluster = Cluster::start(world, settings, nodes).await;
+    wait(2.0).await;
+    let tree = Tree::create(&cluster, "main", 2).await;
+    let pens = [pen_in(&tree, 0).await, pen_in(&tree, 1).await];
+    (tree, pens)
+}
+
+/// Lengthens a path that changes partition with every batch, and returns the worst lag.
+async fn zigzag(tree: &Tree, pens: &mut [Pen; 2], batches: usize) -> f64 {
+    let mut worst = 0.0f64;
+    for _ in 0..batches {
+        pens.swap(0, 1);
+        pens[0].tip = pens[1].tip;
+        pens[0].write(16).await;
+        worst = worst.max(lag(tree).await);
+        wait(0.1).await;
+    }
+    worst
+}
+
+#[test]
+fn a_path_ends_up_whole_in_merged_runs_and_no_spans_are_built() {
+    stories(0..4, |world| async move {
+        let (tree, mut pens) = spread(&world, by_cell(), [2, 1, 2]).await;
+        assert!(zigzag(&tree, &mut pens, 80).await < 8.0);
+        fall_silent(&tree.cluster).await;
+        assert_sorted(&tree, pens[0].leaf());
+        let tiers = manifest(&tree).runs.iter().map(|run| run.tier).counts();
+        assert!(tiers.keys().max() >= Some(&2) && tiers.values().all(|&runs| runs <= 6), "{tiers:?}");
+        let of_spans = [Object::LevelsManifest, Object::Spans, Object::Rows].map(|sort| world.stored(sort));
+        assert_eq!(of_spans.concat(), [""; 0]);
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn appends_go_on_while_the_jobs_are_stuck_and_the_backlog_makes_more_windows_on_more_nodes() {
+    let ways: [fn(&Request) -> bool; 3] = [
+        |request| request.writes(Object::Cells),
+        |request| request.writes(Object::RunsManifest),
+        |request| request.reads(Object::RunsManifest) && !request.is_from("query-0"),
+    ];
+    for is_stuck in ways {
+        stories(0..2, |world| async move {
+            let runs = RunSettings { window_bytes: 4096, ..by_cell().runs };
+            let settings = Settings { backlog_runs: 24, backlog_slots: 24, runs, ..by_cell() };
+            let (cluster, tree) = scene_with(&world, [1, 1, 3], settings).await;
+            let stuck = world.store.trap_all(Mishap::Error, is_stuck);
+            let mut pen = Pen::start(&tree, 20).await;
+            for _ in 0..100 {
+                pen.attempt("ingest-0", 10).await.unwrap().expect("no append is refused");
+                wait(0.5).await;
+            }
+            assert!(lag(&tree).await > 45.0);
+
+            stuck.release();
+            let mut windows = BTreeSet::new();
+            let watch = async {
+                while lag(&tree).await > 0.0 {
+                    let claims = world
+                        .stored(Object::RunsManifest)
+                        .into_iter()
+                        .flat_map(|_| manifest(&tree).jobs.claims);
+                    windows.extend(
+                        claims.filter(|claim| matches!(claim.work, Work::Window(_))).map(|claim| claim.job),
+                    );
+                    wait(0.01).await;
+                }
+            };
+            let requests = world.store.requests_during(watch).await;
+            let writers =
+                requests.iter().filter(|request| request.writes(Object::Cells)).map(|write| &write.caller);
+            assert!(windows.len() >= 4 && writers.unique().count() >= 2, "{windows:?}");
+            fall_silent(&cluster).await;
+            assert_sorted(&tree, pen.leaf());
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn a_run_that_a_merge_finds_lost_or_damaged_is_made_again() {
+    for is_lost in [true, false] {
+        stories(0..3, |world| async move {
+            let (tree, mut pens) = spread(&world, by_cell(), [1, 1, 2]).await;
+            zigzag(&tree, &mut pens, 12).await;
+            while lag(&tree).await > 0.0 {
+                wait(0.1).await;
+            }
+            let victim = manifest(&tree).runs.into_iter().find(|run| run.tier == 0).unwrap().files.remove(0);
+            let key = folder(&tree).data(victim.number).path();
+            let mut bytes = world.store.bucket.lock().get(key.as_ref()).unwrap().1.to_vec();
+            world.lose(key.as_ref());
+            if !is_lost {
+                bytes[3] ^= 1;
+                world
+                    .store
+                    .bucket
+                    .lock()
+                    .put(&key, bytes.into(), &Default::default(), world.unix_ms())
+                    .unwrap();
+            }
+            zigzag(&tree, &mut pens, 60).await;
+            fall_silent(&tree.cluster).await;
+            assert!(manifest(&tree).files().all(|file| file.number != victim.number));
+            assert_sorted(&tree, pens[0].leaf());
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
+fn jobs_outlive_their_nodes_and_a_lost_manifest() {
+    stories(0..4, |world| async move {
+        let (tree, mut pens) = spread(&world, by_cell(), [1, 1, 2]).await;
+        for round in 0..4 {
+            let held = hold(&world, "compact-0", |request| request.writes(Object::Cells));
+            zigzag(&tree, &mut pens, 15).await;
+            tree.cluster.restart("compact-0").await;
+            held.release();
+            if round == 2 {
+                world.lose(folder(&tree).manifest().as_ref());
+            }
+        }
+        zigzag(&tree, &mut pens, 5).await;
+        fall_silent(&tree.cluster).await;
+        assert_sorted(&tree, pens[0].leaf());
+        assert_intact(&tree).await;
+    });
+}
+
+/// The stored bytes say nothing of the memory that these nodes take.
+#[test]
+fn a_window_takes_only_the_slots_that_fit_its_memory() {
+    stories(0..2, |world| async move {
+        let runs = RunSettings { fan_in: 1000, ..by_cell().runs };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings { runs, ..by_cell() }).await;
+        cluster.kill("compact-0");
+        let mut pen = Pen::open(&tree, "query-0").await;
+        for _ in 0..60 {
+            pen.write_alike(4, None, &[b'a'; 4000]).await;
+            wait(0.1).await;
+        }
+        let usual = std::mem::replace(&mut cluster.settings.lock().memory_bytes, 400 << 10);
+        cluster.restart("compact-0").await;
+        cluster.settings.lock().memory_bytes = usual;
+        fall_silent(&cluster).await;
+        let largest = manifest(&tree).runs.iter().map(|run| run.appended).max();
+        assert!(largest <= Some(20), "{largest:?} nodes of 4 KB");
+        assert_sorted(&tree, pen.leaf());
+    });
+}
+
+#[test]
+fn many_light_trees_make_no_more_windows_than_a_few() {
+    stories(0..1, |world| async move {
+        let runs = RunSettings {
+            least_window_bytes: 1 << 20,
+            window_bytes: 1 << 20,
+            ..Settings::for_memory(0).runs
+        };
+        let cluster = Cluster::start(&world, Settings { runs, ..by_cell() }, [1, 1, 1]).await;
+        wait(2.0).await;
+        let mut pens = Vec::new();
+        for number in 0..20 {
+            pens.push(
+                Pen::start(&Tree::create(&cluster, format!("light-{number}").leak(), 1).await, 1).await,
+            );
+        }
+        let write = async {
+            for _ in 0..30 {
+                futures::join!(futures::future::join_all(pens.iter_mut().map(|pen| pen.write(1))), wait(1.0));
+            }
+        };
+        let requests = world.store.requests_during(write).await;
+        let files = requests.iter().filter(|request| request.writes(Object::Cells)).count();
+        assert!((20..120).contains(&files), "{files} files for 600 appends");
+        wait(30.0).await;
+        fall_silent(&cluster).await;
+        pens.iter().for_each(|pen| assert_sorted(&pen.tree, pen.leaf()));
+    });
+}
+
+/// The cell of a promoted lineage does not follow from its towers, so a new owner must find it in the stored labels.
+#[test]
+fn a_fork_from_an_old_node_is_left_out_and_what_goes_on_from_it_keeps_a_cell_of_its_own() {
+    stories(0..3, |world| async move {
+        let settings = Settings { stored_levels: [2, 4, 30, 31], ..by_cell() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let trunk = Pen::start(&tree, 40).await;
+        wait(20.0).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        pen.tip = trunk.tip;
+        let top = pen.write_alike(4, None, b"fork").await;
+        let mut pen = Pen { tip: pen.tip, ..Pen::open(&tree, "query-0").await };
+        for _ in 0..3 {
+            pen.write_alike(2, None, b"on").await;
+            pen.write_alike(2, None, b"on").await;
+            wait(1.0).await;
+            cluster.restart("ingest-0").await;
+        }
+        fall_silent(&cluster).await;
+        let nodes = stored_nodes(&tree);
+        assert!(nodes.contains_key(&trunk.leaf()) && !nodes.contains_key(&top));
+        let cells = nodes.range(pen.stream..=pen.leaf()).map(|(_, (cell, _))| *cell).collect_vec();
+        assert_eq!(cells, [Cell::under(top); 12]);
+        assert_intact(&tree).await;
+    });
+}
