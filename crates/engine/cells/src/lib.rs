@@ -1,6 +1,6 @@
 //! Stored levels that are cut by time and sorted by cell. Nothing here does I/O.
 //!
-//! **No node uses this crate yet.** `journal/levels-by-cell.md` has the measurements, and the steps that remain.
+//! The crate `runs` stores and reads them. `journal/levels-by-cell.md` has the measurements, and the steps that remain.
 //!
 //! A path's nodes arrive over hours, among all the others. To read it in few requests, its nodes must be brought
 //! together. This is done as in an LSM tree, whose sort key is a label that a node inherits from its parent.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use itertools::Itertools;
 use rootline_engine::{LevelDesign, RunSettings, Settings};
@@ -15,7 +16,7 @@ use rootline_engine_cells::label::Cell;
 use rootline_protocol::NodeId;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Mishap, Request, World};
+use rootline_sim::world::{Mishap, Request, SlowKeys, World};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
@@ -135,6 +136,9 @@ fn appends_go_on_while_the_jobs_are_stuck_and_the_backlog_makes_more_windows_on_
             }
             assert!(lag(&tree).await > 45.0);
 
+            // Otherwise one node would be done before the others have tried again.
+            world.store.faults.lock().slow_keys =
+                Some(SlowKeys { one_in: 1, salt: 0, delay: Duration::from_millis(100) });
             stuck.release();
             let mut windows = BTreeSet::new();
             let watch = async {
@@ -153,6 +157,7 @@ fn appends_go_on_while_the_jobs_are_stuck_and_the_backlog_makes_more_windows_on_
             let writers =
                 requests.iter().filter(|request| request.writes(Object::Cells)).map(|write| &write.caller);
             assert!(windows.len() >= 4 && writers.unique().count() >= 2, "{windows:?}");
+            world.store.faults.lock().slow_keys = None;
             fall_silent(&cluster).await;
             assert_sorted(&tree, pen.leaf());
             assert_intact(&tree).await;
