@@ -19,6 +19,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Errands: spreading one tree's packing](errands.md)
 - [Sharing the levels among uneven machines](sharing-the-levels.md)
 - [Levels that are cut by time and sorted by cell](levels-by-cell.md)
+- [Writing the levels that are sorted by cell](jobs-by-cell.md): labels in ingest, and windows and merges as jobs.
 - [Jobs count decoded bytes](jobs-count-decoded-bytes.md)
 - [Checking and repairing the levels](repair.md)
 

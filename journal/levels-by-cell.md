@@ -1,6 +1,6 @@
 # Levels that are cut by time and sorted by cell
 
-**The design is fixed, and its core is in `crates/engine/cells`. No node uses it yet.** On real blocks the jobs cost 0.1 to
+**The design is fixed, and its core is in `crates/engine/cells`. Nodes now write it: see [jobs-by-cell.md](jobs-by-cell.md), which covers steps 0 to 2.** On real blocks the jobs cost 0.1 to
 1.6 µs a node, and 1 µs more for each node that is stored as Arrow columns. The median cold path takes 3 to 5 rounds. Nothing here has
 run against today's levels on the same traffic, so which of the two stays is still open.
 
