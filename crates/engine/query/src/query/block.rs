@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use rootline_protocol::{Keys, NodeId, Payloads, Result};
+use rootline_protocol::{Event, Keys, NodeId, Payloads, Result};
 
 use crate::base::Trace;
 use crate::base::fault::broken_links;
@@ -23,6 +23,25 @@ pub struct Wants<'a> {
 }
 
 impl Wants<'_> {
+    /// Most blocks have an event of a rare kind somewhere, but few have one among the `ids` that lie on a path.
+    pub fn of_nodes(self, head: &Head, ids: &IdRuns) -> Self {
+        let may_spare = self.keys == Keys::Matching
+            && head.keys.is_none()
+            && self.beside(Some(head)) == Some(BodyPart::Keys);
+        let Some(digest) = may_spare.then(|| head.contents.digest(head.topology.len())).flatten() else {
+            return self;
+        };
+        let held = head.ids();
+        let nodes =
+            ids.iter().filter(|id| held.contains(id)).map(|id| digest.get((id - held.start) as usize));
+        let is_wanted = |event: Event| self.kinds.is_none_or(|kinds| kinds.contains(event.kind));
+        if nodes.flat_map(|node| node.events()).any(is_wanted) {
+            self
+        } else {
+            Wants { keys: Keys::None, ..self }
+        }
+    }
+
     /// What must be read beside this head. Without one, whatever always serves.
     pub fn beside(self, head: Option<&Head>) -> Option<BodyPart> {
         let contents = head.map(|head| &head.contents);

@@ -27,7 +27,7 @@ use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::levels::Span;
 use crate::lsm::{BodyPart, WithHead};
-use crate::skiptree::{Coverage, Descent, Link, Lookup, STORED_LEVELS};
+use crate::skiptree::{Coverage, Descent, IdRuns, Link, Lookup, STORED_LEVELS};
 
 /// A node that is known to exist.
 #[derive(Clone)]
@@ -199,10 +199,10 @@ impl<'a> Resolver<'a> {
         let (entry, ids) = head.topology.follow(*link).ok_or_else(|| broken_links(link.id))?;
         let depths = entry.depth..link.depth + 1;
         if self.descent.cover(depths.clone()) {
+            self.read_keys(link.id, head, &ids, rounds);
             let node_bytes = (head.contents.bytes / head.topology.nodes()) as u32;
             let nodes = Nodes::Stay { depth: entry.depth, parent: entry.parent(), ids, node_bytes };
             self.stays.push(Piece { depths, nodes });
-            self.read_keys(link.id, head, rounds);
             if let Some(prefetch) = self.path.prefetch {
                 prefetch.learn_from(head);
                 self.found.push((link.id, head.clone(), rounds));
@@ -226,11 +226,13 @@ impl<'a> Resolver<'a> {
     }
 
     /// For a head that was cached without them. Only for the first blocks, since the cache must keep them.
-    fn read_keys(&mut self, id: NodeId, head: &Head, rounds: u32) {
+    fn read_keys(&mut self, id: NodeId, head: &Head, ids: &IdRuns, rounds: u32) {
         let Path { tree, selector, .. } = self.path;
         if head.keys.is_none()
             && self.keys.len() < tree.storage.settings.lookups_in_flight
-            && selector.is_some_and(|selector| selector.wants().beside(Some(head)) == Some(BodyPart::Keys))
+            && selector.is_some_and(|selector| {
+                selector.wants().of_nodes(head, ids).beside(Some(head)) == Some(BodyPart::Keys)
+            })
         {
             let (known, trace) = (tree.clone(), self.trace.fork_at(rounds));
             let read =

@@ -178,6 +178,37 @@ fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
 }
 
 #[test]
+fn matching_keys_are_not_read_for_a_block_whose_matches_are_off_the_path() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings()).await;
+        let mut pen = Pen::open(&tree, "query-0").await;
+        // Each block has a fault in its second node, on a branch of its own. Only the first has one on the path.
+        for block in 0..6 {
+            let start = tree.model.lock().next_id(pen.stream);
+            for id in start..start + BLOCK_NODES as u64 {
+                let (mut payload, is_branch) = (Payloads::default(), id == start + 1);
+                let fault = (is_branch || (block, id) == (0, start)).then_some(Event {
+                    kind: "fault",
+                    time: None,
+                    body: b"",
+                });
+                payload.push(
+                    Some(&format!("{:032x}", key(id))),
+                    fault.into_iter().chain([Event { kind: "log", time: None, body: &[b'x'; 100] }]),
+                );
+                let added = tree.model.lock().add(pen.stream, pen.tip, payload);
+                pen.tip = if is_branch { pen.tip } else { Some(added) };
+            }
+            pen.send(start..start + BLOCK_NODES as u64).await;
+        }
+        cluster.kill("compact-0");
+        wait(30.0).await;
+        let keys = read_cold(&tree, &pen, &faults(Keys::Matching)).await.of_runs.concat();
+        assert_eq!(keys, Vec::from_iter(pen.stream..pen.stream + BLOCK_NODES as u64));
+    });
+}
+
+#[test]
 fn every_choice_of_keys_is_right_from_whole_spans_and_from_heads_brought_together() {
     for largest_span_bytes in [4 << 20, 16 << 10] {
         stories(0..2, |world| async move {

@@ -176,6 +176,7 @@ async fn read_stay(
                     .ok_or_else(|| broken_links(id))?,
             );
         }
+        let wants = head.as_ref().map_or(wants, |head| wants.of_nodes(head, &stay.ids));
         let block = StoredBlock::read(tree, id, head, wants, &trace).await?;
         end = block.ids().end;
         blocks.push(block);
