@@ -22,6 +22,9 @@ const LEAST_BYTES: u64 = 1400;
 /// Compressed at once, which keeps other tasks waiting for about a millisecond.
 const PIECE_BYTES: usize = 256 << 10;
 
+/// Level 1 has fixed codes, which give half as many bytes again.
+const GZIP_LEVEL: u32 = 2;
+
 enum Coder {
     /// Each piece is a frame of its own, so a reply that waits holds no state.
     Zstd,
@@ -52,7 +55,7 @@ pub async fn compress_json(request: Request, next: Next) -> Response {
     head.headers.append(VARY, HeaderValue::from_static("accept-encoding"));
     let coder = match coding {
         "zstd" => Coder::Zstd,
-        _ => Coder::Gzip(GzEncoder::new(Vec::new(), flate2::Compression::fast()).into()),
+        _ => Coder::Gzip(GzEncoder::new(Vec::new(), flate2::Compression::new(GZIP_LEVEL)).into()),
     };
     let start = Compressing { coder, plain, chunk: Bytes::new(), trailers: None, has_ended: false };
     let frames = try_unfold(start, async |mut all| all.next().await.map(|frame| Some((frame?, all))));
