@@ -283,6 +283,21 @@ def test_a_first_process_that_hangs_holds_the_next_up_only_briefly(
         assert len(read(proxy.url, tree.name, trunk[-1])) == TRUNK
 
 
+@either
+def test_a_path_that_is_deleted_during_the_request_still_serves_it(
+    read: Read, tree: Tree, trunk: list[int], proxy: Proxy, folder: Path
+) -> None:
+    def evict(call: Call) -> Answer:
+        shutil.rmtree(folder, ignore_errors=True)
+        return call.forward()
+
+    expected = read(proxy.url, tree.name, trunk[-1])
+    proxy.calls.clear()
+    proxy.rule = evict
+    assert read(proxy.url, tree.name, trunk[-1]) == expected
+    assert sum("/path" in call.target for call in proxy.calls) == 1
+
+
 def test_processes_that_write_and_evict_at_once_get_right_answers(
     tree: Tree, proxy: Proxy, folder: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -355,6 +370,6 @@ def test_a_restored_copy_or_another_cluster_with_the_same_names_and_ids_lends_no
         with Proxy(b.url) as other:
             in_python(other.url, "t", leaf)
             in_rust(other.url, "t", leaf, keys="none")
-            assert not any("Rootline-Held-Tags" in call.headers for call in other.calls)
+            assert not any("rootline-held-tags" in map(str.lower, call.headers) for call in other.calls)
             other.shutdown()
         proxy.shutdown()

@@ -2,7 +2,7 @@
 
     TREE-QUERY-KEYS-FAMILY-TAG-CHECK.arrows   a path, as an Arrow stream
     TREE-QUERY-RANDOM.part                    one that is being written
-    TREE-QUERY.first                          empty; locked while the first path of its sort is fetched
+    TREE-QUERY.first                          empty; locked while its first path is fetched, or any is written
 
 `docs/internals/formats.md` defines the fields. A file is whole before it gets its name, and is never changed.
 So processes need no lock, and nothing is synced: what a crash has damaged fails its check. Every failure here
@@ -120,25 +120,50 @@ class DiskCache:
         return [entry for name, _ in files if (entry := Entry.parse(name))]
 
     @contextmanager
-    def first(self, sort: Sort, longest_wait_s: float) -> Iterator[None]:
-        """Has others wait if nobody has asked for this sort lately. Otherwise waits for whoever was first."""
-        name, deadline = f"{sort.tree}-{sort.query}.first", time.monotonic() + longest_wait_s
+    def turn(self, sort: Sort, longest_wait_s: float = 0) -> Iterator[bool]:
+        """Says whether this process holds the sort's lock.
+
+        With a time to wait, it takes the lock only if nobody has asked for the sort lately, and otherwise
+        waits for whoever has it.
+        """
+        deadline, is_mine = time.monotonic() + longest_wait_s, False
         with ExitStack() as held:
             with suppress(OSError):
-                try:
-                    mine = held.enter_context(self._create(name))
-                    fcntl.flock(mine, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                    held.callback(fcntl.flock, mine, fcntl.LOCK_UN)  # A forked child would keep it.
-                except FileExistsError:
-                    with self._open(name) as theirs:
-                        while _is_locked(theirs) and time.monotonic() < deadline:
-                            sleep(GLANCE_S)
-            yield
+                is_first = self._claim_first(sort, held)
+                if not is_first:
+                    file = held.enter_context(self._open(_first_of(sort)))
+                    while time.monotonic() < deadline and _is_locked(file):
+                        sleep(GLANCE_S)
+                    if not longest_wait_s:
+                        _lock(file, held)
+                is_mine = is_first or not longest_wait_s
+            yield is_mine
 
-    def read(self, entry: Entry, renewed_tag: str) -> tuple[pa.Table, Entry] | None:
+    def _claim_first(self, sort: Sort, held: ExitStack) -> bool:
+        """The file is locked before it has its name, so that nobody finds it free."""
+        if os.access(self.folder / _first_of(sort), os.F_OK):
+            return False
+        _lock(held.enter_context(self._create(part := _new_part(sort))), held)
+        try:
+            os.link(self.folder / part, self.folder / _first_of(sort))
+        except FileExistsError:
+            return False
+        finally:
+            self.remove(part)
+        return True
+
+    def open(self, entries: Iterable[Entry], held: ExitStack) -> dict[Entry, io.FileIO]:
+        """They can then be read even if another process deletes them."""
+        files = {}
+        for entry in entries:
+            with suppress(OSError):
+                files[entry] = held.enter_context(self._open(entry.name))
+        return files
+
+    def read(self, entry: Entry, file: io.FileIO, renewed_tag: str) -> tuple[pa.Table, Entry] | None:
         """Marks it as used, and names it by its renewed tag. A damaged one is deleted."""
         try:
-            with self._open(entry.name) as file:
+            with file:
                 _require_own(about := os.fstat(file.fileno()))
                 content = file.read(min(about.st_size, self.most_bytes))
             if entry != entry.checked(crc := zlib.crc32(content)):
@@ -159,7 +184,7 @@ class DiskCache:
         """The tag is the server's text, so it is not trusted to make a name."""
         if not Entry.parse(entry.name) or len(content := encode(nodes)) > self.most_bytes:
             return False
-        part = f"{entry.sort.tree}-{entry.sort.query}-{os.urandom(8).hex()}.part"
+        part = _new_part(entry.sort)
         try:
             self._trim(len(content))
             with io.BufferedWriter(self._create(part)) as file:
@@ -214,11 +239,25 @@ def _require_own(about: programs_os.stat_result) -> None:
         raise PermissionError("others may write to it")
 
 
+def _first_of(sort: Sort) -> str:
+    return f"{sort.tree}-{sort.query}.first"
+
+
+def _new_part(sort: Sort) -> str:
+    return f"{sort.tree}-{sort.query}-{os.urandom(8).hex()}.part"
+
+
+def _lock(file: io.FileIO, held: ExitStack) -> None:
+    fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    held.callback(fcntl.flock, file, fcntl.LOCK_UN)  # A forked child would keep it.
+
+
 def _is_locked(file: io.FileIO) -> bool:
     try:
         fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
     except BlockingIOError:
         return True
+    fcntl.flock(file, fcntl.LOCK_UN)
     return False
 
 

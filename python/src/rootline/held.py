@@ -9,10 +9,11 @@ Paths are held in memory, and behind that on `disk`. One that shares most of its
 belongs to that path's **family**, which is named after its first leaf. Only one place offers a family.
 """
 
+import io
 from bisect import bisect_left
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import ExitStack, contextmanager
-from dataclasses import dataclass, replace
+from contextlib import ExitStack, contextmanager, nullcontext
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Self
 
 import pyarrow as pa
@@ -94,6 +95,8 @@ class Offer:
     paths: Sequence[Held | Entry]
     #: Of this tree, unless there is no folder.
     stored: Sequence[Entry] | None
+    files: dict[Entry, io.FileIO] = field(default_factory=dict)
+    has_lock: bool = False
     #: The file that has been read for it.
     loaded: Entry | None = None
 
@@ -133,12 +136,17 @@ class HeldPaths:
                 self._bell.wait_for(lambda: not self._first_until.get(sort), until - time.monotonic())
             latest = self._latest(sort)
             stored = self._stored(sort, may_be_old=until is not mine)
-            with ExitStack() as first:
+            with ExitStack() as held:
+                has_lock = False
                 if until is mine and self._disk and stored is not None and not _has(stored, sort):
-                    first.enter_context(self._disk.first(sort, FIRST_WAIT_S))
+                    has_lock = held.enter_context(self._disk.turn(sort, FIRST_WAIT_S))
                     stored = self._stored(sort, may_be_old=False)
-                is_promising = self._misses.get(sort, 0) < MOST_MISSES
-                yield Offer(sort, _chosen(sort, latest, stored or ()) if is_promising else [], stored)
+                paths = _chosen(sort, latest, stored or ()) if self._misses.get(sort, 0) < MOST_MISSES else []
+                files = (
+                    self._disk.open((p for p in paths if isinstance(p, Entry)), held) if self._disk else {}
+                )
+                paths = [path for path in paths if isinstance(path, Held) or path in files]
+                yield Offer(sort, paths, stored, files, has_lock)
         finally:
             if until is mine:
                 self._first_until[sort] = 0
@@ -149,7 +157,7 @@ class HeldPaths:
         if isinstance(entry := continued.base, Held):
             return entry
         self._listings.clear()
-        if not (found := self._disk and self._disk.read(entry, continued.renewed_tag)):
+        if not (found := self._disk and self._disk.read(entry, offer.files[entry], continued.renewed_tag)):
             return None
         nodes, offer.loaded = found
         return Held.of(entry.sort, entry.tag, entry.family, _read_only(nodes), _memory_of(nodes, 0))
@@ -191,7 +199,10 @@ class HeldPaths:
         ):
             return
         self._rests_until = began + FIRST_WAIT_S
-        if self._disk.write(new, nodes) and is_replacing and offer.loaded and offer.loaded.tag != new.tag:
+        # Whoever else is writing a path of this sort probably has much the same one.
+        with nullcontext(True) if offer.has_lock else self._disk.turn(new.sort) as may_write:
+            is_written = may_write and self._disk.write(new, nodes)
+        if is_written and is_replacing and offer.loaded and offer.loaded.tag != new.tag:
             self._disk.remove(offer.loaded.name)
         self._listings.clear()
         self._rests_until = time.monotonic() + REST_AFTER_WRITING * (time.monotonic() - began)

@@ -3,7 +3,7 @@
 //! ```text
 //! TREE-QUERY-KEYS-FAMILY-TAG-CHECK.arrows   a path, as an Arrow stream
 //! TREE-QUERY-RANDOM.part                    one that is being written
-//! TREE-QUERY.first                          empty; locked while the first path of its sort is fetched
+//! TREE-QUERY.first                          empty; locked while the sort's first path is fetched, or any is written
 //! ```
 //!
 //! `docs/internals/formats.md` defines the fields. A file is whole before it gets its name, and is never changed. So
@@ -143,18 +143,40 @@ impl DiskCache {
 
     /// `Ok` with the lock if nobody has asked for this sort lately. Otherwise `Err` with a file that may be locked.
     pub(super) fn claim_first(&self, sort: &Sort) -> io::Result<Result<File, File>> {
-        let path = self.folder.join(format!("{}-{}.first", sort.tree, sort.query));
-        match create(&path) {
-            Ok(file) => Ok(if file.try_lock().is_ok() { Ok(file) } else { Err(file) }),
-            Err(_) => Ok(Err(open(&path)?)),
+        if let Ok(theirs) = open(&self.first_of(sort)) {
+            return Ok(Err(theirs));
         }
+        // It is locked before it has its name, so that nobody finds it free.
+        let part = self.new_part(sort);
+        let file = create(&part)?;
+        let named = file.lock().and_then(|()| fs::hard_link(&part, self.first_of(sort)));
+        fs::remove_file(part)?;
+        Ok(if named.is_ok() { Ok(file) } else { Err(open(&self.first_of(sort))?) })
+    }
+
+    /// Fails if another process is writing a path of this sort, which is probably much the same.
+    pub(super) fn claim_writing(&self, sort: &Sort) -> io::Result<File> {
+        let file = self.claim_first(sort)?.unwrap_or_else(|theirs| theirs);
+        Ok(file.try_lock().map(|()| file)?)
+    }
+
+    fn first_of(&self, sort: &Sort) -> PathBuf {
+        self.folder.join(format!("{}-{}.first", sort.tree, sort.query))
+    }
+
+    fn new_part(&self, sort: &Sort) -> PathBuf {
+        self.folder.join(format!("{}-{}-{:x}.part", sort.tree, sort.query, rand::random::<u64>()))
+    }
+
+    /// It can then be read even if another process deletes it.
+    pub(super) fn open(&self, entry: &Entry) -> io::Result<File> {
+        open(&self.folder.join(entry.name()))
     }
 
     /// Marks it as used, and names it by its `renewed` tag. A damaged one is deleted.
-    pub(super) fn read(&self, entry: &mut Entry, renewed: PathTag) -> io::Result<Bytes> {
+    pub(super) fn read(&self, entry: &mut Entry, file: File, renewed: PathTag) -> io::Result<Bytes> {
         let (path, mut bytes, mut content) =
             (self.folder.join(entry.name()), Vec::new(), crc32fast::Hasher::new());
-        let file = open(&path)?;
         let length = file.metadata().and_then(|about| require_own(&about).map(|()| about.len()));
         let read = length.and_then(|length| {
             bytes.reserve_exact(length.min(self.most_bytes) as usize);
@@ -183,7 +205,7 @@ impl DiskCache {
         let mut content = crc32fast::Hasher::new();
         chunks.iter().for_each(|chunk| content.update(chunk));
         let name = Entry::new(sort.clone(), family, tag, content).name();
-        let part = self.folder.join(format!("{}-{}-{:x}.part", sort.tree, sort.query, rand::random::<u64>()));
+        let part = self.new_part(sort);
         let written =
             create(&part).and_then(|mut file| chunks.iter().try_for_each(|chunk| file.write_all(chunk)));
         written

@@ -168,7 +168,7 @@ impl Held {
 
 impl Offer<'_> {
     pub fn tags(&self) -> Vec<PathTag> {
-        let stored = self.stored.iter().flat_map(|stored| &stored.offered).map(|entry| entry.tag);
+        let stored = self.stored.iter().flat_map(|stored| &stored.offered).map(|(entry, _)| entry.tag);
         self.paths.iter().map(|path| path.tag).chain(stored).collect()
     }
 

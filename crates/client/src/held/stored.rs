@@ -26,10 +26,11 @@ pub(super) struct Stored {
     disk: Arc<DiskCache>,
     sort: Sort,
     /// Those of the query's own sort come first.
-    pub offered: Vec<Entry>,
+    pub offered: Vec<(Entry, File)>,
+    loaded: Option<Entry>,
     /// The folder has no path of this sort.
     pub is_first: bool,
-    _first: Option<File>,
+    first_lock: Option<File>,
 }
 
 impl Stored {
@@ -39,13 +40,14 @@ impl Stored {
             disk: disk.clone(),
             sort: sort.clone(),
             offered: Vec::new(),
+            loaded: None,
             is_first: true,
-            _first: None,
+            first_lock: None,
         };
         let mut entries = stored.on_disk(DiskCache::list).await?;
         if in_memory.is_empty() && entries.iter().all(|entry| entry.sort != *sort) {
             match stored.on_disk(DiskCache::claim_first).await {
-                Some(Ok(lock)) => stored._first = Some(lock),
+                Some(Ok(lock)) => stored.first_lock = Some(lock),
                 Some(Err(theirs)) => {
                     let began = Instant::now();
                     while matches!(theirs.try_lock_shared(), Err(std::fs::TryLockError::WouldBlock))
@@ -68,19 +70,22 @@ impl Stored {
                 own.push(other);
             }
         }
-        Some(Stored { offered: own, ..stored })
+        let open = |disk: &DiskCache, _: &Sort| {
+            Ok(own.into_iter().filter_map(|entry| disk.open(&entry).ok().map(|file| (entry, file))).collect())
+        };
+        Some(Stored { offered: stored.on_disk(open).await?, ..stored })
     }
 
     /// The path that the server has confirmed, which may be of another sort. It keeps the tag under which it was offered.
     pub async fn load(&mut self, Continued { tag, renewed, .. }: Continued) -> Option<Held> {
-        let place = self.offered.iter().position(|entry| entry.tag == tag)?;
-        let mut entry = self.offered.swap_remove(place);
+        let place = self.offered.iter().position(|(entry, _)| entry.tag == tag)?;
+        let (mut entry, file) = self.offered.swap_remove(place);
         let (bytes, entry) =
-            self.on_disk(move |disk, _| Ok((disk.read(&mut entry, renewed)?, entry))).await?;
+            self.on_disk(move |disk, _| Ok((disk.read(&mut entry, file, renewed)?, entry))).await?;
         let parts = Parts::from_iter(decode_stream(bytes).await.ok()?.into_iter().map(Arc::new));
         let held =
             Held { sort: entry.sort.clone(), tag, family: entry.family, bytes: bytes_of(&parts), parts };
-        self.offered = vec![entry];
+        self.loaded = Some(entry);
         Some(held)
     }
 
@@ -88,8 +93,12 @@ impl Stored {
     pub async fn keep(&self, tag: PathTag, family: u64, path: &Parts, replaces: bool) -> Option<()> {
         (bytes_of(path) as u64 <= self.disk.most_bytes.saturating_mul(4).min(LARGEST_PATH_BYTES))
             .then_some(())?;
+        let _lock = match self.first_lock {
+            Some(_) => None,
+            None => Some(self.on_disk(DiskCache::claim_writing).await?),
+        };
         let chunks = encode_stream(in_batches(path)).await.ok()?;
-        let replaced = self.offered.first().filter(|loaded| replaces && loaded.tag != tag).cloned();
+        let replaced = self.loaded.clone().filter(|loaded| replaces && loaded.tag != tag);
         self.on_disk(move |disk, sort| {
             disk.write(sort, family, tag, &chunks)?;
             replaced.inspect(|entry| disk.remove(entry));
