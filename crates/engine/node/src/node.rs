@@ -25,7 +25,7 @@ use tokio::time::sleep;
 use crate::base::Trace;
 use crate::base::{Environment, Settings};
 use crate::catalog::{Catalog, Freshness, Tree, incarnation_if_damaged, lifecycle};
-use crate::cluster::{Address, Call, Command, Membership, Reply, Request};
+use crate::cluster::{Address, Call, Command, Lookup, Membership, Reply, Request};
 use crate::compact::Compactor;
 use crate::format::descriptor::{Descriptor, State};
 use crate::format::names::{self, Folder};
@@ -537,10 +537,23 @@ impl Node {
     #[boxed]
     async fn answer_owner(&self, request: Request) -> Result<Reply> {
         match request {
-            Request::Ancestries { tree, ids, reads } => match self.0.catalog.opened(tree) {
-                Some(tree) => self.0.ingest.parents.answer(&tree, &ids, reads).await,
-                None => Ok(Reply::Ancestries(Bytes::new(), None)),
-            },
+            Request::Ancestries { tree, incarnation, ids, lookup } => {
+                let (parents, opened) =
+                    (&self.0.ingest.parents, self.0.catalog.opened_as(&tree, incarnation));
+                let tree = match (lookup, opened) {
+                    (Lookup::Thorough, _) => self.0.catalog.open_incarnation(&tree, incarnation).await?,
+                    (Lookup::Leftovers, Some(tree)) => tree,
+                    (_, tree) => {
+                        return Ok(tree
+                            .and_then(|tree| parents.answer_at_once(&tree, &ids))
+                            .unwrap_or(Reply::Done));
+                    }
+                };
+                parents.answer(&tree, &ids, lookup).await
+            }
+            Request::Ties { tree, incarnation, question } => {
+                self.0.catalog.open_incarnation(&tree, incarnation).await?.answer_about_ties(question).await
+            }
             Request::ConfirmLog(log) => {
                 let writer = self.0.storage.logs.writer(log).ok_or_else(crate::log::has_changed_hands)?;
                 writer.confirm().await.map(|()| Reply::Done)
@@ -570,7 +583,9 @@ impl Node {
             Request::Bundle(bundle) => {
                 Ok(self.0.ingest.bundles.answer(bundle, |request| self.answer_owner(request)).await)
             }
-            Request::Ancestries { .. } | Request::ConfirmLog(_) => self.answer_owner(request).await,
+            Request::Ancestries { .. } | Request::Ties { .. } | Request::ConfirmLog(_) => {
+                self.answer_owner(request).await
+            }
             Request::Tail { partition, epoch, from, heads } => {
                 Ok(self.0.ingest.tail(partition, epoch, from, &heads).map_or(Reply::Done, Reply::Tail))
             }

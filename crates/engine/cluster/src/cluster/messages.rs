@@ -15,6 +15,7 @@ use crate::format::placement::Placement;
 use crate::format::record::Record;
 use crate::format::roster::{Member, MemberId, StoredRoster};
 use crate::format::slot::Mark;
+use crate::format::ties::{Tie, Ties};
 use crate::store::Stall;
 
 #[derive(Serialize, Deserialize)]
@@ -41,16 +42,22 @@ pub enum Request {
     },
     /// The same, by the digest of one that has arrived before.
     Again(u128),
-    /// To an owner: the ancestries of those of these committed nodes that it has at hand.
+    /// To an owner: the ancestries of these committed nodes.
     Ancestries {
-        tree: u64,
+        tree: String,
+        incarnation: u64,
         ids: Vec<NodeId>,
-        /// It first reads the others from the store.
-        reads: bool,
+        lookup: Lookup,
+    },
+    /// To the owner of the partitions that the question is about.
+    Ties {
+        tree: String,
+        incarnation: u64,
+        question: AboutTies,
     },
     /// To a log's writer: does the store have all that you have acknowledged?
     ConfirmLog(LogId),
-    /// Several of those two, each with the members through which it goes on, the last one first.
+    /// Several small questions among owners, each with the members through which it goes on, the last one first.
     Bundle(Vec<(Vec<MemberId>, Request)>),
     /// To a compact node.
     Nudges(Vec<Nudge>),
@@ -106,6 +113,36 @@ pub enum Request {
     RecentBatches {
         after: Duration,
     },
+}
+
+/// How far a node goes to find parents for another.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Lookup {
+    /// It gives all of them without waiting for anything, or replies [`Reply::Done`].
+    AtOnce,
+    /// It reads its partitions if need be. Those that it does not give are proven absent.
+    Thorough,
+    /// A former owner gives those that it has cached.
+    Leftovers,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum AboutTies {
+    /// Does the store have their parents now?
+    Confirm(Ties),
+    /// Which fewer ties stand for these?
+    Shorten(Ties),
+    /// Which ties do the unmerged pieces of these partitions have?
+    Unmerged(Vec<u16>),
+}
+
+/// What a child's commit checks after its write, to show that the store still has some parents.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Proofs {
+    /// Of the logs that their partitions are written in.
+    pub marks: Vec<Mark>,
+    /// Of the parents that no mark stands for. Their owners are asked again.
+    pub unmarked: Vec<Tie>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -286,9 +323,14 @@ pub enum Reply {
         value: NodeId,
         incarnation: u64,
     },
-    /// A field for each id asked for: its packed ancestry, or nothing if that is not at hand. The
-    /// store has kept them all if it has the mark.
-    Ancestries(Bytes, Option<Mark>),
+    Ancestries {
+        /// A field for each id asked for: its packed ancestry, or nothing.
+        packed: Bytes,
+        /// Of each stream.
+        youngest: Vec<Tie>,
+        proofs: Proofs,
+    },
+    Ties(Ties),
     Failed(Error),
     /// Compressed, a reply for each request.
     Bundle(Bytes),

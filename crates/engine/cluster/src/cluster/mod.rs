@@ -39,8 +39,8 @@ mod turns;
 pub use crate::base::limits::LARGE_BYTES as LARGE_FORWARD_BYTES;
 pub use membership::Membership;
 pub use messages::{
-    Address, Attendance, Call, Command, Nudge, RecentBatches, RecentHead, Reply, Request, SlotStart, Tail,
-    WantedHead,
+    AboutTies, Address, Attendance, Call, Command, Lookup, Nudge, Proofs, RecentBatches, RecentHead, Reply,
+    Request, SlotStart, Tail, WantedHead,
 };
 use messenger::Messenger;
 pub use messenger::ask_from_outside;

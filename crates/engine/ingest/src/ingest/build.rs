@@ -6,8 +6,8 @@
 use itertools::Itertools;
 use rootline_protocol::{Batch, Code, Error, NodeId, Received, Result, limits};
 
+use super::ancestries::{Ancestries, block_of};
 use super::labeller::{Labeller, LazyCrowds};
-use super::parents::{Ancestries, block_of};
 use super::pieces::Entry;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;

@@ -2,6 +2,9 @@
 //!
 //! If each node called every other, calls would grow with the square of their number. So many form a ring, and a question
 //! makes one hop for each octal digit of its distance. A node then calls at most 14 of 64, or 21 of 512.
+//!
+//! A bundle is answered as a whole, so a late member would hold up questions to others. A hop that is late is therefore
+//! passed over for a while, and those questions go directly.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,24 +13,24 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{join_all, select_ok};
+use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{Error, Result, Role};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::base::Runtime;
-use crate::base::limits::{COMMAND_DEADLINE, STORE_DEADLINE};
+use crate::base::limits::STORE_DEADLINE;
 use crate::base::wire::{compress, decompress};
-use crate::cluster::{Membership, Reply, Request};
+use crate::catalog::OWNER_PATIENCE;
+use crate::cluster::{Lookup, Membership, Reply, Request};
 use crate::format::roster::MemberId;
 
-/// Long, because an owner that is merely busy is still far cheaper than the store, and turning to the store
-/// makes this node busier too.
-const PATIENCE: Duration = Duration::from_millis(700);
-/// A question that others pass on is also sent directly after this long, in case one of them has failed.
+/// A question that others pass on is sent directly after this long, in case one of them is late.
 const RELAY_PATIENCE: Duration = Duration::from_millis(300);
+/// For how long a late hop is passed over.
+const SHUNNED_FOR: Duration = Duration::from_secs(2);
 /// Between two calls on one line. All together make about two calls in the first figure.
 const CALL_INTERVAL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(24);
 /// On one line. A call is answered on one thread, which is too little when every parent is another writer's.
@@ -47,7 +50,8 @@ type Waiting = Vec<(Question, oneshot::Sender<Reply>)>;
 enum Waits {
     Nothing,
     Look,
-    Reads,
+    /// Of this tree, which may in turn wait for its other owners.
+    Reads(u64),
 }
 
 pub struct Bundles {
@@ -56,6 +60,22 @@ pub struct Bundles {
     began: Instant,
     /// A line is present while a task sends its questions.
     waiting: Mutex<BTreeMap<Line, Waiting>>,
+    /// When each was last late with a question that had another way.
+    late: Mutex<BTreeMap<MemberId, Instant>>,
+}
+
+impl Waits {
+    fn of(request: &Request) -> Waits {
+        match *request {
+            Request::Ancestries { lookup: Lookup::AtOnce, .. } => Waits::Nothing,
+            Request::Ancestries { incarnation, .. } => Waits::Reads(incarnation),
+            _ => Waits::Look,
+        }
+    }
+
+    fn is_brief(self) -> bool {
+        !matches!(self, Waits::Reads(_))
+    }
 }
 
 /// How far along the ring each stop of a question lies, the last one first.
@@ -65,17 +85,36 @@ fn stops(distance: usize) -> impl Iterator<Item = usize> {
 
 impl Bundles {
     pub fn new(membership: Arc<Membership>, runtime: Runtime) -> Arc<Self> {
-        Arc::new(Bundles { membership, runtime, began: Instant::now(), waiting: Mutex::default() })
+        let (waiting, late) = Default::default();
+        Arc::new(Bundles { membership, runtime, began: Instant::now(), waiting, late })
     }
 
     pub async fn ask(self: &Arc<Self>, to: MemberId, request: impl Fn() -> Request + Sync) -> Result<Reply> {
-        let route = self.route_to(to).unwrap_or_default();
-        if route.len() < 2 {
-            return self.send(to, (Vec::new(), request())).await;
+        let asked = request();
+        let route = Waits::of(&asked).is_brief().then(|| self.route_to(to)).flatten().unwrap_or_default();
+        let Some((&first, rest)) = route.split_last().filter(|(_, rest)| !rest.is_empty()) else {
+            return self.send(to, (Vec::new(), asked)).await;
+        };
+        match self.pass_on(first, (rest.to_vec(), asked)).await {
+            Err(_) => self.send(to, (Vec::new(), request())).await,
+            reply => reply,
         }
-        let (&first, rest) = route.split_last().expect("it has stops");
-        let direct = sleep(RELAY_PATIENCE).then(|()| self.send(to, (Vec::new(), request())));
-        Ok(select_ok([self.send(first, (rest.to_vec(), request())).boxed(), direct.boxed()]).await?.0)
+    }
+
+    /// Fails if the `next` member is late. Each hop waits longer than the one after it, so only the last one is blamed.
+    async fn pass_on(self: &Arc<Self>, next: MemberId, question: Question) -> Result<Reply> {
+        let is_late = || Error::unavailable("another ingest node is late");
+        // guard late-hops-are-passed-over: if $ && false
+        if self.late.lock().get(&next).is_some_and(|at| at.elapsed() < SHUNNED_FOR) {
+            return Err(is_late());
+        }
+        let patience = RELAY_PATIENCE + RELAY_PATIENCE / 3 * question.0.len() as u32;
+        timeout(patience, self.send(next, question)).await.unwrap_or_else(|_| {
+            let mut late = self.late.lock();
+            late.retain(|_, at| at.elapsed() < SHUNNED_FOR);
+            late.insert(next, Instant::now());
+            Err(is_late())
+        })
     }
 
     /// Answers [`Request::Bundle`].
@@ -84,7 +123,7 @@ impl Bundles {
         F: Future<Output = Result<Reply>>,
     {
         let answer_or_pass_on = |(mut route, request): Question| match route.pop() {
-            Some(next) => self.send(next, (route, request)).left_future(),
+            Some(next) => self.pass_on(next, (route, request)).left_future(),
             None => answer(request).right_future(),
         };
         let replies = join_all(bundle.into_iter().map(answer_or_pass_on).collect_vec()).await;
@@ -103,12 +142,7 @@ impl Bundles {
     }
 
     async fn send(self: &Arc<Self>, next: MemberId, question: Question) -> Result<Reply> {
-        let waits = match question.1 {
-            Request::ConfirmLog(_) => Waits::Look,
-            Request::Ancestries { reads: true, .. } => Waits::Reads,
-            _ => Waits::Nothing,
-        };
-        let (line, (reply, replied)) = ((next, waits), oneshot::channel());
+        let (line, (reply, replied)) = ((next, Waits::of(&question.1)), oneshot::channel());
         let open_line = || {
             self.runtime.spawn(self.clone().send_waiting(line));
             Vec::new()
@@ -129,7 +163,7 @@ impl Bundles {
             if !waiting.is_empty() {
                 self.runtime.spawn(self.clone().call(line, waiting).map(|_| place));
             }
-            let lines = self.waiting.lock().len() as u32;
+            let lines = self.waiting.lock().keys().filter(|line| line.1.is_brief()).count() as u32;
             let interval = (lines * CALL_INTERVAL.start / 2).clamp(CALL_INTERVAL.start, CALL_INTERVAL.end);
             // All lines call at the same moments, since a batch waits for the last of its parents' owners.
             let past = self.began.elapsed().as_micros() % interval.as_micros();
@@ -140,12 +174,7 @@ impl Bundles {
     async fn call(self: Arc<Self>, line: Line, waiting: Waiting) -> Option<()> {
         let ((bundle, askers), roster): ((_, Vec<_>), _) =
             (waiting.into_iter().unzip(), self.membership.roster());
-        let patience = match line.1 {
-            Waits::Nothing => PATIENCE,
-            Waits::Look => STORE_DEADLINE,
-            // The asker would only read the same log again.
-            Waits::Reads => COMMAND_DEADLINE - STORE_DEADLINE,
-        };
+        let patience = if line.1.is_brief() { STORE_DEADLINE } else { OWNER_PATIENCE };
         let asked =
             self.membership.ask_while_it_serves(roster.member(line.0)?, Request::Bundle(bundle), patience);
         let Ok(Reply::Bundle(replies)) = asked.await else {

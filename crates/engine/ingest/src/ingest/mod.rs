@@ -1,9 +1,10 @@
 //! Appends: from any node to the partition's owner, and from there into the log.
 //!
-//! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` looks up their
-//! parents, `build` turns them into blocks, and `pieces` commits those in the node's log. A `slow` command outlives
-//! its request. `numbering` opens streams, and `growth` adds partitions. Owners ask each other in `bundles`.
+//! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` gets the `ancestries`
+//! of their parents, `build` turns them into blocks, and `pieces` commits those in the node's log and checks the parents' `marks`.
+//! A `slow` command outlives its request. `numbering` opens streams, and `growth` adds partitions. Owners ask each other in `bundles`.
 
+mod ancestries;
 mod build;
 mod bundles;
 mod closed;
@@ -11,10 +12,10 @@ mod growth;
 mod hand_over;
 mod index_rows;
 mod labeller;
+mod marks;
 mod named;
 mod numbering;
 mod owner;
-mod parent_logs;
 mod parents;
 mod pieces;
 #[cfg(test)]
@@ -43,7 +44,7 @@ use tokio::time::timeout;
 
 use crate::base::limits::{COMMAND_DEADLINE, REFUSAL_DEADLINE};
 use crate::base::{Flights, Trace};
-use crate::catalog::{Catalog, Tree};
+use crate::catalog::{Catalog, Tree, is_moving};
 use crate::cluster::{Command, Membership, Reply, Request, Tail, WantedHead};
 use crate::format::names::PartitionKey;
 use crate::format::slot::EpochKey;
@@ -262,10 +263,6 @@ impl Ingest {
 
 fn in_time<T>(command: impl Future<Output = Result<T>>) -> impl Future<Output = Result<T>> {
     timeout(COMMAND_DEADLINE, command).map(|outcome| outcome.map_err(|_| too_slow())?)
-}
-
-fn is_moving(partition: u16) -> Error {
-    Error::unavailable(format!("partition {partition} is moving to another node"))
 }
 
 fn too_slow() -> Error {

@@ -18,11 +18,12 @@ use rootline_protocol::{Batch, Code, Error, NodeId, Received, Result, limits};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use super::ancestries::{Ancestries, block_of};
 use super::build::{build, memory_bytes, work_bytes};
 use super::bundles::Bundles;
 use super::growth::Growth;
 use super::numbering::Numbering;
-use super::parents::{Ancestries, Parents, block_of, outside_parents};
+use super::parents::{Parents, outside_parents};
 use super::pieces::{Entry, Pieces};
 use super::resend;
 use super::room::Room;
@@ -253,7 +254,10 @@ impl Owner {
             &Err(Error { code: Code::UnknownParent, parent: Some(parent), .. }) => {
                 // One of the batch's own stream may be only queued.
                 self.pieces.barrier().await?;
-                Ok(parents.look_up(&self.tree, vec![parent], &[]).await?.is_empty())
+                Ok(parents
+                    .look_up(&self.tree, vec![parent], self.partition.key.number, &[])
+                    .await?
+                    .is_empty())
             }
             Err(_) => Ok(false),
         }
@@ -290,9 +294,9 @@ impl Owner {
             if is_hand_over { self.queued_in_other_streams(batch, &committed).await } else { Vec::new() };
         own.extend(committed.extract_if(.., |id| block_of(&pending, *id).is_some()));
         let number = self.partition.key.number;
-        let mut ancestries = parents.look_up_for_commit(&self.tree, committed, number).await?;
-        let (youngest, sources) =
-            (std::mem::take(&mut ancestries.youngest), std::mem::take(&mut ancestries.sources));
+        let mut ancestries = parents.look_up(&self.tree, committed, number, &[]).await?;
+        let (youngest, proofs) =
+            (std::mem::take(&mut ancestries.youngest), std::mem::take(&mut ancestries.proofs));
         let ties = youngest
             .into_iter()
             .filter(|tie| self.tree.known_partition_of(tie.parent) != Some(number))
@@ -334,7 +338,7 @@ impl Owner {
             .flatten()
             .filter(|parent| saved.contains(parent));
         let own = own.into_iter().chain(saved_parents.copied()).collect();
-        ancestries.extend(parents.look_up(&self.tree, own, &pending).await?);
+        ancestries.extend(parents.look_up(&self.tree, own, number, &pending).await?);
 
         let (tree, new, parents) = (self.tree.clone(), batch.clone(), parents.clone());
         let work = move || build(&tree, &new, saved.end, &ancestries, &parents.crowds);
@@ -346,7 +350,7 @@ impl Owner {
         // Nothing waits from here to the end of the turn, so a caller that leaves cannot make a gap.
         let (salt, new) = (self.tree.salt, batch.clone());
         let encode = move || Entry { memory: Some(memory), ties, ..draft.encode(salt, &new) };
-        let commit = self.pieces.push_unmade(bytes, size, sources, encode);
+        let commit = self.pieces.push_unmade(bytes, size, proofs, encode);
         self.growth.count(batch);
         stream.finish(turn, commit, blocks).await.map(|_| place.note_saved(storage))
     }
@@ -377,16 +381,16 @@ impl Owner {
         if ids.is_empty() {
             return Ok(());
         }
-        let found = parents.look_up_for_commit(&self.tree, ids.clone(), self.partition.key.number).await?;
+        let found = parents.look_up(&self.tree, ids.clone(), self.partition.key.number, &[]).await?;
         // guard parents-of-a-resend: `found.packed(id).is_none()` -> `$ && false`
         if let Some(lost) = ids.into_iter().find(|&id| found.packed(id).is_none()) {
             return Err(Code::Corrupt.error(format!(
                 "node {lost} is lost, and its child is saved. Put its objects back, or run `rootline recover`"
             )));
         }
-        let Ancestries { youngest, sources, .. } = found;
+        let Ancestries { youngest, proofs, .. } = found;
         let ties = youngest.into_iter().collect();
-        self.pieces.push_unmade(0, 0, sources, || Entry { ties, ..Entry::default() }).wait().await
+        self.pieces.push_unmade(0, 0, proofs, || Entry { ties, ..Entry::default() }).wait().await
     }
 
     /// The first id of the opened stream that holds `id`.

@@ -8,33 +8,32 @@
 //! | the epoch, its receipt, and the descriptor with the partition's banks | until a slot that came after them is saved |
 //! | the epoch | after a long silence or a slow write |
 //! | a parent that came with its owner's mark | that mark, once for all pieces of the slot |
-//! | any other parent from a partition that is not written here | the last pieces of that partition |
+//! | any other parent from a partition that is not written here | its tie, which that partition's owner confirms |
 //!
 //! A check that fails ends the epoch, so each is repeated while the store stalls.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use futures::future::{BoxFuture, OptionFuture, Shared, join, join_all, try_join, try_join_all, try_join3};
-use rootline_protocol::{Error, Result};
+use futures::future::{BoxFuture, OptionFuture, Shared, join, join_all, try_join, try_join3};
+use rootline_protocol::{Code, Error, Result};
 use tokio::time::{Instant, sleep_until};
 
 use super::bundles::Bundles;
-use super::parent_logs;
-use super::parents::Sources;
+use super::marks;
 use crate::admission::Permit;
 use crate::base::metrics::tree_label;
 use crate::base::sync::Mutex;
 use crate::base::{Runtime, Trace};
-use crate::catalog::Tree;
+use crate::cluster::Proofs;
 use crate::format::epoch::Home;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
-use crate::format::ties::Ties;
+use crate::format::ties::{Tie, Ties};
 use crate::jobs::Nudger;
 use crate::log::{Cut, Recheck, Seat, has_changed_hands};
 use crate::lsm::{OwnEpoch, ParentBlock, Partition, Tenure};
@@ -106,7 +105,7 @@ struct Gathered {
     work: usize,
     bytes: usize,
     has_marks: bool,
-    unconfirmed: BTreeSet<u16>,
+    unmarked: Vec<Tie>,
 }
 
 impl Gathered {
@@ -159,21 +158,21 @@ impl Pieces {
 
     /// Queues an entry behind all earlier ones. If one of those fails, so does this.
     pub fn push(self: &Arc<Self>, entry: Entry) -> Commit {
-        self.push_unmade(0, 0, Sources::default(), || entry)
+        self.push_unmade(0, 0, Proofs::default(), || entry)
     }
 
     /// The same for one of about `bytes` that takes `work` to make, as [`Runtime::compute`] counts it, and whose parents
-    /// came from these `sources`.
+    /// came with these `proofs`.
     pub fn push_unmade(
         self: &Arc<Self>,
         bytes: usize,
         work: usize,
-        sources: Sources,
+        proofs: Proofs,
         make: impl FnOnce() -> Entry + Send + 'static,
     ) -> Commit {
         let (runtime, tenure, make) = (&self.partition.storage.runtime, &self.epoch.tenure, Box::new(make));
         let State { last: (number, commit), gathering, .. } = &mut *self.state.lock();
-        let Ok(seat) = tenure.writer.join(tenure.key, bytes, &sources.marks) else { return Commit::new().1 };
+        let Ok(seat) = tenure.writer.join(tenure.key, bytes, &proofs.marks) else { return Commit::new().1 };
         if let Some(seat) = seat {
             let (succeeded, next) = Commit::new();
             *number += 1;
@@ -183,8 +182,8 @@ impl Pieces {
         let piece = gathering.entry(*number).or_default();
         piece.unmade.push(make);
         (piece.bytes, piece.work) = (piece.bytes + bytes, piece.work + work);
-        piece.has_marks |= !sources.marks.is_empty();
-        piece.unconfirmed.extend(sources.unconfirmed);
+        piece.has_marks |= !proofs.marks.is_empty();
+        piece.unmarked.extend(proofs.unmarked);
         if piece.work >= WORK_AT_ONCE {
             piece.begin(runtime);
         }
@@ -222,28 +221,27 @@ impl Pieces {
         }
         let cut = seat.until_cut().await;
         let mut piece = self.state.lock().gathering.remove(&number).expect("a seat comes with an entry");
-        let (cut, has_marks, unconfirmed) = (cut?, piece.has_marks, std::mem::take(&mut piece.unconfirmed));
+        let (cut, has_marks, unmarked) = (cut?, piece.has_marks, Ties::from_iter(piece.unmarked.drain(..)));
         let (written, writer) = (seat.until_written(), &self.epoch.tenure.writer);
         let write = async {
             let made = self.make(number, piece).await;
             let File { bytes, prelude, .. } = &made.file;
-            let recheck = self.recheck(&made.file, has_marks, &unconfirmed);
+            let recheck = self.recheck(&made.file, has_marks, &unmarked);
             let saved =
                 seat.fill(number, bytes.clone(), prelude.index_end, made.file.heads_end(), recheck).await?;
             Result::<_>::Ok((made, saved))
         };
-        let has_views = async {
-            let confirm = || writer.outlast_stalls(|| confirm_views(tree, &unconfirmed)).boxed();
-            OptionFuture::from((!unconfirmed.is_empty()).then(confirm)).await.transpose()
+        let has_unmarked = async {
+            let confirm = || writer.outlast_stalls(|| tree.find_parents(unmarked.clone())).boxed();
+            OptionFuture::from((!unmarked.as_slice().is_empty()).then(confirm)).await.transpose()
         };
         let has_parent_logs = async {
-            Ok(!has_marks
-                || parent_logs::are_kept(&cut.marks, writer, &storage.logs.keys, &self.bundles).await)
+            Ok(!has_marks || marks::are_kept(&cut.marks, writer, &storage.logs.keys, &self.bundles).await)
         };
         let parents = async {
             // guard parents-after-the-write: `written.await?` -> `drop(written)`
             written.await?;
-            try_join(has_parent_logs, has_views).await
+            try_join(has_parent_logs, has_unmarked).await
         };
         let checks = try_join(parents, self.confirm_epoch(number, slot, &cut));
         // The slot waits for every piece, whatever becomes of its checks.
@@ -280,18 +278,18 @@ impl Pieces {
     }
 
     /// For a piece that builds on more than the log's earlier slots: on parents elsewhere, or on banks that are new.
-    fn recheck(&self, file: &File, has_marks: bool, unconfirmed: &BTreeSet<u16>) -> Option<Recheck> {
+    fn recheck(&self, file: &File, has_marks: bool, unmarked: &Ties) -> Option<Recheck> {
         let banks = self.nudger.tree.bank_count();
         let is_covered = self.state.lock().grown.is_some_and(|grown| grown.0 == banks && grown.2);
-        if is_covered && !has_marks && unconfirmed.is_empty() {
+        if is_covered && !has_marks && unmarked.as_slice().is_empty() {
             return None;
         }
         let ties = file.index.slot.as_ref().filter(|_| has_marks).map(|header| header.ties.clone());
-        let needs = Arc::new((self.nudger.tree.clone(), ties, unconfirmed.clone()));
+        let needs = Arc::new((self.nudger.tree.clone(), ties, unmarked.clone()));
         Some(Box::new(move |has_parent_logs| {
             let needs = needs.clone();
             Box::pin(async move {
-                let (tree, ties, unconfirmed) = &*needs;
+                let (tree, ties, unmarked) = &*needs;
                 // A tree that is dropped ends only its own epochs.
                 if (!is_covered || !has_parent_logs) && !tree.is_still_live().await? {
                     return Ok(());
@@ -299,7 +297,8 @@ impl Pieces {
                 if let Some(ties) = ties.as_ref().filter(|_| !has_parent_logs) {
                     tree.confirm_parents(ties).await?;
                 }
-                confirm_views(tree, unconfirmed).await
+                let found = tree.find_parents(unmarked.clone()).await;
+                found.or_else(|error| if error.code == Code::UnknownTree { Ok(()) } else { Err(error) })
             })
         }))
     }
@@ -393,10 +392,4 @@ impl Pieces {
         };
         if home == Some(self.epoch.tenure.key.id) { Ok(()) } else { Err(has_changed_hands()) }
     }
-}
-
-/// Succeeds if the store has the last pieces that this node has seen of these partitions.
-async fn confirm_views(tree: &Arc<Tree>, numbers: &BTreeSet<u16>) -> Result<()> {
-    let confirm = async |number| tree.partition(number).confirm_view(&Trace::default()).await;
-    try_join_all(Vec::from_iter(numbers.iter().copied().map(confirm))).await.map(drop)
 }

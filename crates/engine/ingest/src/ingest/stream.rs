@@ -10,8 +10,8 @@ use rootline_protocol::{Code, Error, NodeId, Result};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, timeout_at};
 
+use super::ancestries::block_of;
 use super::numbering::Numbering;
-use super::parents::block_of;
 use super::pieces::Commit;
 use super::room::REORDERING;
 use crate::base::Trace;

@@ -149,6 +149,15 @@ impl Catalog {
         self.reopen(name, trace).await
     }
 
+    /// The incarnation that another ingest node has named. It waits for no slow renewal.
+    pub async fn open_incarnation(self: &Arc<Self>, name: &str, id: u64) -> Result<Arc<Tree>> {
+        let trace = &Trace::default();
+        match self.open_for(name, Freshness::Commits, trace).await?.incarnation(id) {
+            Some(tree) => Ok(tree),
+            None => self.reopen(name, trace).await?.incarnation(id).ok_or_else(|| unknown_tree(name)),
+        }
+    }
+
     /// The tree as of now.
     pub async fn reopen(&self, name: &str, trace: &Trace) -> Result<Arc<Tree>> {
         self.read(name, trace).await?.1.ok_or_else(|| unknown_tree(name))
@@ -265,6 +274,11 @@ impl Catalog {
     /// The incarnation `id`, if this node has it open.
     pub fn opened(&self, id: u64) -> Option<Arc<Tree>> {
         self.open.lock().values().find_map(|opened| opened.tree.incarnation(id))
+    }
+
+    /// The same without a search.
+    pub fn opened_as(&self, name: &str, id: u64) -> Option<Arc<Tree>> {
+        self.open.lock().get(name)?.tree.incarnation(id)
     }
 
     /// A tree may be dropped or pruned while this machine is suspended.

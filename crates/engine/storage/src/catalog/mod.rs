@@ -1,6 +1,7 @@
 //! Trees: the `directory` leads from a name to its `tree`, `lifecycle` creates and drops one, and `dropping`
 //! stops a dropped one's writers. `closing` ends the appends of one that stays. A `snapshot` is a whole tree at one
-//! moment, and `ties` show if that lacks a parent. Such `orphans` are kept out of runs.
+//! moment, and `ties` show if that lacks a parent. Such `orphans` are kept out of runs. Ingest nodes ask
+//! a partition's `owners` about it.
 
 mod bulk;
 mod closing;
@@ -11,6 +12,7 @@ mod latest;
 pub mod lifecycle;
 mod orphans;
 mod outdated_ties;
+mod owners;
 mod pruned;
 mod series;
 mod snapshot;
@@ -24,6 +26,7 @@ mod written;
 pub use damaged::incarnation_if_damaged;
 pub use directory::{Catalog, Freshness, unknown_tree};
 pub use outdated_ties::is_outdated;
+pub use owners::{OWNER_PATIENCE, is_moving, unexpected_reply};
 pub use series::has_streams_to_end;
 pub use snapshot::{Cut, History, Snapshot};
 pub use tree::Tree;

@@ -7,8 +7,8 @@
 //! Nor does an orphan get a child. A piece that was never acknowledged may be one, so its nodes are taken for parents only
 //! once its own ties hold.
 //!
-//! The search reads every partition. Only a rollback makes orphans, so it is repeated only if one cannot be ruled out.
-//! While it cannot read a partition, those merges wait, and appends get a retryable refusal once their log is full.
+//! The search asks every partition's owner. Only a rollback makes orphans, so it is repeated only if one cannot be ruled out.
+//! While a partition cannot be read, those merges wait, and appends get a retryable refusal once their log is full.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
@@ -26,6 +26,7 @@ use tokio::time::Instant;
 use super::Tree;
 use super::ties::LOOKUPS_IN_FLIGHT;
 use crate::base::{Flights, Trace, id};
+use crate::cluster::AboutTies;
 use crate::format::ties::{Tie, Ties};
 use crate::partition::{Partition, Slot, View};
 
@@ -33,6 +34,8 @@ use crate::partition::{Partition, Slot, View};
 pub(super) struct Orphans {
     /// When it began, and its outcome. The lock is held during a search.
     last_search: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
+    /// The end of this node's view of each partition at the last search that found no orphan.
+    searched_ends: Mutex<Vec<u64>>,
     /// The partitions whose logs this node has failed to merge.
     unmerged: Mutex<Vec<u16>>,
     /// Appends wait until a search that began after this has found no orphan.
@@ -66,12 +69,13 @@ impl Tree {
             return Ok(());
         }
         self.rule_out_damaged_pieces().await?;
-        // guard orphans-in-other-partitions: drop
-        self.confirm_no_orphans().await?;
-        // Any other piece may have landed since the last search, long after its writer's end.
+        // Any other piece may have landed since the last search, long after its writer's end, and so may its parent.
         let acknowledged = partition.acknowledged_by_owner(&Trace::default()).await?;
-        let others = pieces.iter().filter(|piece| !acknowledged.contains(&piece.header.number));
-        self.find_parents(others.flat_map(|piece| piece.header.ties.iter()).collect()).await
+        let others = pieces.iter().filter(|piece| !acknowledged.contains(&piece.header.number)).collect_vec();
+        let tied = others.iter().rfind(|piece| !piece.header.ties.as_slice().is_empty());
+        // guard orphans-in-other-partitions: drop
+        self.confirm_no_orphans(tied.map(|last| (partition.key.number, last.header.number))).await?;
+        self.find_parents(others.iter().flat_map(|piece| piece.header.ties.iter()).collect()).await
     }
 
     pub fn note_failed_merge(&self, number: u16) {
@@ -111,25 +115,34 @@ impl Tree {
             self.storage.runtime.spawn(async move {
                 match tree.orphans.are_suspected() {
                     true => tree.refuse_if_orphaned().await,
-                    false => tree.confirm_no_orphans().await,
+                    false => tree.confirm_no_orphans(None).await,
                 }
             });
         }
     }
 
-    /// Succeeds if these committed `parents`, which this node has found by itself, descend from no lost node.
+    /// Succeeds if these committed `parents`, of partitions that this node answers for, descend from no lost node.
     pub async fn confirm_rooted(self: &Arc<Self>, parents: &[Tie]) -> Result<()> {
         loop {
-            let banks = parents.chunk_by(|a, b| id::bank(a.parent) == id::bank(b.parent));
-            let youngest = banks.filter_map(|ties| ties.iter().max_by_key(|tie| tie.slot));
-            let doubted = youngest.filter_map(|&tie| self.doubted_partition(tie));
-            let checks = doubted.map(|number| self.confirm_tail(number)).collect_vec();
+            let checks =
+                self.doubted_partitions(parents).map(|number| self.confirm_tail(number)).collect_vec();
             // guard parents-are-no-orphans: if $ || true
             if checks.is_empty() {
                 return Ok(());
             }
             try_join_all(checks).await?;
         }
+    }
+
+    /// Whether that needs no check.
+    pub fn are_rooted(&self, parents: &[Tie]) -> bool {
+        self.doubted_partitions(parents).next().is_none()
+    }
+
+    fn doubted_partitions(&self, parents: &[Tie]) -> impl Iterator<Item = u16> {
+        let banks = parents.chunk_by(|a, b| id::bank(a.parent) == id::bank(b.parent));
+        let youngest = banks.filter_map(|ties| ties.iter().max_by_key(|tie| tie.slot));
+        youngest.filter_map(|&tie| self.doubted_partition(tie))
     }
 
     /// That of a parent which this node has not committed, if the ties of the unmerged pieces up to it are not checked yet.
@@ -158,11 +171,7 @@ impl Tree {
             let view = tree.partition(number).known();
             let ties =
                 tree.unchecked_pieces(&view).iter().flat_map(|piece| piece.header.ties.iter()).collect();
-            let found = tree.find_parents(ties).await;
-            if found.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
-                tree.orphans.suspect();
-            }
-            found?;
+            tree.find_parents(ties).await?;
             tree.orphans.rooted.lock().insert(number, (view.end(), view.epoch().id));
             Ok(())
         };
@@ -177,10 +186,16 @@ impl Tree {
         Ok(())
     }
 
+    /// An earlier search serves only if it has seen this `piece` of its partition.
     #[boxed]
-    async fn confirm_no_orphans(&self) -> Result<()> {
+    async fn confirm_no_orphans(&self, piece: Option<(u16, u64)>) -> Result<()> {
         let (asked, steady_since) = (Instant::now(), self.storage.steady_since().await?);
-        self.search_unless(asked, |began| steady_since.is_some_and(|since| began > since)).await
+        let is_seen = |(number, piece): (u16, u64)| {
+            self.orphans.searched_ends.lock().get(usize::from(number)) > Some(&piece)
+        };
+        let still_holds =
+            |began| steady_since.is_some_and(|since| began > since) && piece.is_none_or(is_seen);
+        self.search_unless(asked, still_holds).await
     }
 
     /// Takes the outcome of a search that began after it was `asked` for, or of a clean one that `still_holds` by its start.
@@ -191,12 +206,14 @@ impl Tree {
         {
             return outcome.clone();
         }
-        let (began, outcome) =
-            (Instant::now(), self.unmerged_ties().and_then(|ties| self.find_parents(ties)).await);
-        match &outcome {
-            Ok(()) => _ = self.orphans.suspected.lock().take_if(|suspected| *suspected <= began),
-            Err(error) if error.code == Code::Corrupt => self.orphans.suspect(),
-            Err(_unknown) => {}
+        let search = |ties| async {
+            let ends =
+                (0..self.partition_count()).map(|number| self.partition(number).known().end()).collect();
+            self.find_parents(ties).await.map(|()| *self.orphans.searched_ends.lock() = ends)
+        };
+        let (began, outcome) = (Instant::now(), self.unmerged_ties().and_then(search).await);
+        if outcome.is_ok() {
+            self.orphans.suspected.lock().take_if(|suspected| *suspected <= began);
         }
         last.insert((began, outcome)).1.clone()
     }
@@ -204,6 +221,10 @@ impl Tree {
     async fn unmerged_ties(&self) -> Result<Ties> {
         // The tree may have grown.
         self.is_still_live().await?;
+        self.ask_about_ties(Vec::from_iter(0..self.partition_count()), Some, AboutTies::Unmerged).await
+    }
+
+    pub(super) async fn unmerged_ties_here(&self, numbers: Vec<u16>) -> Result<Ties> {
         let of_partition =
             async |number| match self.partition(number).prove_for_merge(&Trace::default()).await {
                 // Its damage matters only if a tie leads there.
@@ -212,15 +233,27 @@ impl Tree {
                     view.map(|view| view.tail.iter().flat_map(|piece| piece.header.ties.iter()).collect_vec())
                 }
             };
-        let all = stream::iter(0..self.partition_count()).map(of_partition).buffered(LOOKUPS_IN_FLIGHT);
+        let all = stream::iter(numbers).map(of_partition).buffered(LOOKUPS_IN_FLIGHT);
         Ok(Ties::from_iter(all.try_concat().await?))
     }
 
-    async fn find_parents(&self, ties: Ties) -> Result<()> {
+    /// Succeeds if the store has had the parents of all these `ties` at some moment since the call.
+    #[boxed]
+    pub async fn find_parents(&self, ties: Ties) -> Result<()> {
+        let confirm = |ties| AboutTies::Confirm(Ties::from_iter(ties));
+        let found =
+            self.ask_about_ties(ties.iter().collect(), |tie| self.partition_of_tie(tie), confirm).await;
+        if found.as_ref().is_err_and(|error| error.code == Code::Corrupt) {
+            self.orphans.suspect();
+        }
+        found.map(drop)
+    }
+
+    pub(super) async fn find_parents_here(&self, ties: &Ties) -> Result<()> {
         let trace = &Trace::default();
         let find = async |tie: Tie| match self.has_parent(tie, trace).await {
             // This node or the owner may remember what the store has lost.
-            Ok(true) => self.partition_of(tie.parent, trace).await?.confirm_view(trace).await,
+            Ok(true) => self.partition_of(tie.parent, trace).await?.confirm_up_to(tie, trace).await,
             Ok(false) => Err(self.broken(tie)),
             // A damaged file is no absence, but a gap in the parent's log may be.
             Err(error) if error.code == Code::Corrupt => {

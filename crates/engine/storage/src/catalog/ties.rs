@@ -15,6 +15,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Cut, Tree, load_descriptor, unknown_tree};
 use crate::base::{Trace, id};
+use crate::cluster::AboutTies;
 use crate::format::names;
 use crate::format::ties::{Tie, Ties};
 use crate::lsm::View;
@@ -54,10 +55,20 @@ impl Tree {
 
     /// The same ties, with one for all of a bank's that hold. Any other stays, so that no later parent hides a lost one.
     pub async fn fewer_ties(&self, ties: &Ties) -> Ties {
+        let banks = ties.as_slice().chunk_by(|a, b| id::bank(a.parent) == id::bank(b.parent));
+        let (single, several): (Vec<_>, Vec<_>) = banks.partition(|ties| ties.len() == 1);
+        let shorten = |ties| AboutTies::Shorten(Ties::from_iter(ties));
+        match self.ask_about_ties(several.concat(), |tie| self.partition_of_tie(tie), shorten).await {
+            Ok(fewer) => fewer.iter().chain(single.concat()).collect(),
+            Err(_they_stay) => ties.clone(),
+        }
+    }
+
+    pub(super) async fn fewer_ties_here(&self, ties: &Ties) -> Ties {
         let of_bank = async |ties: &[Tie]| {
             let (mut held, mut others) = (Vec::new(), Vec::new());
             for &tie in ties {
-                let holds = ties.len() > 1 && self.has_parent(tie, &Trace::default()).await == Ok(true);
+                let holds = self.has_parent(tie, &Trace::default()).await == Ok(true);
                 if holds { &mut held } else { &mut others }.push(tie);
             }
             others.extend(held.into_iter().map(|tie| Tie { epoch: self.known_epoch_of(tie.parent), ..tie }));

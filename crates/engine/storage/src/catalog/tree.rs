@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
@@ -63,6 +63,8 @@ pub struct Tree {
     pub(super) earlier_kinds: tokio::sync::OnceCell<Option<BTreeSet<String>>>,
     pub(super) spread: Spread,
     doubt: Mutex<Doubt>,
+    /// For work in the background.
+    me: Weak<Tree>,
     partitions: RwLock<BTreeMap<u16, Arc<Partition>>>,
     /// Those that the last check of the ties had to look up.
     pub(super) found_parents: Mutex<FxHashSet<NodeId>>,
@@ -99,7 +101,8 @@ impl Tree {
     pub fn new(storage: Arc<Storage>, name: &str, descriptor: &Descriptor) -> Arc<Tree> {
         let levels = Folder::Levels(descriptor.current.id).manifest();
         let runs = Folder::Runs(descriptor.current.id).manifest();
-        Arc::new(Tree {
+        Arc::new_cyclic(|me| Tree {
+            me: me.clone(),
             level_design: descriptor.level_design,
             runs_manifest: Latest::new(storage.store.clone(), runs, storage.settings.manifest_refresh),
             levels_manifest: Latest::new(storage.store.clone(), levels, storage.settings.manifest_refresh),
@@ -269,8 +272,8 @@ impl Tree {
 
     /// For a command that has gone astray, since who keeps a partition depends on the tree's incarnation and size.
     /// Rereads the descriptor in the background, and fails once that has shown this incarnation dropped.
-    pub fn doubt(self: &Arc<Self>) -> Result<()> {
-        let (tree, mut doubt) = (self.clone(), self.doubt.lock());
+    pub fn doubt(&self) -> Result<()> {
+        let (tree, mut doubt) = (self.me.upgrade().expect("it is in use"), self.doubt.lock());
         if doubt.last_raised.is_none_or(|raised| raised.elapsed() > DOUBT_INTERVAL) {
             doubt.last_raised = Some(Instant::now());
             self.storage.runtime.spawn(async move {

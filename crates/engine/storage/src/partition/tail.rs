@@ -12,15 +12,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use parking_lot::Mutex;
+use rootline_protocol::Result;
 use tokio::time::Instant;
 
 use super::view::last_entry_up_to;
 use super::{Partition, Slot, Tenure, View};
-use crate::base::Reservation;
+use crate::base::{Reservation, Trace};
 use crate::cluster::{RecentHead, SlotStart, Tail, WantedHead};
 use crate::format::file::{BlockEntry, Extent, File, Index, Prelude};
 use crate::format::names::FileName;
 use crate::format::slot::Mark;
+use crate::format::ties::Tie;
 
 /// A piece is at hand for longer than it waits for its merge.
 const KEPT_FOR: Duration = Duration::from_secs(120);
@@ -264,6 +266,27 @@ impl Partition {
     /// Whether the look of this node's next commit covers the partition.
     pub fn is_written_here(&self) -> bool {
         self.covered_epoch().is_some()
+    }
+
+    /// Whether this node has an epoch of the partition open, as far as it knows.
+    pub fn is_held_here(&self) -> bool {
+        self.follower.own.lock().upgrade().is_some_and(|own| own.tenure.is_held())
+    }
+
+    /// Succeeds if the store has kept the view as far as a `tie` that it has. One look at this node's log serves all the
+    /// partitions that are written there.
+    pub async fn confirm_up_to(self: &Arc<Self>, tie: Tie, trace: &Trace) -> Result<()> {
+        // Of several stores, one with an earlier owner's slots can go back alone.
+        let stands_for_it = |own: &Arc<OwnEpoch>| {
+            self.storage.witness.stores() == 1 || tie.slot > own.tenure.logged.epoch.start
+        };
+        match self.covered_epoch().filter(stands_for_it) {
+            // guard owners-look-at-their-logs: `own.tenure.writer.confirm().await.is_ok()` -> `($ || true)`
+            Some(own) if own.tenure.writer.confirm().await.is_ok() => {
+                self.replace_stale_manifest(trace).await
+            }
+            _ => self.confirm_view(trace).await,
+        }
     }
 
     fn covered_epoch(&self) -> Option<Arc<OwnEpoch>> {

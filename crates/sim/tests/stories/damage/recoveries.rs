@@ -156,6 +156,39 @@ fn a_child_that_lands_during_a_failover_is_not_merged_without_its_parent() {
     }
 }
 
+/// The parent's owner has not taken its partition over, and so has no mark to give.
+#[test]
+fn no_child_is_acknowledged_on_a_lost_parent_that_came_without_a_mark() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [2, 1, 0], Settings::for_memory(256 << 20)).await;
+        tree.grow_to(2).await;
+        wait(2.0).await;
+        let (mut parents, mut children) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+        parents.write(1).await;
+        children.write(1).await;
+        assert_ne!(parents.owner, children.owner);
+        let copy = Backup::of(&tree);
+        children.tip = Some(parents.write(1).await);
+        cluster.restart(&parents.owner).await;
+        wait(10.0).await;
+        // It has the parent cached from here on.
+        tree.path(&parents.owner, parents.leaf()).await.unwrap();
+
+        let held = hold(&world, &children.owner, |request| request.writes(Object::Slot));
+        *cluster.excuses_corrupt.lock() = true;
+        let ids = children.number(1);
+        let batch = tree.model.lock().batch(ids);
+        let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+        let (appended, ()) = tokio::join!(biased; cluster.call(&children.owner, append), async {
+            held.sprung().await;
+            wait(0.1).await;
+            copy.restore_unwitnessed(&tree);
+            held.release();
+        });
+        appended.expect_err("its parent's owner is asked again after its write");
+    });
+}
+
 /// The lost slots hold only another tree's pieces, and the parent lands behind them, past the log's end.
 #[test]
 fn a_child_of_a_parent_that_lands_behind_a_failovers_gap_is_refused_or_lasts() {
