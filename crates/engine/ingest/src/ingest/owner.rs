@@ -294,6 +294,8 @@ impl Owner {
             if is_hand_over { self.queued_in_other_streams(batch, &committed).await } else { Vec::new() };
         own.extend(committed.extract_if(.., |id| block_of(&pending, *id).is_some()));
         let number = self.partition.key.number;
+        let may_wait = committed.iter().any(|&id| id::bank(id) != id::bank(batch.first_id));
+        let _expected = may_wait.then(|| self.pieces.nudger.expect_commit());
         let mut ancestries = parents.look_up(&self.tree, committed, number, &[]).await?;
         let (youngest, proofs) =
             (std::mem::take(&mut ancestries.youngest), std::mem::take(&mut ancestries.proofs));

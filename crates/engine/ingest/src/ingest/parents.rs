@@ -10,10 +10,10 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{join_all, try_join_all};
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Batch, NodeId, Result, Role};
+use rootline_protocol::{Batch, Error, NodeId, Result, Role};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -184,9 +184,14 @@ impl Parents {
             ids.retain(|&id| tree.known_partition_of(id).is_some());
         }
         let other_partition = |id| tree.known_partition_of(id).filter(|&number| number != own);
-        let ask = |owner: Option<Member>, ids| match owner {
+        let ask = |owner: Option<Member>, ids: Vec<NodeId>| match owner {
             None => self.look_up_here(tree, ids, own, pending).boxed(),
-            Some(owner) => self.ask_owner(tree, owner.id, ids).boxed(),
+            Some(owner) => {
+                let parent = Some(ids[0]);
+                let name_it =
+                    move |error: Error| if error.is_retryable() { Error { parent, ..error } } else { error };
+                self.ask_owner(tree, owner.id, ids).map_err(name_it).boxed()
+            }
         };
         let mut found = Ancestries::default();
         tree.ask_owners(ids, other_partition, ask).await?.into_iter().for_each(|share| found.extend(share));

@@ -85,9 +85,11 @@ impl Ingest {
             Box::pin(again_if_refused_late(|| self.forward(tree, owner, command))).await
         };
         let note = |outcome| self.note(tree.key(partition), owner, command, outcome);
-        match result.as_ref().map_err(|error| error.code) {
+        match &result {
             Ok(_) => note(Outcome::Succeeded),
-            Err(Code::Unavailable) => note(Outcome::Failed { began }),
+            // One that names a parent is the fault of that one's owner, and a move would not help.
+            // guard late-parents-move-nothing: `parent: None, ` -> ``
+            Err(Error { code: Code::Unavailable, parent: None, .. }) => note(Outcome::Failed { began }),
             Err(_) => {}
         }
         result.map(|(value, tree)| Routed { value, owner: owner.url.clone(), tree })

@@ -10,7 +10,7 @@
 //! many trees there are, a compact node that is slow to answer gets less to do and not more.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -57,6 +57,8 @@ struct News {
     kept: Option<(Instant, u64)>,
     /// Since its partition has moved.
     is_put_off: bool,
+    /// See [`Nudger::expect_commit`].
+    commits: Weak<()>,
 }
 
 /// Whether these slots of a log would make only a small run.
@@ -72,11 +74,13 @@ pub struct Nudger {
     partition: u16,
     /// When it last nudged, and the silence after which the writers seem to have stopped.
     rhythm: Mutex<(Instant, Duration)>,
+    commits: Arc<()>,
 }
 
 impl Nudger {
     pub fn new(outbox: Arc<Outbox>, tree: Arc<Tree>, partition: u16) -> Arc<Self> {
-        Arc::new(Nudger { outbox, tree, partition, rhythm: Mutex::new((Instant::now(), Duration::ZERO)) })
+        let rhythm = Mutex::new((Instant::now(), Duration::ZERO));
+        Arc::new(Nudger { outbox, tree, partition, rhythm, commits: Arc::default() })
     }
 
     pub fn membership(&self) -> &Membership {
@@ -91,6 +95,11 @@ impl Nudger {
         let longest_pause = times.map(|(later, earlier)| later.saturating_sub(earlier)).max();
         self.rhythm.lock().1 = 2 * Duration::from_millis(longest_pause.unwrap_or(0));
         self.nudge_after(self.tree.storage.settings.longest_merge_wait);
+    }
+
+    /// While the result is held, the writers have not stopped: an append is waiting for other owners.
+    pub fn expect_commit(&self) -> Arc<()> {
+        self.commits.clone()
     }
 
     /// For a log that has grown.
@@ -110,7 +119,7 @@ impl Nudger {
                 news.kept = Some((now, view.end().saturating_sub(1)));
             }
             let Some((since, first)) = news.kept else { return };
-            news.is_put_off = false;
+            (news.is_put_off, news.commits) = (false, Arc::downgrade(&self.commits));
             let untold = &view.tail[view.tail.partition_point(|slot| slot.header.number < first)..];
             if merges_itself {
                 news.due = now + silence.max(settings.merge_interval / 4);
@@ -134,6 +143,15 @@ impl Nudger {
 }
 
 impl News {
+    /// An owner that does not merge its own log tells of it in time, however busy the writers are.
+    fn awaits_commit(&self) -> bool {
+        let storage = &self.tree.storage;
+        let may_wait = |(since, _): (Instant, u64)| {
+            storage.whole_slots.is_some() || since.elapsed() + INTERVAL < storage.settings.longest_merge_wait
+        };
+        self.commits.strong_count() > 1 && self.kept.is_some_and(may_wait)
+    }
+
     fn release(&mut self) {
         if self.kept.take().is_some() {
             self.due = Instant::now();
@@ -193,6 +211,7 @@ impl Outbox {
             retries: RETRIES,
             kept: None,
             is_put_off: false,
+            commits: Weak::new(),
         };
         let is_new = !all.contains_key(&subject);
         change(all.entry(subject).or_insert_with(new), is_new);
@@ -284,6 +303,10 @@ impl Outbox {
         let (mut news, now) = (self.news.lock(), Instant::now());
         news.take_if(|news| news.is_empty());
         let is_due = |&subject: &Subject, news: &mut News| {
+            // guard waiting-appends-are-no-silence: if $ && false
+            if news.due <= now && news.awaits_commit() {
+                news.due = now + INTERVAL;
+            }
             if news.due <= now && !news.is_put_off && self.has_moved(subject, news) {
                 (news.due, news.is_put_off) = (now + news.tree.storage.settings.idle_after, true);
             }
