@@ -78,6 +78,12 @@ impl Builder {
         result
     }
 
+    /// They leave half of the cores and of the memory to windows, which would otherwise wait behind them.
+    fn merges_at_once(&self, tree: &Tree) -> usize {
+        let fitting = self.memory.bytes() / 2 / (tree.storage.settings.runs.merge_bytes * 3 / 2);
+        (fitting as usize).min(tree.storage.runtime.cores() / 2).clamp(1, MOST_MERGES_AT_ONCE)
+    }
+
     async fn survey(&self, tree: &Tree) -> Result<Survey> {
         let trace = &Trace::default();
         let (views, manifest) = tokio::try_join!(tree.manifests(), tree.runs_manifest.reload(trace))?;
@@ -137,7 +143,7 @@ impl Planner<RunJobs> for Shift<'_> {
         let schedule = Schedule {
             settings,
             member: me,
-            merges_at_once: (storage.runtime.cores() / 2).clamp(1, MOST_MERGES_AT_ONCE),
+            merges_at_once: builder.merges_at_once(tree),
             runs: &runs,
             is_far_behind,
             window_bytes: settings.runs.window_bytes.min(most_job_bytes(&builder.memory) / window::GROWTH),

@@ -14,7 +14,7 @@ use rootline_engine_base::skiptree::Levels;
 use rootline_engine_cells::format::{Index, Page};
 use rootline_engine_cells::label::Cell;
 use rootline_protocol::NodeId;
-use rootline_sim::layout::Object;
+use rootline_sim::layout::{Object, partition_at};
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, Request, SlowKeys, World};
 use rootline_sim::{Cluster, Tree};
@@ -292,5 +292,34 @@ fn a_fork_from_an_old_node_is_left_out_and_what_goes_on_from_it_keeps_a_cell_of_
         let cells = nodes.range(pen.stream..=pen.leaf()).map(|(_, (cell, _))| *cell).collect_vec();
         assert_eq!(cells, [Cell::under(top); 12]);
         assert_intact(&tree).await;
+    });
+}
+
+/// Their ids may be given out again.
+#[test]
+fn no_run_keeps_a_node_that_a_recovery_has_given_up() {
+    stories(0..3, |world| async move {
+        let (tree, [mut lost, mut orphan]) = spread(&world, by_cell(), [1, 1, 1]).await;
+        let kept = orphan.write(10).await;
+        fall_silent(&tree.cluster).await;
+        let unmerged = world.store.trap_all(Mishap::Error, |request| {
+            request.writes(Object::Data) && partition_at(request.key.as_ref()) == Some(0)
+        });
+        orphan.tip = Some(lost.write(10).await);
+        let slot = slot_of(&world, 0);
+        orphan.write(10).await;
+        while !stored_nodes(&tree).contains_key(&orphan.leaf()) {
+            wait(0.5).await;
+        }
+
+        tree.cluster.kill_all();
+        wait(1.0).await;
+        unmerged.release();
+        world.lose(&slot);
+        assert!(!tree.cluster.recover("main").await.unwrap().given_up.is_empty());
+        assert_eq!(world.stored(Object::RunsManifest), [""; 0]);
+        tree.cluster.restart_all().await;
+        fall_silent(&tree.cluster).await;
+        assert_eq!(stored_nodes(&tree).into_keys().collect_vec(), Vec::from_iter(kept - 9..=kept));
     });
 }
