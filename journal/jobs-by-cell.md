@@ -22,6 +22,25 @@ stages alone. Those leave out the network's threads. The log is one copy.
 - **Both designs are flattered,** since the runs are short. Cells had one first merge and no second, and in `relay` and `shuffle` that
   merge had not ended. Spans had hardly begun their upper levels.
 - At this rate the partition's log waits up to 11 s for its own merge, which is part of both lags.
+- The designs ran one after the other, three shapes at a time. Nothing has run at 1.5M nodes/s, or with queries.
+
+One more run of `relay` with cells had 187,500 nodes/s, which is one partition's share of the full rate. Its first merge ended, and covered
+about three quarters of the nodes.
+
+| `relay`, for an appended node | µs | bytes read | bytes written | requests a million |
+|---|---|---|---|---|
+| windows | 1.49 | 55 | 41 | 40 |
+| the first merge, scaled to all nodes | 1.0 | 44 | 41 | 40 |
+
+| target | result |
+|---|---|
+| 2 µs | **missed where all is trunk:** about 2.5 before the second merge. On one thread with no store, a window took 0.87. The difference is not profiled |
+| twice the log's bytes | about once, before the second merge |
+| a flat lag under 15 s | **missed:** the median was 13.5 s, and the worst 27. The log's own merge had a median of 9.6 s, so the levels add about 4 |
+
+**A window waited behind merges.** One took 5.1 s in that run, where the others around it took under 2, and it ended just after two merges had.
+A member now claims only as many merges as fit half of its memory. The next run's worst lag was 20 s, but that shows no gain: the 27 s had come
+before any merge, the build was another, and windows took 0.6 to 7 s with no merge running. It needs a quiet machine.
 
 ## The decisions
 
@@ -48,8 +67,9 @@ None of these was measured against its alternative.
 - **A window leaves out a partition's run that it finds damaged, for good.** It logs a warning. Once the file is put back, only deleting the
   manifest brings those nodes into the levels.
 - A recovery that gives up merged nodes deletes the manifest, as it does that of spans. A pruned or restored tree has a new folder, and is
-  sorted afresh. With cells, the seeds that prune and those whose store goes back pass. They ran before any query read these files, so they
-  must be run again now. No story aims at a node that was given up.
+  sorted afresh. With cells, the seeds that prune and those whose store goes back pass, and so do the stories of recoveries. They ran
+  before any query read these files, so they must be run again once queries do.
+- **Find out why a busy log waits 10 s for its merge** in the runs above, though each merge took 0.6 s. It is most of the lag.
 - A rebuild takes the oldest slots first, so new appends wait for it. It reads a merged run's heads once for each window that the run spans.
 - A member that serves but cannot finish a window keeps its claim, and later merges wait for it.
 - The manifest has 30 bytes for each file. A tree of 30 billion nodes that is all trunk has about 10,000 files (estimated).
