@@ -58,6 +58,28 @@ A dead owner is found 0.5 to 0.7 s after its death, and the announcement does no
 
 The wrong guess was that the head start could simply go, since a dead heir takes nothing over. Nothing did move twice. But the first failure was spread as if it were the only one.
 
+## With real processes
+
+This is one run of each, side by side: nine owners, 500 trees and 800 batches a second on the stand-in store. The machine's load was 40 to 150 on 32 cores, so the waits say little.
+The old build is a release build, and the new one a development build. Every answer and count was right in both.
+
+| fault of a third | build | longest wait, s | p99 under 1.5 s after, s | takeovers | more requests |
+|---|---|---|---|---|---|
+| a pause of 8 s, and the return | old | 6.2 | 17 | 500 | 53,000 |
+| | new | 4.8 | 19 | 456 | 66,000 |
+| a rolling restart | old | 7.4 | 25 | 488 | 58,000 |
+| | new | 5.5 | 41 | 456 | 68,000 |
+
+**Both miss their targets, of 3 s and 1.5 s, and the new build made more requests.** The return is spread out: 238 takeovers in 5 s became at most 127. The restart takes 45 s and not 25.
+
+Compact nodes merged about 140 partitions in the new run, and 20 in the old. That probably is most of the added requests, and was not traced.
+One suspect is the collector's wait after a move, which each step now begins anew. A former owner withdraws its news only once that collector has seen the heir's epoch.
+
+## Owners whose commits lag
+
+On separate machines, one owner's slots took 1 to 5 s for 40 s, and it kept its partitions. [A patch](stored-placement-lagging-owners.patch) relieves an owner whose median commit is over 0.5 s and three times that of most peers, for 6 s.
+Its story passes. But `slow_keys_in_the_store_suspend_nobody` fails with it, since an owner that is unlucky with slow keys looks the same. So it is not in. The fastest commit, or the time that the process waits for a core, might tell the two apart.
+
 ## Limits
 
 - A late owner is one whose heartbeats are late. One whose commits take 0.5 s while its heartbeats are prompt keeps its partitions.
