@@ -26,7 +26,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 /// A line forms once several replies have each waited this long for their sockets. Quicker ones gain little by it.
-const BLOCKED: Duration = Duration::from_millis(400);
+const BLOCKED: Duration = Duration::from_millis(800);
 /// So much of a reply is sent without a lane. Short replies never wait, and long ones show their rate.
 const FREE_BYTES: usize = 1 << 20;
 /// A reply that has sent so much goes to the back. Any usual path has less.
@@ -147,11 +147,17 @@ impl Line {
     /// Looks for the fewest lanes that fill the link, for as long as there is a line.
     async fn steer(self) {
         let (mut lanes, mut failures) = (self.0.lock().replies.len(), 0);
-        let mut narrow = [0.0; REMEMBERED_PROOFS];
+        let (mut narrow, mut last_rate) = ([0.0; REMEMBERED_PROOFS], 0.0);
         while let Some((fewest, most)) = self.bounds() {
             lanes = lanes.clamp(fewest, most);
             let began = Instant::now();
             let wide = self.settled_pace(&mut lanes).await;
+            let rate = wide * lanes.min(most) as f64;
+            // Those who filled the link have gone, and what they proved says nothing of the slow ones that are left.
+            if FAR * rate < std::mem::replace(&mut last_rate, rate) {
+                (lanes, narrow, last_rate) = (most, [0.0; REMEMBERED_PROOFS], 0.0);
+                continue;
+            }
             narrow.rotate_right(1);
             narrow[0] = self.settled_pace(&mut (lanes / 4).max(1)).await;
             self.0.lock().pace = wide;
