@@ -24,9 +24,10 @@ from typing import NamedTuple, Self
 import pyarrow as pa
 
 from rootline.bell import sleep
-from rootline.decoding import SENT_SCHEMA, decode
+from rootline.decoding import END_MARKER, MOST_THREADS, SENT_SCHEMA, decode
 from rootline.errors import BadRequest, IncompleteReply
 from rootline.host import os, time
+from rootline.parallel import map_on_threads
 
 with suppress(ImportError):  # On Windows, which has no such cache.
     import fcntl
@@ -261,10 +262,15 @@ def _is_locked(file: io.FileIO) -> bool:
     return False
 
 
-def encode(nodes: pa.Table) -> memoryview:
-    """In batches of one size, since a path's end comes in many small ones."""
-    stream, rows = pa.BufferOutputStream(), max(1, len(nodes) * BATCH_BYTES // nodes.nbytes)
-    with pa.ipc.new_stream(stream, SENT_SCHEMA, options=pa.ipc.IpcWriteOptions(compression="zstd")) as writer:
-        for start in range(0, len(nodes), rows):
+def encode(nodes: pa.Table) -> bytes:
+    """On several cores, and in batches of one size, since a path's end comes in many small ones."""
+    schema, rows = SENT_SCHEMA.serialize(), max(1, len(nodes) * BATCH_BYTES // nodes.nbytes)
+    options = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
+
+    def batch(start: int) -> memoryview:
+        with pa.ipc.new_stream(stream := pa.BufferOutputStream(), SENT_SCHEMA, options=options) as writer:
             writer.write_table(nodes.slice(start, rows).combine_chunks().cast(SENT_SCHEMA))
-    return memoryview(stream.getvalue())
+        return memoryview(stream.getvalue())[schema.size : -len(END_MARKER)]
+
+    batches = map_on_threads(batch, range(0, len(nodes), rows), min(pa.cpu_count(), MOST_THREADS))
+    return b"".join([memoryview(schema), *batches, END_MARKER])

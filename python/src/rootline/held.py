@@ -199,6 +199,9 @@ class HeldPaths:
         ):
             return
         self._rests_until = began + FIRST_WAIT_S
+        if self._latest(new.sort):  # This process's other threads need not wait for the file.
+            self._first_until[new.sort] = 0
+            self._bell.ring()
         # Whoever else is writing a path of this sort probably has much the same one.
         with nullcontext(True) if offer.has_lock else self._disk.turn(new.sort) as may_write:
             is_written = may_write and self._disk.write(new, nodes)

@@ -81,7 +81,7 @@ pub(crate) struct Offer<'a> {
     stored: Option<Stored>,
     /// The path that the reply continues, and whether it came from disk.
     base: Option<(Arc<Held>, bool)>,
-    _first: Option<OwnedRwLockWriteGuard<()>>,
+    first: Option<OwnedRwLockWriteGuard<()>>,
 }
 
 /// What is held of the nodes above a reply.
@@ -121,7 +121,7 @@ impl HeldPaths {
             paths.clear();
             stored.iter_mut().for_each(|stored| stored.offered.clear());
         }
-        Offer { all: self, sort, paths, stored, base: None, _first: own_turn }
+        Offer { all: self, sort, paths, stored, base: None, first: own_turn }
     }
 }
 
@@ -235,6 +235,8 @@ impl Offer<'_> {
             && added >= WORTH_HOLDING_BYTES.max(new.bytes / WORTH_WRITING_SHARE)
             && (is_rested || stored.is_first)
         {
+            // This process's other queries need not wait for the file.
+            drop(self.first);
             let (began, was_loaded) = (Instant::now(), base.is_some_and(|((_, was_loaded), _)| *was_loaded));
             self.all.state.lock().rests_until = Some(began + FIRST_WAIT);
             stored.keep(new.tag, new.family, whole, is_replaced && was_loaded).await;

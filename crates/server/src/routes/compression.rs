@@ -22,7 +22,7 @@ const LEAST_BYTES: u64 = 1400;
 /// Compressed at once, which keeps other tasks waiting for about a millisecond.
 const PIECE_BYTES: usize = 256 << 10;
 
-/// Level 1 has fixed codes, which give half as many bytes again.
+/// Level 1 has fixed codes, which give 40% more bytes.
 const GZIP_LEVEL: u32 = 2;
 
 enum Coder {
