@@ -199,3 +199,6 @@ Each file records one design decision: the problem, the options with their numbe
 - [The Python client under gevent](python-under-gevent.md)
 - [The Python client at C's `exit`](python-at-the-exit-of-c.md)
 - [A test for each guard, and tests that failed by chance](tests-for-guards.md)
+- [Serving the oldest reply first on a full link](a-full-link.md)
+- [A cache of paths on disk](paths-on-disk.md)
+- [Sending and reading fewer bytes](fewer-bytes.md)
