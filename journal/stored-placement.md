@@ -61,7 +61,7 @@ The wrong guess was that the head start could simply go, since a dead heir takes
 ## With real processes
 
 This is one run of each, side by side: nine owners, 500 trees and 800 batches a second on the stand-in store. The machine's load was 40 to 150 on 32 cores, so the waits say little.
-The old build is a release build, and the new one a development build. Every answer and count was right in both.
+The old build is a release build, and the new one a development build, which probably had the patch for lagging owners below. Every answer and count was right in both.
 
 | fault of a third | build | longest wait, s | p99 under 1.5 s after, s | takeovers | more requests |
 |---|---|---|---|---|---|
@@ -74,6 +74,9 @@ The old build is a release build, and the new one a development build. Every ans
 
 Compact nodes merged about 140 partitions in the new run, and 20 in the old. That probably is most of the added requests, and was not traced.
 One suspect is the collector's wait after a move, which each step now begins anew. A former owner withdraws its news only once that collector has seen the heir's epoch.
+
+The same new build had one run of `rootline chaos --seed 1 --seconds 62 --ingest 6 --faults timed-thirds`, at a load of 100 to 175. The kill, the freeze, the slow hosts and one stop kept their bounds.
+**At the other stop an append waited 1.72 s, against 1.5.** The run was ended by a time limit while it read the trees back, so it counts as unfinished. No other promise was broken up to there.
 
 ## Owners whose commits lag
 
