@@ -43,6 +43,7 @@ pub enum Climb {
 
 /// A part of the path that is in one page.
 pub struct Piece {
+    pub address: Address,
     pub page: Arc<Page>,
     /// If the page is a copy: its file, and the frames there that have its keys and events.
     pub copy: Option<(u64, CopyFrames)>,
@@ -62,15 +63,21 @@ impl Piece {
     }
 }
 
-/// Climbs from `start`, which is in `cell`. Any choice of files gives a true part of the path.
-pub fn climb(cell: Cell, start: Link, files: &[File], held: &impl Held, rules: &Rules) -> Climb {
+/// Climbs from `start`, which is in `cell`, until it has the `least` depth. Any choice of files gives a true part of the path.
+pub fn climb(
+    cell: Cell,
+    (start, least): (Link, u32),
+    files: &[File],
+    held: &impl Held,
+    rules: &Rules,
+) -> Climb {
     let mut climber = Climber { cell, held, pages: Vec::new(), wants: BTreeSet::new() };
     let mut bushy = Vec::new();
     for file in files {
         let routes = file.index.routes_of(cell);
         if routes.is_empty() {
             file.index.pages_of(cell..=cell).iter().for_each(|page| climber.page(file, page));
-        } else if routes[0].depths.start <= start.depth {
+        } else if routes[0].depths.start <= start.depth && least < routes[0].depths.end {
             if routes[0].extent.through(routes[routes.len() - 1].extent).len <= rules.whole_routes_bytes {
                 routes.iter().for_each(|routes| _ = climber.routes(file.address(routes.extent)));
             }
@@ -79,7 +86,7 @@ pub fn climb(cell: Cell, start: Link, files: &[File], held: &impl Held, rules: &
     }
 
     let (mut pieces, mut next) = (Vec::new(), Some(start));
-    while let Some(node) = next.filter(|node| Cell::under(node.id) != cell) {
+    while let Some(node) = next.filter(|node| node.depth >= least && Cell::under(node.id) != cell) {
         let mut piece = climber.piece(node);
         if piece.is_none() {
             let Some((file, route)) = climber.route(node, &bushy) else { break };
@@ -102,6 +109,7 @@ pub fn climb(cell: Cell, start: Link, files: &[File], held: &impl Held, rules: &
 }
 
 struct Opened {
+    address: Address,
     page: Arc<Page>,
     copy: Option<(u64, CopyFrames)>,
 }
@@ -118,7 +126,9 @@ impl<H: Held> Climber<'_, H> {
     fn page(&mut self, file: &File, fence: &PageFence) {
         let address = file.address(fence.extent);
         match self.held.page(address) {
-            Some(page) => self.pages.push(Opened { page, copy: fence.copy.map(|copy| (file.number, copy)) }),
+            Some(page) => {
+                self.pages.push(Opened { address, page, copy: fence.copy.map(|copy| (file.number, copy)) })
+            }
             None => _ = self.wants.insert(Want::Page(address, fence.copy)),
         }
     }
@@ -131,10 +141,11 @@ impl<H: Held> Climber<'_, H> {
 
     /// The piece that ends at this node.
     fn piece(&self, node: Link) -> Option<Piece> {
-        self.pages.iter().rev().find_map(|Opened { page, copy }| {
+        self.pages.iter().rev().find_map(|Opened { address, page, copy }| {
             page.outline.fragments_of(self.cell).iter().find_map(|fragment| {
                 let at = fragment.nodes.start + node.depth.checked_sub(fragment.depth)? as usize;
                 (at < fragment.nodes.end && page.outline.ids[at] == node.id).then(|| Piece {
+                    address: *address,
                     page: page.clone(),
                     copy: *copy,
                     positions: fragment.nodes.start..at + 1,

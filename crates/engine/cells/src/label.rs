@@ -81,7 +81,7 @@ impl Label {
 
 impl Rules {
     #[inline]
-    pub(crate) fn is_high(&self, id: NodeId) -> bool {
+    pub fn is_high(&self, id: NodeId) -> bool {
         self.levels.of(id) >= self.top_level
     }
 }
@@ -218,13 +218,19 @@ impl Labels {
 
     /// Here and below, `None` means that the labels are not this block's.
     pub fn of(&self, id: NodeId, topology: &Topology, rules: &Rules) -> Option<Label> {
-        let mut above: Option<(NodeId, Label)> = None;
-        for id in topology.climb(id)?.1.iter() {
+        self.along(id, topology, rules)?.pop()
+    }
+
+    /// Those of the stay that ends at this node, from its entry down.
+    pub fn along(&self, id: NodeId, topology: &Topology, rules: &Rules) -> Option<Vec<Label>> {
+        let (mut above, ids) = (None::<(NodeId, Label)>, topology.climb(id)?.1);
+        let label = |id| {
             let own = self.0.binary_search_by_key(&((id - topology.ids().start) as u32), |own| own.0);
             let inherited = || above.map(|(parent, label)| label.child(parent, rules));
             above = Some((id, own.ok().map(|at| self.0[at].1).or_else(inherited)?));
-        }
-        Some(above?.1)
+            Some(above?.1)
+        };
+        ids.iter().map(label).collect()
     }
 
     /// Every node's label, given the block's [`Topology::places`]. The ids in a gap get a root's.

@@ -63,7 +63,7 @@ pub async fn of(tree: &Tree, head: &Head, trace: &Trace) -> Result<Labels> {
         .ok_or_else(|| broken_links(head.ids().start))
 }
 
-async fn whole_ancestry(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Ancestry> {
+pub(crate) async fn whole_ancestry(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Ancestry> {
     let (mut stored, mut next) = (Vec::new(), Some(id));
     while let Some(id) = next {
         let ancestry = tree.head(id, trace).await?.and_then(|head| head.topology.ancestry(id, tree.levels()));

@@ -6,12 +6,21 @@
 //! | folder | job |
 //! |---|---|
 //! | `labels` | a tree's rules, and the labels of a stored block |
+//! | `place` | the cell and the time of a node, by its block |
+//! | `read` | reads and caches indexes, routes and pages |
+//! | `climber` | finds one path's nodes in the runs |
+//! | `spine` | builds and finds the rows that list a path's cells |
 //! | `write` | the jobs that make runs, and who does which |
 
+pub mod climber;
 pub mod labels;
+pub mod place;
+pub mod read;
+pub mod spine;
 pub mod write;
 
 use rootline_engine_base::{base, format, skiptree};
 pub use rootline_engine_cells as cells;
 use rootline_engine_cluster::{cluster, store};
+use rootline_engine_levels::levels;
 use rootline_engine_storage::{catalog, jobs, lsm};

@@ -218,6 +218,13 @@ pub struct Shares {
     pub levels: u64,
 }
 
+impl Shares {
+    /// For the pages of runs that are being encoded. It is within what the other shares leave of every role's memory.
+    pub fn decoded_pages(&self) -> u64 {
+        self.spans / 2
+    }
+}
+
 impl Settings {
     /// A third of it keeps the p99 of a busy log's acknowledgements under 0.25 s on S3.
     pub const DEFAULT_COMMIT_INTERVAL_MS: u64 = 140;

@@ -10,6 +10,8 @@ use serde::{Deserialize, Serialize};
 use super::file::Extent;
 use super::jobs::{HasJobs, Jobs};
 use super::record::{Record, Versioned};
+use super::spine::SpineRow;
+use super::table::Table;
 
 /// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +26,7 @@ pub struct RunsManifest {
     /// When the newest window began, or 0 if it has left some of its slots to the next.
     pub last_window_ms: u64,
     pub merges: Vec<Merging>,
+    pub spine: Table<SpineRow>,
     pub jobs: Jobs<Work>,
     /// The key in the folder after which the search for orphans goes on.
     pub searched_to: String,

@@ -7,7 +7,9 @@ use rootline_protocol::reply::{Columns, Group};
 use rootline_protocol::{Format, Payloads, Rows, hex};
 
 use super::parts;
-use crate::base::wire::{Reader, Writer, compress, compress_repeats, decompress, frame, unframe};
+use crate::base::wire::{
+    Reader, Writer, compress, compress_repeats, decompress, expanded_len, frame, unframe,
+};
 
 /// The first byte of a frame.
 const TEXT: u8 = 0;
@@ -39,6 +41,14 @@ pub fn encode<'a>(keys: impl Iterator<Item = Option<&'a [u8]>>) -> Vec<u8> {
     encoded.field(&lengths);
     encoded.extend_from_slice(&bytes);
     frame(encoded)
+}
+
+/// The length of all the keys in a frame that [`encode`] has made.
+pub fn decoded_bytes(frame: &[u8]) -> Option<usize> {
+    let (&form, fields) = frame.split_last_chunk::<4>()?.0.split_first()?;
+    let mut fields = Reader(fields);
+    fields.field()?;
+    Some(expanded_len(fields.0)? as usize * if form == HEX { 2 } else { 1 })
 }
 
 /// With their depths and ids and these `events`, as an Arrow reply has them.

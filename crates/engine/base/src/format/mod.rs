@@ -36,6 +36,7 @@ pub mod soundness;
 pub mod span;
 pub mod span_file;
 pub mod span_row;
+pub mod spine;
 pub mod stamps;
 pub mod stream_name;
 pub mod table;

@@ -15,6 +15,7 @@ use crate::base::wire::{Reader, Writer};
 const TRAIL_LINKS: usize = 8;
 /// On a dense path, anchors are at most this many times [`Spacing::dense_trail`] apart.
 const DENSE_TRAILS: u32 = 32;
+const SAME_BLOCK_DISTANCE: u32 = 48;
 
 /// How far apart a path's anchors are, in nodes.
 #[derive(Clone, Copy, Debug)]
@@ -29,6 +30,14 @@ pub struct Spacing {
 pub struct Link {
     pub depth: u32,
     pub id: NodeId,
+}
+
+impl Link {
+    /// For a deeper node of the same path. One that is close below it, on consecutive ids, almost surely is.
+    pub fn is_likely_in_block_of(self, below: Link) -> bool {
+        let distance = below.depth - self.depth;
+        distance < SAME_BLOCK_DISTANCE && self.id.wrapping_add(distance.into()) == below.id
+    }
 }
 
 /// Each list runs from the root's side to the node's. The default is a root's ancestry.

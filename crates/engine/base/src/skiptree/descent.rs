@@ -13,9 +13,6 @@ use smallvec::SmallVec;
 
 use super::{Coverage, Link, SpanKey};
 
-/// A link this close above another, on consecutive ids, almost surely shares its block.
-const SAME_BLOCK_DISTANCE: u32 = 48;
-
 #[derive(Debug, PartialEq, Eq)]
 pub enum Lookup {
     Span(SpanKey),
@@ -65,10 +62,7 @@ impl Descent {
         let first = self.coverage.wanted.start;
         let mut links: SmallVec<[Link; 32]> = links.filter(|link| link.depth >= first).collect();
         links.sort_unstable_by_key(|&link| Reverse(link));
-        links.dedup_by(|upper, lower| {
-            let distance = lower.depth - upper.depth;
-            distance < SAME_BLOCK_DISTANCE && upper.id.wrapping_add(distance.into()) == lower.id
-        });
+        links.dedup_by(|upper, lower| upper.is_likely_in_block_of(*lower));
         for link in links {
             if !self.coverage.contains(link.depth) && !self.asked_blocks.contains(&link.depth) {
                 self.blocks.insert(link.depth, link.id);

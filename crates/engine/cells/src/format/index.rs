@@ -82,6 +82,10 @@ impl Index {
         cells.map(nodes).max_by_key(|cell| cell.1).unwrap_or_default()
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<PageFence>() * self.pages.capacity() + size_of::<RouteFence>() * self.routes.capacity()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         frame([HEADER, &compress(&postcard::to_stdvec(self).expect("numbers are plain data"))].concat())
     }

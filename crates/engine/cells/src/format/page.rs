@@ -17,7 +17,7 @@ use bytes::Bytes;
 use rootline_protocol::{NodeId, Payload, Payloads, Rows};
 
 use super::{CopyFrames, PageFence, append, put_id, take_id};
-use crate::base::wire::{Reader, Writer, checksum, compress, decompress, unframe};
+use crate::base::wire::{Reader, Writer, checksum, compress, decompress, expanded_len, unframe};
 use crate::label::Cell;
 use crate::stored::file::Extent;
 use crate::stored::keys::{self, KeyList};
@@ -53,6 +53,15 @@ impl Outline {
     pub fn fragments_of(&self, cell: Cell) -> &[Fragment] {
         let rest = &self.fragments[self.fragments.partition_point(|fragment| fragment.cell < cell)..];
         &rest[..rest.partition_point(|fragment| fragment.cell == cell)]
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        let Outline { fragments, ids, pinned, pins } = self;
+        size_of::<Page>()
+            + size_of_val(&fragments[..])
+            + size_of_val(&ids[..])
+            + pinned.len()
+            + size_of_val(&pins[..])
     }
 
     /// Its first cell and its last, unless it is empty.
@@ -193,6 +202,28 @@ impl Page {
         let frames = [cut(head)?, cut(digest_keys)?, cut(keys)?, cut(body)?];
         let are_sound = frames.iter().all(|frame| frame.is_empty() || unframe(frame).is_some());
         are_sound.then_some(Page { body: Body::Copy(frames), ..page })
+    }
+
+    /// Only what a climb needs.
+    pub fn without_body(self) -> Page {
+        let Outline { mut fragments, mut ids, .. } = self.outline;
+        fragments.shrink_to_fit();
+        ids.shrink_to_fit();
+        let outline = Outline { fragments, ids, ..Outline::default() };
+        Page { outline, body: Body::Plain(Bytes::new()), payloads: OnceLock::new() }
+    }
+
+    /// About the memory of its outline and its [`Self::payloads`]. Those of a copy are not counted.
+    pub fn decoded_bytes(&self) -> Option<usize> {
+        let payloads = match &self.body {
+            Body::Plain(body) if !body.is_empty() => {
+                let mut reader = Reader(body);
+                let keys = Some(reader.field()?).filter(|keys| !keys.is_empty());
+                keys.map_or(Some(0), keys::decoded_bytes)? + expanded_len(reader.0)? as usize
+            }
+            _ => 0,
+        };
+        Some(self.outline.memory_bytes() + size_of::<u32>() * self.outline.ids.len() + payloads)
     }
 
     /// Every node's key and events, unless only a copy's outline was read. They are decoded once.

@@ -50,6 +50,10 @@ impl Routes {
         Some(Routes { rows, bytes })
     }
 
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + size_of::<Row>() * self.rows.capacity() + self.bytes.capacity()
+    }
+
     pub fn to(&self, id: NodeId) -> Option<Route> {
         let row = self.rows[..self.rows.partition_point(|row| row.first <= id)].last()?;
         (id.checked_sub(row.first)? < u64::from(row.nodes)).then_some(())?;

@@ -4,7 +4,6 @@ use std::collections::VecDeque;
 use std::hash::Hash;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
@@ -170,7 +169,7 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
         let mut spans = copies.iter().map(|copy| self.opened(tree, copy)).collect_vec();
         let (mut wanted, mut unwanted) = (Vec::new(), Vec::new());
         for (copy, _) in copies.iter().zip(&spans).filter(|(_, span)| span.is_none()) {
-            let own = copy.keys(keys).map(|place| FrameName(tree.id, place));
+            let own = copy.keys(keys).map(|place| FrameName(Folder::Levels(tree.id), place));
             let own = own.filter(|&name| self.frames.get::<Frame>(&name.into()).is_none());
             wanted.push((copy.head, Front::Head(SpanName::of(tree, copy)), copy));
             wanted.extend(own.map(|name| (name.1, Front::Keys(name), copy)));
@@ -191,16 +190,6 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
             *span = read.get(&SpanName::of(tree, copy)).cloned();
         }
         Ok(spans)
-    }
-
-    /// A frame of a span's keys or events, verified.
-    pub async fn frame(&self, tree: &Tree, place: Place, trace: &Trace) -> Outcome<Bytes> {
-        let read = |trace| {
-            let (store, path) = (tree.storage.store.clone(), Folder::Levels(tree.id).data(place.file).path());
-            let verify = |read: Fetched| Frame::new(read.bytes);
-            async move { store.read(&path, place.extent, &trace, verify).await }
-        };
-        Ok(self.frames.get_or_load(FrameName(tree.id, place).into(), trace, read).await?.bytes.clone())
     }
 
     /// For a span whose body or keys are damaged, since a repair gives it another place.
@@ -242,7 +231,12 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
                 let open = |(place, name, copy): &(Place, Front, SpanCopy)| {
                     let frame = place.extent.within(&read.bytes, whole.start)?;
                     match name {
-                        Front::Head(name) => Some(Opened::Head(Span::open(name.tree, copy, &frame)?)),
+                        Front::Head(name) => Some(Opened::Head(Span::open(
+                            name.tree,
+                            Folder::Levels(name.tree),
+                            copy,
+                            &frame,
+                        )?)),
                         Front::Keys(..) => Frame::new(frame).map(Opened::Keys),
                     }
                 };

@@ -1,11 +1,13 @@
 //! A stored span, as a query holds it.
 
+use std::hash::Hash;
 use std::sync::OnceLock;
 
 use bytes::Bytes;
 use rootline_protocol::reply::{Columns, Group};
 use rootline_protocol::{EventFilter, Keys, NodeId};
 
+use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::{detached, unframe};
 use crate::catalog::Tree;
@@ -13,6 +15,7 @@ use crate::format::file::Extent;
 use crate::format::names::Folder;
 use crate::format::span::{KeyFrames, SpanHead};
 use crate::format::span_row::{Place, SpanCopy};
+use crate::store::{Cache, Fetched, Store};
 
 /// Names no file, so what is cached under it outlives every merge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -38,9 +41,24 @@ impl SpanName {
     }
 }
 
-/// A tree, and a frame in its levels. Copies of one span may store it differently.
+/// A frame in a tree's levels. Copies of one span may store it differently.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct FrameName(pub u64, pub Place);
+pub struct FrameName(pub Folder, pub Place);
+
+impl FrameName {
+    /// Verified.
+    pub async fn read<K>(self, cache: &Cache<K>, store: &Store, trace: &Trace) -> Outcome<Bytes>
+    where
+        K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static,
+    {
+        let read = |trace| {
+            let (store, FrameName(folder, place)) = (store.clone(), self);
+            let verify = |read: Fetched| Frame::new(read.bytes);
+            async move { store.read(&folder.data(place.file).path(), place.extent, &trace, verify).await }
+        };
+        Ok(cache.get_or_load(self.into(), trace, read).await?.bytes.clone())
+    }
+}
 
 /// A span's keys or events, verified and as they are stored.
 #[derive(Clone)]
@@ -51,7 +69,7 @@ pub struct Frame {
 }
 
 impl Frame {
-    pub(super) fn new(bytes: Bytes) -> Option<Frame> {
+    pub fn new(bytes: Bytes) -> Option<Frame> {
         unframe(&bytes)?;
         Some(Frame { bytes: detached(bytes), columns: Default::default() })
     }
@@ -66,6 +84,8 @@ impl Frame {
 pub struct Span {
     pub name: SpanName,
     pub head: SpanHead,
+    /// Of its files.
+    pub folder: Folder,
     pub body: Place,
     /// Of its head and its keys.
     pub(super) front_file: u64,
@@ -74,10 +94,10 @@ pub struct Span {
 
 impl Span {
     /// `None` if the frame is not that copy's head.
-    pub(super) fn open(tree: u64, copy: &SpanCopy, head: &[u8]) -> Option<Span> {
+    pub fn open(tree: u64, folder: Folder, copy: &SpanCopy, head: &[u8]) -> Option<Span> {
         let (name, head) = (SpanName::in_tree(tree, copy), SpanHead::decode(head)?);
         let (body, front_file, keys) = (copy.body, copy.head.file, copy.keys);
-        name.is_of(&head).then_some(Span { name, head, body, front_file, keys })
+        name.is_of(&head).then_some(Span { name, head, folder, body, front_file, keys })
     }
 
     /// As [`SpanCopy::keys`].
@@ -91,7 +111,7 @@ impl Span {
     }
 
     pub fn damaged(&self) -> Fault {
-        Fault::Damaged(Folder::Levels(self.name.tree).data(self.body.file).path().into())
+        Fault::Damaged(self.folder.data(self.body.file).path().into())
     }
 }
 

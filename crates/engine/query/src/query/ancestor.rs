@@ -15,7 +15,6 @@ use crate::admission::{Admission, Class};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
-use crate::levels;
 use crate::skiptree::Link;
 
 const PATHS_IN_FLIGHT: usize = 64;
@@ -34,8 +33,7 @@ pub async fn common_ancestor(
     let (tree, admission) = (&tree, Arc::new(queries.limits.admission(Class::Path)));
     // guard heads-of-common-ancestors: drop
     admission.hold(ids.len() * HEAD_BYTES).await;
-    tree.renew_manifests(trace);
-    levels::read_ahead(tree, trace);
+    Queries::read_ahead(tree, trace);
     let leaves = try_join_all(
         ids.iter()
             .map(|&id| (id, trace.fork()))

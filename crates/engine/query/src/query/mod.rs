@@ -1,7 +1,7 @@
 //! Queries.
 //!
-//! A `path` is sent whole. It and most other questions first `resolve` paths into `piece`s through the skiptree, and
-//! then `select` from each `block` or `span`.
+//! A `path` is sent whole. It and most other questions first `resolve` paths into `piece`s through the skiptree, or
+//! `by_cell`. They then `select` from each `block`, `span` or page.
 //!
 //! The questions `across` a tree scan a snapshot of it.
 //!
@@ -11,6 +11,7 @@ pub mod across;
 mod allowance;
 pub mod ancestor;
 mod block;
+mod by_cell;
 pub mod describe;
 pub mod keys;
 pub mod kinds;
@@ -34,8 +35,12 @@ pub use select::Selector;
 use self::path::homes;
 use self::path::part::{Encoded, PartKey};
 use crate::admission::{Admission, Class, Limits, in_time};
-use crate::base::{Flights, Overdue, Runtime, Shares};
+use crate::base::{Flights, Overdue, Runtime, Shares, Trace};
+use crate::catalog::Tree;
+use crate::levels;
 use crate::lsm::Storage;
+use crate::runs::read::Reader;
+use crate::runs::spine;
 use crate::store::Cache;
 
 type Spans = crate::levels::Spans<PartKey>;
@@ -44,6 +49,7 @@ type Spans = crate::levels::Spans<PartKey>;
 pub struct Queries {
     runtime: Runtime,
     spans: Spans,
+    runs: Reader<PartKey>,
     /// What replies are made of, as it is stored or as it was encoded.
     parts: Arc<Cache<PartKey>>,
     encodings: Flights<PartKey, Encoded>,
@@ -60,6 +66,7 @@ impl Queries {
         Arc::new(Queries {
             runtime: storage.runtime.clone(),
             spans: Spans::new(shares.spans, parts.clone(), &storage.runtime),
+            runs: Reader::new(parts.clone(), Cache::new(shares.decoded_pages(), storage.runtime.clone())),
             parts,
             encodings: Flights::default(),
             homes: homes::Homes::default(),
@@ -79,6 +86,12 @@ impl Queries {
                 self.deadline.as_secs()
             )),
         })?
+    }
+
+    /// On a node that has just met the tree, reads beside the leaf's head what its path will need next.
+    fn read_ahead(tree: &Arc<Tree>, trace: &Trace) {
+        tree.renew_manifests(trace);
+        if tree.has_cells() { spine::read_ahead(tree, trace) } else { levels::read_ahead(tree, trace) }
     }
 
     fn admission(&self, class: Class, filter: &EventFilter) -> Admission {

@@ -1,4 +1,4 @@
-//! A resolved path: pieces that are each in one block or one span, and the check that they join up.
+//! A resolved path: pieces that are each in one block, span or page, and the check that they join up.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -7,6 +7,8 @@ use rootline_protocol::{NodeId, Result};
 
 use crate::base::fault::broken_links;
 use crate::levels::Span;
+use crate::runs::climber::PagePiece;
+use crate::runs::read::StoredPage;
 use crate::skiptree::{IdRuns, Link};
 
 #[derive(Clone)]
@@ -26,13 +28,41 @@ pub enum Nodes {
         node_bytes: u32,
     },
     Span(Arc<Span>),
+    /// A chain in a page of a run, from the node at `depth` and this `position` down.
+    Page {
+        depth: u32,
+        parent: Option<NodeId>,
+        position: u32,
+        page: Arc<StoredPage>,
+    },
 }
 
 impl Piece {
+    pub fn of_run(PagePiece { page, depths, position, parent }: PagePiece) -> Piece {
+        let nodes = match &page.span {
+            Some(span) => Nodes::Span(span.clone()),
+            None => Nodes::Page { depth: depths.start, parent, position, page },
+        };
+        Piece { depths, nodes }
+    }
+
+    /// Its page and where it is in that, if it is in a page that is no copy.
+    pub fn in_page(&self) -> Option<(&StoredPage, Range<usize>)> {
+        let Nodes::Page { depth, position, page, .. } = &self.nodes else { return None };
+        let first = (position + self.depths.start - depth) as usize;
+        Some((page, first..first + self.depths.len()))
+    }
+
     /// Also knows the parent of the first node.
     pub fn id_at(&self, wanted: u32) -> Option<NodeId> {
         match &self.nodes {
-            Nodes::Stay { depth, parent, .. } if wanted + 1 == *depth => *parent,
+            Nodes::Stay { depth, parent, .. } | Nodes::Page { depth, parent, .. } if wanted + 1 == *depth => {
+                *parent
+            }
+            Nodes::Page { depth, position, page, .. } => {
+                let at = position + wanted.checked_sub(*depth).filter(|_| wanted < self.depths.end)?;
+                page.page.outline.ids.get(at as usize).copied()
+            }
             Nodes::Stay { depth, ids, .. } => ids.nth(wanted.checked_sub(*depth)?),
             Nodes::Span(span) => span.head.id_at(wanted),
         }
@@ -42,6 +72,12 @@ impl Piece {
         let within = |first| self.depths.start - first..self.depths.end - first;
         match &self.nodes {
             Nodes::Stay { depth, ids, .. } => Ok(ids.slice(within(*depth))),
+            Nodes::Page { .. } => {
+                let ids =
+                    self.in_page().map_or(&[][..], |(page, positions)| &page.page.outline.ids[positions]);
+                let runs = ids.chunk_by(|id, next| id + 1 == *next);
+                Ok(IdRuns(runs.map(|run| run[0]..run[0] + run.len() as u64).collect()))
+            }
             Nodes::Span(span) => {
                 Ok(span.head.ids().ok_or_else(|| span.damaged())?.slice(within(span.head.depth)))
             }

@@ -15,6 +15,7 @@ use rootline_protocol::{Code, Error, Keys, NodeId, Result};
 
 use super::Queries;
 use super::allowance::Allowance;
+use super::by_cell;
 use super::path::prefetch::Prefetch;
 use super::piece::{Nodes, Piece, check_gap_free};
 use super::recall::Recall;
@@ -27,7 +28,7 @@ use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::levels::Span;
 use crate::lsm::{BodyPart, WithHead};
-use crate::skiptree::{Coverage, Descent, IdRuns, Link, Lookup, STORED_LEVELS};
+use crate::skiptree::{Ancestry, Coverage, Descent, IdRuns, Link, Lookup, STORED_LEVELS};
 
 /// A node that is known to exist.
 #[derive(Clone)]
@@ -89,6 +90,9 @@ impl<'a> Path<'a> {
     ///
     /// For a single path with an admission they may be only the deepest ones, where their spans' heads are very large.
     pub async fn resolve(self, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
+        if self.tree.has_cells() {
+            return by_cell::resolve(self, depths, trace).boxed().await;
+        }
         let entry = self.leaf.head.topology.climb(self.leaf.link.id);
         let trunk_end = entry.and_then(|(entry, _)| entry.marked_anchor());
         Resolver::new(self, depths, trunk_end, trace.clone()).run().await
@@ -101,6 +105,74 @@ impl<'a> Path<'a> {
         trace: Trace,
     ) -> BoxFuture<'a, Result<Vec<Piece>>> {
         Resolver::new(self, depths, None, trace).run().boxed()
+    }
+}
+
+/// The pieces that a resolver has taken from blocks.
+pub(super) struct Stays<'a> {
+    path: Path<'a>,
+    trace: Trace,
+    pub pieces: Vec<Piece>,
+    /// Reads of blocks' keys into the cache.
+    keys: Vec<RemoteHandle<()>>,
+    /// The blocks that `prefetch` has not been told of, each with one of its nodes and the round that found it.
+    found: Vec<(NodeId, Arc<Head>, u32)>,
+}
+
+impl<'a> Stays<'a> {
+    pub fn new(path: Path<'a>, trace: Trace) -> Self {
+        Stays { path, trace, pieces: Vec::new(), keys: Vec::new(), found: Vec::new() }
+    }
+
+    /// Keeps the stay that ends at this node if its depths are wanted, and gives its entry's ancestry.
+    pub fn take(
+        &mut self,
+        Found { link, head }: &Found,
+        rounds: u32,
+        is_wanted: impl FnOnce(Range<u32>) -> bool,
+    ) -> Result<Ancestry> {
+        let (entry, ids) = head.topology.follow(*link).ok_or_else(|| broken_links(link.id))?;
+        let depths = entry.depth..link.depth + 1;
+        if is_wanted(depths.clone()) {
+            self.read_keys(link.id, head, &ids, rounds);
+            let node_bytes = (head.contents.bytes / head.topology.nodes()) as u32;
+            let nodes = Nodes::Stay { depth: entry.depth, parent: entry.parent(), ids, node_bytes };
+            self.pieces.push(Piece { depths, nodes });
+            if let Some(prefetch) = self.path.prefetch {
+                prefetch.learn_from(head);
+                self.found.push((link.id, head.clone(), rounds));
+            }
+        }
+        Ok(entry)
+    }
+
+    /// For a head that was cached without them. Only for the first blocks, since the cache must keep them.
+    fn read_keys(&mut self, id: NodeId, head: &Head, ids: &IdRuns, rounds: u32) {
+        let Path { tree, selector, .. } = self.path;
+        if head.keys.is_none()
+            && self.keys.len() < tree.storage.settings.lookups_in_flight
+            && selector.is_some_and(|selector| {
+                selector.wants().of_nodes(head, ids).beside(Some(head)) == Some(BodyPart::Keys)
+            })
+        {
+            let (known, trace) = (tree.clone(), self.trace.fork_at(rounds));
+            let read =
+                async move { known.partition_of(id, &trace).await?.body(id, BodyPart::Keys, &trace).await };
+            // Whoever needs them meets any failure again.
+            self.keys.push(tree.storage.runtime.spawn_child(read.map(drop)));
+        }
+    }
+
+    /// Only when there is something to wait for. Otherwise the path's parts are probably cached.
+    pub fn prefetch(&mut self) {
+        for ((id, head, rounds), prefetch) in self.found.drain(..).cartesian_product(self.path.prefetch) {
+            prefetch.after_head(id, &head, &self.trace.fork_at(rounds));
+        }
+    }
+
+    pub async fn finish(self) -> Vec<Piece> {
+        join_all(self.keys).await;
+        self.pieces
     }
 }
 
@@ -121,23 +193,20 @@ struct Resolver<'a> {
     trunk_end: Option<Link>,
     /// The anchors that blocks have named without their cells.
     anchors: BTreeSet<Link>,
-    stays: Vec<Piece>,
+    stays: Stays<'a>,
     spans: Vec<SpanCopy>,
     /// The lookups of spans that are in flight, and the round of the last answer.
     spans_asked: usize,
     spans_found_in: u32,
     /// The opening of all the `spans`, begun while blocks were still being read.
     opening: Option<RemoteHandle<Result<Opened>>>,
-    /// Reads of blocks' keys into the cache.
-    keys: Vec<RemoteHandle<()>>,
-    /// The blocks that `prefetch` has not been told of, each with one of its nodes and the round that found it.
-    found: Vec<(NodeId, Arc<Head>, u32)>,
 }
 
 impl<'a> Resolver<'a> {
     fn new(path: Path<'a>, depths: Range<u32>, trunk_end: Option<Link>, trace: Trace) -> Self {
         let (descent, anchors) = (Descent::new(depths.clone()), BTreeSet::new());
-        let (stays, spans, spans_asked, spans_found_in, opening, keys, found) = Default::default();
+        let (spans, spans_asked, spans_found_in, opening) = Default::default();
+        let stays = Stays::new(path, trace.clone());
         Resolver {
             path,
             depths,
@@ -150,8 +219,6 @@ impl<'a> Resolver<'a> {
             spans_asked,
             spans_found_in,
             opening,
-            keys,
-            found,
         }
     }
 
@@ -165,7 +232,7 @@ impl<'a> Resolver<'a> {
                 Answer::Block(found) => self.take_block(&found, rounds)?,
                 Answer::Span(node, span) => self.take_span(node, span, rounds),
             }
-            path.allowance.expect(2 * size_of_val(&self.stays[..])).await?;
+            path.allowance.expect(2 * size_of_val(&self.stays.pieces[..])).await?;
             if self.descent.is_done() {
                 drop(lookups);
                 return self.finish(found_in).await;
@@ -184,7 +251,7 @@ impl<'a> Resolver<'a> {
             let next = match poll_immediate(lookups.next()).await {
                 Some(next) => next,
                 None => {
-                    self.prefetch_blocks();
+                    self.stays.prefetch();
                     self.open_spans_meanwhile();
                     lookups.next().await
                 }
@@ -195,19 +262,9 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    fn take_block(&mut self, Found { link, head }: &Found, rounds: u32) -> Result<()> {
-        let (entry, ids) = head.topology.follow(*link).ok_or_else(|| broken_links(link.id))?;
-        let depths = entry.depth..link.depth + 1;
-        if self.descent.cover(depths.clone()) {
-            self.read_keys(link.id, head, &ids, rounds);
-            let node_bytes = (head.contents.bytes / head.topology.nodes()) as u32;
-            let nodes = Nodes::Stay { depth: entry.depth, parent: entry.parent(), ids, node_bytes };
-            self.stays.push(Piece { depths, nodes });
-            if let Some(prefetch) = self.path.prefetch {
-                prefetch.learn_from(head);
-                self.found.push((link.id, head.clone(), rounds));
-            }
-        }
+    fn take_block(&mut self, found: &Found, rounds: u32) -> Result<()> {
+        let (Found { link, head }, entry) =
+            (found, self.stays.take(found, rounds, |depths| self.descent.cover(depths))?);
         self.descent.learn_blocks(entry.links());
 
         let stored = self.path.tree.stored_levels();
@@ -223,23 +280,6 @@ impl<'a> Resolver<'a> {
         }
         self.anchors.extend(entry.anchors.iter().filter(|&&anchor| is_on_trunk(anchor)));
         Ok(())
-    }
-
-    /// For a head that was cached without them. Only for the first blocks, since the cache must keep them.
-    fn read_keys(&mut self, id: NodeId, head: &Head, ids: &IdRuns, rounds: u32) {
-        let Path { tree, selector, .. } = self.path;
-        if head.keys.is_none()
-            && self.keys.len() < tree.storage.settings.lookups_in_flight
-            && selector.is_some_and(|selector| {
-                selector.wants().of_nodes(head, ids).beside(Some(head)) == Some(BodyPart::Keys)
-            })
-        {
-            let (known, trace) = (tree.clone(), self.trace.fork_at(rounds));
-            let read =
-                async move { known.partition_of(id, &trace).await?.body(id, BodyPart::Keys, &trace).await };
-            // Whoever needs them meets any failure again.
-            self.keys.push(tree.storage.runtime.spawn_child(read.map(drop)));
-        }
     }
 
     fn take_span(&mut self, node: Link, span: Option<Arc<SpanRow>>, rounds: u32) {
@@ -270,20 +310,13 @@ impl<'a> Resolver<'a> {
         self.path.selector.map_or(Keys::None, Selector::keys_with_span)
     }
 
-    /// Only when there is something to wait for. Otherwise the path's parts are probably cached.
-    fn prefetch_blocks(&mut self) {
-        for ((id, head, rounds), prefetch) in self.found.drain(..).cartesian_product(self.path.prefetch) {
-            prefetch.after_head(id, &head, &self.trace.fork_at(rounds));
-        }
-    }
-
     /// For the spans near the leaf whose heads must be read.
     fn prefetch_spans(&mut self, copies: &[SpanCopy]) {
         let Path { queries, tree, prefetch: Some(prefetch), .. } = self.path else { return };
         let is_high = |copy: &&SpanCopy| tree.stored_levels().reaches(STORED_LEVELS - 1, copy.last_id);
         let near = copies.iter().rev().take_while(|copy| !is_high(copy));
         for copy in near.filter(|copy| queries.spans.opened(tree, copy).is_none()) {
-            self.prefetch_blocks();
+            self.stays.prefetch();
             prefetch.beside_span_head(copy, &self.trace.fork_at(self.spans_found_in));
         }
     }
@@ -338,14 +371,14 @@ impl<'a> Resolver<'a> {
             (None, Some(recall)) => Box::pin(recall.open(&queries.spans, tree, &rows, keys, trace)).await?,
             (None, None) => open_spans(queries, tree, &rows, keys, self.path.prefetch, trace).await?,
         };
-        join_all(self.keys).await;
+        let stays = self.stays.finish().await;
         for (depths, span) in rows.into_iter().map(|row| row.used).zip(spans) {
             match span {
                 Some(span) => pieces.push(Piece { depths, nodes: Nodes::Span(span) }),
                 None => damaged.push(depths),
             }
         }
-        for Piece { depths, nodes } in self.stays {
+        for Piece { depths, nodes } in stays {
             let wanted = coverage.add(depths).into_iter().filter(|depths| depths.start >= self.depths.start);
             pieces.extend(wanted.map(|depths| Piece { depths, nodes: nodes.clone() }));
         }
@@ -375,9 +408,8 @@ async fn open_spans(
     queries.spans.open(tree, copies, keys, &when_read, trace).await
 }
 
-/// No owner is asked for a depth less than `old_below`, since one has already lacked a younger block.
 async fn look_up(path: Path<'_>, lookup: Lookup, old_below: &AtomicU32, trace: &Trace) -> Result<Answer> {
-    let Path { queries, tree, recall, selector, prefetch, .. } = path;
+    let Path { queries, tree, recall, .. } = path;
     Ok(match lookup {
         Lookup::Span(key) => {
             let span = match recall {
@@ -386,22 +418,30 @@ async fn look_up(path: Path<'_>, lookup: Lookup, old_below: &AtomicU32, trace: &
             };
             Answer::Span(key.node, span)
         }
-        Lookup::Block(link) => {
-            if link.depth >= old_below.load(Relaxed) && recall.is_none() {
-                match tree.recent_head(link.id, wants_any_keys(selector), trace).await? {
-                    Some(head) => return Ok(Answer::Block(Found { link, head })),
-                    None => old_below.fetch_max(link.depth, Relaxed),
-                };
-            }
-            let with_keys = |block: &BlockEntry| {
-                !prefetch.is_some_and(|prefetch| prefetch.beside_head(block, trace))
-                    && wants_keys(selector)(block)
-            };
-            let head = match recall {
-                Some(recall) => recall.head(tree, link.id, with_keys, trace).await?,
-                None => tree.head_with(link.id, WithHead::keys(&with_keys), trace).await?,
-            };
-            Answer::Block(Found { link, head: head.ok_or_else(|| broken_links(link.id))? })
-        }
+        Lookup::Block(link) => Answer::Block(look_up_block(path, link, old_below, trace).await?),
     })
+}
+
+/// No owner is asked for a depth less than `old_below`, since one has already lacked a younger block.
+pub(super) async fn look_up_block(
+    path: Path<'_>,
+    link: Link,
+    old_below: &AtomicU32,
+    trace: &Trace,
+) -> Result<Found> {
+    let Path { tree, recall, selector, prefetch, .. } = path;
+    if link.depth >= old_below.load(Relaxed) && recall.is_none() {
+        match tree.recent_head(link.id, wants_any_keys(selector), trace).await? {
+            Some(head) => return Ok(Found { link, head }),
+            None => old_below.fetch_max(link.depth, Relaxed),
+        };
+    }
+    let with_keys = |block: &BlockEntry| {
+        !prefetch.is_some_and(|prefetch| prefetch.beside_head(block, trace)) && wants_keys(selector)(block)
+    };
+    let head = match recall {
+        Some(recall) => recall.head(tree, link.id, with_keys, trace).await?,
+        None => tree.head_with(link.id, WithHead::keys(&with_keys), trace).await?,
+    };
+    Ok(Found { link, head: head.ok_or_else(|| broken_links(link.id))? })
 }

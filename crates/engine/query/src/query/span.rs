@@ -13,7 +13,7 @@ use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::catalog::Tree;
 use crate::format::span_row::Place;
-use crate::levels::Span;
+use crate::levels::{FrameName, Span};
 
 /// The frames that a question needs.
 pub struct SpanNeeds<'a> {
@@ -41,7 +41,10 @@ impl<'a> SpanNeeds<'a> {
 
     pub async fn read(self, queries: &Queries, tree: &Tree, trace: &Trace) -> Outcome<SpanFrames> {
         let read = async |place: Option<Place>, trace: Trace| match place {
-            Some(place) => queries.spans.frame(tree, place, &trace).await.map(Some),
+            Some(place) => FrameName(self.span.folder, place)
+                .read(&queries.parts, &tree.storage.store, &trace)
+                .await
+                .map(Some),
             None => Ok(None),
         };
         let (events, keys) = try_join(read(self.events, trace.fork()), read(self.keys, trace.fork())).await?;

@@ -376,10 +376,14 @@ impl Tree {
     /// On a node that has not lately read a path of the tree, reads its manifests in the background, so that a path does
     /// not meet them one round after another. From then on each is renewed only by its use.
     pub fn renew_manifests(&self, trace: &Trace) {
-        let all = Some(0..self.partition_count())
-            .filter(|all| all.len() <= READ_TOGETHER && self.levels_manifest.is_stale());
+        let all = Some(0..self.partition_count()).filter(|all| all.len() <= READ_TOGETHER && self.is_cold());
         all.into_iter().flatten().for_each(|number| self.partition(number).renew_manifest(trace));
-        self.levels_manifest.renew(trace);
+        if self.has_cells() { self.runs_manifest.renew(trace) } else { self.levels_manifest.renew(trace) }
+    }
+
+    /// Whether this node has not lately read a path of it.
+    pub fn is_cold(&self) -> bool {
+        if self.has_cells() { self.runs_manifest.is_stale() } else { self.levels_manifest.is_stale() }
     }
 
     /// As [`Partition::read_if_small`], for each partition.

@@ -119,7 +119,7 @@ impl Query<'_> {
         let mut named = FxHashMap::from_iter([(leaf, 0)]);
         let (mut next, mut round) = (Some(stretch.exit), known);
         while let Some(node) = next.filter(|node| node.depth >= stretch.first_depth) {
-            let found = stretch.cell.map(|cell| climb(cell, node, &files, &*self.cache, &log.rules));
+            let found = stretch.cell.map(|cell| climb(cell, (node, 0), &files, &*self.cache, &log.rules));
             match found {
                 Some(Climb::Wants(wants)) => {
                     self.read(&wants);

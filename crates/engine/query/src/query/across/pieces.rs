@@ -59,16 +59,23 @@ impl Survey {
 
     /// The selected nodes of a piece, with their parents.
     pub async fn rows_of(&self, piece: &Piece, selector: &Arc<Selector>) -> Result<Rows> {
-        let Nodes::Span(span) = &piece.nodes else { return self.rows_of_stay(piece, selector).await };
-        if selector.matching_only && !span.head.may_match(&selector.filter) {
-            return Ok(Rows::default());
-        }
-        if let Some(rows) =
-            levels::usable(&self.tree, self.rows_of_span(span, piece.depths.clone(), selector).await)?
-        {
+        let (rows, below) = match &piece.nodes {
+            Nodes::Stay { .. } => return self.rows_of_stay(piece, selector).await,
+            Nodes::Span(span) if selector.matching_only && !span.head.may_match(&selector.filter) => {
+                return Ok(Rows::default());
+            }
+            Nodes::Span(span) => {
+                (self.rows_of_span(span, piece.depths.clone(), selector).await, Some(span.name.id))
+            }
+            Nodes::Page { .. } => {
+                (Box::pin(self.rows_of_page(piece, selector)).await, piece.id_at(piece.depths.end - 1))
+            }
+        };
+        if let Some(rows) = levels::usable(&self.tree, rows)? {
             return Ok(rows);
         }
-        let (leaf, mut rows) = (find(&self.tree, span.name.id, &Trace::default()).await?, Rows::default());
+        let below = below.ok_or_else(|| broken_links(0))?;
+        let (leaf, mut rows) = (find(&self.tree, below, &Trace::default()).await?, Rows::default());
         let path = self.path(&leaf, &Allowance::ADMITTED);
         for stay in path.resolve_without_spans(piece.depths.clone(), Trace::default()).await? {
             let more = self.rows_of_stay(&stay, selector).await?;
@@ -98,6 +105,24 @@ impl Survey {
             Ok(rows)
         };
         selector.compute(&self.queries.runtime, bytes, select).await
+    }
+
+    async fn rows_of_page(&self, piece: &Piece, selector: &Arc<Selector>) -> Outcome<Rows> {
+        let (stored, positions) = piece.in_page().expect("it is in a page");
+        let (bytes, depths, for_job) = (stored.place.bytes, piece.depths.clone(), selector.clone());
+        self.admission.work(bytes).await;
+        let _memory = self.admission.take(Need::Encode, 2 * bytes).await;
+        let page = self.queries.runs.decode(&self.tree, stored.place, &Trace::default()).await?;
+        let mut parent = depths.start.checked_sub(1).and_then(|above| piece.id_at(above));
+        let select = move || {
+            let (ids, payloads, mut rows) = (page.ids(), page.payloads(), Rows::default());
+            for (depth, at) in depths.zip(positions) {
+                for_job.push(&mut rows, depth, ids[at], payloads.get(at));
+                rows.parents.resize(rows.len(), parent.replace(ids[at]));
+            }
+            rows
+        };
+        Ok(selector.compute(&self.queries.runtime, bytes, select).await)
     }
 
     async fn rows_of_stay(&self, piece: &Piece, selector: &Arc<Selector>) -> Result<Rows> {

@@ -109,6 +109,7 @@ pub async fn union(
 fn weight(piece: &Piece, selector: &Selector) -> usize {
     match &piece.nodes {
         Nodes::Stay { node_bytes, .. } => STAY_BYTES.max(*node_bytes as usize * piece.depths.len()),
+        Nodes::Page { page, .. } => page.place.bytes,
         Nodes::Span(span) => span.head.decoded_bytes(&selector.filter, selector.keys),
     }
 }
@@ -198,7 +199,8 @@ impl Distinct {
     fn insert(&mut self, piece: Piece, selector: &Selector) -> usize {
         let Nodes::Span(span) = &piece.nodes else {
             let key = (piece.depths.start, piece.depths.end, piece.id_at(piece.depths.end - 1));
-            return if self.stays.insert(key, piece).is_none() { PIECE_BYTES } else { 0 };
+            let ids = piece.in_page().map_or(0, |(_, positions)| size_of::<NodeId>() * positions.len());
+            return if self.stays.insert(key, piece).is_none() { PIECE_BYTES + ids } else { 0 };
         };
         let mut bytes = 0;
         let (_, depths) = self.spans.entry((span.name.depth, span.name.id)).or_insert_with(|| {

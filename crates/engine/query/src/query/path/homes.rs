@@ -26,6 +26,7 @@ use crate::query::allowance::Allowance;
 use crate::query::piece::Nodes;
 use crate::query::resolve::{Found, Path, find_for};
 use crate::query::select::Selector;
+use crate::runs::read::PagePlace;
 use crate::skiptree::STORED_LEVELS;
 
 /// After so long without reading a trunk again, a node tries to answer everything itself.
@@ -114,8 +115,11 @@ pub async fn home(
     let Some(depth) = naming_depth(tree, leaf) else { return Ok(None) };
     let path = Path { queries, tree, leaf, allowance, recall: None, selector: None, prefetch: None };
     let pieces = Box::pin(path.resolve(depth..depth + 1, trace)).await?;
-    let name =
-        if let Nodes::Span(span) = &pieces[0].nodes { Some(span.name.id) } else { pieces[0].id_at(depth) };
+    let name = match &pieces[0].nodes {
+        Nodes::Span(span) => Some(span.name.id),
+        Nodes::Page { page, .. } => Some(name_of(page.place)),
+        Nodes::Stay { .. } => pieces[0].id_at(depth),
+    };
     let visit = name.map(|name| Visit::new(tree, name, &selector, format));
     let passed_on = visit.filter(|&visit| !queries.homes.keeps(visit, roster.count(Role::Query)));
     Ok(passed_on.and_then(|visit| Some(roster.member_for(Role::Query, visit.trunk, 0, 1)?.url.clone())))
@@ -134,6 +138,9 @@ impl Visit {
             Source::Stays { stays, .. } => {
                 stays.iter().find_map(|stay| stay.ids.nth(depth.checked_sub(stay.depth)?))?
             }
+            Source::Pages { chains, .. } => {
+                name_of(chains.iter().find(|chain| chain.depths.contains(&depth))?.page)
+            }
             Source::Segment(_) | Source::Forgotten { .. } => return None,
         };
         Some(Visit::new(&question.tree, name, &question.selector, question.format))
@@ -146,11 +153,15 @@ impl Visit {
     }
 }
 
+fn name_of(page: PagePlace) -> u64 {
+    FxBuildHasher.hash_one(page.address)
+}
+
 fn is_whole(query: &PathQuery) -> bool {
     query.from_depth.unwrap_or(0) == 0 && query.to_depth.is_none() && query.last.is_none()
 }
 
-/// A trunk is named by its span at a power of two, or else by its node there, so its paths share about half of their
+/// A trunk is named by its span or page at a power of two, or else by its node there, so its paths share about half of their
 /// nodes or more. A path that is shorter than a span of the highest level has none.
 fn naming_depth(tree: &Tree, leaf: &Found) -> Option<u32> {
     let power = (leaf.link.depth / 8 * 7).checked_ilog2()?;

@@ -23,7 +23,7 @@ pub enum Loaded {
     /// It was all in the cache, and is left there because memory is short.
     InCache(Step),
     ToEncode(Box<(Recipe, Read)>, Room),
-    /// The span is missing or damaged, so blocks must stand in.
+    /// The span or a page is missing or damaged, so blocks must stand in.
     Unusable,
 }
 
@@ -139,7 +139,7 @@ async fn encode(
     Ok(match (recipe.part(), &read) {
         (Some(encoded), _) => Some(encoded),
         (None, Read::Span(_)) => levels::usable(&question.tree, recipe.encode(read, memory).await)?,
-        (None, Read::Blocks(_)) => Some(recipe.encode(read, memory).await?),
+        (None, Read::Blocks(_) | Read::Pages(_)) => Some(recipe.encode(read, memory).await?),
     })
 }
 
@@ -151,6 +151,12 @@ async fn read(question: &Question, recipe: &mut Recipe, trace: &Trace) -> Result
         Source::Stays { stays, .. } => {
             let reads = stays.iter().map(|stay| read_stay(question, stay, recipe.wants(), trace.fork()));
             Ok(Some(Read::Blocks(try_join_all(reads).await?.into_iter().flatten().collect())))
+        }
+        Source::Pages { chains, .. } => {
+            let Question { queries, tree, .. } = question;
+            let decode = async |page, trace: Trace| queries.runs.decode(tree, page, &trace).await;
+            let pages = Vec::from_iter(chains.iter().map(|chain| decode(chain.page, trace.fork())));
+            Ok(levels::usable(tree, try_join_all(pages).await)?.map(Read::Pages))
         }
         Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is loaded"),
     }

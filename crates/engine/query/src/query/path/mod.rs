@@ -41,7 +41,6 @@ use super::select::Selector;
 use crate::admission::{Admission, Class};
 use crate::base::Trace;
 use crate::catalog::Tree;
-use crate::levels;
 use crate::skiptree::Link;
 
 /// The headers wait this long at most for the reads that have begun, so that they can count them all, and
@@ -165,9 +164,8 @@ async fn prove(
     trace: &Trace,
 ) -> Result<(Arc<Question>, Plan)> {
     let admission = Arc::new(queries.admission(class, &query.filter));
-    let is_cold = tree.levels_manifest.is_stale();
-    tree.renew_manifests(trace);
-    levels::read_ahead(&tree, trace);
+    let is_cold = tree.is_cold();
+    Queries::read_ahead(&tree, trace);
     let (selector, beside) = (Selector::of(query), trace.shared());
     let leaf = tokio::select! {
         biased;

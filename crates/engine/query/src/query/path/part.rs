@@ -9,6 +9,7 @@ use rootline_protocol::{Format, Keys, NodeId};
 use crate::admission::{Permit, Room};
 use crate::levels::FrameName;
 use crate::query::select::Fingerprint;
+use crate::runs::read::RunPart;
 use crate::store::Cached;
 
 /// The nodes at some depths on the path to a node. They never change, however they are stored.
@@ -24,6 +25,7 @@ pub struct PathRange {
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum PartKey {
     Stored(FrameName),
+    Run(RunPart),
     /// Holds `Columns`. What makes no difference to a group is left at its default, so that questions share it.
     Columns {
         nodes: PathRange,
@@ -47,6 +49,12 @@ pub enum PartKey {
 impl From<FrameName> for PartKey {
     fn from(frame: FrameName) -> Self {
         PartKey::Stored(frame)
+    }
+}
+
+impl From<RunPart> for PartKey {
+    fn from(part: RunPart) -> Self {
+        PartKey::Run(part)
     }
 }
 

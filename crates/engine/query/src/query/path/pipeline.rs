@@ -17,7 +17,9 @@ use super::load::{self, Loaded};
 use super::part::Part;
 use super::step::{Source, Step};
 use crate::admission::{Need, ReadAhead};
+use crate::format::names::Folder;
 use crate::query::allowance::Allowance;
+use crate::query::by_cell;
 
 /// Memory is the real bound on loads.
 const LOADS_AHEAD: usize = 512;
@@ -121,12 +123,19 @@ impl Pipeline {
         }
     }
 
-    /// Replaces a step that is forgotten, or whose span cannot be used. Its ids were proven, and never change.
+    /// Replaces a step that is forgotten, or whose span or page cannot be used. Its ids were proven, and never change.
     #[boxed]
     async fn resolve_again(&mut self, position: usize) -> Result<()> {
         let (Step { depths, source }, allowance) = (self.steps[position].clone(), Allowance::ADMITTED);
         let (path, trace) = (self.question.path(&allowance), &self.question.trace);
         let pieces = match source {
+            Source::Pages { chains, .. } => {
+                let files = Vec::from_iter(chains.iter().map(|chain| chain.page.address.file));
+                by_cell::resolve_without(path, &files, depths, trace).await?
+            }
+            Source::Span(span) if matches!(span.folder, Folder::Runs(_)) => {
+                by_cell::resolve_without(path, &[span.body.file], depths, trace).await?
+            }
             Source::Span(span) => {
                 // guard damaged-spans-are-forgotten: `self.question.queries.spans.forget(&span)`
                 //   -> `drop(span)`

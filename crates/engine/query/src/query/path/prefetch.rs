@@ -18,8 +18,9 @@ use crate::admission::{Need, Permit};
 use crate::base::Trace;
 use crate::format::block::Head;
 use crate::format::file::BlockEntry;
+use crate::format::names::Folder;
 use crate::format::span_row::SpanCopy;
-use crate::levels::{Span, is_long};
+use crate::levels::{FrameName, Span, is_long};
 use crate::lsm::BodyPart;
 
 /// Nothing larger is read on a guess.
@@ -62,7 +63,10 @@ impl Prefetch {
         if self.guess.lock().is_some()
             && !is_long(question.tree.stored_levels(), copy.held.len(), copy.weight as usize)
         {
-            let read = async move { question.queries.spans.frame(&question.tree, body, &trace).await };
+            let frame = FrameName(Folder::Levels(question.tree.id), body);
+            let read = async move {
+                frame.read(&question.queries.parts, &question.tree.storage.store, &trace).await
+            };
             self.start(body.extent.len as usize, read);
         }
     }

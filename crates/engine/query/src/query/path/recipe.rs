@@ -20,6 +20,7 @@ use crate::format::span_row::Place;
 use crate::levels::{Frame, FrameName, Span};
 use crate::query::block::{StoredBlock, Wants};
 use crate::query::span::{SpanFrames, SpanNeeds};
+use crate::runs::read::DecodedPage;
 
 /// Events exist this many times while they are encoded: decoded, selected, and as they are sent.
 const COPIES: usize = 4;
@@ -50,6 +51,8 @@ pub enum Read {
     Span(SpanFrames),
     /// They hold the step's nodes, in order.
     Blocks(Vec<StoredBlock>),
+    /// One for each chain.
+    Pages(Vec<Arc<DecodedPage>>),
 }
 
 impl Recipe {
@@ -72,7 +75,7 @@ impl Recipe {
             let columns = match stored.zip(recipe.span()) {
                 Some((place, span)) => {
                     last.take_if(|last| last.0 != place);
-                    let get = || (place, cache.get(&FrameName(question.tree.id, place).into()));
+                    let get = || (place, cache.get(&FrameName(span.folder, place).into()));
                     last.get_or_insert_with(get).1.as_ref().and_then(|frame| frame.columns(&span.head, group))
                 }
                 None => cache.get(&recipe.key_of(group)).as_deref().cloned(),
@@ -121,7 +124,7 @@ impl Recipe {
                         + self.step.depths.len()
                 }
                 Source::Span(span) => self.span_needs(span).stored_bytes(),
-                Source::Stays { bytes, .. } => *bytes,
+                Source::Stays { bytes, .. } | Source::Pages { bytes, .. } => *bytes,
                 Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is loaded"),
             }
     }
@@ -138,7 +141,9 @@ impl Recipe {
                 };
                 COPIES * payloads + ROW_BYTES * head.depths().len()
             }
-            Source::Stays { bytes, .. } => COPIES * bytes + ROW_BYTES * self.step.depths.len(),
+            Source::Stays { bytes, .. } | Source::Pages { bytes, .. } => {
+                COPIES * bytes + ROW_BYTES * self.step.depths.len()
+            }
             Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is encoded"),
         }
     }
@@ -186,6 +191,18 @@ impl Recipe {
                 selector.select(frames.decode(span, &selector.filter)?, start..end)
             }
             (Source::Stays { stays, .. }, Read::Blocks(blocks)) => select(&question, stays, depths, blocks)?,
+            (Source::Pages { chains, .. }, Read::Pages(pages)) => {
+                let mut rows = Rows::default();
+                for (chain, page) in chains.iter().zip(pages) {
+                    let (ids, payloads) = (page.ids(), page.payloads());
+                    for (depth, at) in
+                        chain.depths.clone().zip(chain.position..).filter(|row| row.0 >= depths.start)
+                    {
+                        selector.push(&mut rows, depth, ids[at], payloads.get(at));
+                    }
+                }
+                rows
+            }
             _ => unreachable!("it was read from its own source"),
         };
         let keys = Group::ALL.map(|group| self.key_of(group));
@@ -267,6 +284,7 @@ impl Recipe {
         let towards = match &self.step.source {
             Source::Span(span) => span.name.id,
             Source::Stays { stays, .. } => stays[stays.len() - 1].last_id(),
+            Source::Pages { chains, .. } => chains[chains.len() - 1].last_id,
             Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is looked up"),
         };
         PathRange {

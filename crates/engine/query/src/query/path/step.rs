@@ -13,7 +13,8 @@ use crate::catalog::Tree;
 use crate::levels::Span;
 use crate::query::block::StoredBlock;
 use crate::query::piece::{Nodes, Piece};
-use crate::skiptree::IdRuns;
+use crate::runs::read::PagePlace;
+use crate::skiptree::{IdRuns, STORED_LEVELS};
 
 /// A step's blocks decode to about this many times the usual block...
 const STEP_BLOCKS: usize = 16;
@@ -37,6 +38,11 @@ pub enum Source {
         /// About the size of their blocks, decoded.
         bytes: usize,
     },
+    Pages {
+        chains: Arc<[Chain]>,
+        /// About the size of their pages, decoded.
+        bytes: usize,
+    },
     /// Proven, but forgotten to save memory. It stands for steps that took `bytes`.
     Forgotten {
         bytes: usize,
@@ -55,24 +61,48 @@ impl Stay {
     }
 }
 
+/// The path's nodes in one page of a run. It has no ids, since those would be most of a plan's memory.
+pub struct Chain {
+    pub depths: Range<u32>,
+    pub page: PagePlace,
+    /// Of its first node.
+    pub position: usize,
+    pub last_id: NodeId,
+}
+
 /// The lowest level whose nodes end a step.
 pub fn lowest_cut(tree: &Tree) -> u32 {
     tree.stored_levels().numbers[0].saturating_sub(LEVELS_BELOW_SPANS)
 }
 
-/// From the end up, the depth after each node of a stay that is higher than all of those below it but the last.
+/// From the end up, the depth after each node of a stay or a page that is higher than all of those below it but the last.
+/// In pages, also after each node that is high enough to end a cell.
 fn cuts(tree: &Tree, pieces: &[Piece]) -> Vec<u32> {
     let (mut cuts, mut lowest, end) =
         (Vec::new(), lowest_cut(tree), pieces.last().map(|last| last.depths.end));
-    for Piece { depths, nodes } in pieces.iter().rev() {
-        let Nodes::Stay { depth, ids, .. } = nodes else { continue };
-        let ids = ids.slice(depths.start - depth..depths.end - depth);
-        for (id, depth) in ids.0.iter().cloned().flatten().rev().zip(depths.clone().rev()) {
+    let top_level = tree.stored_levels().numbers[STORED_LEVELS - 1];
+    for piece in pieces.iter().rev() {
+        let (depths, is_past_a_top) = (&piece.depths, lowest > top_level);
+        let mut cut = |(id, depth): (NodeId, u32), at_most: u32| {
             let level = tree.levels().of(id);
-            if level >= lowest && Some(depth + 1) != end {
+            if level >= lowest.min(at_most) && Some(depth + 1) != end {
                 cuts.push(depth + 1);
-                lowest = level + 1;
+                lowest = lowest.max(level + 1);
             }
+        };
+        if let Nodes::Stay { depth, ids, .. } = &piece.nodes {
+            let ids = ids.slice(depths.start - depth..depths.end - depth);
+            ids.0
+                .iter()
+                .cloned()
+                .flatten()
+                .rev()
+                .zip(depths.clone().rev())
+                .for_each(|node| cut(node, u32::MAX));
+        } else if let Some((page, positions)) = piece.in_page() {
+            // A top is always the last of its chain.
+            let nodes = page.page.outline.ids[positions].iter().copied().rev().zip(depths.clone().rev());
+            nodes.take(if is_past_a_top { 1 } else { usize::MAX }).for_each(|node| cut(node, top_level));
         }
     }
     cuts
@@ -85,11 +115,12 @@ impl Step {
         let (tree, wants) = (&question.tree, question.selector.wants());
         let block_bytes = tree.storage.settings.block_bytes;
         let (mut steps, mut stays, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let mut chains = Vec::<Chain>::new();
         let cuts = cuts(tree, &pieces);
         let cuts = cuts.iter().rev().copied();
         let cut = |mut piece: Piece| {
             let mut pieces = SmallVec::<[Piece; 1]>::new();
-            for cut in cuts.clone().filter(|_| matches!(piece.nodes, Nodes::Stay { .. })) {
+            for cut in cuts.clone().filter(|_| !matches!(piece.nodes, Nodes::Span(_))) {
                 if piece.depths.start < cut && cut < piece.depths.end {
                     pieces.push(Piece { depths: piece.depths.start..cut, nodes: piece.nodes.clone() });
                     piece.depths.start = cut;
@@ -99,13 +130,32 @@ impl Step {
             pieces
         };
         let mut pieces = pieces.into_iter().flat_map(cut).peekable();
-        while let Some(Piece { depths, nodes }) = pieces.next() {
+        while let Some(piece) = pieces.next() {
+            let is_cut = cuts.clone().any(|cut| cut == piece.depths.end);
+            if let Some((page, positions)) = piece.in_page() {
+                let is_new = chains.last().is_none_or(|last| last.page.address != page.place.address);
+                bytes += if is_new { page.place.bytes } else { 0 };
+                let (position, last_id) = (positions.start, page.page.outline.ids[positions.end - 1]);
+                chains.push(Chain { depths: piece.depths.clone(), page: page.place, position, last_id });
+                let page_follows = matches!(pieces.peek(), Some(Piece { nodes: Nodes::Page { .. }, .. }));
+                if !page_follows || is_cut || bytes >= STEP_BLOCKS * block_bytes {
+                    let depths = chains[0].depths.start..piece.depths.end;
+                    let source = Source::Pages {
+                        chains: chains.drain(..).collect(),
+                        bytes: std::mem::take(&mut bytes),
+                    };
+                    steps.push(Step { depths, source });
+                }
+                continue;
+            }
+            let Piece { depths, nodes } = piece;
             let (depth, ids, node_bytes) = match nodes {
                 Nodes::Stay { depth, ids, node_bytes, .. } => (depth, ids, node_bytes as usize),
                 Nodes::Span(span) => {
                     steps.push(Step { depths, source: Source::Span(span) });
                     continue;
                 }
+                Nodes::Page { .. } => unreachable!("it is in a page"),
             };
             let ids = ids.slice(depths.start - depth..depths.end - depth);
             let head = ids.iter().next().and_then(|id| tree.storage.cached_head(tree.id, id));
@@ -114,7 +164,6 @@ impl Step {
                 head.map_or(block_bytes.max(node_bytes), |head| StoredBlock::decoded_bytes(&head, wants));
             stays.push(Stay { depth: depths.start, ids });
             let stay_follows = matches!(pieces.peek(), Some(Piece { nodes: Nodes::Stay { .. }, .. }));
-            let is_cut = cuts.clone().any(|cut| cut == depths.end);
             if !stay_follows || is_cut || bytes >= STEP_BLOCKS * block_bytes || stays.len() >= STEP_STAYS {
                 let depths = stays[0].depth..depths.end;
                 let source =
@@ -131,7 +180,9 @@ impl Step {
         match &self.source {
             Source::Segment(encoded) => rows + encoded.byte_len(),
             Source::Span(span) => span.head.contents.bytes + Rows::ROW_BYTES * span.head.depths().len(),
-            Source::Stays { bytes, .. } | Source::Forgotten { bytes } => rows + bytes,
+            Source::Stays { bytes, .. } | Source::Pages { bytes, .. } | Source::Forgotten { bytes } => {
+                rows + bytes
+            }
         }
     }
 
@@ -143,6 +194,7 @@ impl Step {
                 Source::Segment(encoded) => encoded.byte_len(),
                 Source::Span(span) => span.head.memory_bytes(),
                 Source::Stays { stays, .. } => stays.iter().map(stay_bytes).sum(),
+                Source::Pages { chains, .. } => size_of_val(&chains[..]),
                 Source::Forgotten { .. } => 0,
             }
     }

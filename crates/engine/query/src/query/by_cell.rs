@@ -1,0 +1,468 @@
+//! Finds the pieces of a path in a tree whose levels are sorted by cell.
+//!
+//! It keeps the ancestors that it knows of, and asks for each in the cheapest way that is left:
+//!
+//! | what is known of it | what is read | what that gives |
+//! |---|---|---|
+//! | its cell, or that it is a top | the spine's row | an ancestor in each earlier cell, and when the path was there |
+//! | its cell and the time | that cell in the runs of that time | the path from it up to the cell's top |
+//! | nothing, or that the runs lack it | its block | its stay, its cell and time, and more ancestors at every scale |
+//!
+//! An ancestor waits while a lookup for a deeper one may make it needless. So a path with a row and runs takes a few rounds
+//! and no blocks. With neither, each ancestor is soon found to be lacking, and the descent is that of the skiptree.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+
+use futures::StreamExt;
+use futures::future::poll_immediate;
+use futures::stream::FuturesUnordered;
+use itertools::Itertools;
+use rootline_macros::boxed;
+use rootline_protocol::{Code, Keys, NodeId, Result};
+use rustc_hash::FxHashSet;
+
+use super::piece::{Nodes, Piece, check_gap_free};
+use super::resolve::{Found, Path, Stays, look_up_block};
+use super::select::Selector;
+use crate::base::Trace;
+use crate::base::fault::{Fault, broken_links};
+use crate::format::cell_runs::RunsManifest;
+use crate::format::spine::SpineRow;
+use crate::levels::usable;
+use crate::runs::cells::Rules;
+use crate::runs::cells::format::Address;
+use crate::runs::cells::label::{Cell, Label, Loose};
+use crate::runs::climber::{Climbed, Climber};
+use crate::runs::read::{Opened, Wanted};
+use crate::runs::{labels, place, spine};
+use crate::skiptree::{Ancestry, Coverage, Link};
+
+/// So many blocks take no more reads than a climb.
+const FEW_BLOCKS: usize = 2;
+
+pub async fn resolve(path: Path<'_>, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
+    let Path { tree, leaf, .. } = path;
+    let (entry, _) = leaf.head.topology.follow(leaf.link).ok_or_else(|| broken_links(leaf.link.id))?;
+    let blocks = entry.trail.iter().filter(|link| link.depth >= depths.start).count();
+    let manifest = match blocks == 0 || blocks <= FEW_BLOCKS && blocks < entry.trail.len() {
+        true => None,
+        false => usable(tree, tree.runs_manifest.recent(trace).await.map_err(Fault::from))?,
+    };
+    let Some(manifest) = manifest.filter(|manifest| !manifest.runs.is_empty()) else {
+        return path.resolve_without_spans(depths, trace.clone()).await;
+    };
+    // Pieces that join up as far as the leaf are its path, however they were found.
+    if depths.end > leaf.link.depth {
+        match Resolver::new(path, depths.clone(), manifest.clone(), true, trace).run().await {
+            Err(error) if error.code == Code::Corrupt => {}
+            pieces => return pieces,
+        }
+    }
+    match Resolver::new(path, depths.clone(), manifest, false, trace).run().await {
+        Err(error) if error.code == Code::Corrupt => path.resolve_without_spans(depths, trace.clone()).await,
+        pieces => pieces,
+    }
+}
+
+/// For depths that could not be read from these files. Unless a merge has replaced one, blocks stand in.
+#[boxed]
+pub async fn resolve_without(
+    path: Path<'_>,
+    files: &[u64],
+    depths: Range<u32>,
+    trace: &Trace,
+) -> Result<Vec<Piece>> {
+    let manifest = usable(path.tree, path.tree.runs_manifest.reload(trace).await.map_err(Fault::from))?;
+    let is_gone = |manifest: &RunsManifest, number: &u64| manifest.files().all(|file| file.number != *number);
+    match manifest.is_some_and(|manifest| files.iter().any(|number| is_gone(&manifest, number))) {
+        true => resolve(path, depths, trace).await,
+        false => path.resolve_without_spans(depths, trace.clone()).await,
+    }
+}
+
+/// An ancestor that is still to be dealt with.
+struct Known {
+    id: NodeId,
+    /// In which it was learnt.
+    round: u32,
+    /// If that has been read. Its stay is used only if the runs lack the node.
+    block: Option<Box<Labelled>>,
+    /// While a lookup for it is in flight: the least depth that waits for that.
+    holds_back: Option<u32>,
+}
+
+struct Labelled {
+    found: Found,
+    own: Label,
+    of_entry: Label,
+}
+
+/// The path's part in one cell or one loose stay, as far as is known. It reaches up to the nearest known top.
+struct Stretch {
+    cell: Option<Cell>,
+    seconds: RangeInclusive<u64>,
+    /// A row has listed it, so its own row would tell nothing new.
+    is_listed: bool,
+}
+
+enum Lookup {
+    /// A **probe** is for a node whose cell is not known. The runs probably have it.
+    Block {
+        is_probe: bool,
+    },
+    /// With the cell's top, if that is known.
+    Row(Cell, Option<Link>),
+    Runs(Vec<Wanted>),
+}
+
+enum Answer {
+    Block(Labelled),
+    Row(Option<SpineRow>),
+    /// With a newer manifest if any is unusable, since a merge may have replaced its file.
+    Runs(Vec<(Address, Option<Opened>)>, Option<Arc<RunsManifest>>),
+}
+
+struct Resolver<'a> {
+    path: Path<'a>,
+    rules: Rules,
+    trace: Trace,
+    /// Whether to trust a row that has only the hash of the path's cell.
+    may_guess: bool,
+    climber: Climber,
+    coverage: Coverage,
+    /// These three are by depth, and a stretch by that of its last node.
+    known: BTreeMap<u32, Known>,
+    tops: BTreeMap<u32, NodeId>,
+    stretches: BTreeMap<u32, Stretch>,
+    asked_rows: FxHashSet<Cell>,
+    /// The lookups that are still to be started, each with its round.
+    due: Vec<(Link, Lookup, u32)>,
+    in_runs: Vec<Piece>,
+    /// So many of those have been prefetched.
+    prefetched: usize,
+    stays: Stays<'a>,
+}
+
+impl<'a> Resolver<'a> {
+    fn new(
+        path: Path<'a>,
+        depths: Range<u32>,
+        manifest: Arc<RunsManifest>,
+        may_guess: bool,
+        trace: &Trace,
+    ) -> Self {
+        let (known, tops, stretches, asked_rows, due, in_runs, prefetched) = Default::default();
+        Resolver {
+            path,
+            rules: labels::rules(path.tree),
+            trace: trace.clone(),
+            may_guess,
+            climber: Climber::new(manifest),
+            coverage: Coverage::new(depths),
+            known,
+            tops,
+            stretches,
+            asked_rows,
+            due,
+            in_runs,
+            prefetched,
+            stays: Stays::new(path, trace.clone()),
+        }
+    }
+
+    async fn run(mut self) -> Result<Vec<Piece>> {
+        let (path, old_below, mut lookups) = (self.path, &AtomicU32::new(0), FuturesUnordered::new());
+        let leaf = label(path, path.leaf.clone(), &self.trace).await?;
+        let (mut link, mut answer, mut round) = (path.leaf.link, Answer::Block(leaf), self.trace.rounds());
+        loop {
+            self.take(link, answer, round)?;
+            self.plan(path.tree.storage.settings.lookups_in_flight.saturating_sub(lookups.len()), round)?;
+            let pieces = self.stays.pieces.len() + self.in_runs.len();
+            path.allowance.expect(2 * size_of::<Piece>() * pieces).await?;
+            if self.coverage.is_whole() {
+                drop(lookups);
+                return self.finish().await;
+            }
+            for (link, lookup, round) in self.due.drain(..) {
+                let (manifest, trace) = (self.climber.manifest.clone(), self.trace.fork_at(round));
+                let prefetch = path.prefetch.filter(|_| self.coverage.wanted.contains(&link.depth));
+                lookups.push(async move {
+                    let answer =
+                        look_up(Path { prefetch, ..path }, &manifest, link, lookup, old_below, &trace);
+                    (link, answer.await, trace.rounds())
+                });
+            }
+            tokio::task::coop::consume_budget().await;
+            let next = match poll_immediate(lookups.next()).await {
+                Some(next) => next,
+                None => {
+                    self.prefetch(round);
+                    lookups.next().await
+                }
+            };
+            let next = next.ok_or_else(|| broken_links(path.leaf.link.id))?;
+            (link, answer, round) = (next.0, next.1?, next.2);
+        }
+    }
+
+    /// Goes through the known ancestors from the deepest up, and finds at most so many lookups.
+    fn plan(&mut self, room: usize, round: u32) -> Result<()> {
+        let (last, mut end, mut last_block) = (self.coverage.wanted.end - 1, u32::MAX, None::<Link>);
+        while self.due.len() < room
+            && let Some((&depth, known)) = self.known.range(..end).next_back()
+        {
+            let (link, round) = (Link { depth, id: known.id }, known.round.max(round));
+            end = known.holds_back.unwrap_or(depth).min(depth);
+            // The range may end above the leaf. Then its end is approached from below, one lookup at a time.
+            let is_needless = match depth > last {
+                true => self.coverage.contains(last) || self.known.range(last..depth).next().is_some(),
+                false => self.coverage.contains(depth),
+            };
+            if known.holds_back.is_some() {
+                last_block = Some(link);
+            } else if is_needless {
+                self.known.remove(&depth);
+            } else if !last_block.is_some_and(|below| link.is_likely_in_block_of(below))
+                && let Some((lookup, holds_back)) = self.seek(link, round)?
+            {
+                self.ask(link, lookup, holds_back, round);
+                (end, last_block) = (holds_back.min(depth), Some(link));
+            }
+        }
+        Ok(())
+    }
+
+    /// Does for an ancestor what can be done without a read. Otherwise gives the lookup, and the least depth that should wait for it.
+    fn seek(&mut self, link: Link, round: u32) -> Result<Option<(Lookup, u32)>> {
+        let after = |top: Option<Link>| top.map_or(0, |top| top.depth + 1);
+        let (top, stretch) = (self.tops_above(link.depth).next(), self.stretch_at(link.depth));
+        let row = match stretch {
+            Some(&Stretch { cell: Some(cell), is_listed: false, .. }) => {
+                Some((cell, top.filter(|top| Cell::under(top.id) == cell)))
+            }
+            Some(_) => None,
+            None => self.tops.contains_key(&link.depth).then(|| (Cell::under(link.id), Some(link))),
+        };
+        let stretch = stretch.map(|Stretch { cell, seconds, .. }| (*cell, seconds.clone()));
+        if let Some((cell, top)) = row
+            && (top.is_some() || self.may_guess && cell != Cell::default())
+            && self.asked_rows.insert(cell)
+        {
+            let end = self.tops_above(link.depth).find(|top| spine::ends_rows(top.id, &self.rules));
+            return Ok(Some((Lookup::Row(cell, top), after(end))));
+        }
+        let Some((cell, seconds)) = stretch else {
+            return Ok(Some((Lookup::Block { is_probe: true }, after(top))));
+        };
+        let (Path { queries, tree, .. }, least) = (self.path, self.coverage.wanted.start);
+        let cached = |address| queries.runs.cached(tree, address);
+        match cell.map(|cell| self.climber.climb(cell, (link, least), &seconds, &self.rules, &cached)) {
+            Some(Climbed::Wants(wanted)) => return Ok(Some((Lookup::Runs(wanted), after(top)))),
+            Some(Climbed::Done { pieces, above }) if !pieces.is_empty() => {
+                self.known.remove(&link.depth);
+                for piece in pieces.into_iter().map(Piece::of_run) {
+                    if !self.coverage.add(piece.depths.clone()).is_empty() {
+                        self.in_runs.push(piece);
+                    }
+                }
+                above.into_iter().for_each(|above| self.learn(above, cell, round));
+            }
+            _ => match self.known.get_mut(&link.depth).and_then(|known| known.block.take()) {
+                Some(block) => self.take_stay(&block, round)?,
+                None => return Ok(Some((Lookup::Block { is_probe: false }, link.depth))),
+            },
+        }
+        Ok(None)
+    }
+
+    fn ask(&mut self, link: Link, lookup: Lookup, holds_back: u32, round: u32) {
+        if let Some(known) = self.known.get_mut(&link.depth) {
+            known.holds_back = Some(holds_back);
+            self.due.push((link, lookup, round));
+        }
+    }
+
+    /// The nearest is first.
+    fn tops_above(&self, depth: u32) -> impl Iterator<Item = Link> {
+        self.tops.range(..depth).rev().map(|(&depth, &id)| Link { depth, id })
+    }
+
+    fn stretch_at(&self, depth: u32) -> Option<&Stretch> {
+        let (&last, stretch) = self.stretches.range(depth..).next()?;
+        self.tops.range(depth..last).next().is_none().then_some(stretch)
+    }
+
+    /// Notes an ancestor, with the cell of its child if that is known.
+    fn learn(&mut self, link: Link, below: Option<Cell>, round: u32) {
+        if self.rules.is_high(link.id) || below == Some(Cell::under(link.id)) {
+            self.tops.insert(link.depth, link.id);
+        }
+        if link.depth >= self.coverage.wanted.start && !self.coverage.contains(link.depth) {
+            self.known.entry(link.depth).or_insert(Known {
+                id: link.id,
+                round,
+                block: None,
+                holds_back: None,
+            });
+        }
+    }
+
+    fn take(&mut self, link: Link, answer: Answer, round: u32) -> Result<()> {
+        if let Some(known) = self.known.get_mut(&link.depth) {
+            (known.holds_back, known.round) = (None, round);
+        }
+        match answer {
+            Answer::Block(block) => return self.take_block(block, round),
+            Answer::Row(row) => row.into_iter().for_each(|row| self.take_row(link, &row, round)),
+            Answer::Runs(opened, manifest) => self.climber.take(opened, manifest),
+        }
+        Ok(())
+    }
+
+    /// `link` is its top, or in its cell.
+    fn take_row(&mut self, link: Link, row: &SpineRow, round: u32) {
+        let Some(top) = row.exits.first().filter(|top| top.node.depth <= link.depth) else { return };
+        for stretch in self.stretches.values_mut().filter(|stretch| stretch.cell == Some(Cell(row.cell))) {
+            stretch.seconds = top.second.min(*stretch.seconds.end())..=*stretch.seconds.end();
+        }
+        for (at, exit) in row.exits.iter().enumerate() {
+            let above = row.exits.get(at + 1);
+            if above.is_some() || row.links.is_empty() {
+                let seconds = above.map_or(0, |above| above.second.min(exit.second))..=exit.second;
+                self.stretches
+                    .insert(exit.node.depth, Stretch { cell: exit.cell.map(Cell), seconds, is_listed: true });
+            }
+            self.tops.insert(exit.node.depth, exit.node.id);
+            self.learn(exit.node, None, round);
+        }
+        row.links.iter().for_each(|&link| self.learn(link, None, round));
+    }
+
+    fn take_block(&mut self, block: Labelled, round: u32) -> Result<()> {
+        let (Labelled { found: Found { link, head }, own, of_entry }, tree) = (&block, self.path.tree);
+        let (link, is_fresh) = (*link, place::is_fresh(tree, &self.climber.manifest, head, link.id));
+        let (entry, _) = head.topology.follow(link).ok_or_else(|| broken_links(link.id))?;
+        entry.links().for_each(|link| self.learn(link, Some(of_entry.cell), round));
+        self.path.prefetch.inspect(|prefetch| prefetch.learn_from(head));
+        if own.loose.is_none() && !is_fresh && self.add_stretch(link.depth, own.cell, &block.found) {
+            self.known.insert(
+                link.depth,
+                Known { id: link.id, round, block: Some(block.into()), holds_back: None },
+            );
+            return Ok(());
+        }
+        self.take_stay(&block, round)?;
+        if is_fresh && link == self.path.leaf.link {
+            self.ask_for_trail(&entry, round);
+        }
+        Ok(())
+    }
+
+    fn take_stay(&mut self, Labelled { found, of_entry, .. }: &Labelled, round: u32) -> Result<()> {
+        self.known.remove(&found.link.depth);
+        let entry = self.stays.take(found, round, |depths| !self.coverage.add(depths).is_empty())?;
+        // A loose entry's label has the cell that it would have been in. Only the parent's block can say how old that is.
+        let is_in_cell = |parent: &NodeId| Cell::under(*parent) != of_entry.cell;
+        if entry.parent().filter(is_in_cell).is_some() && of_entry.loose != Some(Loose::UnderOld) {
+            self.add_stretch(entry.depth - 1, of_entry.cell, found);
+        }
+        Ok(())
+    }
+
+    /// The blocks just above a node that no run has yet are hardly older, so they do not wait for a climb.
+    fn ask_for_trail(&mut self, entry: &Ancestry, round: u32) {
+        for (at, &link) in entry.trail.iter().enumerate() {
+            let first = at.checked_sub(1).map_or(link.depth, |above| entry.trail[above].depth + 1);
+            let is_with_next =
+                entry.trail.get(at + 1).is_some_and(|&below| link.is_likely_in_block_of(below));
+            if self.coverage.wanted.contains(&link.depth) && !is_with_next {
+                self.ask(link, Lookup::Block { is_probe: false }, first, round);
+            }
+        }
+    }
+
+    /// For the nodes up from `depth`, which are no younger than `below`. Says whether that was not known.
+    fn add_stretch(&mut self, depth: u32, cell: Cell, below: &Found) -> bool {
+        let (tree, manifest) = (self.path.tree, &self.climber.manifest);
+        let last =
+            place::seconds(tree, manifest, &below.head, below.link.id).map_or(u64::MAX, |own| *own.end());
+        let has_it = |known: &Stretch| known.cell == Some(cell) && *known.seconds.start() <= last;
+        if self.stretch_at(depth).is_some_and(has_it) {
+            return false;
+        }
+        // The cell is younger than any top above it, whose head the relatives of this path have probably left in the cache.
+        let top = self.tops_above(depth).next();
+        let top = top.and_then(|top| {
+            place::seconds(tree, manifest, &*tree.storage.cached_head(tree.id, top.id)?, top.id)
+        });
+        let first = top.map_or(0, |top| *top.start()).max(self.climber.horizon(last)).min(last);
+        self.stretches.insert(depth, Stretch { cell: Some(cell), seconds: first..=last, is_listed: false });
+        true
+    }
+
+    /// Only when there is something to wait for. Otherwise the path's parts are probably cached.
+    fn prefetch(&mut self, round: u32) {
+        self.stays.prefetch();
+        let new = &self.in_runs[std::mem::replace(&mut self.prefetched, self.in_runs.len())..];
+        for (Piece { depths, nodes }, prefetch) in new.iter().cartesian_product(self.path.prefetch) {
+            let wanted = &self.coverage.wanted;
+            if let Nodes::Span(span) = nodes {
+                let depths = depths.start.max(wanted.start)..depths.end.min(wanted.end);
+                prefetch.after_span_head(span.clone(), depths, &self.trace.fork_at(round));
+            }
+        }
+    }
+
+    /// Long pieces get their depths first, since a whole copy is cached as it is sent.
+    async fn finish(mut self) -> Result<Vec<Piece>> {
+        let (wanted, mut pieces) = (self.coverage.wanted, Vec::new());
+        let mut coverage = Coverage::new(wanted.clone());
+        self.in_runs.sort_by_key(|piece| Reverse(piece.depths.len()));
+        for Piece { depths, nodes } in self.in_runs.into_iter().chain(self.stays.finish().await) {
+            pieces.extend(
+                coverage.add(depths).into_iter().map(|depths| Piece { depths, nodes: nodes.clone() }),
+            );
+        }
+        pieces.sort_unstable_by_key(|piece| piece.depths.start);
+        check_gap_free(&pieces, &wanted, self.path.leaf.link).map(|()| pieces)
+    }
+}
+
+async fn label(path: Path<'_>, found: Found, trace: &Trace) -> Result<Labelled> {
+    let labels = place::labels_along(path.tree, &found.head, found.link.id, trace).await?;
+    Ok(Labelled { found, own: labels[labels.len() - 1], of_entry: labels[0] })
+}
+
+async fn look_up(
+    path: Path<'_>,
+    manifest: &RunsManifest,
+    link: Link,
+    lookup: Lookup,
+    old_below: &AtomicU32,
+    trace: &Trace,
+) -> Result<Answer> {
+    let Path { queries, tree, selector, .. } = path;
+    Ok(match lookup {
+        Lookup::Block { is_probe } => {
+            let path = if is_probe { Path { prefetch: None, selector: None, ..path } } else { path };
+            Answer::Block(label(path, look_up_block(path, link, old_below, trace).await?, trace).await?)
+        }
+        Lookup::Row(cell, top) => {
+            let row = spine::rows(tree, manifest, &[cell], trace).await?.pop().flatten();
+            Answer::Row(row.filter(|row| top.is_none() || row.top() == top))
+        }
+        Lookup::Runs(wanted) => {
+            let keys = selector.map_or(Keys::None, Selector::keys_with_span);
+            let opened = queries.runs.open(tree, &wanted, keys, trace).await?;
+            let newer = match opened.iter().all(|(_, opened)| opened.is_some()) {
+                true => None,
+                false => usable(tree, tree.runs_manifest.reload(trace).await.map_err(Fault::from))?,
+            };
+            Answer::Runs(opened, newer)
+        }
+    })
+}

@@ -1,0 +1,242 @@
+//! Reads the parts of sorted files for queries. Each is cached under its address, and read and decoded once for all who
+//! want it at that time.
+
+use std::hash::Hash;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::try_join_all;
+use itertools::Itertools;
+use rootline_macros::boxed;
+use rootline_protocol::{Keys, Payloads, Result};
+
+use crate::base::Trace;
+use crate::base::fault::{Fault, Outcome};
+use crate::catalog::Tree;
+use crate::cells::format::{Address, CopyFrames, Index, Page, Routes};
+use crate::format::file::Extent;
+use crate::format::names::Folder;
+use crate::format::span::KeyFrames;
+use crate::format::span_row::{Place, SpanCopy};
+use crate::levels::{Frame, FrameName, Span, usable};
+use crate::store::{self, Cache, Cached, Fetched, JOB_GAP_BYTES};
+
+/// What a climb reads. Each sort is in the order of its addresses.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Wanted {
+    Index(Address),
+    Page(Address, Option<CopyFrames>),
+    Routes(Address),
+}
+
+#[derive(Clone)]
+pub enum Opened {
+    Index(Arc<Index>),
+    Page(Arc<StoredPage>),
+    Routes(Arc<Routes>),
+}
+
+/// A page without its keys and events, which are cached apart.
+pub struct StoredPage {
+    pub place: PagePlace,
+    pub page: Arc<Page>,
+    /// If it is a copy.
+    pub span: Option<Arc<Span>>,
+}
+
+/// All that it takes to get a page's nodes.
+#[derive(Clone, Copy)]
+pub struct PagePlace {
+    pub address: Address,
+    /// About the memory of a [`DecodedPage`].
+    pub bytes: usize,
+}
+
+pub struct DecodedPage {
+    page: Page,
+    bytes: usize,
+}
+
+/// Each is of a tree.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum RunPart {
+    Opened(u64, Address),
+    Decoded(u64, Address),
+}
+
+pub struct Reader<K> {
+    cache: Arc<Cache<K>>,
+    /// They are several times larger than their frames, and needed only until their nodes are encoded.
+    decoded: Cache<RunPart>,
+}
+
+impl Wanted {
+    pub fn address(self) -> Address {
+        let (Wanted::Index(address) | Wanted::Page(address, _) | Wanted::Routes(address)) = self;
+        address
+    }
+
+    /// With a copy's head, and these keys of it.
+    fn extent(self, keys: Keys) -> Extent {
+        let Wanted::Page(address, Some(copy)) = self else { return self.address().extent };
+        address.extent.through(key_frames(copy).holding(keys).unwrap_or(copy.head))
+    }
+
+    /// From bytes that begin at `offset` in its file. Also gives the frame that its reply will be made from.
+    fn open(
+        self,
+        tree: u64,
+        keys: Keys,
+        bytes: &Bytes,
+        offset: u32,
+    ) -> Option<(Opened, Option<(Place, Frame)>)> {
+        let address = self.address();
+        let frame = address.extent.within(bytes, offset)?;
+        let copy = match self {
+            Wanted::Index(_) => return Some((Opened::Index(Index::decode(&frame)?.into()), None)),
+            Wanted::Routes(_) => return Some((Opened::Routes(Routes::open(&frame)?.into()), None)),
+            Wanted::Page(_, copy) => copy,
+        };
+        let page = Page::open(&frame)?;
+        let (span, kept) = match copy {
+            Some(copy) => {
+                let (head, stored) = (copy.head.within(bytes, offset)?, as_span(&page, address.file, copy)?);
+                let span = Span::open(tree, Folder::Runs(tree), &stored, &head)?;
+                (Some(Arc::new(span)), key_frames(copy).holding(keys))
+            }
+            None => (None, Some(address.extent)),
+        };
+        let kept = match kept {
+            Some(extent) => {
+                Some((Place { file: address.file, extent }, Frame::new(extent.within(bytes, offset)?)?))
+            }
+            None => None,
+        };
+        let place = PagePlace { address, bytes: frame.len() + page.decoded_bytes()? };
+        Some((Opened::Page(StoredPage { place, page: page.without_body().into(), span }.into()), kept))
+    }
+}
+
+fn key_frames(copy: CopyFrames) -> KeyFrames<Extent> {
+    KeyFrames { of_digest: copy.digest_keys, all: copy.keys }
+}
+
+fn as_span(page: &Page, file: u64, copy: CopyFrames) -> Option<SpanCopy> {
+    let only = page.outline.fragments.iter().exactly_one().ok()?;
+    let held = only.depth..only.depth + only.nodes.len() as u32;
+    let [head, body] = [copy.head, copy.body].map(|extent| Place { file, extent });
+    let (last_id, keys) = (*page.outline.ids.last()?, key_frames(copy));
+    Some(SpanCopy { used: held.clone(), held, last_id, head, keys, body, weight: 0 })
+}
+
+impl DecodedPage {
+    pub fn ids(&self) -> &[u64] {
+        &self.page.outline.ids
+    }
+
+    pub fn payloads(&self) -> &Payloads {
+        self.page.payloads().expect("they were decoded before it was made")
+    }
+}
+
+impl<K: From<RunPart> + From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Reader<K> {
+    /// The frames in the `cache` are shared with the spans.
+    pub fn new(cache: Arc<Cache<K>>, decoded: Cache<RunPart>) -> Self {
+        Reader { cache, decoded }
+    }
+
+    pub fn cached(&self, tree: &Tree, address: Address) -> Option<Opened> {
+        self.cache.get::<Opened>(&RunPart::Opened(tree.id, address).into()).as_deref().cloned()
+    }
+
+    /// Takes them in order, and gives each with its address, or `None` if it is missing or damaged. With a copy these
+    /// `keys` of it are read into the cache.
+    #[boxed]
+    pub async fn open(
+        &self,
+        tree: &Tree,
+        wanted: &[Wanted],
+        keys: Keys,
+        trace: &Trace,
+    ) -> Result<Vec<(Address, Option<Opened>)>> {
+        let requests = store::neighbours(wanted, JOB_GAP_BYTES, |one| (one.address().file, one.extent(keys)));
+        let reads = requests.map(|wanted| self.open_together(tree, wanted, keys, trace.fork()));
+        Ok(try_join_all(reads.collect_vec()).await?.concat())
+    }
+
+    /// With one request, or none if other queries are reading them all.
+    async fn open_together(
+        &self,
+        tree: &Tree,
+        wanted: &[Wanted],
+        keys: Keys,
+        trace: Trace,
+    ) -> Result<Vec<(Address, Option<Opened>)>> {
+        let (id, folder, first) = (tree.id, Folder::Runs(tree.id), wanted[0]);
+        let whole = first.extent(keys).through(wanted[wanted.len() - 1].extent(keys));
+        let (store, cache, all, strand) =
+            (tree.storage.store.clone(), self.cache.clone(), wanted.to_vec(), trace.shared());
+        let read = async move {
+            let open = |read: Fetched| {
+                all.iter().map(|one| one.open(id, keys, &read.bytes, whole.start)).collect::<Option<Vec<_>>>()
+            };
+            let opened = store.read(&folder.data(first.address().file).path(), whole, &strand, open).await?;
+            let keep_frame = |(opened, frame): (Opened, Option<(Place, Frame)>)| {
+                frame.map(|(place, frame)| cache.insert(FrameName(folder, place).into(), frame));
+                opened
+            };
+            Outcome::Ok(Arc::<[_]>::from_iter(opened.into_iter().map(keep_frame)))
+        };
+        let read = read.boxed().shared();
+        let open = async |(at, one): (usize, &Wanted), trace: Trace| {
+            let load = |trace: Trace| {
+                read.clone().map(move |opened| {
+                    trace.add_rounds(1);
+                    Outcome::Ok(opened?[at].clone())
+                })
+            };
+            let opened =
+                self.cache.get_or_load(RunPart::Opened(id, one.address()).into(), &trace, load).await;
+            Ok((one.address(), usable(tree, opened)?.as_deref().cloned()))
+        };
+        try_join_all(wanted.iter().enumerate().map(|one| open(one, trace.fork())).collect_vec()).await
+    }
+
+    /// For a page that is no copy. The caller must have room for its [`PagePlace::bytes`].
+    pub async fn decode(&self, tree: &Tree, place: PagePlace, trace: &Trace) -> Outcome<Arc<DecodedPage>> {
+        let PagePlace { address: Address { file, extent }, bytes } = place;
+        let decode = |trace: Trace| {
+            let (storage, cache, folder) = (tree.storage.clone(), self.cache.clone(), Folder::Runs(tree.id));
+            async move {
+                let frame =
+                    FrameName(folder, Place { file, extent }).read(&cache, &storage.store, &trace).await?;
+                let decode = move || Page::open(&frame).filter(|page| page.payloads().is_some());
+                let page = storage.runtime.compute(bytes, decode).await;
+                Ok(DecodedPage {
+                    page: page.ok_or_else(|| Fault::Damaged(folder.data(file).path().into()))?,
+                    bytes,
+                })
+            }
+        };
+        self.decoded.get_or_load(RunPart::Decoded(tree.id, place.address), trace, decode).await
+    }
+}
+
+impl Cached for Opened {
+    fn weight(&self) -> usize {
+        match self {
+            Opened::Index(index) => index.memory_bytes(),
+            Opened::Routes(routes) => routes.memory_bytes(),
+            Opened::Page(stored) => {
+                size_of::<StoredPage>() + stored.page.outline.memory_bytes() + stored.span.weight()
+            }
+        }
+    }
+}
+
+impl Cached for DecodedPage {
+    fn weight(&self) -> usize {
+        self.bytes
+    }
+}

@@ -1,0 +1,57 @@
+//! The spine, which says for a cell where its path has been before. `format/spine.rs` has its rows.
+//!
+//! A merge `build`s the rows of the cells that begin in its runs. What always holds:
+//! - A row is made from blocks' links, so its exits are true ancestors of its top whatever the labels and the runs say.
+//! - A cell is only a hash. So a row is known to be a path's only if its top is known to be on that path.
+//! - A row that is missing or damaged costs a query the head of the top's block.
+
+mod build;
+
+use std::sync::Arc;
+
+pub use build::rows_for;
+use itertools::Itertools;
+use rootline_protocol::{NodeId, Result};
+
+use crate::base::Trace;
+use crate::catalog::Tree;
+use crate::cells::Rules;
+use crate::cells::label::Cell;
+use crate::format::cell_runs::RunsManifest;
+use crate::format::names::Folder;
+use crate::format::spine::SpineRow;
+use crate::levels::usable;
+use crate::lsm::table::{Files, ReadTable, Reading};
+
+/// A row ends at a node that is so many levels higher than a top need be. So it has about 32 exits.
+const ROW_LEVELS: u32 = 5;
+
+pub fn ends_rows(id: NodeId, rules: &Rules) -> bool {
+    rules.levels.of(id) >= rules.top_level + ROW_LEVELS
+}
+
+pub fn files(tree: &Tree) -> Files {
+    Files { storage: tree.storage.clone(), folder: Folder::Runs(tree.id), is_lossy: true }
+}
+
+/// The row under each cell's hash. Damage reads as absence.
+pub async fn rows(
+    tree: &Tree,
+    manifest: &RunsManifest,
+    cells: &[Cell],
+    trace: &Trace,
+) -> Result<Vec<Option<SpineRow>>> {
+    let keys = cells.iter().map(|cell| (cell.0, Some(cell.0.into()))).collect_vec();
+    let found = manifest.spine.get(&files(tree), &keys, Reading::Pages, trace).await;
+    Ok(usable(tree, found)?.unwrap_or_else(|| vec![None; cells.len()]))
+}
+
+/// Reads, on a node that has just met the tree, what any lookup starts with. Otherwise it does nothing.
+pub fn read_ahead(tree: &Arc<Tree>, trace: &Trace) {
+    if tree.runs_manifest.is_stale() {
+        let (runtime, tree, trace) = (&tree.storage.runtime, tree.clone(), trace.shared());
+        runtime.spawn(async move {
+            tree.runs_manifest.recent(&trace).await?.spine.open_lone(&files(&tree), &trace).await
+        });
+    }
+}
