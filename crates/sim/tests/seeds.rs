@@ -3,7 +3,7 @@
 
 use rootline_sim::workload::{
     FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_BAD_READS, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS,
-    SEEDS_WITH_PRUNING,
+    SEEDS_WITH_CELLS, SEEDS_WITH_PRUNING,
 };
 use rootline_sim::workload::{
     FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, retell_seed, run_seed,
@@ -95,6 +95,20 @@ fn seeds_that_prune_a_tree_keep_exactly_its_kept_paths() {
 fn seeds_that_prune_a_tree_while_the_store_loses_objects_or_goes_back_keep_its_kept_paths() {
     let firsts = [FIRST_SEED_WITH_LOSSES, FIRST_SEED_THAT_GOES_BACK];
     run(firsts.into_iter().flat_map(|first| (first + SEEDS_WITH_PRUNING..).take(21)));
+}
+
+#[test]
+fn seeds_of_every_sort_keep_every_promise_with_levels_that_are_sorted_by_cell() {
+    let firsts = [
+        0,
+        FIRST_SEED_WITH_LARGE_EVENTS,
+        FIRST_SEED_WITH_LOSSES,
+        FIRST_SEED_THAT_GOES_BACK,
+        FIRST_SEED_WITH_BAD_READS,
+    ];
+    let firsts = firsts.into_iter().flat_map(|first| [first, first + SEEDS_WITH_PRUNING]);
+    let total = run(firsts.flat_map(|first| (first + SEEDS_WITH_CELLS..).take(7)));
+    assert!(total.span_files > 300 && total.span_reads > 300, "{total:?}");
 }
 
 #[test]

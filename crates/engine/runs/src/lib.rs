@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `labels` | a tree's rules, and the labels of a stored block |
 //! | `place` | the cell and the time of a node, by its block |
+//! | `span` | a copy as a query holds it, which is the same for the spans of the crate `levels` |
 //! | `read` | reads and caches indexes, routes and pages |
 //! | `climber` | finds one path's nodes in the runs |
 //! | `spine` | builds and finds the rows that list a path's cells |
@@ -16,11 +17,11 @@ pub mod climber;
 pub mod labels;
 pub mod place;
 pub mod read;
+pub mod span;
 pub mod spine;
 pub mod write;
 
 use rootline_engine_base::{base, format, skiptree};
 pub use rootline_engine_cells as cells;
 use rootline_engine_cluster::{cluster, store};
-use rootline_engine_levels::levels;
 use rootline_engine_storage::{catalog, jobs, lsm};

@@ -15,12 +15,16 @@ use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::catalog::Tree;
 use crate::cells::format::{Address, CopyFrames, Index, Page, Routes};
+use crate::format::cell_runs::RunsManifest;
 use crate::format::file::Extent;
 use crate::format::names::Folder;
 use crate::format::span::KeyFrames;
 use crate::format::span_row::{Place, SpanCopy};
-use crate::levels::{Frame, FrameName, Span, usable};
+use crate::span::{Frame, FrameName, Span, usable};
 use crate::store::{self, Cache, Cached, Fetched, JOB_GAP_BYTES};
+
+/// A tree with more has only the indexes read that a climb asks for.
+const FEW_FILES: usize = 48;
 
 /// What a climb reads. Each sort is in the order of its addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -163,6 +167,19 @@ impl<K: From<RunPart> + From<FrameName> + Hash + Eq + Clone + Send + Sync + 'sta
         let requests = store::neighbours(wanted, JOB_GAP_BYTES, |one| (one.address().file, one.extent(keys)));
         let reads = requests.map(|wanted| self.open_together(tree, wanted, keys, trace.fork()));
         Ok(try_join_all(reads.collect_vec()).await?.concat())
+    }
+
+    /// For a node that has just met the tree. A path would need many of these, a round or two later.
+    pub async fn open_indexes(&self, tree: &Tree, manifest: &RunsManifest, trace: &Trace) -> Result<()> {
+        let files = manifest.runs.iter().flat_map(|run| &run.files).take(FEW_FILES + 1);
+        let wanted =
+            files.map(|file| Address { file: file.number, extent: file.index_at }).map(Wanted::Index);
+        match wanted.collect_vec() {
+            wanted if wanted.len() <= FEW_FILES => {
+                self.open(tree, &wanted, Keys::None, trace).await.map(drop)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// With one request, or none if other queries are reading them all.

@@ -64,7 +64,10 @@ pub const FIRST_SEED_WITH_BAD_READS: u64 = 4_000_000_000_000;
 pub const SEEDS_WITH_BUGS: u64 = 500_000_000_000;
 /// So far past 0 or any of the last five, a second tree is pruned or expires while the faults strike.
 pub const SEEDS_WITH_PRUNING: u64 = 250_000_000_000;
+/// So far past 0 or any of the last six, the levels are sorted by cell.
+pub const SEEDS_WITH_CELLS: u64 = 125_000_000_000;
 
+const LEVELS: [Object; 2] = [Object::Spans, Object::Cells];
 const SHIPPED_REPLICA_LAG: Duration = Duration::from_secs(900);
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
@@ -162,6 +165,10 @@ async fn story(world: Arc<World>, seed: u64, added_ms: u64) -> Tally {
         true => Settings { bug_table_nodes: world.dice.pick(&[1, 100, 1000]), ..settings },
         false => settings,
     };
+    let settings = match seed % SEEDS_WITH_PRUNING >= SEEDS_WITH_CELLS {
+        true => plan::with_cells(settings, &world.dice),
+        false => settings,
+    };
     world.note(format_args!("{plan:?} {settings:?}"));
     let cluster = Cluster::start(&world, settings, plan.node_counts).await;
     let closed =
@@ -229,9 +236,12 @@ async fn story(world: Arc<World>, seed: u64, added_ms: u64) -> Tally {
         bug_tables: history.iter().filter(|request| request.writes(Object::BugTable)).count() as u64,
         span_reads: history
             .iter()
-            .filter(|request| request.reads(Object::Spans) && cluster.takes_requests(&request.caller))
+            .filter(|request| {
+                LEVELS.iter().any(|&sort| request.reads(sort)) && cluster.takes_requests(&request.caller)
+            })
             .count() as u64,
-        span_files: history.iter().filter(|request| request.writes(Object::Spans)).count() as u64,
+        span_files: history.iter().filter(|request| LEVELS.iter().any(|&sort| request.writes(sort))).count()
+            as u64,
     }
 }
 

@@ -11,7 +11,7 @@ use super::file::Extent;
 use super::jobs::{HasJobs, Jobs};
 use super::record::{Record, Versioned};
 use super::spine::SpineRow;
-use super::table::Table;
+use super::table::{Merge, Table};
 
 /// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -78,7 +78,11 @@ pub enum Work {
     /// Sorts these slots of each partition into a run.
     Window(Vec<Range<u64>>),
     /// One range of the merge of these runs.
-    Merge { inputs: Vec<u64>, cells: RangeInclusive<u32> },
+    Merge {
+        inputs: Vec<u64>,
+        cells: RangeInclusive<u32>,
+    },
+    Spine(Merge),
 }
 
 impl RunsManifest {
@@ -96,14 +100,14 @@ impl RunsManifest {
     }
 
     pub fn file_count(&self) -> u64 {
-        self.files().count() as u64
+        self.files().count() as u64 + self.spine.file_count()
     }
 
     pub fn bytes(&self) -> u64 {
-        self.files().map(CellFile::bytes).sum()
+        self.files().map(CellFile::bytes).sum::<u64>() + self.spine.bytes()
     }
 
-    /// With those of unfinished merges.
+    /// Of the runs, with those of unfinished merges.
     pub fn files(&self) -> impl Iterator<Item = &CellFile> {
         self.runs.iter().flat_map(|run| &run.files).chain(self.merges.iter().flat_map(|merge| &merge.output))
     }

@@ -36,7 +36,8 @@ mod read;
 mod repair;
 mod root;
 mod schedule;
-mod span;
+
+use rootline_engine_runs::span;
 
 pub use build::{MOST_COPIES, Task, is_long, parts_of, read_marks};
 pub use builder::Builder;

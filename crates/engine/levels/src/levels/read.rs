@@ -21,7 +21,7 @@ use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::table::Table;
 use crate::lsm::table::{Files, ReadTable, Reading};
 use crate::skiptree::SpanKey;
-use crate::store::{self, Cache, Cached, Fetched, JOB_GAP_BYTES};
+use crate::store::{self, Cache, Fetched, JOB_GAP_BYTES};
 
 /// Of the memory for spans, rows get one part in this many.
 const ROWS_SHARE: u64 = 8;
@@ -280,18 +280,5 @@ impl Opened {
 
     fn into_keys(self) -> Frame {
         if let Opened::Keys(frame) = self { frame } else { unreachable!("it was opened as its name says") }
-    }
-}
-
-impl Cached for Frame {
-    fn weight(&self) -> usize {
-        // With the lists of its columns' buffers.
-        2 * size_of::<Frame>() + self.bytes.len()
-    }
-}
-
-impl Cached for Span {
-    fn weight(&self) -> usize {
-        size_of::<Span>() + self.head.memory_bytes()
     }
 }

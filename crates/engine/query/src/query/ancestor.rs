@@ -33,7 +33,7 @@ pub async fn common_ancestor(
     let (tree, admission) = (&tree, Arc::new(queries.limits.admission(Class::Path)));
     // guard heads-of-common-ancestors: drop
     admission.hold(ids.len() * HEAD_BYTES).await;
-    Queries::read_ahead(tree, trace);
+    queries.read_ahead(tree, trace);
     let leaves = try_join_all(
         ids.iter()
             .map(|&id| (id, trace.fork()))

@@ -18,18 +18,20 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
 use futures::StreamExt;
-use futures::future::poll_immediate;
+use futures::future::{join, poll_immediate};
 use futures::stream::FuturesUnordered;
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Keys, NodeId, Result};
 use rustc_hash::FxHashSet;
 
+use super::Queries;
 use super::piece::{Nodes, Piece, check_gap_free};
 use super::resolve::{Found, Path, Stays, look_up_block};
 use super::select::Selector;
 use crate::base::Trace;
 use crate::base::fault::{Fault, broken_links};
+use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::spine::SpineRow;
 use crate::levels::usable;
@@ -65,6 +67,20 @@ pub async fn resolve(path: Path<'_>, depths: Range<u32>, trace: &Trace) -> Resul
     match Resolver::new(path, depths.clone(), manifest, false, trace).run().await {
         Err(error) if error.code == Code::Corrupt => path.resolve_without_spans(depths, trace.clone()).await,
         pieces => pieces,
+    }
+}
+
+/// Reads, on a node that has just met the tree, what any path's lookups start with. Otherwise it does nothing.
+pub fn read_ahead(queries: &Arc<Queries>, tree: &Arc<Tree>, trace: &Trace) {
+    if tree.runs_manifest.is_stale() {
+        let (runtime, queries, tree, trace) =
+            (&queries.runtime, queries.clone(), tree.clone(), trace.shared());
+        runtime.spawn(async move {
+            let manifest = tree.runs_manifest.recent(&trace).await?;
+            let (of_spine, of_runs) = (trace.fork(), trace.fork());
+            let indexes = queries.runs.open_indexes(&tree, &manifest, &of_runs);
+            join(spine::open(&tree, &manifest, &of_spine), indexes).await.1
+        });
     }
 }
 

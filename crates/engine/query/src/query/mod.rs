@@ -40,7 +40,6 @@ use crate::catalog::Tree;
 use crate::levels;
 use crate::lsm::Storage;
 use crate::runs::read::Reader;
-use crate::runs::spine;
 use crate::store::Cache;
 
 type Spans = crate::levels::Spans<PartKey>;
@@ -89,9 +88,13 @@ impl Queries {
     }
 
     /// On a node that has just met the tree, reads beside the leaf's head what its path will need next.
-    fn read_ahead(tree: &Arc<Tree>, trace: &Trace) {
+    fn read_ahead(self: &Arc<Self>, tree: &Arc<Tree>, trace: &Trace) {
         tree.renew_manifests(trace);
-        if tree.has_cells() { spine::read_ahead(tree, trace) } else { levels::read_ahead(tree, trace) }
+        if tree.has_cells() {
+            by_cell::read_ahead(self, tree, trace)
+        } else {
+            levels::read_ahead(tree, trace)
+        }
     }
 
     fn admission(&self, class: Class, filter: &EventFilter) -> Admission {

@@ -15,8 +15,8 @@ use crate::cells::Rules;
 use crate::cells::label::{Cell, Label};
 use crate::format::cell_runs::RunsManifest;
 use crate::format::spine::{Exit, SpineRow};
-use crate::levels::usable;
 use crate::skiptree::Link;
+use crate::span::usable;
 use crate::{labels, place};
 
 const TOPS_IN_FLIGHT: usize = 64;

@@ -7,21 +7,20 @@
 
 mod build;
 
-use std::sync::Arc;
-
 pub use build::rows_for;
 use itertools::Itertools;
 use rootline_protocol::{NodeId, Result};
 
 use crate::base::Trace;
+use crate::base::fault::Outcome;
 use crate::catalog::Tree;
 use crate::cells::Rules;
 use crate::cells::label::Cell;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::names::Folder;
 use crate::format::spine::SpineRow;
-use crate::levels::usable;
 use crate::lsm::table::{Files, ReadTable, Reading};
+use crate::span::usable;
 
 /// A row ends at a node that is so many levels higher than a top need be. So it has about 32 exits.
 const ROW_LEVELS: u32 = 5;
@@ -46,12 +45,7 @@ pub async fn rows(
     Ok(usable(tree, found)?.unwrap_or_else(|| vec![None; cells.len()]))
 }
 
-/// Reads, on a node that has just met the tree, what any lookup starts with. Otherwise it does nothing.
-pub fn read_ahead(tree: &Arc<Tree>, trace: &Trace) {
-    if tree.runs_manifest.is_stale() {
-        let (runtime, tree, trace) = (&tree.storage.runtime, tree.clone(), trace.shared());
-        runtime.spawn(async move {
-            tree.runs_manifest.recent(&trace).await?.spine.open_lone(&files(&tree), &trace).await
-        });
-    }
+/// Reads what any lookup starts with.
+pub async fn open(tree: &Tree, manifest: &RunsManifest, trace: &Trace) -> Outcome<()> {
+    manifest.spine.open_lone(&files(tree), trace).await
 }

@@ -23,7 +23,7 @@ use crate::format::manifest::Run;
 use crate::format::names::Folder;
 use crate::jobs::{Driver, Interrupted, Outbox, Pause, Planner, Requests};
 use crate::lsm::View;
-use crate::lsm::table::{Files, Writer};
+use crate::lsm::table::{Files, MergeTable, Writer};
 
 /// Each archived run takes a read.
 const FIRST_RUNS: usize = 16;
@@ -118,6 +118,11 @@ impl Builder {
                 Work::Merge { inputs, cells } => {
                     merge::run(&tree, &manifest, (&inputs, cells), &memory, &writer).await
                 }
+                Work::Spine(merge) => {
+                    let (spine, settings) = (&manifest.spine, &tree.storage.settings.table);
+                    let _memory = memory.reserve(spine.merge_memory_bytes(&merge, settings)).await;
+                    Ok(Output::Spine(spine.merge(&merge, &writer).await?))
+                }
             }
         }
     }
@@ -150,8 +155,11 @@ impl Planner<RunJobs> for Shift<'_> {
             light_interval: light_interval.min(settings.runs.longest_wait).max(settings.window_interval),
             now_ms: storage.runtime.unix_ms(),
         };
-        let has_no_jobs =
-            |manifest: &RunsManifest| manifest.jobs.claims.is_empty() && manifest.merges.is_empty();
+        let has_no_jobs = |manifest: &RunsManifest| {
+            manifest.jobs.claims.is_empty()
+                && manifest.merges.is_empty()
+                && schedule.spine_merge(manifest).is_none()
+        };
         if driver.settle(&manifest, has_no_jobs(&manifest) && schedule.until_window(&manifest).is_none()) {
             return Ok(None);
         }

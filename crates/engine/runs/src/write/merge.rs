@@ -5,8 +5,8 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use futures::{StreamExt, stream};
+use futures::future::{try_join, try_join_all};
+use futures::{FutureExt, StreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
@@ -25,6 +25,7 @@ use crate::format::names::{FileKey, Folder};
 use crate::format::span::Form;
 use crate::labels::rules;
 use crate::lsm::table::Writer;
+use crate::spine;
 use crate::store::{BULK_GAP_BYTES, Fetched, neighbours};
 
 /// So many steps share their requests, which are then about as large as is useful.
@@ -53,10 +54,13 @@ pub async fn run(
     let cells = Cell(*cells.start())..=Cell(*cells.end());
     let merged = async {
         let (merge, bytes) = plan(tree, manifest, inputs, &cells, memory).await?;
-        let _memory = memory.reserve(bytes).await;
-        let written = take_steps(tree, merge).await?;
-        let stored = Stored::upload(writer, cells.clone(), written).await.map_err(Failure::Other)?;
-        Ok(Merged { stored })
+        let memory = memory.reserve(bytes).await;
+        let mut written = take_steps(tree, merge).await?;
+        let tops = std::mem::take(&mut written.tops);
+        let stored = Stored::upload(writer, cells.clone(), written).map(|stored| (stored, memory).0);
+        let rows = async { writer.run(spine::rows_for(tree, manifest, &tops).await?).await };
+        let (stored, rows) = try_join(stored, rows).await.map_err(Failure::Other)?;
+        Ok(Merged { stored, rows })
     };
     match merged.await {
         Ok(merged) => Ok(Output::Merged(merged)),

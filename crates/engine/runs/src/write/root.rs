@@ -9,14 +9,16 @@ use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage};
 use crate::format::cell_runs::{CellFile, CellRun, Merging, RunsManifest, Slots, Work};
 use crate::format::names::FileName;
+use crate::format::spine::SpineRow;
 use crate::jobs::Root;
-use crate::lsm::table::Files;
+use crate::lsm::table::{self, Files, MergeTable, ReadTable};
 
 pub enum Output {
     Window(Sorted),
     Merged(Merged),
     /// A merge has found this file lost or damaged, and has written nothing.
     Unreadable(u64),
+    Spine(table::Merged<SpineRow>),
 }
 
 pub struct Sorted {
@@ -31,6 +33,8 @@ pub struct Sorted {
 #[derive(Default)]
 pub struct Merged {
     pub(super) stored: Stored,
+    /// The spine's rows for the cells that begin in it.
+    pub(super) rows: table::Run<u32>,
 }
 
 /// The jobs that make a tree's runs.
@@ -45,6 +49,7 @@ impl Root for RunJobs {
         match work {
             Work::Window(_) => Stage::LowLevel,
             Work::Merge { .. } => Stage::HighLevel,
+            Work::Spine(_) => Stage::LevelMerge,
         }
     }
 
@@ -52,9 +57,14 @@ impl Root for RunJobs {
         match (work, output) {
             (Work::Window(claimed), Output::Window(sorted)) => add_window(root, claimed, sorted),
             (Work::Merge { inputs, cells }, Output::Merged(merged)) => {
+                root.spine.add_run(merged.rows.clone());
                 add_merged(root, inputs, cells, &merged.stored)
             }
             (Work::Merge { .. }, Output::Unreadable(file)) => forget_run(root, *file),
+            (Work::Spine(merge), Output::Spine(merged)) => {
+                root.spine.publish(merge, merged);
+                root.jobs.discard_files(merged.replaced.iter().copied());
+            }
             _ => unreachable!("a job's output is of its work's kind"),
         }
         while let Some(merging) = schedule::due_merge(root, settings) {
@@ -67,11 +77,13 @@ impl Root for RunJobs {
     }
 
     fn names(root: &RunsManifest, file: FileName) -> bool {
-        root.files().any(|own| FileName::Data(own.number) == file)
+        let of_spine = root.spine.segments().map(|segment| segment.name);
+        root.files().map(|own| own.number).chain(of_spine).any(|number| FileName::Data(number) == file)
     }
 
-    async fn needs(root: &RunsManifest, _: &Files, file: FileName, _: u64) -> Outcome<bool> {
-        Ok(file.data().is_none() || Self::names(root, file))
+    async fn needs(root: &RunsManifest, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
+        let Some(number) = file.data().filter(|_| !Self::names(root, file)) else { return Ok(true) };
+        Ok(root.spine.all_segments(files).await?.iter().any(|segment| segment.name == number))
     }
 }
 

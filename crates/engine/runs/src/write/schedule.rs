@@ -53,12 +53,22 @@ impl Schedule<'_> {
         let mine = manifest.jobs.claims.iter().filter(|claim| claim.holder == self.member);
         let windows = mine.clone().filter(|claim| window_of(claim).is_some()).count();
         let window = (windows < WINDOWS_AT_ONCE).then(|| self.window(manifest)).flatten();
-        window.or_else(|| (mine.count() - windows < self.merges_at_once).then(|| merge(manifest))?)
+        let merges = mine.filter(|claim| matches!(claim.work, Work::Merge { .. })).count();
+        let window = window.or_else(|| self.spine_merge(manifest));
+        window.or_else(|| (merges < self.merges_at_once).then(|| merge(manifest))?)
     }
 
     /// Whether any member could begin a job.
     pub fn has_work(&self, manifest: &RunsManifest) -> bool {
         merge(manifest).is_some() || self.window(manifest).is_some()
+    }
+
+    /// They are small, and every lookup of a row pays for each that is left undone.
+    pub fn spine_merge(&self, manifest: &RunsManifest) -> Option<Work> {
+        let claimed = manifest.jobs.claims.iter();
+        let claimed =
+            claimed.filter_map(|claim| if let Work::Spine(merge) = &claim.work { Some(merge) } else { None });
+        manifest.spine.next_merge(claimed, &self.settings.table).map(Work::Spine)
     }
 
     /// `None` if there is nothing to sort.

@@ -8,6 +8,7 @@ mod admission;
 mod bugs;
 mod causes;
 mod cell_jobs;
+mod cell_paths;
 mod columns;
 mod exchange;
 mod freshness;

@@ -1,4 +1,4 @@
-//! A stored span, as a query holds it.
+//! A stored span, or a run's copy, as a query holds it.
 
 use std::hash::Hash;
 use std::sync::OnceLock;
@@ -15,7 +15,7 @@ use crate::format::file::Extent;
 use crate::format::names::Folder;
 use crate::format::span::{KeyFrames, SpanHead};
 use crate::format::span_row::{Place, SpanCopy};
-use crate::store::{Cache, Fetched, Store};
+use crate::store::{Cache, Cached, Fetched, Store};
 
 /// Names no file, so what is cached under it outlives every merge.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -88,7 +88,7 @@ pub struct Span {
     pub folder: Folder,
     pub body: Place,
     /// Of its head and its keys.
-    pub(super) front_file: u64,
+    pub front_file: u64,
     keys: KeyFrames<Extent>,
 }
 
@@ -125,5 +125,18 @@ pub fn usable<T>(tree: &Tree, read: Outcome<T>) -> Outcome<Option<T>> {
             Ok(None)
         }
         read => read.map(Some),
+    }
+}
+
+impl Cached for Frame {
+    fn weight(&self) -> usize {
+        // With the lists of its columns' buffers.
+        2 * size_of::<Frame>() + self.bytes.len()
+    }
+}
+
+impl Cached for Span {
+    fn weight(&self) -> usize {
+        size_of::<Span>() + self.head.memory_bytes()
     }
 }

@@ -1,0 +1,238 @@
+//! Paths from levels that are sorted by cell: the same answers as from spans, in few rounds, whatever is missing.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::join_all;
+use rootline_engine::{LevelDesign, Settings};
+use rootline_engine_base::format::cell_runs::RunsManifest;
+use rootline_engine_base::format::record::Record;
+use rootline_engine_base::format::spine::SpineRow;
+use rootline_engine_base::format::table::{Body, decode_file, encode_file};
+use rootline_protocol::{EventFilter, NodeId, PathQuery, StoreCost};
+use rootline_sim::Tree;
+use rootline_sim::layout::Object;
+use rootline_sim::workload::{ask_every_question, fall_silent, inputs};
+use rootline_sim::world::{Request, World};
+
+use crate::kit::*;
+
+fn settings(level_design: LevelDesign) -> Settings {
+    Settings { level_design, stored_levels: [2, 4, 7, 9], ..Settings::tiny() }
+}
+
+/// A head takes two rounds, and the spine has no lists.
+fn with_usual_tables() -> Settings {
+    Settings { table: Settings::for_memory(0).table, full_run_bytes: 1 << 30, ..settings(LevelDesign::Cells) }
+}
+
+/// With its key.
+fn manifest(world: &World) -> (String, RunsManifest) {
+    let key = world.stored(Object::RunsManifest).pop().expect("there are runs");
+    let manifest = RunsManifest::decode(&world.store.bucket.lock().get(&key).unwrap().1).unwrap();
+    (key, manifest)
+}
+
+fn key_of(world: &World, file: u64) -> String {
+    let is_it = |key: &String| u64::from_str_radix(key.rsplit('/').next().unwrap(), 16) == Ok(file);
+    world.stored(Object::Cells).into_iter().find(is_it).expect("the file is stored")
+}
+
+fn spine_files(world: &World) -> Vec<String> {
+    manifest(world).1.spine.segments().map(|segment| key_of(world, segment.name)).collect()
+}
+
+fn reads_runs(request: &Request) -> bool {
+    request.reads(Object::Cells)
+}
+
+/// Three writers pass a trunk among them, and leave dead ends beside it. After each `pause_every` batches they rest for so
+/// long that the next parent is stale. Gives the last node of each batch of the trunk.
+async fn bush(
+    world: &Arc<World>,
+    settings: Settings,
+    batches: usize,
+    pause_every: usize,
+) -> (Arc<Tree>, Vec<NodeId>) {
+    let (cluster, tree) = scene_with(world, [1, 1, 1], settings).await;
+    let (mut pens, mut trunk) = (Vec::new(), Vec::new());
+    for _ in 0..3 {
+        pens.push(Pen::open(&tree, "ingest-0").await);
+    }
+    for batch in 1..=batches {
+        let fork = trunk.last().copied();
+        (pens[0].tip, pens[1].tip) = (fork, fork);
+        trunk.push(pens[0].write(world.dice.roll(20..60)).await);
+        pens[1].write(world.dice.roll(1..30)).await;
+        pens.rotate_left(1);
+        wait(if batch % pause_every == 0 { 10.0 } else { 0.2 }).await;
+    }
+    fall_silent(&cluster).await;
+    (tree, trunk)
+}
+
+async fn cold_cost(tree: &Tree, leaf: NodeId) -> (StoreCost, Vec<Request>) {
+    tree.cluster.restart("query-0").await;
+    let mut cost = StoreCost::default();
+    let ask = async { cost = tree.path("query-0", leaf).await.unwrap().cost };
+    let mut requests = tree.world().store.requests_during(ask).await;
+    requests.retain(|request| request.is_from("query-0"));
+    (cost, requests)
+}
+
+async fn ask_at_random(tree: &Tree, questions: usize) {
+    let (dice, saved) = (tree.dice(), tree.model.lock().saved().to_vec());
+    for question in 0..questions {
+        if question % 8 == 0 {
+            tree.cluster.restart("query-0").await;
+        }
+        let leaf = dice.pick(&saved);
+        let depth = tree.model.lock().node(leaf).unwrap().depth;
+        tree.narrowed_path("query-0", leaf, &inputs::path_query(dice, depth), inputs::format(dice))
+            .await
+            .unwrap();
+        tree.common_ancestor("query-0", &[leaf, dice.pick(&saved)]).await.unwrap();
+    }
+}
+
+#[test]
+fn every_question_has_the_same_answer_in_both_designs() {
+    for design in [LevelDesign::Spans, LevelDesign::Cells] {
+        stories(0..3, |world| async move {
+            let (tree, _) = bush(&world, settings(design), 50, 12).await;
+            let ask = async {
+                ask_at_random(&tree, 60).await;
+                for _ in 0..3 {
+                    ask_every_question(&tree).await;
+                }
+            };
+            let requests = world.store.requests_during(ask).await;
+            assert_eq!(requests.iter().any(reads_runs), design == LevelDesign::Cells);
+        });
+    }
+}
+
+#[test]
+fn a_deep_path_reads_few_blocks_in_few_rounds_and_the_spine_saves_most_of_those() {
+    stories(0..3, |world| async move {
+        let (tree, trunk) = bush(&world, with_usual_tables(), 120, 40).await;
+        let leaf = trunk[100];
+        // The path has 500 blocks, and about 30 cells.
+        let (cost, requests) = cold_cost(&tree, leaf).await;
+        let blocks = reads_of(&requests, Object::Data);
+
+        tree.cluster.kill("compact-0");
+        spine_files(&world).iter().for_each(|key| world.lose(key));
+        let (without, requests) = cold_cost(&tree, leaf).await;
+        let heads = reads_of(&requests, Object::Data);
+        println!("{cost:?} {blocks} blocks; without the spine {without:?} {heads}");
+        assert!(blocks < 40 && 2 * blocks < heads && heads < 200, "{blocks} and {heads} reads of blocks");
+        assert!(cost.rounds <= 14 && without.rounds <= 60, "{cost:?} and {without:?}");
+    });
+}
+
+#[test]
+fn the_last_nodes_of_a_path_cost_a_small_part_of_the_whole() {
+    stories(0..2, |world| async move {
+        let (tree, trunk) = bush(&world, settings(LevelDesign::Cells), 80, 1000).await;
+        let whole = cold_cost(&tree, trunk[70]).await.0.bytes;
+        let depth = tree.model.lock().node(trunk[70]).unwrap().depth;
+        for depths in [depth - 100..depth, 500..600] {
+            tree.cluster.restart("query-0").await;
+            let query = PathQuery {
+                from_depth: Some(depths.start),
+                to_depth: Some(depths.end),
+                ..PathQuery::default()
+            };
+            let part = tree
+                .narrowed_path("query-0", trunk[70], &query, Default::default())
+                .await
+                .unwrap()
+                .cost
+                .bytes;
+            assert!(part < whole / 3, "{part} of {whole} bytes");
+        }
+    });
+}
+
+#[test]
+fn two_hundred_cold_queries_read_each_page_once() {
+    stories(0..2, |world| async move {
+        let settings = Settings { memory_bytes: 2 << 30, ..settings(LevelDesign::Cells) };
+        let (tree, trunk) = bush(&world, settings, 30, 1000).await;
+        let alone = cold_cost(&tree, trunk[25]).await.1.iter().filter(|request| reads_runs(request)).count();
+        tree.cluster.restart("query-0").await;
+        let stampede = async {
+            let paths = join_all((0..200).map(|up| tree.path("query-0", trunk[25] - up % 20))).await;
+            assert!(paths.iter().all(Result::is_ok));
+        };
+        let requests = world.store.requests_during(stampede).await;
+        let reads =
+            Vec::from_iter(requests.iter().filter(|request| reads_runs(request)).map(Request::to_string));
+        assert_eq!(reads.len(), BTreeSet::from_iter(&reads).len(), "{reads:#?}");
+        assert!((1..2 * alone).contains(&reads.len()), "{} reads, and {alone} for one query", reads.len());
+    });
+}
+
+#[test]
+fn no_lost_file_and_no_flipped_bit_in_the_runs_changes_a_path() {
+    stories(0..2, |world| async move {
+        let (tree, trunk) = bush(&world, settings(LevelDesign::Cells), 16, 7).await;
+        tree.cluster.kill("compact-0");
+        for key in [Object::Cells, Object::RunsManifest].map(|sort| world.stored(sort)).concat() {
+            let size = world.store.bucket.lock().get(&key).unwrap().1.len();
+            for at in (0..size).step_by(size / 4).chain([size - 1]) {
+                let flip = || world.store.bucket.lock().damage(&key, |bytes| bytes[at] ^= 4);
+                flip();
+                cold_path(&tree, trunk[15]).await;
+                flip();
+            }
+        }
+        // This node has the outlines, and meets the loss only when it comes to the events.
+        tree.cluster.restart("query-0").await;
+        let bare = PathQuery { filter: EventFilter::of_kinds(["absent"]), ..PathQuery::default() };
+        tree.narrowed_path("query-0", trunk[15], &bare, Default::default()).await.unwrap();
+        for key in &world.stored(Object::Cells) {
+            world.lose(key);
+            tree.path("query-0", trunk[15]).await.unwrap();
+        }
+        ask_at_random(&tree, 10).await;
+    });
+}
+
+/// Two cells may share a hash. Here every cell has the row of another, which may be of another branch.
+#[test]
+fn the_row_of_another_cell_changes_no_answer() {
+    stories(0..3, |world| async move {
+        let (tree, trunk) = bush(&world, with_usual_tables(), 30, 4).await;
+        let mut rival = Pen::open(&tree, "ingest-0").await;
+        for _ in 0..20 {
+            rival.write(60).await;
+            wait(0.3).await;
+        }
+        fall_silent(&tree.cluster).await;
+        tree.cluster.kill("compact-0");
+
+        let ((key, mut manifest), mut rows) = (manifest(&world), Vec::<SpineRow>::new());
+        for segment in manifest.spine.segments() {
+            let (Body::Rows { index_end }, key) = (&segment.body, key_of(&world, segment.name)) else {
+                continue;
+            };
+            rows.extend(decode_file(&world.store.bucket.lock().get(&key).unwrap().1, *index_end).unwrap());
+        }
+        let cells = BTreeSet::from_iter(rows.iter().map(|row| row.cell));
+        assert!(cells.len() > 5, "{} rows", cells.len());
+        let forged = Vec::from_iter(cells.iter().map(|&cell| SpineRow { cell, ..world.dice.pick(&rows) }));
+        let name = manifest.spine.segments().next().unwrap().name;
+        let (segment, bytes) = encode_file(name, &forged, 4, true);
+        (manifest.spine.runs, manifest.spine.merging) = (vec![vec![segment]], Vec::new());
+        for (key, bytes) in [(key_of(&world, name), bytes), (key, manifest.encode())] {
+            world.store.bucket.lock().damage(&key, |stored| *stored = bytes.to_vec());
+        }
+
+        for leaf in trunk.into_iter().chain([rival.leaf()]) {
+            cold_path(&tree, leaf).await;
+        }
+        ask_at_random(&tree, 40).await;
+    });
+}
