@@ -20,6 +20,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sharing the levels among uneven machines](sharing-the-levels.md)
 - [Levels that are cut by time and sorted by cell](levels-by-cell.md)
 - [Writing the levels that are sorted by cell](jobs-by-cell.md): labels in ingest, and windows and merges as jobs.
+- [Reading the levels that are sorted by cell](paths-by-cell.md): the resolver and the spine.
 - [Jobs count decoded bytes](jobs-count-decoded-bytes.md)
 - [Checking and repairing the levels](repair.md)
 

@@ -9,7 +9,8 @@
 //! | nothing, or that the runs lack it | its block | its stay, its cell and time, and more ancestors at every scale |
 //!
 //! An ancestor waits while a lookup for a deeper one may make it needless. So a path with a row and runs takes a few rounds
-//! and no blocks. With neither, each ancestor is soon found to be lacking, and the descent is that of the skiptree.
+//! and no blocks. Where runs lack an ancestor, the descent is that of the skiptree. Where rows are lacking, it takes a few
+//! rounds more for each promotion between two tops of the tower.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;

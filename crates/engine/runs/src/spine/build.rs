@@ -5,7 +5,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{ends_rows, rows};
 use crate::base::Trace;
@@ -23,17 +23,17 @@ const TOPS_IN_FLIGHT: usize = 64;
 /// A path that has left so many cells with no end for a row in sight gets none.
 const MOST_EXITS: usize = 2048;
 
-/// The rows that these tops still lack, in the order of their keys. One whose blocks are damaged gets none.
+/// The rows that these tops and those above them still lack, in the order of their keys. One whose blocks are damaged gets none.
 #[boxed]
 pub async fn rows_for(tree: &Tree, manifest: &RunsManifest, tops: &[Link]) -> Result<Vec<SpineRow>> {
     let cells = tops.iter().map(|top| Cell::under(top.id)).collect_vec();
     let stored = rows(tree, manifest, &cells, &Trace::default()).await?;
     let lacking = tops.iter().zip(stored).filter(|(_, row)| row.is_none()).map(|(top, _)| *top).sorted();
-    let job = &Job { tree, manifest, rules: labels::rules(tree), hops: Mutex::default() };
-    let build = |top| async move { Result::<_>::Ok(usable(tree, job.row(top).await.map_err(Fault::from))?) };
+    let job =
+        &Job { tree, manifest, rules: labels::rules(tree), hops: Mutex::default(), made: Mutex::default() };
+    let build = |top| async move { Result::<_>::Ok(usable(tree, job.rows(top).await.map_err(Fault::from))?) };
     let built: Vec<_> = stream::iter(lacking).map(build).buffered(TOPS_IN_FLIGHT).try_collect().await?;
-    let built = built.into_iter().flatten().flatten().sorted_by_key(|row| row.cell);
-    Ok(built.dedup_by(|a, b| a.cell == b.cell).collect())
+    Ok(built.into_iter().flatten().flatten().sorted_by_key(|row| row.cell).collect())
 }
 
 struct Job<'a> {
@@ -42,28 +42,39 @@ struct Job<'a> {
     rules: Rules,
     /// Each exit that was met, with the next one.
     hops: Mutex<FxHashMap<NodeId, (Exit, Option<Link>)>>,
+    made: Mutex<FxHashSet<Cell>>,
 }
 
 impl Job<'_> {
-    async fn row(&self, top: Link) -> Result<Option<SpineRow>> {
+    /// The top's row, and those that it has found lacking on the way up.
+    async fn rows(&self, top: Link) -> Result<Vec<SpineRow>> {
         let tower = labels::whole_ancestry(self.tree, top.id, &Trace::default()).await?.tower;
         let links = tower.into_iter().filter(|link| ends_rows(link.id, &self.rules)).collect_vec();
-        let (mut exits, mut next) = (Vec::new(), Some(top));
+        let (mut exits, mut lacking, mut next) = (Vec::<Exit>::new(), Vec::new(), Some(top));
         while let Some(node) = next {
-            let is_last = links.last() == Some(&node);
-            if node != top && !is_last {
-                let cell = [Cell::under(node.id)];
-                let row = rows(self.tree, self.manifest, &cell, &Trace::default()).await?.pop().flatten();
-                if let Some(row) = row.filter(|row| row.top() == Some(node)) {
-                    exits.extend(row.exits);
-                    break;
+            let (cell, is_last) = (Cell::under(node.id), links.last() == Some(&node));
+            if !is_last && exits.last().is_none_or(|below| below.cell == Some(cell.0)) {
+                match rows(self.tree, self.manifest, &[cell], &Trace::default()).await?.pop().flatten() {
+                    Some(row) if row.top() == Some(node) => {
+                        exits.extend(row.exits);
+                        break;
+                    }
+                    Some(_) => {}
+                    None => lacking.push((cell, exits.len())),
                 }
             }
             let (exit, above) = self.hop(node).await?;
             exits.push(exit);
             next = above.filter(|_| !is_last && exits.len() <= MOST_EXITS);
         }
-        Ok((exits.len() <= MOST_EXITS).then(|| SpineRow { cell: Cell::under(top.id).0, exits, links }))
+        let mut made = self.made.lock();
+        lacking.retain(|&(cell, _)| exits.len() <= MOST_EXITS && made.insert(cell));
+        let row = |(cell, at): (Cell, usize)| SpineRow {
+            cell: cell.0,
+            exits: exits[at..].to_vec(),
+            links: links.clone(),
+        };
+        Ok(lacking.into_iter().map(row).collect())
     }
 
     /// This node as an exit, and the next exit above it. That never passes over a node that is high enough to be a top.
@@ -86,14 +97,10 @@ impl Job<'_> {
             None => self.promoted_top(node, label.cell, high).await?,
         };
         let seconds = place::seconds(tree, self.manifest, &head, node.id);
-        let second = seconds.map_or_else(|| self.newest_second(), |seconds| *seconds.end());
+        let second = seconds.map_or_else(|| tree.storage.runtime.unix_ms() / 1000, |seconds| *seconds.end());
         let hop = (Exit { node, cell: label.loose.is_none().then_some(label.cell.0), second }, above);
         self.hops.lock().insert(node.id, hop);
         Ok(hop)
-    }
-
-    fn newest_second(&self) -> u64 {
-        self.manifest.runs.iter().map(|run| *run.seconds.end()).max().unwrap_or(0)
     }
 
     /// The deepest ancestor that is not in the cell, given one that is not. It searches as in a skip list.

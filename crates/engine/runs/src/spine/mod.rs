@@ -1,6 +1,6 @@
 //! The spine, which says for a cell where its path has been before. `format/spine.rs` has its rows.
 //!
-//! A merge `build`s the rows of the cells that begin in its runs. What always holds:
+//! Windows and merges `build` the rows of the cells that begin in their runs. What always holds:
 //! - A row is made from blocks' links, so its exits are true ancestors of its top whatever the labels and the runs say.
 //! - A cell is only a hash. So a row is known to be a path's only if its top is known to be on that path.
 //! - A row that is missing or damaged costs a query the head of the top's block.

@@ -28,6 +28,7 @@ pub struct Sorted {
     pub(super) seconds: RangeInclusive<u64>,
     pub(super) appended: u64,
     pub(super) stored: Stored,
+    pub(super) rows: table::Run<u32>,
 }
 
 #[derive(Default)]
@@ -93,6 +94,7 @@ fn add_window(root: &mut RunsManifest, claimed: &[Range<u64>], sorted: &Sorted) 
         |(taken, own): (&rangemap::RangeSet<u64>, &Range<u64>)| !own.is_empty() && taken.overlaps(own);
     assert!(!root.taken.0.iter().zip(&sorted.slots).any(is_taken), "a slot is taken once");
     root.taken.add(&slots);
+    root.spine.add_run(sorted.rows.clone());
     root.last_window_ms =
         if slots == Slots::of(claimed) { root.last_window_ms.max(sorted.began_ms) } else { 0 };
     if !files.is_empty() {

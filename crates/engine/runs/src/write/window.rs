@@ -27,6 +27,7 @@ use crate::format::names::FILES_IN_FLIGHT;
 use crate::labels;
 use crate::lsm::table::Writer;
 use crate::lsm::{FileBlocks, Region, StampedHead};
+use crate::spine;
 
 /// A window's memory is usually at most so many times its stored blocks.
 pub const GROWTH: u64 = 3;
@@ -40,6 +41,9 @@ const LOOKUPS_IN_FLIGHT: usize = 64;
 const PART_FILES: usize = 4;
 /// People ask for the paths to crashes, and to other rare events. Those of the rarest kinds are kept, up to one in so many nodes.
 const NODES_FOR_A_RARE_EVENT: u64 = 4096;
+/// The deepest so many of its cells get their rows in the spine at once. Each takes a few reads, and most of the others
+/// will prove to be dead ends before a merge comes to them.
+const MOST_TOPS: usize = 256;
 
 struct Portion {
     region: Region,
@@ -101,13 +105,18 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
     let parts = Window::divide(windows, bytes / (PART_FILES * tree.storage.settings.file_bytes));
     let write = |part: Part| async move {
         let cells = part.cells.clone();
-        Stored::upload(writer, cells, runtime.compute(part.memory_bytes(), || part.finish()).await).await
+        let mut written = runtime.compute(part.memory_bytes(), || part.finish()).await;
+        let tops = std::mem::take(&mut written.tops);
+        Result::<_>::Ok((Stored::upload(writer, cells, written).await?, tops))
     };
     let mut stored = Stored::default();
     let files: Vec<_> = stream::iter(parts).map(write).buffered(FILES_IN_FLIGHT).try_collect().await?;
-    files.iter().for_each(|file| stored.add(file));
+    files.iter().for_each(|(file, _)| stored.add(file));
     tracing::debug!(tree = tree.name, appended, bytes, reserved = room.reserved, "sorted a window");
-    Ok(Sorted { slots: taken, began_ms, seconds: first_ms / 1000..=last_ms / 1000, appended, stored })
+    drop(room);
+    let tops = files.into_iter().flat_map(|(_, tops)| tops).k_largest(MOST_TOPS).collect_vec();
+    let rows = writer.run(spine::rows_for(tree, &tree.runs_manifest.known(), &tops).await?).await?;
+    Ok(Sorted { slots: taken, began_ms, seconds: first_ms / 1000..=last_ms / 1000, appended, stored, rows })
 }
 
 /// The portions, and the bytes of their files. The partitions take turns, so that any first few are about the oldest.

@@ -125,7 +125,6 @@ fn a_deep_path_reads_few_blocks_in_few_rounds_and_the_spine_saves_most_of_those(
         spine_files(&world).iter().for_each(|key| world.lose(key));
         let (without, requests) = cold_cost(&tree, leaf).await;
         let heads = reads_of(&requests, Object::Data);
-        println!("{cost:?} {blocks} blocks; without the spine {without:?} {heads}");
         assert!(blocks < 40 && 2 * blocks < heads && heads < 200, "{blocks} and {heads} reads of blocks");
         assert!(cost.rounds <= 14 && without.rounds <= 60, "{cost:?} and {without:?}");
     });
