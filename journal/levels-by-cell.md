@@ -1,6 +1,6 @@
 # Levels that are cut by time and sorted by cell
 
-**The design is fixed, and its core is in `crates/engine/cells`. Nodes now write it: see [jobs-by-cell.md](jobs-by-cell.md), which covers steps 0 to 2.** On real blocks the jobs cost 0.1 to
+**The design is fixed, and its core is in `crates/engine/cells`. Nodes now write it: see [jobs-by-cell.md](jobs-by-cell.md), which covers steps 0 to 2. [paths-by-cell.md](paths-by-cell.md) covers step 3.** On real blocks the jobs cost 0.1 to
 1.6 µs a node, and 1 µs more for each node that is stored as Arrow columns. The median cold path takes 3 to 5 rounds. Nothing here has
 run against today's levels on the same traffic, so which of the two stays is still open.
 
@@ -31,7 +31,7 @@ held its whole input, and waited for the one before. Here a window waits for not
 3. **Sixteen runs merge into one, twice.** A merge looks ahead to see which branches go on, and drops dead ends.
 4. **A bushy cell has routes,** from an id to the pages of its path and to the node above them.
 5. **Long chains end up as copies,** which are today's spans, byte for byte.
-6. **The spine** lists, for a cell, the path's earlier cells. It is not built yet.
+6. **The spine** lists, for a cell, the path's earlier cells.
 
 It began as a [model](levels-by-cell/model/src/main.rs) with blocks of its own, which measured 0.6 to 1.6 µs. The model left five
 questions open. They were settled in the crate itself, which builds in seconds, so that the numbers are those of real code.

@@ -41,8 +41,8 @@ const LOOKUPS_IN_FLIGHT: usize = 64;
 const PART_FILES: usize = 4;
 /// People ask for the paths to crashes, and to other rare events. Those of the rarest kinds are kept, up to one in so many nodes.
 const NODES_FOR_A_RARE_EVENT: u64 = 4096;
-/// The deepest so many of its cells get their rows in the spine at once. Each takes a few reads, and most of the others
-/// will prove to be dead ends before a merge comes to them.
+/// So many of its cells get their rows in the spine at once, and so do those above them. Each takes a few reads, and most of
+/// the others will prove to be dead ends. They are taken from all depths, so that a long path is walked side by side.
 const MOST_TOPS: usize = 256;
 
 struct Portion {
@@ -114,7 +114,8 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
     files.iter().for_each(|(file, _)| stored.add(file));
     tracing::debug!(tree = tree.name, appended, bytes, reserved = room.reserved, "sorted a window");
     drop(room);
-    let tops = files.into_iter().flat_map(|(_, tops)| tops).k_largest(MOST_TOPS).collect_vec();
+    let tops = files.into_iter().flat_map(|(_, tops)| tops).sorted().rev().collect_vec();
+    let tops = tops.iter().copied().step_by(tops.len().div_ceil(MOST_TOPS).max(1)).collect_vec();
     let rows = writer.run(spine::rows_for(tree, &tree.runs_manifest.known(), &tops).await?).await?;
     Ok(Sorted { slots: taken, began_ms, seconds: first_ms / 1000..=last_ms / 1000, appended, stored, rows })
 }
