@@ -191,6 +191,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A record before each acknowledgement](record-of-acknowledgements.md)
 - [A record for each section of a log](sections-of-the-record.md)
 - [A stall ends no log](stalls-end-no-log.md)
+- [Only a partition's owner vouches for its parents](only-owners-vouch.md)
 - [Judging an owner by its real work](judging-by-real-work.md)
 - [Telling twins apart in an import or a copy](telling-twins-apart.md)
 - [A node is known by its birth](births.md)

@@ -97,7 +97,10 @@ impl Parents {
             && vouch(tree, &mut found, None).iter().all(has_fresh_manifest)
             && found.proofs.unmarked.is_empty()
             && tree.are_rooted(&found.youngest);
-        is_ready.then(|| found.into_reply(ids))
+        is_ready.then(|| {
+            tree.storage.metrics.parents_from_owners.inc_by(ids.len() as u64);
+            found.into_reply(ids)
+        })
     }
 
     /// Answers the other kinds of [`Request::Ancestries`].
@@ -105,6 +108,8 @@ impl Parents {
     pub async fn answer(&self, tree: &Arc<Tree>, ids: &[NodeId], lookup: Lookup) -> Result<Reply> {
         let mut missing = ids.to_vec();
         let mut found = Ancestries::take_at_hand(tree, &mut missing, &[]);
+        // The node that finds a parent counts it, so the cluster counts each once.
+        tree.storage.metrics.parents_from_owners.inc_by(found.len() as u64);
         if lookup == Lookup::Thorough {
             tree.refuse_unless_owner(partitions_of(tree, ids.iter().copied()))?;
             self.fetch(tree, missing, &mut found).await?;
@@ -224,7 +229,6 @@ impl Parents {
             Reply::Done => self.ask(tree, owner, &ids, Lookup::Thorough).await?,
             reply => reply,
         };
-        tree.storage.metrics.parents_from_owners.inc_by(ids.len() as u64);
         Ancestries::of_reply(reply, &ids)
     }
 

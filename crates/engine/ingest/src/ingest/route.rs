@@ -87,9 +87,10 @@ impl Ingest {
         let note = |outcome| self.note(tree.key(partition), owner, command, outcome);
         match &result {
             Ok(_) => note(Outcome::Succeeded),
-            // One that names a parent is the fault of that one's owner, and a move would not help.
-            // guard late-parents-move-nothing: `parent: None, ` -> ``
-            Err(Error { code: Code::Unavailable, parent: None, .. }) => note(Outcome::Failed { began }),
+            // It has done its part. The parent's owner has not, so a move would not help.
+            // guard late-parents-move-nothing: `parent: Some(_)` -> `parent: Some(0)`
+            Err(Error { code: Code::Unavailable, parent: Some(_), .. }) => note(Outcome::Succeeded),
+            Err(Error { code: Code::Unavailable, .. }) => note(Outcome::Failed { began }),
             Err(_) => {}
         }
         result.map(|(value, tree)| Routed { value, owner: owner.url.clone(), tree })

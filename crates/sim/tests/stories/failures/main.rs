@@ -7,6 +7,7 @@ mod cut_off_compactors;
 mod fleets;
 mod hot_objects;
 mod last_resorts;
+mod late_owners;
 mod liveness;
 mod moves;
 mod slow_links;
