@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, pending};
+use futures::future::{join_all, pending, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use rootline_engine::{Evaluator, Node, Settings, Tables};
 use rootline_protocol::sql::{Column, Found, Hints, Scan, Table, Within, messages};
 use rootline_protocol::{Code, Event, NodeId, Payloads, Result};
-use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::model::Model;
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Dice, World};
+use rootline_sim::world::{Dice, Mishap, World};
+use rootline_sim::{Tree, persist};
 
 use crate::kit::*;
 
@@ -175,20 +175,20 @@ async fn assert_agrees(tree: &Tree, delay: f64) {
             let asked = asked.clone();
             async move {
                 wait(delay).await;
-                let rows = join_all(asked.0.iter().map(|scan| scanned(&tables, scan))).await;
-                let ancestors = join_all(asked.1.iter().map(|ids| tables.ancestors(ids.clone()))).await;
-                Ok(Some((rows, ancestors)))
+                let rows = try_join_all(asked.0.iter().map(|scan| scanned(&tables, scan))).await;
+                let ancestors = try_join_all(asked.1.iter().map(|ids| tables.ancestors(ids.clone()))).await;
+                Ok(Some((rows?, ancestors?)))
             }
         };
-        let (rows, ancestors) = evaluate(tree, ask).await.unwrap();
+        let (rows, ancestors) = persist(|| evaluate(tree, ask.clone())).await.unwrap();
         for (scan, rows) in scans.iter().zip(rows) {
-            assert_eq!(rows.unwrap(), walked(&model, &ids, scan), "{scan:?}");
+            assert_eq!(rows, walked(&model, &ids, scan), "{scan:?}");
         }
         for (ids, ancestors) in chosen.iter().zip(ancestors) {
             let nearest = |&id| {
                 upwards(&model, id).skip(1).find_map(|above| Some(ids.binary_search(&above).ok()? as u32))
             };
-            assert_eq!(ancestors.unwrap(), Vec::from_iter(ids.iter().map(nearest)), "{ids:?}");
+            assert_eq!(ancestors, Vec::from_iter(ids.iter().map(nearest)), "{ids:?}");
         }
     }
 }
@@ -233,6 +233,17 @@ fn tables_and_ancestors_agree_with_a_walk_in_logs_in_runs_in_the_archive_and_aft
             Ok(Some(tables.scan(events(Within::Under(removed))).await.err().map(|error| error.code)))
         };
         assert_eq!(evaluate(&tree, ask).await, Ok(Some(Code::Removed)));
+    });
+}
+
+#[test]
+fn a_store_that_fails_or_is_slow_costs_time_and_never_a_row() {
+    story(|world| async move {
+        let (tree, mut pens) = forest(&world).await;
+        grow(&tree, &mut pens, 40).await;
+        tree.cluster.restart("query-0").await;
+        world.store.faults.lock().rates = vec![(Mishap::Error, 0.03), (Mishap::SlowRequest, 0.01)];
+        assert_agrees(&tree, 0.0).await;
     });
 }
 
