@@ -1,8 +1,7 @@
 # SQL with windows along paths
 
-**State:** `crates/sql` answers queries on anything that implements its trait `Snapshot`. Only a tree in memory does, in
-its tests. No program links it. [What remains](#what-remains) lists the steps, and the first must come before any server
-takes a user's text.
+**State:** every ingest and query node answers SQL, in a child process, from a scan on that one node.
+[What remains](#what-remains) lists the next steps, of which the largest is to spread the scan.
 
 ## The problem
 
@@ -69,11 +68,70 @@ row that leaves the frame would be linear, but fails for `min` and is inexact fo
 linear on one path, but a tree can make it flip at every fork. On a path of 400,000, a frame of 100,000 took 127 ms
 against 83 ms for a sum without one.
 
-### A workspace of its own
+### A query runs in a child process
 
-Everyone builds with `--workspace`, so a member would put DataFusion into every build. It would also turn on
-`canonical_extension_types` in `arrow-schema` for all crates. It leaves `serde_json` without `preserve_order`. Its lock
-file began as a copy of the main one. `scripts/test` has a stage `sql`, which `--quick` leaves out.
+DataFusion counts the memory of joins, sorts, groups and windows, and yields between batches. It counts neither planning
+nor one call of a scalar function. In the node's own process these short queries ran past 8 s with a limit of 3 s, or
+aborted at 4 GB:
+
+- 40 `WITH` tables, each `SELECT x + x AS x` from the last, with a filter on `x` at the end
+- `nullif(coalesce(…, 1), 2)` nested 20 times, or `(… BETWEEN false AND true)` nested 40 times
+- `replace(…, 'x', 'xxxxxxxxxx')` nested 10 times
+
+Such a list is never whole, so the node starts `/proc/self/exe` for each query, and kills it when the query's future is
+dropped. The child has no environment, closes what it has inherited, and may open nothing more (`RLIMIT_NOFILE` is 0).
+
+| bound on its memory | verdict |
+|---|---|
+| A cgroup | Not built. A container or the hardened unit in deploy/ may not make one |
+| The parent watches its resident size | Not built. It overshoots by whatever is touched between two looks |
+| A counting allocator | Not built. It is unsafe code on every role's hot path |
+| `RLIMIT_AS` | Not built. The child has 1.8 GB of addresses with 18 MB of heap in use |
+| `RLIMIT_DATA`, set to what is mapped once the threads run, plus the budget | Built. mimalloc must be told not to map its arenas writable in advance |
+
+A failed allocation aborts, and the parent tells that from other aborts only by Rust's message on standard error.
+
+The budget comes from the queries' pool, which is 19.5% of a query node's `--memory`. One size would allow either few
+queries or only small ones. So a query begins with an eighth of the pool, and starts again on the same snapshot with half
+of it. It then does its first part twice. Growing the limit on request would avoid that, but only counted memory can ask.
+
+### A scan is one stream of nodes
+
+The plan was a part for each of an export's regions. The engine's shared scan already reads side by side, finds very rare
+kinds by index rows, and walks small subtrees. Parts would have lost the last two, so the parent gives one stream, and
+spreading belongs in that scan, where search and counts gain from it too.
+
+The stream carries nodes as they are stored, and the child makes the rows. Arrow from the parent would repeat a key for
+each event, which makes 64 MiB of one node. Each scan reads ahead by itself: with one allowance for a query, a join's
+paused side could hold all of it.
+
+### `seq` is exact only where a query can see it
+
+Digests and excerpts hold only a node's rare events, so they do not know an event's place among all. An exact `seq` needs
+the bodies of every block that has the kind. Yet each `OVER path` uses `seq`, and only for its order. So the plan is
+searched for any use of its value, and without one the scan numbers what it has. The search errs towards exact: a plan
+node that it does not know counts as a use.
+
+### Ancestors come from leaps
+
+`nearest.rs` reduces each block's head to ranges of ids that share their nearest chosen or outside ancestor, and follows
+those with path compression. With fewer chosen nodes than the tree has blocks, it reads only their blocks, and climbs the
+skiptree from where paths leave them. The threshold of 16 blocks for a climb is a guess, and was not measured.
+
+### A default feature of the one program
+
+A user's plain `cargo build --release` must have SQL, and everyday builds should not. Cargo cannot give both with the same
+commands: `--workspace` selects all that a plain build does, and features only add.
+
+| way | verdict |
+|---|---|
+| A second program for the child | `cargo install` and the files in deploy/ install one, and the two could differ in version |
+| A thin top package that tests leave out | `clippy --workspace` still checks DataFusion, and its features still reach `hashbrown` and Arrow in every build. Two packages would make a `rootline`, and `cargo install --path crates/cli` would give the wrong one |
+| A build script that runs cargo again in a release build | It compiles Arrow and tokio twice, and breaks packaging |
+| The default feature `sql`, and `--no-default-features` for everyday work | Built. With the flag, every package has exactly the features that it had before |
+
+`crates/sql` is a member whose content is behind a feature, so there is one lock file. In test builds DataFusion's
+packages are not optimised, which needs a line for each in `Cargo.toml`.
 
 ### Text is `Utf8`, and not `Utf8View`
 
@@ -94,6 +152,9 @@ most. Views were not measured.
   After a failure each subquery is parsed alone, and the error that lies furthest wins.
 - **`recursive_protection` is not enough.** Twenty nested subqueries overflowed a thread's 2 MiB, unoptimised, and so did
   one of the long texts in the tests. A query is now polled on a stack of 64 MiB, and its text has limits.
+- **`QUALIFY kind = 'crash'` was refused** unless it named a window itself, since DataFusion looks for the `SELECT`'s
+  windows after it has replaced them by columns. The guide's simplest recipe found that. It now gets a term that names one.
+- **The child had five open files, not three.** The shell that started the node had left two open. It now closes those.
 - **`CUBE` of 22 columns** did not end within a minute, and DataFusion ignores `TABLESAMPLE` in silence. Both are refused.
 
 ## How it is checked
@@ -102,25 +163,47 @@ most. Views were not measured.
 run 400 seeds, and 20,000 passed once. Three planted bugs, in the frame, the partitions and `subtree`, failed at seeds 27,
 0 and 0.
 
+The story `queries/sql.rs` compares the engine's scans and ancestors with a walk of the simulation's model: in the logs,
+in runs, in the archive, after a pruning, while later appends are merged in, and on a store that fails. Four planted bugs, in
+`seq`, the snapshot's border, the climb and the leaps, each failed it.
+
 ## What it adds to the build
 
-All on a machine of 32 cores whose load was between 40 and 230. CPU times are user and system.
+It brings 59 new packages. With `--no-default-features` it adds nothing.
 
-| | CPU time | size |
+| | time | size |
 |---|---|---|
-| dependencies, unoptimised, as the stage `sql` builds them | 6 min | |
-| clippy, from nothing | 3.5 min | 350 MB on disk |
-| an edit of the crate, and its tests linked, unoptimised | 25 to 35 s of wall time | |
-| dependencies and the crate, `--release` without LTO | 48 min | 1.2 GB on disk |
-| the crate and its tests alone, `--release` | 5 min | 129 MB, stripped |
+| the program, `--release` with LTO, from nothing, on 32 quiet cores | 319 s, and 112 CPU minutes | 306 MB, and 231 MB stripped |
+| the commit before, there | over 240 s, when it was cut off | 0.9.0 has 98 MB stripped |
+| DataFusion and all that it needs, `--release` without LTO, on a busy machine | 48 CPU minutes | |
+| the same, unoptimised | 6 CPU minutes | |
+| the same, clippy | 3.5 CPU minutes | |
+| a first test build with the feature, after one without | 24 CPU minutes, with the program itself | 322 MB |
 
-It needs 216 packages, of which 59 are new to the project. The rest, such as Arrow and tokio, would be shared, so the
-figures are upper bounds. 0.9.0's program has 98 MB, stripped. LTO was not tried. The main workspace optimises its
-dependencies even for tests, so there DataFusion would cost nearer 48 min than 6, unless its packages are exempted.
+The last row is large because DataFusion turns on features of `hashbrown` and Arrow, so much else is built again. `rootline
+--version` takes 9 to 10 ms. The whole of CI was not timed with it. It replaces a stage that built DataFusion apart.
 
-## A first timing
+## A timing end to end
 
-`cargo test --release timing -- --ignored --nocapture`: one thread, five runs, at a load of about 70. The campaign has 2M
+`python/benchmarks/sql.py` on 8 quiet cores: 2,023,349 nodes, 616 deep, warm, with a `--memory` of 4 GiB, so four threads in
+the child. These are the medians of three runs.
+
+| | ms | DuckDB on Parquet, ms |
+|---|---|---|
+| a text in all bodies | 52, 51, 61 | 5, 6, 6 |
+| faults by a JSON field | 85, 85, 91 | 14, 15, 16 |
+
+Both miss the target of 1.5 times. Nothing was profiled. The start of a process is about 10 ms of each. The campaign has
+few distinct bodies, which suits Parquet's dictionaries.
+
+Each run was then cut off after 75 s in the question along paths. I first suspected a deadlock of ours. On a busy machine,
+DuckDB's recursive query on the file did not end in 30 s, and took 0.27 s on a loaded table, which the script now uses. Ours
+took 1.0 to 3.4 s there, unoptimised, and gave as many rows. So **that question has no figure from an optimised build.**
+A window over all 2M events fits the 400 MiB.
+
+## A timing of the crate alone
+
+`cargo test --release --workspace --test sql timing -- --ignored --nocapture`: one thread, five runs, at a load of about 70. The campaign has 2M
 nodes with one event each: 10% faults, and 0.9% each of crashes, passes, snapshots and elections. The times include the
 test tree's own scan, and its `ancestors`, which passes over all nodes. They say nothing about the store, and DuckDB was
 not timed.
@@ -144,41 +227,15 @@ Nothing has been profiled.
 
 ## What remains
 
-1. **Bound what DataFusion does not count.** `Limits` covers joins, sorts, groups, windows and the answer, and the time
-   between two batches. It covers neither planning nor one call of a scalar function. Nine functions that make large
-   values are left out, and the text has limits, but these short queries still ran past 8 s with a limit of 3 s, or
-   aborted at 4 GB of address space:
-   - 40 `WITH` tables, each `SELECT x + x AS x` from the last, with a filter on `x` at the end
-   - `nullif(coalesce(…, 1), 2)` nested 20 times, or `(… BETWEEN false AND true)` nested 40 times
-   - `replace(…, 'x', 'xxxxxxxxxx')` nested 10 times
-
-   A join that repeats a long body through one batch is not counted either. A list of such cases will never be whole. Run
-   each query in a child process that has a limit on its memory, and is killed at its time limit or when its caller
-   leaves. `Snapshot`'s calls carry only plain data and Arrow, so they can cross a pipe. That also keeps a window's passes,
-   which yield only between calls, off the threads that serve paths.
-2. **Join the main workspace.** If that child is a program of its own, this crate can stay apart. Otherwise make it a
-   member behind a feature of the server, and keep it out of `crates/sim` and `--quick`. Until then, keep its version and
-   its Arrow equal to the main workspace's by hand.
-3. **Implement `Snapshot` in the engine,** beside `query/across/export.rs`:
-   - `parts` is `export_plan`, whose tokens already name a region or a small subtree. `path_to` is one part, read as a path.
-   - `read` is `Scan::run`, with a `Selector` of the kinds and `Wanted::Under`. `committed` is `Hits::stamps`.
-   - `seq` counts the events that the selector drops too. Check that `Hits` and excerpts can give that.
-   - `ancestors` is new. For few ids use the skiptree, as `precursors.rs` does. For many, reduce each part to its entries
-     and its selected nodes, side by side, as pruning's first step does, and join the reductions.
-   - On a pruned tree, give `removed` or mark the answer as thinned. Errors come back whole as `Error::Snapshot`.
-4. **Serve it:** the route with the read right, the fair queue, and `Limits::memory` from `--memory`. `Invalid`, `Memory`
-   and `Time` are not retryable. An `Answer` is whole and in memory, and is no longer counted once it is returned. Ids
-   pass 2^53, so JSON needs the same care as elsewhere. Then the command, both clients, and the page's box.
-5. **Push more down.** Only kinds and columns reach the scan. Still to come: a text in `body`, `committed`, `time`, `key`,
-   `id = …`, and `count(*)` by kind from the stored totals. A scan has no statistics, so a join holds its left side,
-   however large.
-6. **Spread it.** A `read` that asks another node, and tries a third if that fails, needs no change here, as long as it
-   gives no row twice. Sending the filter and a partial aggregate with the part needs `datafusion-proto`, or the query's
-   text. A reader now takes every nth part, and should take the next free one.
-7. **Shrink the window.** It runs on one thread, and reserves 128 bytes for a row, an estimate, beside two copies of its
+1. **Spread the scan** over the query nodes, inside the engine's shared scan, and move search, counts, outcomes and
+   `preceded_by` onto it. `Found` is plain bytes, and a scan is a `Scan` and a cut, so both can travel. To send a filter and
+   a partial aggregate too, use `Snapshot::parts`, of which the child now has one, and `datafusion-proto` or the query's text.
+2. **Push more down.** Kinds, columns, ids and a text in `body` reach the scan. Still to come: `committed`, `time`, `key`,
+   and `count(*)` by kind from the stored totals. A scan has no statistics, so a join holds its left side, however large.
+   `under` a large subtree reads the kinds' events everywhere before it sifts them.
+3. **Shrink the window.** It runs on one thread, and reserves 128 bytes for a row, an estimate, beside two copies of its
    operands. So 100M faults need over 12 GB. `array_agg` builds a list for every row, even if a filter then keeps only crashes.
-8. **Errors without a place:** a value that fails a cast, wrong arguments to a function that the text calls twice, and a
+4. **Errors without a place:** a value that fails a cast, wrong arguments to a function that the text calls twice, and a
    table's name in single quotes. The limits on expressions, `SELECT`s and `CUBE` name the query's start.
-9. **Write the guide,** whose recipes CI runs, and use SQL in the tutorial. It should say that `body->>'ms' > 2000` fails
-   on `2.5` unless it is cast to `double`. Add SQL to `rootline chaos`, and move search, counts, outcomes and `preceded_by`
-   onto the shared scan.
+5. **Add SQL to `rootline chaos`,** and to the simulation's random seeds.
+6. **Profile and measure:** the rest of `python/benchmarks/sql.py`, a cold node, a tree of a billion nodes, and the main job's p99 beside a query.

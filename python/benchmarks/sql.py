@@ -1,4 +1,4 @@
-"""Times the recipes of docs/guides/sql.md on a warm node, and three questions in DuckDB on a Parquet file.
+"""Times the recipes of docs/guides/sql.md on a warm node, and three questions in DuckDB on a local copy.
 
     taskset -c 0-7 python/.venv/bin/python python/benchmarks/sql.py target/release/rootline
 
@@ -33,8 +33,8 @@ COMPARED = {
     "along paths": (
         RECIPES["Crashes after a snapshot, with no election between"],
         """WITH RECURSIVE below(id, kind) AS (
-            SELECT id, kind FROM events WHERE kind = 'snapshot' UNION ALL
-            SELECT e.id, e.kind FROM events e JOIN below ON e.parent = below.id
+            SELECT id, kind FROM loaded WHERE kind = 'snapshot' UNION ALL
+            SELECT e.id, e.kind FROM loaded e JOIN below ON e.parent = below.id
             WHERE e.kind NOT IN ('snapshot', 'election'))
         SELECT id FROM below WHERE kind = 'crash'""",
     ),
@@ -76,6 +76,8 @@ def measure(tree: rootline.Tree, runs: int, file: Path) -> None:
     db.execute(f"""COPY (SELECT id, parent, depth, e.kind, decode(e.body) AS body
         FROM (SELECT *, unnest(events) AS e FROM nodes)) TO '{file}'""")
     db.execute(f"CREATE VIEW events AS FROM '{file}'")
+    # On the file itself, the recursive query is over a hundred times slower.
+    db.execute("CREATE TABLE loaded AS FROM events")
 
     def in_duckdb(query: str) -> list[tuple[object, ...]]:
         return db.execute(query).fetchall()

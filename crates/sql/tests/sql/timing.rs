@@ -1,4 +1,4 @@
-//! `cargo test --release timing -- --ignored --nocapture`
+//! `cargo test --release --workspace --test sql timing -- --ignored --nocapture`
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
