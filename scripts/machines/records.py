@@ -92,7 +92,7 @@ def read_roles(folders: list[Path]) -> dict[str, list[Machine]]:
     roles = defaultdict(list)
     for folder in folders:
         for path in sorted(folder.rglob("*.samples.gz")):
-            machine = Machine(str(path.parent.relative_to(folder)), path.parent, read_samples(path))
+            machine = Machine("/".join(path.resolve().parts[-3:-1]), path.parent, read_samples(path))
             roles[path.name.partition(".")[0]].append(machine)
     return dict(sorted(roles.items()))
 
@@ -100,7 +100,7 @@ def read_roles(folders: list[Path]) -> dict[str, list[Machine]]:
 def short(value: float | None) -> str:
     if value is None:
         return "-"
-    for unit, suffix in [(1e9, "G"), (1e6, "M"), (1e3, "k")]:
+    for unit, suffix in [(1e12, "T"), (1e9, "G"), (1e6, "M"), (1e3, "k")]:
         if abs(value) >= unit:
             return f"{value / unit:.3g}{suffix}"
     return f"{value:.3g}"

@@ -219,7 +219,13 @@ def print_phase(phase: dict[str, Any], roles: Roles, link_mb_per_s: float) -> No
     roles = {role: machines for role, machines in running.items() if machines}
     if "catching_up" in figures:
         print_finishes(roles, Span(span.start, span.end + figures["catching_up"]["seconds"]))
-    print_shares(roles, span, link_mb_per_s)
+    if phase["measured_unix_s"]:
+        print_shares(roles, span, link_mb_per_s)
+    else:
+        ends = {path.machine: path.span.end for path in sorted(paths, key=lambda path: path.span.end)}
+        took = [percentile(ends.values(), share) - span.start for share in HALF_TO_LAST]
+        print_table("When the query nodes had finished.", ["half, s", "90%", "last"], [took])
+        print_shares(roles, Span(span.start, span.start + took[1]), link_mb_per_s)
     print_commits(roles.get("ingest", []), span)
     print_jobs(roles.get("ingest", []) + roles.get("compact", []), span)
     print_levels(roles.get("compact", []), span)
