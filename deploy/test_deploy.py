@@ -175,6 +175,26 @@ def test_systemd_accepts_the_unit_and_its_command_serves(
     wait_for(200, f"{url_of(node)}/healthz", secrets / "ca.crt")
 
 
+def test_systemd_accepts_the_agents_unit_and_its_command_listens(start: Start, tmp_path: Path) -> None:
+    unit = (HERE / "rootline-agent@.service").read_text().replace("/usr/local/bin/rootline", str(ROOTLINE))
+    (tmp_path / "rootline-agent@t.service").write_text(unit)
+    assert (
+        "rootline-agent@"
+        not in run("systemd-analyze", "verify", tmp_path / "rootline-agent@t.service").stderr
+    )
+
+    settings = dict(line.split("=", 1) for line in unit.replace("%i", "t").splitlines() if "=" in line)
+    command = settings["ExecStart"].replace(f"/var/lib/{settings['StateDirectory']}", "spool")
+    command = command.replace(f"/run/{settings['RuntimeDirectory']}/", "")
+    assert command.endswith("--spool spool --socket agent.sock")
+    agent = start(*shlex.split(command), cwd=tmp_path, ROOTLINE_URL=f"http://127.0.0.1:{free_port()}")
+    deadline = time.monotonic() + GIVE_UP_S
+    while not (tmp_path / "agent.sock").is_socket():
+        assert agent.poll() is None
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
 def test_an_api_server_accepts_the_manifests_as_restricted_pods(
     start: Start, secrets: Path, manifests: list[dict]
 ) -> None:

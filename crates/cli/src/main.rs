@@ -39,6 +39,8 @@ enum Command {
     Demo(Connected<demo::Args>),
     /// Run a local cluster until interrupted
     Up(up::Args),
+    /// Save the lines that a machine's workers write to a socket or a pipe, through a spool on disk
+    Agent(Connected<rootline_agent::Args>),
     /// Add the nodes of an edge list or an export that the tree lacks
     Import(Connected<commands::import::Args>),
     /// Write a whole tree or a subtree to a file, for DuckDB, Polars or `import`
@@ -114,6 +116,10 @@ impl Command {
         match self {
             Command::Demo(command) => demo::run(command, leading).await,
             Command::Up(args) => up::run(args).await,
+            Command::Agent(command) => {
+                let stop = exit::interruption()?;
+                command.run(leading, async |client, args| rootline_agent::run(client, args, stop).await).await
+            }
             Command::Import(command) => command.run(leading, commands::import::run).await,
             Command::Path(command) => command.run(leading, path::run).await,
             Command::Search(command) => command.run(leading, find::search).await,
@@ -170,7 +176,7 @@ fn main() -> ExitCode {
         args.prepare_process(&mut runtime);
         allocator::fit_to(args.memory(), args.role);
     }
-    if let Command::Import(_) = &command {
+    if let Command::Import(_) | Command::Agent(_) = &command {
         // It needs no more, and each thread's stack counts against a limit on memory.
         runtime.worker_threads(2);
     }

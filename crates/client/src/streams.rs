@@ -88,6 +88,16 @@ impl Client {
         self.append_to(tree.into(), batch, true).await
     }
 
+    /// The same, where only a receipt from this incarnation of the tree counts.
+    pub async fn append_in(
+        &self,
+        tree: &str,
+        incarnation: Incarnation,
+        batch: &EncodedBatch,
+    ) -> Result<Appended> {
+        self.append_to(Destination { incarnation: Some(incarnation), ..tree.into() }, batch, true).await
+    }
+
     /// Ends a stream for good, and returns its first id that is not saved.
     pub async fn seal(&self, tree: &str, first_id: NodeId) -> Result<NodeId> {
         self.seal_in(tree.into(), first_id).await

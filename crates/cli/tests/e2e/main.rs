@@ -3,6 +3,7 @@
 //! With `ROOTLINE_TEST_MINIO` set to MinIO's executable, the tests that use `on_each_store` also run on MinIO.
 
 mod across;
+mod agent;
 mod appends;
 mod births;
 mod bugs;

@@ -1,0 +1,286 @@
+//! The log of what the agent has taken, in files that are called segments.
+//!
+//! A segment is removed once its numbered nodes are saved, and none of its nodes is still parked. It also stays while
+//! it ends the parking of a node whose own segment is still there, or a restart would park that node again.
+
+mod reader;
+pub mod record;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirBuilder, File, OpenOptions, TryLockError};
+use std::io;
+use std::ops::Range;
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use rustc_hash::FxHashMap;
+
+pub use self::reader::{Numbered, Reader};
+use self::record::{Entry, HEADER_BYTES};
+use crate::note;
+
+const SEGMENT_BYTES: u64 = 8 << 20;
+
+/// Makes the folder, and keeps other agents out until the file is dropped or the process ends.
+pub fn lock(folder: &Path) -> Result<File> {
+    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    folder.canonicalize()?.parent().map_or(Ok(()), sync_folder)?;
+    let file = open_file(&folder.join("lock"))?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => bail!("another agent is using it"),
+        Err(TryLockError::Error(error)) => Err(error.into()),
+    }
+}
+
+pub fn open_file(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(false).mode(0o600).open(path)
+}
+
+pub fn sync_folder(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
+
+pub fn has_segments(folder: &Path) -> io::Result<bool> {
+    Ok(!list(folder)?.is_empty())
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Name {
+    index: u64,
+    /// The number of its first numbered node.
+    first: u64,
+}
+
+impl Name {
+    fn path(self, folder: &Path) -> PathBuf {
+        folder.join(format!("{:010}-{}.spool", self.index, self.first))
+    }
+
+    fn parse(name: &str) -> Option<Name> {
+        let (index, first) = name.strip_suffix(".spool")?.split_once('-')?;
+        Some(Name { index: index.parse().ok()?, first: first.parse().ok()? })
+    }
+}
+
+fn list(folder: &Path) -> io::Result<BTreeSet<Name>> {
+    let files = fs::read_dir(folder)?.collect::<io::Result<Vec<_>>>()?;
+    Ok(files.iter().filter_map(|file| Name::parse(file.file_name().to_str()?)).collect())
+}
+
+#[derive(Default)]
+struct Segment {
+    numbers: Range<u64>,
+    bytes: u64,
+    parked: usize,
+    /// The segments whose parked nodes this one has numbered, refused or repeated.
+    supersedes: BTreeSet<u64>,
+}
+
+#[derive(Default)]
+struct Segments {
+    by_index: BTreeMap<u64, Segment>,
+    /// The segment of each parked node, by its ticket.
+    homes: FxHashMap<u64, u64>,
+}
+
+/// An entry's ticket, and whether its node is parked after it.
+fn parking(entry: &Entry) -> Option<(u64, bool)> {
+    match *entry {
+        Entry::Numbered { ticket, .. } => ticket.map(|ticket| (ticket, false)),
+        Entry::Parked { ticket, .. } => Some((ticket, true)),
+        Entry::Refused { ticket } => Some((ticket, false)),
+    }
+}
+
+impl Segments {
+    fn last(&mut self) -> (u64, &mut Segment) {
+        self.by_index.iter_mut().next_back().map(|(&index, last)| (index, last)).expect("the last one stays")
+    }
+
+    fn add(&mut self, Name { index, first }: Name) {
+        self.by_index.insert(index, Segment { numbers: first..first, ..Segment::default() });
+    }
+
+    /// Notes a synced entry of the last segment.
+    fn note_parking(&mut self, (ticket, is_parked): (u64, bool)) {
+        let (index, last) = self.last();
+        last.parked += usize::from(is_parked);
+        if let Some(home) =
+            if is_parked { self.homes.insert(ticket, index) } else { self.homes.remove(&ticket) }
+        {
+            self.by_index.get_mut(&home).expect("it had a parked node").parked -= 1;
+            self.last().1.supersedes.extend((home != index).then_some(home));
+        }
+    }
+}
+
+pub struct Spool {
+    folder: PathBuf,
+    segments: Segments,
+    segment_bytes: u64,
+    /// Of all segments.
+    bytes: u64,
+    last: File,
+    /// The segment that was to follow `last`. It may exist, so nothing more goes into `last`.
+    successor: Option<Name>,
+    /// The record that the next commit writes.
+    pending: Vec<u8>,
+    pending_parkings: Vec<(u64, bool)>,
+    /// The nodes below this number are synced.
+    pub synced: u64,
+    pub next_number: u64,
+}
+
+impl Spool {
+    /// Shows `replay` each entry, with the number that is next.
+    pub fn open(folder: &Path, limit: u64, mut replay: impl FnMut(u64, &Entry)) -> Result<Spool> {
+        let mut names = list(folder)?;
+        if names.is_empty() {
+            names.insert(Name { index: 0, first: 0 });
+        }
+        let (mut segments, mut last) = (Segments::default(), None);
+        for &name in &names {
+            let path = name.path(folder);
+            let file = open_file(&path)?;
+            let bytes = fs::read(&path).with_context(|| path.display().to_string())?;
+            segments.add(name);
+            let (mut rest, mut number) = (&bytes[..], name.first);
+            while let Some(mut body) = record::body(rest) {
+                rest = &rest[HEADER_BYTES + body.len()..];
+                while !body.is_empty() {
+                    let entry = record::take_entry(&mut body)?;
+                    replay(number, &entry);
+                    number += u64::from(matches!(entry, Entry::Numbered { .. }));
+                    parking(&entry).into_iter().for_each(|parking| segments.note_parking(parking));
+                }
+            }
+            let whole = (bytes.len() - rest.len()) as u64;
+            if !rest.is_empty() {
+                ensure!(
+                    names.last() == Some(&name) && !record::has_whole(rest),
+                    "{} is damaged at byte {whole}, and nothing was changed",
+                    path.display()
+                );
+                note(format_args!(
+                    "the spool's last record is torn, so its {} bytes are dropped",
+                    rest.len()
+                ));
+                file.set_len(whole)?;
+            }
+            let segment = segments.last().1;
+            (segment.bytes, segment.numbers.end, last) = (whole, number, Some(file));
+        }
+        let last = last.expect("there is a name");
+        // A killed agent may have left its last record unsynced.
+        last.sync_all()?;
+        sync_folder(folder)?;
+        let synced = segments.last().1.numbers.end;
+        Ok(Spool {
+            folder: folder.into(),
+            bytes: segments.by_index.values().map(|segment| segment.bytes).sum(),
+            segments,
+            segment_bytes: SEGMENT_BYTES.min(limit / 8),
+            last,
+            successor: None,
+            pending: vec![0; HEADER_BYTES],
+            pending_parkings: Vec::new(),
+            synced,
+            next_number: synced,
+        })
+    }
+
+    /// The latest numbers that are here without a gap. Earlier ones were saved, or their segments would be here too.
+    pub fn numbers(&self) -> Range<u64> {
+        let join = |later: u64, segment: &Segment| {
+            if segment.numbers.end == later { segment.numbers.start } else { later }
+        };
+        self.segments.by_index.values().rev().fold(self.synced, join)..self.synced
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes + self.pending_bytes() as u64
+    }
+
+    pub fn pending_bytes(&self) -> usize {
+        self.pending.len() - HEADER_BYTES
+    }
+
+    pub fn push(&mut self, entry: &Entry) {
+        postcard::to_io(entry, &mut self.pending).expect("a vector takes all");
+        self.pending_parkings.extend(parking(entry));
+        self.next_number += u64::from(matches!(entry, Entry::Numbered { .. }));
+    }
+
+    /// Syncs what was pushed. After an error all of it is written again, since a failed sync may forget its pages.
+    pub fn commit(&mut self) -> io::Result<()> {
+        if self.pending_bytes() == 0 {
+            return Ok(());
+        }
+        if self.successor.is_some() || self.segments.last().1.bytes >= self.segment_bytes {
+            self.begin_segment()?;
+        }
+        record::seal(&mut self.pending);
+        let segment = self.segments.last().1;
+        if let Err(error) =
+            self.last.write_all_at(&self.pending, segment.bytes).and_then(|()| self.last.sync_data())
+        {
+            self.last.set_len(segment.bytes).ok();
+            return Err(error);
+        }
+        segment.bytes += self.pending.len() as u64;
+        self.bytes += self.pending.len() as u64;
+        (segment.numbers.end, self.synced) = (self.next_number, self.next_number);
+        self.pending_parkings.drain(..).for_each(|parking| self.segments.note_parking(parking));
+        self.pending.truncate(HEADER_BYTES);
+        self.pending.shrink_to(SEGMENT_BYTES as usize);
+        Ok(())
+    }
+
+    /// Lets the last segment be removed in its turn.
+    pub fn begin_segment(&mut self) -> io::Result<()> {
+        let (index, last) = self.segments.last();
+        if last.bytes == 0 {
+            return Ok(());
+        }
+        self.last.set_len(last.bytes)?;
+        self.last.sync_all()?;
+        let name = *self.successor.insert(Name { index: index + 1, first: self.synced });
+        let file = open_file(&name.path(&self.folder))?;
+        sync_folder(&self.folder)?;
+        (self.last, self.successor) = (file, None);
+        self.segments.add(name);
+        Ok(())
+    }
+
+    fn saved_segments(&self, saved: u64) -> impl Iterator<Item = (&u64, &Segment)> {
+        let closed = self.segments.by_index.iter().take(self.segments.by_index.len() - 1);
+        closed.take_while(move |(_, segment)| segment.numbers.end <= saved)
+    }
+
+    /// Removes the segments that are no longer needed, each after a call of `before`.
+    pub fn trim(&mut self, saved: u64, mut before: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        for index in Vec::from_iter(self.saved_segments(saved).map(|(&index, _)| index)) {
+            let (all, segment) = (&self.segments.by_index, &self.segments.by_index[&index]);
+            if segment.parked == 0 && !segment.supersedes.iter().any(|older| all.contains_key(older)) {
+                before()?;
+                match fs::remove_file(Name { index, first: segment.numbers.start }.path(&self.folder)) {
+                    Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                    _ => sync_folder(&self.folder)?,
+                }
+                self.bytes -= segment.bytes;
+                self.segments.by_index.remove(&index);
+            }
+        }
+        Ok(())
+    }
+
+    /// The parked nodes that keep saved segments of more than `bytes` here. Pushing them again frees those.
+    pub fn tickets_that_keep(&self, saved: u64, bytes: u64) -> Vec<u64> {
+        let (kept, last) =
+            self.saved_segments(saved).fold((0, 0), |(sum, _), (&index, it)| (sum + it.bytes, index));
+        let homes = (kept > bytes).then_some(&self.segments.homes).into_iter().flatten();
+        homes.filter(|&(_, &home)| home <= last).map(|(&ticket, _)| ticket).collect()
+    }
+}

@@ -1,0 +1,156 @@
+//! Parents by key, repeats, and lines that are refused.
+
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+
+#[tokio::test]
+async fn a_pipe_is_saved_in_any_order_and_only_once() {
+    let world = world().await;
+    let mut lines = chain("a", 500, 10);
+    lines.reverse();
+    lines.push(json!({"key": "é\n\"", "parent_key": "a-7", "events": [{"kind": "raw", "time": -5, "body_base64": "/wA="}]}));
+    for _ in 0..2 {
+        let input =
+            format!("\u{feff}{}\r\n{{\"wait\": \"spooled\"}}\n{{\"wait\": \"saved\"}}", text_of(&lines));
+        let ended = pipe(&world, input, &[]).await;
+        assert_eq!(
+            (ended.code, &*ended.stdout),
+            (Some(0), &*"{\"ok\": true}\n".repeat(2)),
+            "{}",
+            ended.stderr
+        );
+        assert_tree(&world, &lines).await;
+    }
+    let ended = pipe(&world, "{\"key\": \"cut\", \"parent_k", &[]).await;
+    assert!(ended.code == Some(1) && ended.stderr.contains("line 1 is cut off"), "{}", ended.stderr);
+    assert_eq!(refused(&world.dir.path().join("piped"))[0]["line"], "{\"key\": \"cut\", \"parent_k");
+}
+
+#[tokio::test]
+async fn parents_are_found_across_connections_restarts_and_machines() {
+    let world = world().await;
+    let mut here = Agent::start(&world, "here", &["--window", "4"]).await;
+    let there = Agent::start(&world, "there", &[]).await;
+    assert_eq!(fs::metadata(&here.socket).unwrap().permissions().mode() & 0o777, 0o600);
+    let early = [line("grandchild", Some("child")), line("child", Some("a-3"))];
+    let mut remote = there.worker().await;
+    remote.send(&early, "spooled").await;
+    assert_eq!(there.metric("taken_nodes_total").await, 2);
+    there.until("waiting_nodes", 2).await;
+    let trunk = chain("a", 20, 1);
+    here.worker().await.send(&trunk, "spooled").await;
+    assert_eq!(here.end(Signal::SIGTERM).await, Some(0));
+    here.run().await;
+    let late = [line("b", Some("a-19")), line("c", Some("a-0")), line("d", Some("grandchild"))];
+    here.worker().await.send(&late, "saved").await;
+    remote.send(&[], "saved").await;
+    assert_tree(&world, &[&early[..], &trunk, &late].concat()).await;
+}
+
+#[tokio::test]
+async fn each_refusal_fails_its_own_workers_next_wait_and_is_kept() {
+    let world = world().await;
+    let mut agent = Agent::start(&world, "spool", &["--parent-wait", "1s"]).await;
+    let (mut worker, mut other) = (agent.worker().await, agent.worker().await);
+    let mut saved = vec![line("root", None), line("twin", None), line("twin", None)];
+    worker.send(&saved[..1], "saved").await;
+    let first = world.http().open("t").await;
+    let twin =
+        |id: u64| json!({"id": id.to_string(), "parent": null, "key": "twin", "events": saved[1]["events"]});
+    world.http().append("t", &[twin(first), twin(first + 1)]).await.assert_ok();
+
+    let long_body =
+        json!({"key": "k", "events": [{"kind": "log", "body": "x".repeat((4 << 20) + 1)}]}).to_string();
+    let long_key = json!({"parent_key": "x".repeat(1025)}).to_string();
+    let (deep, huge) = (format!("{{\"events\": {}", "[".repeat(100_000)), vec![b'x'; 33 << 20]);
+    let cases: [(&[u8], &str); 18] = [
+        (b"hello", "not a JSON object"),
+        (b"\xff\0", "not UTF-8"),
+        (b"{}", "needs \"key\""),
+        (br#"{"key": "k", "parent": "root"}"#, "unknown field `parent`"),
+        (br#"{"key": "k", "key": "l"}"#, "duplicate field"),
+        (br#"{"key": "k", "wait": "saved"}"#, "a line of its own"),
+        (br#"{"wait": "soon"}"#, "`spooled` or `saved`"),
+        (br#"{"key": "k", "events": [{"kind": "a,b", "body": ""}]}"#, "has a comma"),
+        (br#"{"key": "k", "events": [{"kind": "log"}]}"#, "needs either"),
+        (br#"{"key": "k", "parent_key": "k"}"#, "its own parent"),
+        (long_body.as_bytes(), "at most 4194304 bytes"),
+        (long_key.as_bytes(), "at most 1024 bytes"),
+        (deep.as_bytes(), "malformed"),
+        (&huge, "over 32 MiB"),
+        (br#"{"key": "root"}"#, "already names a node"),
+        (br#"{"key": "k", "parent_key": "twin"}"#, "names 2 nodes"),
+        (br#"{"key": "k", "parent_key": "nobody"}"#, "has not come within 1s"),
+        (b"{\"key\": \"p\", \"parent_key\": \"q\"}\n{\"key\": \"q\", \"parent_key\": \"p\"}", "circle"),
+    ];
+    for (number, (bytes, cause)) in cases.into_iter().enumerate() {
+        let good =
+            [line(&format!("mine-{number}"), Some("root")), line(&format!("other-{number}"), Some("root"))];
+        worker.write([bytes, b"\n"].concat()).await;
+        other.send(&good[1..], "saved").await;
+        worker.fails(&good[..1], cause).await;
+        assert!(refused(&agent.spool)[number]["error"].as_str().unwrap().contains(cause));
+        saved.extend(good);
+    }
+    let kept = refused(&agent.spool);
+    assert_eq!(
+        (kept.len(), &kept[0]["line"], &kept[1]["line_base64"]),
+        (19, &json!("hello"), &json!("/wA="))
+    );
+    let largest = json!({"kind": "log", "time": 1, "body": "\u{1}".repeat(4 << 20)});
+    saved.push(json!({"key": "k", "parent_key": "root", "events": [largest]}));
+    worker.send(&saved[saved.len() - 1..], "saved").await;
+    assert_tree(&world, &saved).await;
+    assert_eq!(agent.end(Signal::SIGTERM).await, Some(0), "every refusal was reported");
+}
+
+#[tokio::test]
+async fn a_worker_that_dies_in_mid_line_fails_the_exit_status_even_after_a_kill() {
+    let world = world().await;
+    let mut agent = Agent::start(&world, "spool", &[]).await;
+    agent.worker().await.write(format!("{}\n{{\"key\": \"b", line("a", None))).await;
+    agent.until("refused_lines_total", 1).await;
+    agent.worker().await.send(&[line("c", Some("a"))], "saved").await;
+    agent.end(Signal::SIGKILL).await;
+    for status in [1, 0] {
+        agent.run().await;
+        assert_eq!(agent.end(Signal::SIGTERM).await, Some(status), "{}", agent.log());
+    }
+    assert_eq!(refused(&agent.spool)[0]["line"], "{\"key\": \"b");
+    assert_tree(&world, &[line("a", None), line("c", Some("a"))]).await;
+}
+
+#[tokio::test]
+async fn a_closed_tree_refuses_exactly_what_it_lacks() {
+    let world = world().await;
+    let mut agent = Agent::start(&world, "spool", &[]).await;
+    let (mut worker, lines) = (agent.worker().await, chain("a", 9, 1));
+    worker.send(&lines[..3], "saved").await;
+    world.program().ok(&["close", "t"]).await;
+    worker.fails(&lines[3..5], "closed").await;
+    worker.fails(&lines[3..4], "closed").await;
+    agent.end(Signal::SIGKILL).await;
+    agent.run().await;
+    agent.worker().await.send(&lines[..3], "saved").await;
+    agent.worker().await.fails(&lines[4..6], "closed").await;
+    let kept = refused(&agent.spool)
+        .into_iter()
+        .map(|kept| serde_json::from_str(kept["line"].as_str().unwrap()).unwrap());
+    assert_eq!(kept.collect::<Vec<Value>>(), [3, 4, 3, 4, 5].map(|number| lines[number].clone()));
+    assert_tree(&world, &lines[..3]).await;
+}
+
+#[tokio::test]
+async fn a_worker_whose_parent_never_comes_holds_up_no_other() {
+    let world = world().await;
+    let agent = Agent::start(&world, "spool", &["--spool-size", "16MiB", "--parent-wait", "1h"]).await;
+    let (mut stuck, mut other) = (agent.worker().await, agent.worker().await);
+    let (orphans, others) = (chain("a", 3000, 10_000), chain("b", 4000, 10_000));
+    tokio::join!(stuck.send(&orphans[1..], "saved"), async {
+        agent.until("blocked_connections", 1).await;
+        other.send(&others, "saved").await;
+        other.send(&orphans[..1], "saved").await;
+    });
+    assert_tree(&world, &[orphans, others].concat()).await;
+}

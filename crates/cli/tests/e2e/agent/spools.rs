@@ -1,0 +1,152 @@
+//! The spool: full, torn, damaged, shared, or of a tree that has changed.
+
+use super::*;
+
+fn last_segment(spool: &Path) -> PathBuf {
+    let paths = fs::read_dir(spool).unwrap().map(|file| file.unwrap().path());
+    paths.filter(|path| path.extension().is_some_and(|it| it == "spool")).max().unwrap()
+}
+
+#[tokio::test]
+async fn a_full_spool_blocks_its_writers_until_the_outage_ends() {
+    let mut world = world().await;
+    begin_outage(&mut world).await;
+    let mut agent = Agent::start(&world, "spool", &["--spool-size", "1MiB"]).await;
+    let (mut worker, lines) = (agent.worker().await, chain("a", 8000, 1000));
+    tokio::join!(worker.send(&lines, "saved"), async {
+        agent.until("spool_full", 1).await;
+        eventually("it says so", async || agent.log().contains("the spool is full")).await;
+        assert!(agent.metric("spool_bytes").await < 3 << 19 && agent.metric("backlog_nodes").await > 900);
+        assert_eq!(agent.metric("cluster_failing").await, 1);
+        end_outage(&mut world).await;
+    });
+    // Their segments are gone, but their keys are not.
+    agent.end(Signal::SIGKILL).await;
+    agent.run().await;
+    agent.worker().await.send(&lines, "saved").await;
+    assert_eq!(agent.metric("repeated_lines_total").await, 8000);
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn a_disk_that_has_filled_in_an_outage_empties_by_itself() {
+    let mut world = world().await;
+    let mut agent = Agent::new(&world, "spool", &["--window", "10000"]).on_faulty_disk().await;
+    agent.set_disk_size(6 << 20);
+    begin_outage(&mut world).await;
+    let lines = [vec![line("waits", Some("a-0"))], chain("a", 3000, 5000)].concat();
+    let mut worker = agent.worker().await;
+    tokio::select! {
+        () = worker.send(&lines, "spooled") => panic!("they do not fit"),
+        () = agent.until("spool_full", 1) => {}
+    }
+    eventually("it says so", async || agent.log().contains("No space left")).await;
+    agent.end(Signal::SIGKILL).await;
+    agent.set_disk_size(
+        fs::read_dir(&agent.spool).unwrap().map(|file| file.unwrap().metadata().unwrap().len()).sum(),
+    );
+    agent.run().await;
+    end_outage(&mut world).await;
+    agent.worker().await.send(&lines, "saved").await;
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn a_torn_last_record_is_dropped_and_other_damage_stops_the_agent() {
+    let mut world = world().await;
+    begin_outage(&mut world).await;
+    let mut agent = Agent::start(&world, "piped", &[]).await;
+    let (mut worker, lines) = (agent.worker().await, chain("a", 3, 1));
+    worker.send(&lines[..1], "spooled").await;
+    let first_record = fs::metadata(last_segment(&agent.spool)).unwrap().len() as usize;
+    worker.send(&lines[1..2], "spooled").await;
+    assert_eq!(agent.end(Signal::SIGTERM).await, Some(75), "{}", agent.log());
+    end_outage(&mut world).await;
+    let path = last_segment(&agent.spool);
+    let whole = fs::read(&path).unwrap();
+    for place in 0..first_record {
+        let mut damaged = whole.clone();
+        damaged[place] ^= 1;
+        fs::write(&path, &damaged).unwrap();
+        let ended = pipe(&world, "", &[]).await;
+        assert!(ended.code == Some(1) && ended.stderr.contains("is damaged at byte 0"), "{}", ended.stderr);
+        assert_eq!(fs::read(&path).unwrap(), damaged);
+    }
+    for length in first_record..whole.len() {
+        fs::write(&path, [&whole[..length], &vec![0; length % 2 * 100]].concat()).unwrap();
+        assert_eq!(pipe(&world, "", &[]).await.code, Some(0));
+    }
+    assert_tree(&world, &lines[..1]).await;
+    assert_eq!(pipe(&world, text_of(&lines), &[]).await.code, Some(0));
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn a_spool_and_a_socket_belong_to_one_agent_and_one_tree() {
+    let world = world().await;
+    let (mut agent, program) = (Agent::start(&world, "spool", &[]).await, world.program());
+    world.write("file", "mine");
+    program.fails(&["agent", "t", "--spool", "spool"], 1, &["another agent"]).await;
+    program.fails(&["agent", "t", "--spool", "other", "--socket", "spool.sock"], 1, &["listens on it"]).await;
+    program
+        .fails(&["agent", "t", "--spool", "other", "--socket", "file"], 1, &["a file is in its place"])
+        .await;
+    let mut worker = agent.worker().await;
+    worker.send(&[line("a", None)], "saved").await;
+    program.ok(&["drop", "t", "--yes"]).await;
+    world.http().open("t").await;
+    worker.fails(&[line("b", Some("a"))], "belongs to an earlier tree").await;
+    agent.end(Signal::SIGKILL).await;
+    program.fails(&["agent", "u", "--spool", "spool"], 1, &["belongs to the tree t"]).await;
+    program.fails(&["agent", "t", "--spool", "spool", "--window", "9"], 1, &["--window 2000000"]).await;
+    program.fails(&["agent", "t", "--spool", "spool"], 1, &["belongs to an earlier tree"]).await;
+    assert_tree(&world, &[]).await;
+}
+
+#[tokio::test]
+async fn after_a_restore_only_the_children_of_lost_nodes_are_refused() {
+    let mut world = world().await;
+    let (bucket, program) = (world.cluster.bucket(), world.program());
+    let administer = async |verb, store: &str| {
+        let mut command = program.command(&[verb, "t", "--store", store, "--endpoint", &bucket.endpoint]);
+        let backups = format!("{}/kept", bucket.store);
+        command.args(["--backups", &backups, "--backups-endpoint", &bucket.endpoint]);
+        succeed(command.envs(bucket.credentials())).await
+    };
+    let mut agent = Agent::start(&world, "spool", &[]).await;
+    let (mut worker, mut lines) = (agent.worker().await, chain("a", 6, 1));
+    worker.send(&lines[..2], "saved").await;
+    administer("backup", &bucket.store).await;
+    worker.send(&lines[2..4], "saved").await;
+    // The restored tree will not know this stream at all.
+    agent.end(Signal::SIGTERM).await;
+    agent.run().await;
+    let mut worker = agent.worker().await;
+    assert_eq!(pipe(&world, text_of(&[line("remote", None)]), &[]).await.code, Some(0));
+    worker.send(&[lines[4].clone(), line("x", Some("remote"))], "saved").await;
+
+    begin_outage(&mut world).await;
+    let spooled = [
+        lines[5].clone(),
+        line("b", Some("a-1")),
+        line("y", Some("remote")),
+        line("z", Some("y")),
+        line("c", Some("b")),
+    ];
+    worker.send(&spooled, "spooled").await;
+    let restored = rootline_local::Bucket { store: format!("{}/restored", bucket.store), ..bucket.clone() };
+    administer("restore", &restored.store).await;
+    let address = world.cluster.url().trim_start_matches("http://");
+    let mut node = program.command(&["serve", "--role", "ingest", "--listen", address]);
+    node.args(["--store", &restored.store, "--endpoint", &bucket.endpoint]).envs(bucket.credentials());
+    let _node = node.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+
+    worker.fails(&[], "the tree has lost it").await;
+    let survivors = [spooled[1].clone(), spooled[4].clone()];
+    assert_tree(&world, &[&lines[..2], &survivors].concat()).await;
+    assert_eq!((refused(&agent.spool).len(), agent.metric("lost_nodes_total").await), (3, 4));
+    // Lost and refused lines are no repeats.
+    lines.extend(survivors);
+    worker.send(&lines, "saved").await;
+    assert_tree(&world, &lines).await;
+}
