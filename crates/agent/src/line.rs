@@ -37,6 +37,16 @@ pub struct Identity {
     pub content: u64,
 }
 
+impl Identity {
+    fn of(parent_key: Option<&str>, payload: Payload) -> Option<Identity> {
+        let parent = parent_key.map_or(0, |key| xxh3_64(key.as_bytes()));
+        Some(Identity {
+            key: hash_key(payload.raw_key()?),
+            content: xxh3_64_with_seed(payload.as_bytes(), parent),
+        })
+    }
+}
+
 impl<'a> Node<'a> {
     pub fn payload(self) -> Payload<'a> {
         Payload::from_bytes(self.payload).expect("it was made here, and the spool has checksums")
@@ -44,9 +54,7 @@ impl<'a> Node<'a> {
 
     /// A node without a key has none.
     pub fn identity(self) -> Option<Identity> {
-        let key = hash_key(self.payload().raw_key()?);
-        let parent = self.parent_key.map_or(0, |key| xxh3_64(key.as_bytes()));
-        Some(Identity { key, content: xxh3_64_with_seed(self.payload, parent) })
+        Identity::of(self.parent_key, self.payload())
     }
 
     /// A line that stands for this node.
@@ -69,6 +77,7 @@ pub struct Nodes {
     parent_keys: String,
     /// Where each node's parent key ends, unless it is a root.
     parent_ends: Vec<Option<u32>>,
+    pub identities: Vec<Option<Identity>>,
 }
 
 impl Nodes {
@@ -110,6 +119,8 @@ impl Nodes {
             return Err("a node cannot be its own parent".into());
         }
         self.payloads.push(key, events);
+        let payload = self.payloads.get(self.identities.len());
+        self.identities.push(Identity::of(parent_key.as_ref().map(|key| &*key.0), payload));
         self.parent_ends.push(parent_key.map(|key| {
             self.parent_keys.push_str(&key.0);
             self.parent_keys.len() as u32

@@ -284,7 +284,7 @@ impl Keeper {
     fn take_lines(&mut self, chunk: Chunk) {
         let (from, mut is_burden) = (chunk.connection, !chunk.refusals.is_empty());
         chunk.refusals.into_iter().for_each(|refusal| self.refuse_line(refusal, from));
-        chunk.nodes.iter().for_each(|node| is_burden |= self.take_node(node, from));
+        is_burden |= self.take_nodes(&chunk.nodes, from);
         if is_burden && self.is_overburdened() {
             self.connection(from).hold.send_replace(true);
             if self.held.insert(from, None).is_none() && self.held.len() == 1 {

@@ -7,7 +7,7 @@ use std::time::Instant;
 use rootline_protocol::{NodeId, Result};
 
 use super::{Keeper, Refusal};
-use crate::line::{Identity, KeyHash, Node, hash_key};
+use crate::line::{Identity, KeyHash, Node, Nodes, hash_key};
 use crate::note;
 use crate::sender::Unsendable;
 use crate::spool::record::{Entry, Parent};
@@ -23,9 +23,19 @@ enum Place {
 }
 
 impl Keeper {
-    /// Returns whether the node has burdened the agent, by being parked or refused.
-    pub(super) fn take_node(&mut self, node: Node, from: u64) -> bool {
-        let identity = node.identity();
+    /// Returns whether a node has burdened the agent, by being parked or refused.
+    pub(super) fn take_nodes(&mut self, nodes: &Nodes, from: u64) -> bool {
+        let (mut rest, mut is_burden) = (nodes.iter(), false);
+        for identities in nodes.identities.chunks(64) {
+            self.window.warm(self.spool.next_number, identities);
+            for (&identity, node) in identities.iter().zip(&mut rest) {
+                is_burden |= self.take_node(node, identity, from);
+            }
+        }
+        is_burden
+    }
+
+    fn take_node(&mut self, node: Node, identity: Option<Identity>, from: u64) -> bool {
         if let Some(is_same) = identity.and_then(|identity| self.skip_repeat(identity, from)) {
             if is_same {
                 self.metrics.repeats.inc();

@@ -88,7 +88,7 @@ impl Window {
     }
 
     pub fn resume(&mut self, next_number: u64) {
-        self.index = HashTable::with_capacity(self.ring.len());
+        self.index = HashTable::with_capacity(self.size as usize * 5 / 4);
         for number in next_number.saturating_sub(self.size)..next_number {
             let slot = std::mem::replace(self.slot(number).1, EMPTY);
             self.add(
@@ -102,6 +102,16 @@ impl Window {
     pub fn get(&self, key: KeyHash) -> Option<Slot> {
         let place = self.index.find(key as u64, |&place| self.ring[place as usize].key == key)?;
         Some(self.ring[*place as usize])
+    }
+
+    /// Brings into the CPU's cache what adding these nodes will touch. In one short loop, the misses overlap.
+    pub fn warm(&self, next_number: u64, identities: &[Option<Identity>]) {
+        let leaving = self.ring.iter().skip((next_number % self.size) as usize).take(identities.len());
+        let keys =
+            identities.iter().flatten().map(|identity| identity.key).chain(leaving.map(|slot| slot.key));
+        std::hint::black_box(
+            keys.filter(|&key| self.index.find(key as u64, |&place| place != u32::MAX).is_some()).count(),
+        );
     }
 
     pub fn add(&mut self, number: u64, identity: Option<Identity>) {
