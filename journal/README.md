@@ -116,6 +116,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Who is a member](who-is-a-member.md)
 - [Spreading partitions by load, on machines that share hosts](balancing.md)
 - [The roster stores the placement](stored-placement.md)
+- [Checkpoints bound what an heir reads](checkpoints.md)
 - [Admission: what a node takes on, and from whom](admission.md)
 - [Overload: what answered slowness with more load](overload.md)
 - [When a node should go on, say that it is not ready, or exit](failing-loudly.md)

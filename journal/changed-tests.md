@@ -585,3 +585,12 @@ No second reader has checked these yet.
 - `a_writer_finishes_a_close_whose_node_has_died` waits a second before its close. With other timings the close's swap lost a race with the owner's write of the descriptor, so no close had begun. Its assertions are the same.
 - `a_running_node_is_not_ready_while_its_store_refuses_it_or_is_down` loses its case of a full roster, which no longer stops a node. `a_roster_whose_key_takes_no_more_versions_goes_on_under_the_next` demands a takeover instead.
 - `stops/roster_passes_a_stores_limit_on_versions` is no longer open.
+
+## Checkpoints
+
+No second reader has checked these yet.
+
+- The kit's `pen_in` varies its pause from the 50th attempt on. Two pens that kept step each got the other's partition for ever, which also failed a fleet of 500 trees without checkpoints.
+- `Settings::tiny` has a checkpoint for every four slots, so that all stories and seeds use them. That changes their histories.
+- `forks_around_a_loss` loses the slot that holds its batch, and no longer the partition's last. In seed 14 the batch was sent again after a move, so the last piece was empty and no node was lost. It failed alike with all checkpoints deleted.
+- The fleets' bounds on requests are on top of a fixed 1,090 a second, which is what those stories measured before. So the same totals pass and fail. See [the journal](checkpoints.md#a-calm-that-was-not-calm).

@@ -15,6 +15,8 @@ pub enum Object {
     Birth,
     /// A key of the record of how far a log is acknowledged.
     Acks,
+    /// A copy of the starts of the pieces in some slots of a log.
+    Checkpoint,
     Descriptor,
     /// It shows that a name has a descriptor.
     UsedName,
@@ -54,6 +56,7 @@ impl Object {
             ["witnesses", _] => Some(Object::Witness),
             ["births", _] => Some(Object::Birth),
             ["acks", _, _] => Some(Object::Acks),
+            ["checkpoints", _, _] => Some(Object::Checkpoint),
             ["catalog", _] => Some(Object::Descriptor),
             ["trees", _, "streams", _] => Some(Object::StreamName),
             ["trees", _, "restored"] => Some(Object::RestoreClaim),

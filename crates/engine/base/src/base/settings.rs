@@ -49,6 +49,10 @@ pub struct Settings {
     pub commit_interval: Duration,
     /// Batches join a slot until it is this big.
     pub slot_bytes: usize,
+    /// A log gets a checkpoint of each so many slots. An heir reads the checkpoints, and then up to so many slots.
+    pub checkpoint_slots: u64,
+    /// A reader that wants one partition of a checkpoint reads this much.
+    pub checkpoint_page_bytes: u32,
     /// How long a batch that arrives early waits for those before it.
     pub gap_wait: Duration,
     /// An owner forgets a stream, and a node a tree, that nobody has used for this long.
@@ -260,6 +264,8 @@ impl Settings {
             },
             commit_interval: Duration::from_millis(Settings::DEFAULT_COMMIT_INTERVAL_MS),
             slot_bytes: 8 << 20,
+            checkpoint_slots: 32,
+            checkpoint_page_bytes: 256 << 10,
             gap_wait: Duration::from_secs(2),
             idle_after: Duration::from_secs(120),
             log_bytes: 32 * MIB,
@@ -345,6 +351,8 @@ impl Settings {
                 ..Settings::for_memory(0).table
             },
             slot_bytes: 2048,
+            checkpoint_slots: 4,
+            checkpoint_page_bytes: 512,
             idle_after: Duration::from_secs(10),
             damage_patience: Duration::from_secs(5),
             merge_interval: Duration::from_millis(300),

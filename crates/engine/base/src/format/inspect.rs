@@ -62,6 +62,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
         .or_else(|| super::scratch::describe(&object))
         .or_else(|| super::span_file::describe(&object))
         .or_else(|| super::table::describe(&object))
+        .or_else(|| super::checkpoint::describe(&object))
         .or_else(|| describe_slot(&object))
         .or_else(|| describe_file(&object));
     described.ok_or_else(|| {

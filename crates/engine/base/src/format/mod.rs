@@ -8,6 +8,7 @@ pub mod block;
 pub mod bug_table;
 pub mod cell_runs;
 pub mod changes;
+pub mod checkpoint;
 pub mod contents;
 pub mod descriptor;
 pub mod epoch;

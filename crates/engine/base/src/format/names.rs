@@ -28,6 +28,7 @@ pub const UNFINISHED_BACKUP: &str = "unfinished";
 pub const FINISHED_BACKUP: &str = "finished";
 pub const DISPLACED: &str = "displaced";
 pub const CATALOG: &str = "catalog";
+pub const CHECKPOINTS: &str = "checkpoints";
 pub const USED_NAMES: &str = "used-names";
 pub const ROSTER: &str = "members/roster";
 pub const TREES: &str = "trees";
@@ -91,6 +92,10 @@ impl LogId {
         format!("{ACKS}/{self}").into()
     }
 
+    pub fn checkpoints(self) -> Path {
+        format!("{CHECKPOINTS}/{self}").into()
+    }
+
     fn parse(name: &str) -> Option<LogId> {
         let (writer, serial) = name.split_once('-')?;
         Some(LogId {
@@ -113,9 +118,7 @@ impl std::fmt::Display for LogId {
 impl Place {
     /// The place that a listed key belongs to.
     pub fn of_key(key: &Path) -> Option<Place> {
-        let [_, log, slot] = key.as_ref().split('/').collect_array()?;
-        let place = LogId::parse(log)?.at(u64::from_str_radix(slot, 16).ok()?);
-        (0..COPIES.len()).any(|copy| place.path(copy) == *key).then_some(place)
+        Place::named_by(key).filter(|place| (0..COPIES.len()).any(|copy| place.path(copy) == *key))
     }
 
     /// One of the keys of its section's record of acknowledgements.
@@ -132,6 +135,21 @@ impl Place {
         let (first, number) = name.split_once('-').unwrap_or(("0", name));
         let place = LogId::parse(log)?.at(u64::from_str_radix(first, 16).ok()?);
         (place.acks(number.parse().ok()?) == *key).then_some(place)
+    }
+
+    /// The key of the checkpoint that begins here.
+    pub fn checkpoint(self) -> Path {
+        self.log.checkpoints().join(format!("{:016x}", self.slot))
+    }
+
+    /// Where the checkpoint with this key begins.
+    pub fn of_checkpoint(key: &Path) -> Option<Place> {
+        Place::named_by(key).filter(|place| place.checkpoint() == *key)
+    }
+
+    fn named_by(key: &Path) -> Option<Place> {
+        let [_, log, slot] = key.as_ref().split('/').collect_array()?;
+        Some(LogId::parse(log)?.at(u64::from_str_radix(slot, 16).ok()?))
     }
 
     pub fn path(self, copy: usize) -> Path {

@@ -51,7 +51,7 @@ struct Collector<'a> {
     unneeded: VecDeque<(Instant, u64)>,
     /// For each copy, the slots before this one are gone.
     deleted: [u64; KEYS],
-    /// The same for the record of acknowledgements.
+    /// The same for the record of acknowledgements, and the checkpoints.
     deleted_acks: u64,
     /// How many slots its writer had saved at the last pass.
     written: Option<u64>,
@@ -285,6 +285,7 @@ impl Collector<'_> {
         }
         let deleted = self.deleted[KEYS - 1];
         if section_of(deleted) > self.deleted_acks {
+            self.storage.logs.checkpoints.delete_before(self.log.at(deleted)).await?;
             self.storage.logs.keys.delete_acks_before(self.log.at(deleted)).await?;
             self.deleted_acks = deleted;
         }

@@ -186,7 +186,7 @@ impl Compactor {
         let keys = &self.storage.logs.keys;
         let mut logs = keys.logs_with_slots(writer).await?;
         // guard records-without-slots-are-swept: `.await?` -> `$.into_iter().take(0)`
-        logs.extend(keys.logs_with_acks(writer).await?);
+        logs.extend(keys.logs_with_records(writer).await?);
         logs.into_iter().filter(|&log| self.collects(log)).for_each(|log| self.request(Chore::Log(log)));
         Ok(())
     }

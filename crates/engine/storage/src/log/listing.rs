@@ -97,19 +97,20 @@ impl Keys {
         Ok(try_join_all((0..KEYS).map(in_copy)).await?.into_iter().flatten().collect())
     }
 
-    /// The logs that have a record of acknowledgements, of one `writer` or of all. A late write may leave one that has no slot.
+    /// The logs that have a record of acknowledgements or a checkpoint, of one `writer` or of all. A late write may leave one
+    /// that has no slot.
     #[boxed]
-    pub async fn logs_with_acks(&self, writer: Option<u64>) -> Result<BTreeSet<LogId>> {
-        let folder = names::ACKS.into();
-        let keys = match writer {
+    pub async fn logs_with_records(&self, writer: Option<u64>) -> Result<BTreeSet<LogId>> {
+        let list = async |folder: &str| match writer {
             Some(writer) => {
-                self.store
-                    .list_page(&folder, &start_of(&LogId { writer, serial: 0 }.acks()), PAGE_OBJECTS)
-                    .await?
+                let first = format!("{folder}/{}", LogId { writer, serial: 0 }).into();
+                self.store.list_page(&folder.into(), &start_of(&first), PAGE_OBJECTS).await
             }
-            None => self.store.list(&folder).await?,
+            None => self.store.list(&folder.into()).await,
         };
-        let logs = keys.iter().filter_map(|key| Some(Place::of_acks(&key.location)?.log));
+        let keys = [list(names::ACKS).await?, list(names::CHECKPOINTS).await?].concat();
+        let place = |key: &ObjectMeta| Place::of_acks(&key.location).or(Place::of_checkpoint(&key.location));
+        let logs = keys.iter().filter_map(place).map(|place| place.log);
         Ok(logs.filter(|log| writer.is_none_or(|writer| writer == log.writer)).collect())
     }
 }

@@ -12,9 +12,10 @@
 //! A partition's manifest says which log continues it.
 //!
 //! `commits` decides what is saved and acknowledged, `pace` when a slot is cut, and the `writer` does it. A `reader` finds a
-//! log's end, or makes one with a fence. Both ask about single `keys`.
+//! log's end, or makes one with a fence. Both ask about single `keys`. `checkpoints` spare an heir most slots.
 
 mod acks;
+mod checkpoints;
 mod commits;
 mod keys;
 mod listing;
@@ -28,6 +29,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 pub use acks::USUAL_ACK_KEYS;
+use checkpoints::Checkpoints;
 use futures::lock::OwnedMutexLockFuture;
 pub use keys::{KEYS, Keys};
 use parking_lot::Mutex;
@@ -46,6 +48,7 @@ const DIRECTORIES_SHARE: u64 = 200;
 /// A node's own logs, and its readers of any.
 pub struct Logs {
     pub keys: Keys,
+    pub checkpoints: Arc<Checkpoints>,
     settings: Settings,
     own: Mutex<Own>,
     readers: Mutex<BTreeMap<LogId, Weak<Reader>>>,
@@ -69,17 +72,19 @@ struct Own {
 impl Logs {
     pub fn new(witness: Arc<Witness>, settings: &Settings) -> Self {
         let bytes = (settings.memory_bytes / DIRECTORIES_SHARE).min(settings.most_cache_bytes);
+        let keys = Keys {
+            store: witness.store.clone(),
+            witness,
+            usual_read: Arc::default(),
+            omits_unsaved: Arc::default(),
+        };
         Logs {
-            directories: Arc::new(Cache::new(bytes, witness.store.runtime().clone())),
+            checkpoints: Checkpoints::new(keys.clone(), settings),
+            directories: Arc::new(Cache::new(bytes, keys.store.runtime().clone())),
             gaps: Budget::new(2 * settings.memory_bytes / DIRECTORIES_SHARE),
             looks: Refreshers::with_patience(SHARED_READ_PATIENCE),
             long_looks: Refreshers::with_patience(SHARED_READ_PATIENCE),
-            keys: Keys {
-                store: witness.store.clone(),
-                witness,
-                usual_read: Arc::default(),
-                omits_unsaved: Arc::default(),
-            },
+            keys,
             settings: settings.clone(),
             own: Mutex::default(),
             readers: Mutex::default(),
@@ -116,7 +121,10 @@ impl Logs {
             let id = LogId { writer: self.keys.witness.id, serial: own.begun };
             own.begun += 1;
             if self.keys.store.is_in_own_stripe(&id.folder(0)) {
-                own.writers.insert(id, Writer::start(id, self.keys.clone(), &self.settings));
+                own.writers.insert(
+                    id,
+                    Writer::start(id, self.keys.clone(), self.checkpoints.clone(), &self.settings),
+                );
             }
         }
     }

@@ -3,7 +3,9 @@
 //! When an owner fails, a node needs hundreds of pieces of each of hundreds of partitions, which lie side by side in the
 //! same slots. So the partitions that are behind in one log share a **pass** over it, and those that come meanwhile share
 //! the next. Requests then grow with the slots and not with the pieces, and the slower a node is, the fewer passes it makes.
+//! A long pass takes most slots from the log's checkpoints.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,15 +24,18 @@ use super::follow::Cursor;
 use super::{Partition, Slot, Storage};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Rank, Refreshers, Settings, Stage, Trace};
+use crate::format::checkpoint::Start;
 use crate::format::epoch::LoggedEpoch;
 use crate::format::file::Extent;
-use crate::format::names::LogId;
-use crate::format::slot::Entry;
+use crate::format::names::{LogId, Place};
+use crate::format::slot::{Entry, EpochKey};
 use crate::log::Reader;
 use crate::store::SHARED_READ_PATIENCE;
 
 /// Of one pass.
 const SLOTS_AT_ONCE: u64 = 256;
+/// Checkpoints are read for so many slots at once: over two minutes of the busiest log.
+const COPIED_AT_ONCE: u64 = 16 * SLOTS_AT_ONCE;
 /// A partition that is only so far behind waits for no other.
 const FEW_SLOTS: u64 = 8;
 
@@ -131,10 +136,19 @@ impl Storage {
     #[boxed]
     async fn pass(&self, reader: &Arc<Reader>, mut readings: Vec<Reading>, trace: &Trace) {
         readings.sort_by_key(Reading::epoch);
+        let (mut copied, mut copied_end) = (BTreeMap::new(), 0);
         while let Some(first) = readings.iter().map(|reading| reading.slots.start).min() {
             let end = first + SLOTS_AT_ONCE;
+            if end > copied_end {
+                copied_end = first + COPIED_AT_ONCE;
+                copied = self.copied_starts(reader.log, first..copied_end, &readings, trace).await;
+            }
             let is_needed = |slot: &u64| readings.iter().any(|reading| reading.slots.contains(slot));
-            let slots = (first..end).filter(is_needed).collect_vec();
+            let needed = (first..end).filter(is_needed).collect_vec();
+            let decode = |&slot: &u64| copied_pieces(reader.log.at(slot), copied.remove(&slot)?, &readings);
+            let at_hand = needed.iter().map(decode).collect_vec();
+            let slots = needed.iter().zip(&at_hand).filter(|(_, pieces)| pieces.is_none());
+            let slots = slots.map(|(&slot, _)| slot).collect_vec();
             // guard turns-at-slots: `> FEW_SLOTS` -> `$ && false`
             let needs_turns = slots.len() as u64 > FEW_SLOTS;
             let mut turns = if needs_turns {
@@ -146,9 +160,9 @@ impl Storage {
                 let turn = turns.as_mut().and_then(|turns| turns.split(1));
                 self.pieces_in(reader, slot, &readings, trace.fork()).inspect(|_| drop(turn))
             };
-            let found = join_all(slots.iter().map(in_turn).collect_vec()).await;
-            for (slot, found) in slots.into_iter().zip(found) {
-                match found {
+            let mut read = join_all(slots.iter().map(in_turn).collect_vec()).await.into_iter();
+            for (slot, pieces) in needed.into_iter().zip(at_hand) {
+                match pieces.map_or_else(|| read.next().expect("all others were read"), Ok) {
                     Ok(pieces) => {
                         for (position, piece) in pieces {
                             readings[position].take(slot, piece);
@@ -160,6 +174,22 @@ impl Storage {
             }
             readings = readings.into_iter().filter_map(|reading| reading.after(end)).collect();
         }
+    }
+
+    /// For the slots in this `span` that checkpoints stand for.
+    async fn copied_starts(
+        &self,
+        log: LogId,
+        span: Range<u64>,
+        readings: &[Reading],
+        trace: &Trace,
+    ) -> BTreeMap<u64, Vec<Start>> {
+        let end = readings.iter().map(|reading| reading.slots.end).fold(0, u64::max).min(span.end);
+        if end <= span.start + FEW_SLOTS {
+            return BTreeMap::new();
+        }
+        let epoch = |reading: &Reading| EpochKey { partition: reading.partition.key, id: reading.epoch() };
+        self.logs.checkpoints.starts(log, span.start..end, &readings.iter().map(epoch).collect(), trace).await
     }
 
     /// Each with the position of the reading that wants it.
@@ -174,9 +204,7 @@ impl Storage {
         let (directory, place) = (reader.directory(slot, &trace).await?, reader.log.at(slot));
         let (mut positions, mut starts) = (Vec::new(), Vec::new());
         for entry in &directory.entries {
-            let first = readings.partition_point(|reading| reading.epoch() < entry.epoch.id);
-            let of_epoch = readings[first..].iter().take_while(|reading| reading.epoch() == entry.epoch.id);
-            for (position, reading) in (first..).zip(of_epoch).filter(|(_, each)| each.wants(slot, entry)) {
+            for (position, reading) in wanting(readings, slot, entry) {
                 let len = if reading.with_heads { entry.heads_end } else { entry.index_end };
                 let decode = move |start: Bytes| {
                     Some((Arc::new(reading.partition.decode_piece(&start, place, entry.extent)?), start))
@@ -187,6 +215,33 @@ impl Storage {
         }
         Ok(positions.into_iter().zip(self.logs.read_all_in_slot(&directory, &starts, &trace).await).collect())
     }
+}
+
+/// What [`Storage::pieces_in`] would read. `None` if one cannot be decoded, since only the slot shows damage.
+fn copied_pieces(
+    place: Place,
+    starts: Vec<Start>,
+    readings: &[Reading],
+) -> Option<Vec<(usize, Outcome<Piece>)>> {
+    let mut pieces = Vec::new();
+    for Start { entry, bytes, .. } in starts {
+        for (position, reading) in wanting(readings, place.slot, &entry) {
+            let piece = reading.partition.decode_piece(&bytes, place, entry.extent)?;
+            pieces.push((position, Ok((Arc::new(piece), bytes.clone()))));
+        }
+    }
+    Some(pieces)
+}
+
+/// Those that want this `entry` of a `slot`, with their positions. The `readings` are in the order of their epochs.
+fn wanting<'a>(
+    readings: &'a [Reading],
+    slot: u64,
+    entry: &'a Entry,
+) -> impl Iterator<Item = (usize, &'a Reading)> {
+    let first = readings.partition_point(|reading| reading.epoch() < entry.epoch.id);
+    let of_epoch = readings[first..].iter().take_while(|reading| reading.epoch() == entry.epoch.id);
+    (first..).zip(of_epoch).filter(move |(_, each)| each.wants(slot, entry))
 }
 
 impl Reading {

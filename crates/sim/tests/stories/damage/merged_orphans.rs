@@ -66,7 +66,11 @@ async fn forks_around_a_loss(tree: &Arc<Tree>, turns: u64) -> Range<NodeId> {
         let ids = pen.number(world.dice.pick(&[1, 3, 5, 90]));
         pen.send(ids.clone()).await;
         match turn {
-            10 => lost = Some((ids, slot_of(world, 0))),
+            10 => {
+                // If the batch was sent again, the partition's last piece may be empty.
+                let has_batch = |slot: &String| world.inspect(slot).contains(&format!("ids {}..", ids.start));
+                lost = Some((ids.clone(), world.commits().into_iter().rfind(has_batch).unwrap()));
+            }
             16 => wait(3.0).await,
             _ if world.dice.chance(0.05) => tree.cluster.restart(&pen.owner).await,
             _ => wait(0.1).await,

@@ -21,6 +21,9 @@ const TREES: usize = 180;
 const PARTITIONS: u16 = 2;
 /// In seconds, between a writer's appends.
 const INTERVAL: f64 = 2.0;
+/// A second. The bounds on requests are on top of this. It is fixed, since a measurement would depend on how long the set-up
+/// took. A fleet that has settled makes a fifth fewer.
+const CALM_REQUESTS: f64 = 1090.0;
 /// The first is the coordinator.
 const ZONE: [&str; 3] = ["ingest-0", "ingest-3", "ingest-6"];
 
@@ -58,9 +61,9 @@ impl Fleet {
         };
         let pens = join_all((0..TREES).map(start)).await.into_iter().flatten().collect();
         world.store.faults.lock().latency_ms = 40;
-        let mut fleet = Fleet { cluster, pens, calm_requests: 0.0 };
+        let mut fleet = Fleet { cluster, pens, calm_requests: CALM_REQUESTS };
         fleet.watch(6.0, async {}).await;
-        fleet.calm_requests = fleet.watch(8.0, async {}).await.extra_requests / 8.0;
+        fleet.watch(8.0, async {}).await;
         fleet
     }
 
@@ -111,6 +114,15 @@ impl Fleet {
         };
         println!("{seen:.1?}");
         seen
+    }
+
+    /// Goes on until each log has about a thousand slots, on a store with the delays of S3.
+    async fn age(&mut self) {
+        let faults = &self.cluster.world.store.faults;
+        faults.lock().is_like_s3 = true;
+        faults.lock().latency_ms = 2;
+        self.watch(70.0, async {}).await;
+        self.calm_requests += self.watch(10.0, async {}).await.extra_requests / 10.0;
     }
 
     fn owned_by(&self, nodes: &[&str]) -> usize {
@@ -262,5 +274,22 @@ fn a_cold_start_takes_each_partition_over_once() {
             seen.takeovers == before.len() && seen.extra_requests < 160.0 * before.len() as f64,
             "{seen:?}"
         );
+    });
+}
+
+#[test]
+fn a_third_with_long_logs_costs_no_more_than_one_with_short_logs() {
+    fleet_story(async |mut fleet, cluster| {
+        fleet.age().await;
+        fleet.assert_lost_zone(async { ZONE.iter().for_each(|node| cluster.kill(node)) }).await;
+    });
+}
+
+#[test]
+fn a_cold_start_reads_few_slots_of_long_logs() {
+    fleet_story(async |mut fleet, cluster| {
+        fleet.age().await;
+        let seen = fleet.watch(20.0, cluster.restart_all()).await;
+        assert!(seen.normal_after < 5.0 && seen.extra_requests < 90.0 * fleet.pens.len() as f64, "{seen:?}");
     });
 }

@@ -3,6 +3,7 @@
 #[path = "../kit/mod.rs"]
 mod kit;
 
+mod checkpoints;
 mod cut_off_compactors;
 mod fleets;
 mod hot_objects;

@@ -227,12 +227,13 @@ impl Pen {
 
 /// Persists until a new stream falls into this partition.
 pub async fn pen_in(tree: &Arc<Tree>, partition: u64) -> Pen {
-    for _ in 0..100 {
+    for attempt in 0..100 {
         let pen = Pen::open(tree, "query-0").await;
         if tree.world().partition_of(tree.name, pen.stream) == partition {
             return pen;
         }
-        wait(0.1).await;
+        // A node gives partitions out in turn, so two pens that keep step would each get the other's for ever.
+        wait(if attempt < 50 { 0.1 } else { tree.dice().roll(0.0..0.5) }).await;
     }
     panic!("no stream went to partition {partition}");
 }

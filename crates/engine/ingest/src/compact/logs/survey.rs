@@ -1,6 +1,6 @@
 //! Learns the epochs in the log of a node that is gone.
 //!
-//! Its slots name them. If one is lost, it may have held all of an epoch, which needs the later slots too once it is put back.
+//! Its slots and checkpoints name them. If one is lost, it may have held all of an epoch, which needs the later slots too once it is put back.
 //! Then every manifest is asked.
 
 use std::collections::BTreeSet;
@@ -58,9 +58,17 @@ impl Collector<'_> {
         let (mut survey, mut was_fenced, mut vouched) = (Survey::default(), false, 0);
         loop {
             let listed = self.storage.logs.keys.slots_of(self.log).await?;
+            let new = listed.into_iter().filter(|&slot| !survey.knows(slot)).collect_vec();
+            // The last is always read, since only a slot vouches for others.
+            let earlier = &new[..new.len().saturating_sub(1)];
+            for (slots, epochs) in self.storage.logs.checkpoints.epochs(self.log, earlier).await {
+                epochs.into_iter().for_each(|copied| self.track(copied.epoch, copied.slots, false));
+                survey.read.extend(slots);
+            }
             let read = async |slot| (slot, reader.directory(slot, &Trace::default()).await);
-            let new = listed.into_iter().filter(|&slot| !survey.knows(slot)).map(read).collect_vec();
-            let (is_news, mut directories) = (!new.is_empty(), stream::iter(new).buffered(READS_IN_FLIGHT));
+            let unread = new.iter().copied().filter(|&slot| !survey.knows(slot)).map(read).collect_vec();
+            let (is_news, mut directories) =
+                (!new.is_empty(), stream::iter(unread).buffered(READS_IN_FLIGHT));
             while let Some((slot, directory)) = directories.next().await {
                 match directory {
                     Ok(directory) => {

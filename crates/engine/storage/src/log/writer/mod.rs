@@ -22,11 +22,13 @@ use tokio::time::{Instant, sleep_until};
 
 use self::recorder::Recorder;
 use self::stalls::Stalls;
+use super::checkpoints::Checkpoints;
 use super::commits::Commits;
 use super::keys::Keys;
 use super::pace::{Load, Pace, Waiting};
 use crate::base::sync::Mutex;
 use crate::base::{Refresher, Settings};
+use crate::format::checkpoint::Start;
 use crate::format::file::Extent;
 use crate::format::names::{LogId, PartitionKey};
 use crate::format::slot::{Directory, Entry, EpochKey, Mark, Replica};
@@ -46,6 +48,7 @@ const CONFIRMATION_PATIENCE: Duration = Duration::from_millis(20);
 pub struct Writer {
     pub id: LogId,
     keys: Keys,
+    checkpoints: Arc<Checkpoints>,
     slot_bytes: usize,
     full_bytes: usize,
     stalls: Stalls,
@@ -62,6 +65,8 @@ struct State {
     /// Those that are cut, until they wait only for their record.
     sent: VecDeque<Sent>,
     recorder: Recorder,
+    /// Of the slots that were acknowledged since the last checkpoint.
+    starts: Vec<Start>,
     epochs: BTreeMap<EpochKey, Written>,
     /// When a request last succeeded, or it last got work after a rest.
     moved: Instant,
@@ -108,6 +113,8 @@ struct Sent {
     acknowledged: oneshot::Sender<Acknowledged>,
     /// Once it is written twice.
     directory: Option<Directory>,
+    /// For its checkpoint.
+    starts: Vec<Start>,
 }
 
 /// With the time that it took to be saved, or to be recorded if that is longer.
@@ -184,7 +191,12 @@ impl Seat {
 }
 
 impl Writer {
-    pub(super) fn start(id: LogId, keys: Keys, settings: &Settings) -> Arc<Self> {
+    pub(super) fn start(
+        id: LogId,
+        keys: Keys,
+        checkpoints: Arc<Checkpoints>,
+        settings: &Settings,
+    ) -> Arc<Self> {
         let state = State {
             commits: Commits::new(id),
             pace: Pace::new(settings.commit_interval),
@@ -192,6 +204,7 @@ impl Writer {
             sent: VecDeque::new(),
             epochs: BTreeMap::new(),
             recorder: Recorder::new(),
+            starts: Vec::new(),
             moved: Instant::now(),
             is_retired: false,
             has_ended: false,
@@ -200,6 +213,7 @@ impl Writer {
             id,
             stalls: Stalls::new(keys.store.clone(), settings.store_deadline),
             keys,
+            checkpoints,
             slot_bytes: settings.slot_bytes,
             full_bytes: (settings.slot_bytes / 2).min(settings.memory_bytes as usize / MEMORY_IN_SLOTS),
             confirmations: Refresher::with_patience(CONFIRMATION_PATIENCE),
@@ -394,6 +408,7 @@ impl Writer {
         state.waiting.clear();
         state.sent.clear();
         state.recorder.waiting.clear();
+        state.starts = Vec::new();
     }
 
     async fn commit_until_ended(self: &Arc<Self>) -> Result<()> {
@@ -431,6 +446,8 @@ impl Writer {
             let took = sent.took.max(sent.recorded.unwrap_or_else(Instant::now) - sent.cut - sent.took);
             self.end_stage(&mut sent, "record");
             self.keys.store.note_commit(sent.cut.elapsed());
+            state.starts.append(&mut sent.starts);
+            self.checkpoints.note_acknowledged(directory.place, &mut state.starts);
             let _or_nobody_waits = sent.acknowledged.send((directory.into(), took));
         }
         let next_record = self.record_saved(&mut state.recorder, &start);
@@ -468,6 +485,7 @@ impl Writer {
             written: Some(written.0),
             acknowledged,
             directory: None,
+            starts: Vec::new(),
         };
         self.end_stage(&mut sent, "gather");
         state.sent.push_back(sent);

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::{OptionFuture, try_join, try_join_all};
 use futures::stream::FuturesUnordered;
@@ -13,6 +14,7 @@ use tokio::time::{Instant, sleep_until, timeout};
 
 use super::{Filled, Marks, Recheck, Writer};
 use crate::base::Trace;
+use crate::format::checkpoint::Start;
 use crate::format::slot::{Body, Directory, Replica};
 use crate::log::KEYS;
 use crate::log::commits::Read;
@@ -49,7 +51,10 @@ impl Writer {
             let pieces =
                 try_join_all(pieces).await.map_err(|_| Error::unavailable("a piece was not made"))?;
             let (pieces, rechecks): (Vec<_>, Vec<_>) = pieces.into_iter().unzip();
-            let (directory, body) = directory.assemble(pieces);
+            let (directory, body) = directory.assemble(pieces.clone());
+            let start = |(&entry, (_, piece)): (_, &(_, Bytes))| Start::of(place.slot, entry, piece);
+            let starts = directory.entries.iter().zip(&pieces).map(start).collect();
+            self.state.lock().sent(place.slot).starts = starts;
             let rechecks = rechecks.into_iter().flatten().collect();
             self.end_stage(self.state.lock().sent(place.slot), "encode");
             Ok((
