@@ -1,6 +1,6 @@
 //! Compresses JSON for a client that asks with `Accept-Encoding`. Arrow is compressed already.
 
-use std::io::Write;
+use std::io::{self, Write};
 
 use axum::body::Body;
 use axum::extract::Request;
@@ -14,8 +14,10 @@ use futures::FutureExt;
 use futures::stream::try_unfold;
 use http_body::{Body as _, Frame};
 use http_body_util::{BodyExt, StreamBody};
-use rootline_protocol::{Format, compression};
+use rootline_protocol::Format;
 use tokio::task::yield_now;
+use zstd::stream::raw::CParameter;
+use zstd::stream::write::Encoder;
 
 /// A shorter reply fits one packet as it is.
 const LEAST_BYTES: u64 = 1400;
@@ -24,12 +26,40 @@ const PIECE_BYTES: usize = 256 << 10;
 
 /// Level 1 has fixed codes, which give 40% more bytes.
 const GZIP_LEVEL: u32 = 2;
+const ZSTD_LEVEL: i32 = 1;
+/// A reply keeps its coder while it waits, and this window of 64 KiB sets the coder's size.
+const ZSTD_WINDOW: CParameter = CParameter::WindowLog(16);
 
+/// A reply is one frame or member, since many clients that ask for these codings unbidden cannot read a second.
 enum Coder {
-    /// Each piece is a frame of its own, so a reply that waits holds no state.
-    Zstd,
-    /// Many readers stop after one member.
+    Zstd(Encoder<'static, Vec<u8>>),
     Gzip(Box<GzEncoder<Vec<u8>>>),
+}
+
+impl Coder {
+    fn new(coding: &str) -> io::Result<Coder> {
+        if coding == "gzip" {
+            return Ok(Coder::Gzip(GzEncoder::new(Vec::new(), flate2::Compression::new(GZIP_LEVEL)).into()));
+        }
+        let mut zstd = Encoder::new(Vec::new(), ZSTD_LEVEL)?;
+        zstd.set_parameter(ZSTD_WINDOW).map(|()| Coder::Zstd(zstd))
+    }
+
+    fn compress(&mut self, piece: &[u8], is_last: bool) -> io::Result<Vec<u8>> {
+        let compressed = match self {
+            Coder::Zstd(zstd) => {
+                zstd.write_all(piece)?;
+                if is_last { zstd.do_finish() } else { zstd.flush() }?;
+                zstd.get_mut()
+            }
+            Coder::Gzip(gzip) => {
+                gzip.write_all(piece)?;
+                if is_last { gzip.try_finish() } else { gzip.flush() }?;
+                gzip.get_mut()
+            }
+        };
+        Ok(std::mem::take(compressed))
+    }
 }
 
 struct Compressing {
@@ -53,10 +83,7 @@ pub async fn compress_json(request: Request, next: Next) -> Response {
     head.headers.remove(CONTENT_LENGTH);
     head.headers.insert(CONTENT_ENCODING, HeaderValue::from_static(coding));
     head.headers.append(VARY, HeaderValue::from_static("accept-encoding"));
-    let coder = match coding {
-        "zstd" => Coder::Zstd,
-        _ => Coder::Gzip(GzEncoder::new(Vec::new(), flate2::Compression::new(GZIP_LEVEL)).into()),
-    };
+    let coder = Coder::new(coding).expect("its settings are valid");
     let start = Compressing { coder, plain, chunk: Bytes::new(), trailers: None, has_ended: false };
     let frames = try_unfold(start, async |mut all| all.next().await.map(|frame| Some((frame?, all))));
     Response::from_parts(head, Body::new(StreamBody::new(frames)))
@@ -101,16 +128,7 @@ impl Compressing {
             }
             piece.extend_from_slice(&self.chunk.split_to(self.chunk.len().min(PIECE_BYTES - piece.len())));
         }
-        let compressed = match &mut self.coder {
-            Coder::Zstd => compression::compress(&piece),
-            Coder::Gzip(gzip) => {
-                let written = gzip
-                    .write_all(&piece)
-                    .and_then(|()| if self.has_ended { gzip.try_finish() } else { gzip.flush() });
-                written.expect("memory takes any bytes");
-                std::mem::take(gzip.get_mut())
-            }
-        };
+        let compressed = self.coder.compress(&piece, self.has_ended).expect("memory takes any bytes");
         Ok(Some(Frame::data(compressed.into())))
     }
 }

@@ -134,7 +134,12 @@ async fn long_json_is_compressed_for_a_client_that_asks_and_nothing_else_is() {
                 Some("gzip") => {
                     std::io::copy(&mut flate2::read::GzDecoder::new(&sent[..]), &mut text).map(drop).unwrap()
                 }
-                Some(_) => text = zstd::decode_all(&sent[..]).unwrap(),
+                // Many clients read only one frame.
+                Some(_) => {
+                    std::io::copy(&mut zstd::Decoder::new(&sent[..]).unwrap().single_frame(), &mut text)
+                        .map(drop)
+                        .unwrap()
+                }
                 None => text = sent.to_vec(),
             }
             assert!(nodes(&text) == nodes(&plain) && (expected.is_none() || 4 * sent.len() < plain.len()));
