@@ -7,12 +7,14 @@ import random
 import shutil
 import subprocess
 import sys
+import threading
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import pytest
-from cluster import append_chain, cluster_up, program
+from cluster import Cluster, append_chain, cluster_up, program
 from proxy import Answer, Call, Proxy
 from test_held_paths import append_line
 
@@ -373,3 +375,49 @@ def test_a_restored_copy_or_another_cluster_with_the_same_names_and_ids_lends_no
             assert not any("rootline-held-tags" in map(str.lower, call.headers) for call in other.calls)
             other.shutdown()
         proxy.shutdown()
+
+
+@pytest.mark.parametrize("language", ["python", "rust"])
+def test_a_limit_on_the_size_of_files_costs_only_time(
+    language: str, cluster: Cluster, tree: Tree, trunk: list[int], folder: Path
+) -> None:
+    """Passing it ends a process, unless that ignores the signal. A program that embeds Python may not."""
+    script = f"""
+import rootline, signal
+signal.signal(signal.SIGXFSZ, signal.SIG_DFL)
+assert len(rootline.Client({cluster.url!r}).tree({tree.name!r}).path({trunk[-1]})) == {TRUNK}
+"""
+    asker = (
+        [sys.executable, "-Bc", script]
+        if language == "python"
+        else command(cluster.url, tree.name, trunk[-1])
+    )
+    subprocess.run(
+        ["sh", "-c", 'ulimit -f 100 && exec "$@"', "sh", *asker], stdout=subprocess.PIPE, check=True
+    )
+    assert not [*folder.glob("*.part"), *paths_in(folder)]
+
+
+def test_queries_at_once_share_the_open_files(tree: Tree, proxy: Proxy, folder: Path) -> None:
+    """Otherwise 200 of them pass the usual limit of 1,024."""
+    for _ in range(4):
+        in_python(proxy.url, tree.name, leaf := grow(tree, None, TRUNK)[-1])
+    reader, all_have_asked = Client(proxy.url).tree(tree.name), threading.Barrier(21, timeout=60)
+    reader.path(leaf)
+
+    def wait_for_all(call: Call) -> Answer:
+        all_have_asked.wait()
+        all_have_asked.wait()
+        return call.forward()
+
+    def open_paths() -> int:
+        return sum(file.resolve().parent == folder for file in Path("/proc/self/fd").iterdir())
+
+    proxy.rule = wait_for_all
+    with ThreadPoolExecutor(20) as threads:
+        paths = threads.map(reader.path, [leaf] * 20)
+        all_have_asked.wait()
+        during = open_paths()
+        all_have_asked.wait()
+        assert {len(path) for path in paths} == {TRUNK}
+    assert (during, open_paths()) == (3, 0)

@@ -20,6 +20,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple, Self
+from weakref import WeakValueDictionary
 
 import pyarrow as pa
 
@@ -31,6 +32,7 @@ from rootline.parallel import map_on_threads
 
 with suppress(ImportError):  # On Windows, which has no such cache.
     import fcntl
+    import resource
 
 DEFAULT_BYTES = 1 << 30
 #: Every listing takes longer with more.
@@ -87,6 +89,17 @@ class Entry:
 
     def checked(self, content_crc: int) -> Self:
         return replace(self, check=zlib.crc32(self.stem.encode(), content_crc))
+
+
+class _File(io.FileIO):
+    """It is closed when the last query lets go of it."""
+
+    def __del__(self) -> None:
+        self.close()
+
+
+#: The files that queries are offering. Hundreds at once could not each have their own.
+_offered = WeakValueDictionary[Path, io.FileIO]()
 
 
 @dataclass(frozen=True)
@@ -155,18 +168,19 @@ class DiskCache:
 
     def open(self, entries: Iterable[Entry], held: ExitStack) -> dict[Entry, io.FileIO]:
         """They can then be read even if another process deletes them."""
-        files = {}
+        files: dict[Entry, io.FileIO] = {}
+        held.callback(files.clear)
         for entry in entries:
             with suppress(OSError):
-                files[entry] = held.enter_context(self._open(entry.name))
+                path = self.folder / entry.name
+                files[entry] = _offered.get(path) or _offered.setdefault(path, self._open(entry.name))
         return files
 
     def read(self, entry: Entry, file: io.FileIO, renewed_tag: str) -> tuple[pa.Table, Entry] | None:
         """Marks it as used, and names it by its renewed tag. A damaged one is deleted."""
         try:
-            with file:
-                _require_own(about := os.fstat(file.fileno()))
-                content = file.read(min(about.st_size, self.most_bytes))
+            _require_own(about := os.fstat(file.fileno()))
+            content = os.pread(file.fileno(), min(about.st_size, self.most_bytes), 0)
             if entry != entry.checked(crc := zlib.crc32(content)):
                 raise OSError("damaged")
             nodes = decode(io.BytesIO(content).readinto)
@@ -184,6 +198,9 @@ class DiskCache:
     def write(self, entry: Entry, nodes: pa.Table) -> bool:
         """The tag is the server's text, so it is not trusted to make a name."""
         if not Entry.parse(entry.name) or len(content := encode(nodes)) > self.most_bytes:
+            return False
+        # Passing `ulimit -f` can end the process.
+        if 0 <= resource.getrlimit(resource.RLIMIT_FSIZE)[0] < len(content):
             return False
         part = _new_part(entry.sort)
         try:
@@ -228,7 +245,7 @@ class DiskCache:
         return io.FileIO(os.open(self.folder / name, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w")
 
     def _open(self, name: str) -> io.FileIO:
-        return io.FileIO(os.open(self.folder / name, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK))
+        return _File(os.open(self.folder / name, os.O_RDONLY | os.O_NOFOLLOW | os.O_NONBLOCK))
 
 
 def _hash(text: str) -> str:

@@ -11,15 +11,19 @@
 //! means that a path is fetched.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, Metadata};
-use std::io::{self, Read, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
+use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rootline_protocol::held::PathTag;
 use rootline_protocol::{Code, Keys, PathQuery, Result};
+use rustix::process::{Resource, getrlimit};
 use sha2::{Digest, Sha256};
 
 const FOLDER_VARIABLE: &str = "ROOTLINE_PATH_CACHE";
@@ -29,6 +33,9 @@ const MOST_FILES: usize = 512;
 /// More are never offered.
 pub(super) const PATHS_OF_A_SORT: usize = 6;
 const HASH_DIGITS: usize = 32;
+
+/// The files that queries are offering. Hundreds at once could not each have their own.
+static OFFERED: Mutex<BTreeMap<PathBuf, Weak<File>>> = Mutex::new(BTreeMap::new());
 
 /// A folder for recent paths, so that a new process fetches only the rest of a related one.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -169,18 +176,22 @@ impl DiskCache {
     }
 
     /// It can then be read even if another process deletes it.
-    pub(super) fn open(&self, entry: &Entry) -> io::Result<File> {
-        open(&self.folder.join(entry.name()))
+    pub(super) fn open(&self, entry: &Entry) -> io::Result<Arc<File>> {
+        let path = self.folder.join(entry.name());
+        let file = Arc::new(open(&path)?);
+        let mut offered = OFFERED.lock();
+        offered.retain(|_, file| file.strong_count() > 0);
+        Ok(offered.entry(path).or_insert_with(|| Arc::downgrade(&file)).upgrade().unwrap_or(file))
     }
 
     /// Marks it as used, and names it by its `renewed` tag. A damaged one is deleted.
-    pub(super) fn read(&self, entry: &mut Entry, file: File, renewed: PathTag) -> io::Result<Bytes> {
+    pub(super) fn read(&self, entry: &mut Entry, file: &File, renewed: PathTag) -> io::Result<Bytes> {
         let (path, mut bytes, mut content) =
             (self.folder.join(entry.name()), Vec::new(), crc32fast::Hasher::new());
         let length = file.metadata().and_then(|about| require_own(&about).map(|()| about.len()));
         let read = length.and_then(|length| {
-            bytes.reserve_exact(length.min(self.most_bytes) as usize);
-            (&file).take(self.most_bytes).read_to_end(&mut bytes)
+            bytes = vec![0; length.min(self.most_bytes) as usize];
+            file.read_exact_at(&mut bytes, 0)
         });
         content.update(&bytes);
         let with_tag = |tag| Entry::new(entry.sort.clone(), entry.family, tag, content.clone());
@@ -198,7 +209,8 @@ impl DiskCache {
 
     pub(super) fn write(&self, sort: &Sort, family: u64, tag: PathTag, chunks: &[Bytes]) -> io::Result<()> {
         let bytes = chunks.iter().map(|chunk| chunk.len() as u64).sum();
-        if bytes > self.most_bytes {
+        // Passing `ulimit -f` would end the process.
+        if bytes > self.most_bytes.min(getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX)) {
             return Err(io::ErrorKind::FileTooLarge.into());
         }
         self.trim(bytes)?;
@@ -270,4 +282,18 @@ fn create(path: &std::path::Path) -> io::Result<File> {
 
 fn open(path: &std::path::Path) -> io::Result<File> {
     File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)
+}
+
+#[test]
+fn queries_at_once_share_the_open_files() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = DiskCache { folder: folder.path().join("paths"), most_bytes: 1000 };
+    let (sort, tag) =
+        (Sort::new("", "t", &Default::default()), PathTag { leaf: 1, commit: 0, end: 0, epoch: 0 });
+    disk.list(&sort).unwrap();
+    disk.write(&sort, 1, tag, &["nodes".into()]).unwrap();
+    let mut entry = disk.list(&sort).unwrap().remove(0);
+    let files = [(); 2].map(|()| disk.open(&entry).unwrap());
+    assert!(Arc::ptr_eq(&files[0], &files[1]));
+    files.iter().for_each(|file| assert_eq!(disk.read(&mut entry, file, tag).unwrap(), "nodes"));
 }

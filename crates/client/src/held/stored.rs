@@ -26,7 +26,7 @@ pub(super) struct Stored {
     disk: Arc<DiskCache>,
     sort: Sort,
     /// Those of the query's own sort come first.
-    pub offered: Vec<(Entry, File)>,
+    pub offered: Vec<(Entry, Arc<File>)>,
     loaded: Option<Entry>,
     /// The folder has no path of this sort.
     pub is_first: bool,
@@ -81,7 +81,7 @@ impl Stored {
         let place = self.offered.iter().position(|(entry, _)| entry.tag == tag)?;
         let (mut entry, file) = self.offered.swap_remove(place);
         let (bytes, entry) =
-            self.on_disk(move |disk, _| Ok((disk.read(&mut entry, file, renewed)?, entry))).await?;
+            self.on_disk(move |disk, _| Ok((disk.read(&mut entry, &file, renewed)?, entry))).await?;
         let parts = Parts::from_iter(decode_stream(bytes).await.ok()?.into_iter().map(Arc::new));
         let held =
             Held { sort: entry.sort.clone(), tag, family: entry.family, bytes: bytes_of(&parts), parts };
