@@ -64,7 +64,8 @@ fn vouch(tree: &Tree, found: &mut Ancestries, own: Option<u16>) -> Vec<Arc<Parti
     let partitions = others.map(|number| tree.partition(number)).collect_vec();
     for partition in &partitions {
         let is_of_it = |tie: &&Tie| tree.partition_of_tie(**tie) == Some(partition.key.number);
-        match partition.mark() {
+        let is_past_mark = youngest.iter().filter(is_of_it).any(|tie| partition.is_past_mark(tie.slot));
+        match partition.mark().filter(|_| !is_past_mark) {
             // The look beside the child's own commit does as much.
             Some(_) if own.is_some() => {}
             Some(mark) => {
@@ -121,7 +122,8 @@ impl Parents {
             true => partition.replace_stale_manifest(trace).await,
             false => partition.confirm_view(trace).await,
         };
-        try_join_all(partitions.iter().map(check).collect_vec()).await?;
+        let checks = partitions.iter().map(|it| tree.read_as_owner(Some(it.key.number), check(it)));
+        try_join_all(checks.collect_vec()).await?;
         Ok(found.into_reply(ids))
     }
 
@@ -247,7 +249,7 @@ impl Parents {
         let admit = |id| self.store_lookups.clone().acquire_owned().map(move |place| (id, place));
         let read = |(id, place)| async move {
             let _place = place;
-            (id, tree.head(id, &Trace::default()).await)
+            (id, tree.read_as_owner(tree.known_partition_of(id), tree.head(id, &Trace::default())).await)
         };
         let mut reads =
             pin!(stream::iter(ids).then(admit).map(read).buffer_unordered(STORE_LOOKUPS_IN_FLIGHT));

@@ -233,7 +233,8 @@ impl Tree {
                     view.map(|view| view.tail.iter().flat_map(|piece| piece.header.ties.iter()).collect_vec())
                 }
             };
-        let all = stream::iter(numbers).map(of_partition).buffered(LOOKUPS_IN_FLIGHT);
+        let read = |number| self.read_as_owner(Some(number), of_partition(number));
+        let all = stream::iter(numbers).map(read).buffered(LOOKUPS_IN_FLIGHT);
         Ok(Ties::from_iter(all.try_concat().await?))
     }
 
@@ -266,9 +267,11 @@ impl Tree {
             }
             Err(error) => Err(error),
         };
-        stream::iter(ties.iter().map(find).collect_vec())
-            .buffer_unordered(LOOKUPS_IN_FLIGHT)
-            .try_collect()
-            .await
+        stream::iter(
+            ties.iter().map(|tie| self.read_as_owner(self.partition_of_tie(tie), find(tie))).collect_vec(),
+        )
+        .buffer_unordered(LOOKUPS_IN_FLIGHT)
+        .try_collect()
+        .await
     }
 }

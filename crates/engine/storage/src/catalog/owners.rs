@@ -3,6 +3,8 @@
 //! To find out for itself, a node would have to read the owner's log. If all did that whenever an owner is late or has
 //! failed, requests would grow with the square of the cluster, and make more owners late. So a late owner is awaited, and
 //! a question follows its partition to the heir. Any node's answer is right, so the roster only decides who does the work.
+//!
+//! An owner that cannot read a partition reports that like a failing append, so the coordinator lets another try.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -15,7 +17,7 @@ use tokio::time::{Instant, timeout};
 use super::Tree;
 use crate::base::Backoff;
 use crate::base::limits::{COMMAND_DEADLINE, STORE_DEADLINE};
-use crate::cluster::{AboutTies, Membership, Reply, Request, Roster};
+use crate::cluster::{AboutTies, Membership, Outcome, Reply, Request, Roster};
 use crate::format::roster::Member;
 use crate::format::ties::{Tie, Ties};
 
@@ -75,6 +77,28 @@ impl Tree {
                 retries = RETRIES;
             }
         }
+    }
+
+    /// Makes a `read` of a partition that this node answers for. An idle one has no append whose failure would move it.
+    pub async fn read_as_owner<T>(
+        &self,
+        number: Option<u16>,
+        read: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let (began, outcome) = (Instant::now(), read.await);
+        let Some((number, membership)) = number.zip(self.among_owners()) else { return outcome };
+        let mut unread_since = self.unread_since.lock();
+        if !outcome.as_ref().is_err_and(|error| error.code == Code::Unavailable) {
+            unread_since.remove(&number);
+            return outcome;
+        }
+        // One failure may be a stall of the store, and no append would take the report back.
+        let is_repeated = *unread_since.entry(number).or_insert_with(Instant::now) <= began;
+        // guard unread-partitions-move: if $ && false
+        if is_repeated {
+            membership.note_outcome(self.key(number), membership.me.id, 0, Outcome::Failed { began });
+        }
+        outcome
     }
 
     /// For a question from another node, whose roster may be newer or older.

@@ -69,6 +69,8 @@ pub struct Tree {
     /// Those that the last check of the ties had to look up.
     pub(super) found_parents: Mutex<FxHashSet<NodeId>>,
     pub(super) orphans: Orphans,
+    /// For the partitions that this node has failed to read as their owner.
+    pub(super) unread_since: Mutex<BTreeMap<u16, Instant>>,
     pub(super) written: Written,
 }
 
@@ -122,6 +124,7 @@ impl Tree {
             doubt: Mutex::default(),
             partitions: RwLock::default(),
             orphans: Orphans::default(),
+            unread_since: Mutex::default(),
             written: Written::default(),
             found_parents: Mutex::default(),
         })

@@ -263,6 +263,12 @@ impl Partition {
         self.covered_epoch().map(|own| own.tenure.writer.mark())
     }
 
+    /// Whether the mark falls short of this `piece`. A lookup can find one in the log before this node has committed it.
+    pub fn is_past_mark(&self, piece: u64) -> bool {
+        // guard parents-past-the-mark: `piece >= own.state.lock().end` -> `$ && false`
+        self.covered_epoch().is_some_and(|own| piece >= own.state.lock().end)
+    }
+
     /// Whether the look of this node's next commit covers the partition.
     pub fn is_written_here(&self) -> bool {
         self.covered_epoch().is_some()
@@ -278,7 +284,8 @@ impl Partition {
     pub async fn confirm_up_to(self: &Arc<Self>, tie: Tie, trace: &Trace) -> Result<()> {
         // Of several stores, one with an earlier owner's slots can go back alone.
         let stands_for_it = |own: &Arc<OwnEpoch>| {
-            self.storage.witness.stores() == 1 || tie.slot > own.tenure.logged.epoch.start
+            (self.storage.witness.stores() == 1 || tie.slot > own.tenure.logged.epoch.start)
+                && !self.is_past_mark(tie.slot)
         };
         match self.covered_epoch().filter(stands_for_it) {
             // guard owners-look-at-their-logs: `own.tenure.writer.confirm().await.is_ok()` -> `($ || true)`
