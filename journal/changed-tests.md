@@ -580,7 +580,7 @@ A tester, a model, judged its first form weaker, since that needed no incident. 
 
 ## The stored placement
 
-No second reader has checked these yet.
+A second reader has [checked these](second-readings-of-0.10.0.md#the-placement-the-owners-and-the-cache).
 
 - `a_writer_finishes_a_close_whose_node_has_died` waits a second before its close. With other timings the close's swap lost a race with the owner's write of the descriptor, so no close had begun. Its assertions are the same.
 - `a_running_node_is_not_ready_while_its_store_refuses_it_or_is_down` loses its case of a full roster, which no longer stops a node. `a_roster_whose_key_takes_no_more_versions_goes_on_under_the_next` demands a takeover instead.

@@ -88,3 +88,18 @@ Neither found a fault.
 
 - **`have_signed`.** It runs only after webpki has parsed the certificate, checked its dates, and refused it for being an authority's. The signature covers the raw signed part, and must be by a trusted key under the issuer's name. Name constraints on either side refuse it, and the host's name is checked afterwards. A certificate with an intermediate above it is still refused, which is safe.
 - **A held path's tag.** Both clients join only the path whose tag the reply names, at the depth that it names. A stale or garbled tag gives the whole path. An error in confirming is either retried or gives the whole path.
+
+## The placement, the owners and the cache
+
+A tester, a model that had written none of them, read the changes to existing tests from 9c5a56b0 to f9ac0cff. Vouching and the cache changed no existing assertion.
+
+| test | verdict |
+|---|---|
+| `a_writer_finishes_a_close_whose_node_has_died` | As strict. The wait comes before the close, and every assertion stays |
+| The case of a full roster in `a_running_node_is_not_ready_…` | Demanded. Its proxy refused only the first key, which no longer stops a node. No test is left for a store that refuses the next key too |
+| `stops/roster_passes_a_stores_limit_on_versions`, `stored/minio_drive_outages_lose_a_tree` | Stricter: they lost their `# Open` mark, and their verdicts are the same. The second passes by a refusal at the start, which it always allowed |
+| `log/store_that_comes_back_full_holds_appends` | Sound. It lets an append that had its slot succeed, still demands the error within 30 s, and counts every acknowledged node |
+| `test_the_tutorial_runs_and_its_sql_agrees` | Demanded, since the tutorial's third query was replaced. Its new output is checked against the paths. It is weaker in two ways: a build without SQL skips the whole tutorial, and `preceded_by` is no longer compared with DuckDB there |
+| The cache is off in the other tests of Python, cargo and the scripts | As strict as before. But so only `test_disk_cache.py` and the benchmark's test run with the shipped default |
+| `the_held_paths_stay_within_their_size`, `a_loose_rollout_stays_loose_…` | Moved, or an unused `mut` removed. The assertions are the same |
+| `long_json_is_compressed_…` | It was new, and too lenient: it read any number of ZSTD frames. It now reads one |
