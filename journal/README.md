@@ -206,3 +206,4 @@ Each file records one design decision: the problem, the options with their numbe
 - [Serving the oldest reply first on a full link](a-full-link.md)
 - [A cache of paths on disk](paths-on-disk.md)
 - [Sending and reading fewer bytes](fewer-bytes.md)
+- [An agent for workers that fork](agent.md)

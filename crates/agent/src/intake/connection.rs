@@ -18,6 +18,8 @@ const LINE_BYTES: usize = 32 << 20;
 /// Of a line that is longer than that.
 const KEPT_BYTES: usize = 1 << 20;
 const FIRST_BUFFER_BYTES: usize = 4 << 10;
+/// A pipe holds 64 KiB, and its writer is not to be kept waiting.
+const LITTLE_BYTES: usize = 32 << 10;
 const BUFFER_BYTES: usize = 256 << 10;
 /// One connection's share of the queue. It is also what one that gets blocked has added by then.
 const SHARE_BYTES: usize = 2 << 20;
@@ -117,7 +119,9 @@ impl Reader<'_> {
                 Err(error) => break Err(error),
             }
             let (was_filled, mut start) = (buffer.len() == buffer.capacity(), 0);
-            self.intake.has_read.fetch_or(!was_filled, Ordering::Relaxed);
+            self.intake
+                .has_read_little
+                .fetch_or(!was_filled && buffer.len() - searched < LITTLE_BYTES, Ordering::Relaxed);
             while let Some(end) = memchr(b'\n', &buffer[searched..]).map(|found| searched + found) {
                 if !std::mem::take(&mut skips_line)
                     && let Some(until) = self.take(&buffer[start..end], "is malformed")

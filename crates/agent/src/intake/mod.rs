@@ -25,7 +25,7 @@ const CONNECTIONS: u32 = 4096;
 const QUEUED_BYTES: usize = 32 << 20;
 /// How many lines that pass a connection's usual buffer are read at once.
 const LONG_LINES: usize = 8;
-/// Lines gather for this long between two reads. Otherwise each line would wake the agent, at its worker's cost.
+/// Lines gather for this long after a small read. Otherwise each line would wake the agent, at its worker's cost.
 const GATHERING: Duration = Duration::from_micros(200);
 
 /// What the connections share.
@@ -33,7 +33,7 @@ struct Intake {
     keeper: mpsc::Sender<Message>,
     queue_room: Arc<Semaphore>,
     long_lines: Semaphore,
-    has_read: AtomicBool,
+    has_read_little: AtomicBool,
     is_stopping: watch::Receiver<bool>,
     metrics: Arc<Metrics>,
 }
@@ -73,11 +73,17 @@ pub fn start(
     metrics: Arc<Metrics>,
 ) -> Result<()> {
     let (queue_room, long_lines) = (Arc::new(Semaphore::new(QUEUED_BYTES)), Semaphore::new(LONG_LINES));
-    let intake =
-        Arc::new(Intake { keeper, queue_room, long_lines, has_read: false.into(), is_stopping, metrics });
+    let intake = Arc::new(Intake {
+        keeper,
+        queue_room,
+        long_lines,
+        has_read_little: false.into(),
+        is_stopping,
+        metrics,
+    });
     let idle = intake.clone();
     let gather = move || {
-        if idle.has_read.swap(false, Ordering::Relaxed) {
+        if idle.has_read_little.swap(false, Ordering::Relaxed) {
             std::thread::sleep(GATHERING);
         }
     };

@@ -1,7 +1,7 @@
 //! Ends one stream and begins the next: at each start, and whenever the cluster refuses a batch for good.
 
 use rootline_protocol::identity::Incarnation;
-use rootline_protocol::{Code, NodeId, Result, limits};
+use rootline_protocol::{Code, NodeId, Result};
 
 use super::Sender;
 use crate::keeper::Message;
@@ -77,7 +77,7 @@ impl Sender {
         let mut streams = self.numbering.streams();
         let mut lost = Vec::new();
         if let Some(last) = streams.pop() {
-            let Some(next_id) = self.seal(last).await? else { return Ok(()) };
+            let next_id = self.seal(last).await?;
             let end = self.numbering.unsaved(last, next_id).next().expect("the last span has no end").start;
             // The stream has more than the spool only if the disk has lost synced writes.
             let end = end.min(self.sent);
@@ -86,9 +86,8 @@ impl Sender {
             self.numbering.saved = self.numbering.saved.max(end);
         }
         for stream in streams.into_iter().filter(|_| may_have_lost) {
-            if let Some(next_id) = self.seal(stream).await? {
-                lost.extend(self.numbering.unsaved(stream, next_id));
-            }
+            let next_id = self.seal(stream).await?;
+            lost.extend(self.numbering.unsaved(stream, next_id));
         }
         let lost = Vec::from_iter(lost.into_iter().flat_map(|numbers| self.numbering.lose(numbers)));
         let count: u64 = lost.iter().map(|numbers| numbers.end - numbers.start).sum();
@@ -102,26 +101,12 @@ impl Sender {
         Ok(())
     }
 
-    /// The first id that the stream lacks and always will. A pruned tree cannot tell.
-    async fn seal(&mut self, stream: NodeId) -> Result<Option<NodeId>> {
+    /// The first id that the stream lacks and always will.
+    async fn seal(&self, stream: NodeId) -> Result<NodeId> {
         match self.client.seal(&self.numbering.tree, stream).await {
-            Ok(next_id) => Ok(Some(next_id)),
-            Err(error) if error.code == Code::Removed => {
-                self.close(error);
-                Ok(None)
-            }
-            Err(error) if error.code == Code::Closed => {
-                self.close(error);
-                let (mut low, mut high) = (stream, stream + limits::STREAM_IDS);
-                while low < high {
-                    let middle = low.midpoint(high);
-                    if self.has(middle).await? { low = middle + 1 } else { high = middle }
-                }
-                Ok(Some(low))
-            }
             // The stream was opened in appends that are lost.
-            Err(error) if error.code == Code::BadRequest && !self.has(stream).await? => Ok(Some(stream)),
-            Err(error) => Err(error),
+            Err(error) if error.code == Code::BadRequest && !self.has(stream).await? => Ok(stream),
+            sealed => sealed,
         }
     }
 

@@ -284,3 +284,31 @@ impl Spool {
         homes.filter(|&(_, &home)| home <= last).map(|(&ticket, _)| ticket).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::record::Parent;
+    use super::*;
+    use crate::line::Node;
+
+    #[test]
+    fn a_restart_parks_no_node_again_that_was_numbered() {
+        let folder = tempfile::tempdir().unwrap();
+        let node = Node { parent_key: Some("parent"), payload: &[] };
+        let parked = |ticket| Entry::Parked { node, ticket };
+        let numbered = Entry::Numbered { node, parent: Parent::Saved(7), ticket: Some(0), connection: None };
+        let mut spool = Spool::open(folder.path(), 1 << 20, |_, _| {}).unwrap();
+        // Returns the segments that are left, and the tickets that a restart would find parked.
+        let mut write_segment = |entries: &[Entry]| {
+            entries.iter().for_each(|entry| spool.push(entry));
+            spool.commit().and_then(|()| spool.begin_segment()).unwrap();
+            spool.trim(spool.synced, || Ok(())).unwrap();
+            let restarted = Spool::open(folder.path(), 1 << 20, |_, _| {}).unwrap().segments;
+            (Vec::from_iter(restarted.by_index.into_keys()), BTreeSet::from_iter(restarted.homes.into_keys()))
+        };
+        assert_eq!(write_segment(&[parked(0), parked(1)]), (vec![0, 1], [0, 1].into()));
+        assert_eq!(write_segment(&[numbered]), (vec![0, 1, 2], [1].into()));
+        assert_eq!(write_segment(&[parked(1)]), (vec![2, 3], [1].into()));
+        assert_eq!(write_segment(&[Entry::Refused { ticket: 1 }]), (vec![4], [].into()));
+    }
+}

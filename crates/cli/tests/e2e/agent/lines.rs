@@ -123,7 +123,7 @@ async fn a_worker_that_dies_in_mid_line_fails_the_exit_status_even_after_a_kill(
 
 #[tokio::test]
 async fn a_closed_tree_refuses_exactly_what_it_lacks() {
-    let world = world().await;
+    let world = World::start().await;
     let mut agent = Agent::start(&world, "spool", &[]).await;
     let (mut worker, lines) = (agent.worker().await, chain("a", 9, 1));
     worker.send(&lines[..3], "saved").await;
@@ -139,6 +139,11 @@ async fn a_closed_tree_refuses_exactly_what_it_lacks() {
         .map(|kept| serde_json::from_str(kept["line"].as_str().unwrap()).unwrap());
     assert_eq!(kept.collect::<Vec<Value>>(), [3, 4, 3, 4, 5].map(|number| lines[number].clone()));
     assert_tree(&world, &lines[..3]).await;
+    agent.end(Signal::SIGKILL).await;
+    world.program().ok(&["prune", "t", "--keep", "log", "--yes"]).await;
+    agent.run().await;
+    agent.worker().await.fails(&lines[6..7], "closed").await;
+    assert_eq!((refused(&agent.spool).len(), agent.metric("lost_nodes_total").await), (6, 0));
 }
 
 #[tokio::test]

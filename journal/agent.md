@@ -1,0 +1,50 @@
+# An agent for workers that fork
+
+## The problem
+
+A fork server in C had no way to record. A writer does not survive `fork()`, so a branch cost 330 to 540 ms. Parents needed ids, a pipe into `import` saved nothing until its end, and an outage stopped every worker.
+
+## Exactly once
+
+A node gets a number once its parent is known, and is sent only after that is synced. A small file says which ids the numbers stand for. Each start seals the last stream, which tells exactly what is saved, and opens another. The options here were weighed, and only the chosen ones were built.
+
+| option | why not |
+|---|---|
+| A named stream, sent again from the spool's start | A restore ends it, 4 billion ids last two hours at the target, and a refused node leaves a hole. So a map from numbers to ids is needed anyway, and then the name adds nothing. Two copies of an idle spool would also share it |
+| The client's `Writer` | It numbers in memory, and gives up at a deadline |
+| Asking the cluster about each node's own key | It would catch duplicates across machines, but costs a look-up for each node, and cannot work in an outage |
+| Keeping saved segments as the window of repeats | A full disk could then be emptied only by giving up the window. A ring of 32-byte slots takes its room before the nodes do |
+| Removing segments only in order | One waiting node in the oldest would pin a full disk for good, since its release needs a write |
+| Writing the map by rename | It needs room, so an agent that starts on a full disk could never open the stream that empties it. Two copies are overwritten in turn |
+
+One record is one sync, so a bad record with a whole one behind it is damage and not a tear. Damage to the very last record cannot be told from a tear.
+
+## What failed
+
+- **Waiting nodes could fill the whole spool,** and the queue let a blocked worker add 32 MiB more. The test of "holds up no other" hung. A connection now has 2 MiB of the queue.
+- **My first cure, an eighth of the spool, hung the seeded test.** It charged 400 bytes of memory for each node against the disk, so workers below another machine's parent were blocked early in an outage. Memory and disk now have a limit each. The test stayed as it was.
+- **I guessed that a closed tree refuses a seal,** and wrote a binary search for the stream's end. It answers, even once pruned, so that went.
+
+## Speed
+
+`agent/measure.sh` reads each thread's CPU time. A line has 165 bytes. The target allows 2,000 ns a node. These are medians of three alternating runs on a quiet machine, with 16 workers and the agent on one core, in a release build without LTO.
+
+| ns a node | first version | with the window's misses overlapped | floor, estimated |
+|---|---|---|---|
+| intake: read and parse | 1,430 | 1,436 | 900 for the kernel, 170 for parsing at 1 GB/s |
+| keeper: window and spool | 741 | 467 | 200: one miss, and 115 bytes into the page cache |
+| sender, mostly ZSTD | 356 | 329 | 200 |
+| all | 2,527 (2,342 to 2,655) | 2,231 (2,207 to 2,500) | about 1,500 |
+| nodes a second | 385,000 | 441,000 (386,000 to 443,000) | 670,000 |
+
+**The target of 500,000 is missed by 12%.** The second version also hashes in the intake, and sizes its table once. Those were not measured apart.
+
+A profile on a busy machine gave 42% to the kernel's side of the read, and 24% to parsing. Each write is a buffer that one core allocates and another copies and frees, which no reader can batch, and the header may not buffer. I had guessed that a quiet machine would halve the busy one's 2,900 ns. It took off a quarter.
+
+A worker pays 2.0 to 3.0 µs for a node, and a branch of ten nodes takes at most 74 µs more than an empty fork. The agent pays about 150 µs for such a connection. The intake sleeps 200 µs after a small read so that a write seldom wakes it; the gain of that was not measured.
+
+## Left
+
+- A scanner for lines of the usual shape, ahead of serde. Parsing is about 500 ns, so that alone should reach the target.
+- Waiting nodes are held in memory. In a long outage, a worker below another machine's parent is blocked at 256 MiB, although the spool has room.
+- No test has a path that is too deep, a proxy's 413, a stream's last id, `recover`, tokens or 4,096 connections. The power losses and full disks are those of a preloaded library, and the seed fixes the record and the faults but not their timing.
