@@ -44,7 +44,7 @@ pub async fn epoch_of_thinning(partition: &Partition, view: &View, start: u64) -
     Ok(Epoch { id, start, follows: follows.expect("a merged slot has an epoch") })
 }
 
-/// They may repeat merged nodes that are given up, whose ids can be given out again. Compact nodes build them afresh.
+/// They may repeat merged nodes that are given up. Compact nodes build them afresh.
 pub async fn discard_levels(partition: &Partition) -> Result<()> {
     let folders = [Folder::Levels, Folder::Runs].map(|folder| folder(partition.key.tree));
     partition.storage.store.delete(&folders.map(Folder::manifest)).await

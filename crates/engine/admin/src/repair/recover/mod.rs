@@ -38,7 +38,9 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use self::failover::{are_nodes_running, end_streams};
 pub(super) use self::freeze::thaw_abandoned;
 use self::freeze::{Pulse, freeze, thaw};
-use self::give_up::{give_up_from, shut_out_late_receipt, tidy_after_cut, write_receipts_of_sequels};
+use self::give_up::{
+    discard_levels, give_up_from, shut_out_late_receipt, tidy_after_cut, write_receipts_of_sequels,
+};
 use self::plan::{Ending, plan, still_holds, stranded_behind};
 use self::rewrite::{Rewriter, Sequel};
 use self::stranded::Stranded;
@@ -325,7 +327,9 @@ async fn give_up(
         (progress.has_ended_streams, done.has_ended_streams) = (true, done.has_ended_streams || has_streams);
     }
     if thinned.iter().any(Option::is_some) {
-        // A thinned partition's thaw does that again, but another may thaw discard_levels(&first.tree.partition(0)).await?;
+        // A thinned partition's thaw does that again, but another may thaw first.
+        // guard levels-go-before-a-thinning: drop
+        discard_levels(&tree.partition(0)).await?;
     }
     let all = itertools::izip!(&rewriter.sequels, epochs, &thinned).collect_vec();
     // What shows the loss goes last, so a recovery that is run again comes to the same result.
