@@ -233,5 +233,5 @@ impl Operator {
 
 /// A repair may write only a slot's copy or a part of the levels again.
 fn is_harmless(line: &str) -> bool {
-    !line.starts_with("repair: ") || line.contains("log-") || line.contains("level")
+    !line.starts_with("repair: ") || ["log-", "level", "/runs/"].iter().any(|part| line.contains(part))
 }

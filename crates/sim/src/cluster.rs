@@ -43,9 +43,9 @@ pub struct Cluster {
 impl Cluster {
     /// Starts this many ingest, query and compact nodes.
     ///
-    /// With `ROOTLINE_LEVELS=cells` in the environment, every tree's levels are sorted by cell.
+    /// With [`crate::HAS_CELLS`], or `ROOTLINE_LEVELS=cells` in the environment, every tree's levels are sorted by cell.
     pub async fn start(world: &Arc<World>, mut settings: Settings, counts: [usize; 3]) -> Arc<Self> {
-        if std::env::var("ROOTLINE_LEVELS").is_ok_and(|design| design == "cells") {
+        if crate::HAS_CELLS.get() || std::env::var("ROOTLINE_LEVELS").is_ok_and(|design| design == "cells") {
             settings.level_design = rootline_engine::LevelDesign::Cells;
         }
         let cluster = Arc::new(Cluster {
@@ -220,12 +220,14 @@ impl Cluster {
     }
 
     async fn run_verify(&self, tree: &str, repair: bool) -> Result<Verification> {
-        let Settings { stored_levels, largest_span_bytes, table, file_bytes, .. } = *self.settings.lock();
+        let Settings { stored_levels, largest_span_bytes, table, file_bytes, runs, .. } =
+            *self.settings.lock();
         let settings = Settings {
             stored_levels,
             largest_span_bytes,
             table,
             file_bytes,
+            runs,
             ..VerifyOptions::default().settings
         };
         let options = VerifyOptions { repair, levels_only: false, settings };

@@ -86,6 +86,16 @@ impl Object {
             _ => None,
         }
     }
+
+    /// The sorts of spans include their counterparts among the runs, so that a story can be told with either design.
+    pub fn includes(self, key: &str) -> bool {
+        match (self, Object::at(key)) {
+            (Object::Spans, Some(Object::Cells)) | (Object::LevelsManifest, Some(Object::RunsManifest)) => {
+                true
+            }
+            (_, sort) => sort == Some(self),
+        }
+    }
 }
 
 /// The key that a copy in a backup has in a tree's store.
@@ -147,7 +157,7 @@ impl SlotKey {
 
 impl Request {
     pub fn concerns(&self, object: Object) -> bool {
-        Object::at(self.key.as_ref()) == Some(object)
+        object.includes(self.key.as_ref())
     }
 
     pub fn reads(&self, object: Object) -> bool {
@@ -173,7 +183,7 @@ impl World {
     /// The keys of the stored objects of one sort, in order.
     pub fn stored(&self, object: Object) -> Vec<String> {
         let bucket = self.store.bucket.lock();
-        bucket.keys().filter(|key| Object::at(key) == Some(object)).map(String::from).collect()
+        bucket.keys().filter(|key| object.includes(key)).map(String::from).collect()
     }
 
     pub fn copies_of_slots(&self) -> Vec<String> {

@@ -59,8 +59,8 @@ impl Loss {
 
     pub fn of(key: &str, tree: &str) -> Option<Self> {
         Some(match Vec::from_iter(key.split('/'))[..] {
-            ["trees", _, "levels", "data", ..] => Self::Levels,
-            ["trees", _, "levels", "manifest"] => Self::LevelsManifest,
+            ["trees", _, "levels" | "runs", "data", ..] => Self::Levels,
+            ["trees", _, "levels" | "runs", "manifest"] => Self::LevelsManifest,
             ["trees", _, _, "data", ..] => Self::Data,
             ["trees", _, _, "manifest"] => Self::Manifest,
             ["members", ..] => Self::Roster,

@@ -19,4 +19,5 @@ use rootline_engine_cluster::{cluster, store};
 use rootline_engine_ingest::compact;
 use rootline_engine_levels::levels;
 use rootline_engine_query::{query, triage};
+use rootline_engine_runs as runs;
 use rootline_engine_storage::{catalog, jobs, log, lsm, partition, project};

@@ -35,7 +35,6 @@ pub use base::{
     contained, is_contained, may_be_refused, run_contained,
 };
 pub use cluster::{Address, LARGE_FORWARD_BYTES};
-pub use format::inspect::inspect;
 pub use format::names::{BIRTHS, WITNESSES, fits_stripe, is_in_one_stripe, stripe_of};
 pub use ingest::Routed;
 pub use node::Node;
@@ -49,3 +48,4 @@ pub use repair::{
 pub use store::refuse_beside_another_release;
 pub use store::{REWRITE_INTERVAL, Throttling, is_hedge, is_urgent, note_next_page};
 pub use verify::Verification;
+pub use verify::inspect::inspect;

@@ -126,7 +126,8 @@ fn key_frames(copy: CopyFrames) -> KeyFrames<Extent> {
     KeyFrames { of_digest: copy.digest_keys, all: copy.keys }
 }
 
-fn as_span(page: &Page, file: u64, copy: CopyFrames) -> Option<SpanCopy> {
+/// The row that a copy would have as a span.
+pub fn as_span(page: &Page, file: u64, copy: CopyFrames) -> Option<SpanCopy> {
     let only = page.outline.fragments.iter().exactly_one().ok()?;
     let held = only.depth..only.depth + only.nodes.len() as u32;
     let [head, body] = [copy.head, copy.body].map(|extent| Place { file, extent });

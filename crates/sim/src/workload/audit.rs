@@ -121,8 +121,8 @@ async fn assert_no_garbage_but(cluster: &Cluster, trees: &[&Tree], late: &[Strin
 }
 
 fn files(world: &World) -> Vec<String> {
-    let others = [Object::Data, Object::Spans, Object::Rows, Object::Cells, Object::Scratch]
-        .map(|object| world.stored(object));
+    let others =
+        [Object::Data, Object::Spans, Object::Rows, Object::Scratch].map(|object| world.stored(object));
     [world.uncollected_slots(), others.concat()].concat()
 }
 

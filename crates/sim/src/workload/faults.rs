@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rootline_engine::LevelDesign;
 use rootline_protocol::Role;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -266,6 +267,11 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
 fn damage_levels(stage: &Stage) {
     let (world, dice) = (&stage.cluster.world, &stage.cluster.world.dice);
     let sort = dice.pick(&[Object::Spans, Object::Spans, Object::Rows, Object::Rows, Object::LevelsManifest]);
+    let sort = match (stage.cluster.settings.lock().level_design, sort) {
+        (LevelDesign::Spans, sort) => sort,
+        (LevelDesign::Cells, Object::LevelsManifest) => Object::RunsManifest,
+        (LevelDesign::Cells, _) => Object::Cells,
+    };
     let stored = world.stored(sort);
     if stored.is_empty() {
         return;

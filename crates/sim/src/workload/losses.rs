@@ -64,7 +64,7 @@ pub(super) async fn lose_an_object(stage: &Stage, over: impl Future<Output = ()>
     let put_back = async {
         over.await;
         // Levels that are begun afresh take the old files for orphans.
-        for key in keys.iter().filter(|key| Object::at(key) != Some(Object::LevelsManifest)) {
+        for key in keys.iter().filter(|key| !Object::LevelsManifest.includes(key)) {
             world.note(format_args!("== {key} is put back"));
             // A request from before the loss may have landed in its place. What nodes have written since must stay.
             let writes_it = |request: &Request| request.is_write() && request.key.as_ref() == key;

@@ -67,7 +67,6 @@ pub const SEEDS_WITH_PRUNING: u64 = 250_000_000_000;
 /// So far past 0 or any of the last six, the levels are sorted by cell.
 pub const SEEDS_WITH_CELLS: u64 = 125_000_000_000;
 
-const LEVELS: [Object; 2] = [Object::Spans, Object::Cells];
 const SHIPPED_REPLICA_LAG: Duration = Duration::from_secs(900);
 
 pub fn run_seed(seed: u64) -> Result<Ending<Tally>, Failure> {
@@ -236,12 +235,9 @@ async fn story(world: Arc<World>, seed: u64, added_ms: u64) -> Tally {
         bug_tables: history.iter().filter(|request| request.writes(Object::BugTable)).count() as u64,
         span_reads: history
             .iter()
-            .filter(|request| {
-                LEVELS.iter().any(|&sort| request.reads(sort)) && cluster.takes_requests(&request.caller)
-            })
+            .filter(|request| request.reads(Object::Spans) && cluster.takes_requests(&request.caller))
             .count() as u64,
-        span_files: history.iter().filter(|request| LEVELS.iter().any(|&sort| request.writes(sort))).count()
-            as u64,
+        span_files: history.iter().filter(|request| request.writes(Object::Spans)).count() as u64,
     }
 }
 

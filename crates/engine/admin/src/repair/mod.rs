@@ -3,12 +3,13 @@
 //! | who | runs | may give appends up |
 //! |---|---|---|
 //! | a node, once a reader meets the damage | [`NodeRepairs`]: a lost manifest, and what a killed recovery has left | no |
-//! | `verify --repair` | all of `mend`, and then the checks | no |
+//! | `verify --repair` | all of `mend`, the checks, and then what those find in the levels | no |
 //! | `recover` | all of `mend`, and then `recover` for what is left | yes |
 //!
 //! So the commands may be run in either order. The remedy for a new kind of damage is a step in `mend` if it loses nothing.
 
 mod cuts;
+mod derived_runs;
 mod fencing;
 mod mend;
 mod recover;

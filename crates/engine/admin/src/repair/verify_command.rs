@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
 
-use super::mend;
+use super::{derived_runs, mend};
 use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, Tree};
 use crate::levels::Repairer;
@@ -70,7 +70,9 @@ async fn verify_incarnation(
         }
         found.repairs = [repairs, remade].concat();
     }
-    if found.problems.is_empty() {
+    if found.problems.is_empty() && tree.has_cells() {
+        derived_runs::verify(&tree, options.repair.then_some(&*environment.peers), &mut found).await?;
+    } else if found.problems.is_empty() {
         // guard repair-only-when-asked: `options.repair` -> `true`
         let repairer = options.repair.then(|| Repairer::new(tree.clone(), environment.peers));
         verify_levels(&tree, repairer, &mut found).await?;

@@ -238,12 +238,17 @@ impl Leader<'_> {
             if busy.is_empty() {
                 let stored =
                     levels::usable(tree, tree.levels_manifest.reload(trace).await.map_err(Into::into))?;
+                let runs = match tree.has_cells() {
+                    true => levels::usable(tree, tree.runs_manifest.reload(trace).await.map_err(Into::into))?,
+                    false => Some(Arc::default()),
+                };
                 // Levels are derived, so damaged ones are not waited for.
-                let (needs_levels, stored) = (needs_levels && stored.is_some(), stored.unwrap_or_default());
+                let needs_levels = needs_levels && stored.is_some() && runs.is_some();
+                let stored = stored.unwrap_or_default();
                 let built = levels::as_if_done(&stored);
                 if !needs_levels || levels::behind_since_ms(tree, &built, &views, trace).await?.is_none() {
                     return Ok(built.bytes()
-                        + tree.runs_manifest.known().bytes()
+                        + runs.unwrap_or_default().bytes()
                         + views.iter().map(|view| view.manifest.stored().1).sum::<u64>());
                 }
                 // A visit to a partition leads to one to the levels.

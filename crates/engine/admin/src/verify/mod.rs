@@ -4,10 +4,12 @@
 mod copies;
 mod excerpts;
 pub mod fences;
+pub mod inspect;
 mod levels;
 mod links;
 pub mod logs;
 pub mod records;
+pub mod runs;
 mod tables;
 
 use std::collections::BTreeMap;
@@ -46,7 +48,7 @@ pub struct Verification {
     pub problems: Vec<String>,
     /// Those of the problems that a repair mends.
     pub mendable: Vec<String>,
-    /// The spans that were checked. None is, if primary data is damaged.
+    /// The spans, or the pages of runs, that were checked. None is, if primary data is damaged.
     pub spans: u64,
     /// Damage to the levels that is still there. It costs queries time, and never an answer.
     pub level_problems: Vec<String>,

@@ -23,6 +23,8 @@ pub struct RunsManifest {
     pub runs: Vec<CellRun>,
     /// The slots that need no window. Those that had nothing to store are in no run.
     pub taken: Slots,
+    /// Those of them whose blocks a window found damaged, and went on without.
+    pub left_out: Slots,
     /// When the newest window began, or 0 if it has left some of its slots to the next.
     pub last_window_ms: u64,
     pub merges: Vec<Merging>,
@@ -83,6 +85,8 @@ pub enum Work {
         cells: RangeInclusive<u32>,
     },
     Spine(Merge),
+    /// Adds rows that the spine has lost. Only a repair claims it.
+    Rows,
 }
 
 impl RunsManifest {
@@ -127,6 +131,15 @@ impl Slots {
 
     pub fn contains(&self, partition: u16, slot: u64) -> bool {
         self.0.get(usize::from(partition)).is_some_and(|slots| slots.contains(&slot))
+    }
+
+    pub fn overlaps(&self, other: &Slots) -> bool {
+        self.0.iter().zip(&other.0).any(|(own, other)| own.intersection(other).next().is_some())
+    }
+
+    pub fn insert(&mut self, partition: u16, slots: Range<u64>) {
+        self.0.resize(self.0.len().max(usize::from(partition) + 1), RangeSet::new());
+        self.0[usize::from(partition)].insert(slots);
     }
 
     pub fn add(&mut self, more: &Slots) {

@@ -25,7 +25,7 @@ use super::stream_name::StreamName;
 use super::watermark::Watermark;
 use super::witness::StoredWitness;
 
-/// Describes any object that Rootline stores, and checks its checksums on the way.
+/// Describes any object whose format is in this crate, and checks its checksums on the way.
 pub fn inspect(object: Bytes) -> Result<String> {
     let described = (Descriptor::decode(&object).map(|descriptor| format!("{descriptor:#?}\n")))
         .or_else(|| Manifest::decode(&object).map(|manifest| format!("{manifest:#?}\n")))

@@ -13,7 +13,7 @@ use crate::base::wire::{compress, decompress, frame, unframe};
 use crate::label::Cell;
 use crate::stored::file::Extent;
 
-const HEADER: &[u8] = b"RLCF\x01\x00";
+pub(super) const HEADER: &[u8] = b"RLCF\x01\x00";
 
 /// Both lists are in the order of the cells.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -10,11 +10,13 @@
 //! A **bushy** cell has several pages of side branches. Its **routes** say which pages hold the path to each node. Other
 //! cells are simply read whole. The **index** says where the pages and the routes of each cell are.
 
+mod describe;
 mod index;
 mod page;
 mod routes;
 
 use bytes::Bytes;
+pub use describe::describe;
 pub use index::{CopyFrames, Index, PageFence, RouteFence};
 pub(crate) use page::Body;
 pub use page::{Fragment, Outline, Page};

@@ -42,6 +42,7 @@ impl Cluster {
             "v7" | "v7-accidents" => 30000,
             "v8-pruned" => 60000,
             "v10-release" => 80000,
+            "v11-cells" => 110_000,
             _ => 50000,
         });
         cluster.add_files(bucket).await;

@@ -10,6 +10,7 @@ mod since_v4;
 mod ties;
 mod v1;
 mod v10_release;
+mod v11_cells;
 mod v2;
 mod v3;
 mod v7_accidents;

@@ -1,5 +1,6 @@
 //! A tree's totals, and the state of its partitions.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
 
 use rootline_protocol::{LevelStatus, PartitionStatus, Result, Role, TreeDescription, TreeState, TreeStatus};
@@ -11,6 +12,7 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::{Cut, Tree};
 use crate::cluster::Roster;
+use crate::format::cell_runs::{self, CellRun, RunsManifest};
 use crate::format::file::SlotKind;
 use crate::format::jobs::Claim;
 use crate::format::levels::{Level, LevelsManifest, Work};
@@ -111,13 +113,42 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
         }
     };
     let packer = levels.jobs.claims.iter().find_map(holder).or(tree.keeper(roster, Role::Compact, 0));
+    let pack_lag_s = lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?);
     Ok(TreeStatus {
         partitions,
         recoveries: views.iter().filter_map(|view| view.last_recovery()).collect(),
-        levels: levels.levels.iter().enumerate().map(level_status).collect(),
+        levels: match tree.has_cells() {
+            true => tiers(&tree.runs_manifest.known(), roster),
+            false => levels.levels.iter().enumerate().map(level_status).collect(),
+        },
         packer: packer.map(|member| member.url.clone()),
-        pack_lag_s: lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?),
+        pack_lag_s,
     })
+}
+
+/// Each tier of runs shows as a level, and its runs as spans.
+fn tiers(manifest: &RunsManifest, roster: &Roster) -> Vec<LevelStatus> {
+    let tier_made_by = |work: &cell_runs::Work| match work {
+        cell_runs::Work::Window(_) => Some(0),
+        cell_runs::Work::Merge { inputs, .. } => {
+            inputs.iter().filter_map(|&id| Some(manifest.run(id)?.tier + 1)).max()
+        }
+        _ => None,
+    };
+    let status = |tier: u8| {
+        let runs = manifest.runs.iter().filter(|run| run.tier == tier);
+        let claims = manifest.jobs.claims.iter().filter(|claim| tier_made_by(&claim.work) == Some(tier));
+        let holders =
+            claims.filter_map(|claim| roster.serving().iter().find(|member| member.id == claim.holder));
+        LevelStatus {
+            level: tier.into(),
+            spans: runs.clone().count() as u64,
+            files: runs.clone().map(|run| run.files.len() as u64).sum(),
+            bytes: runs.map(CellRun::bytes).sum(),
+            builders: holders.map(|member| member.url.clone()).collect(),
+        }
+    };
+    BTreeSet::from_iter(manifest.runs.iter().map(|run| run.tier)).into_iter().map(status).collect()
 }
 
 async fn prove_with_levels(tree: &Tree, trace: &Trace) -> Result<(Vec<Arc<View>>, Arc<LevelsManifest>)> {

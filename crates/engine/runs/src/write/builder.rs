@@ -118,6 +118,7 @@ impl Builder {
                 Work::Merge { inputs, cells } => {
                     merge::run(&tree, &manifest, (&inputs, cells), &memory, &writer).await
                 }
+                Work::Rows => unreachable!("only a repair claims rows"),
                 Work::Spine(merge) => {
                     let (spine, settings) = (&manifest.spine, &tree.storage.settings.table);
                     let _memory = memory.reserve(spine.merge_memory_bytes(&merge, settings)).await;

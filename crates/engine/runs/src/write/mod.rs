@@ -6,7 +6,7 @@
 //!
 //! A `window` sorts some slots of every partition into a run. Once a tier has enough runs, the manifest lists their `merge`
 //! as ranges of cells, each of which is a job. `schedule` says what is due, `builder` claims and starts it, and `root` takes
-//! its output into the manifest.
+//! its output into the manifest. `repair` has the changes that `rootline verify --repair` makes.
 //!
 //! What always holds:
 //! - A node is in at most one run, and only if its slot is taken.
@@ -17,6 +17,7 @@
 mod builder;
 mod merge;
 mod progress;
+pub mod repair;
 mod root;
 mod schedule;
 mod window;
@@ -25,7 +26,6 @@ use std::ops::RangeInclusive;
 
 pub use builder::Builder;
 pub use progress::behind_since_ms;
-pub use root::forget_run;
 use rootline_protocol::Result;
 
 use crate::base::Budget;

@@ -1,10 +1,11 @@
 //! What the manifest takes in from a job, and which files it needs.
 
 use std::ops::{Range, RangeInclusive};
+use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::{Stored, schedule};
+use super::{Stored, repair, schedule};
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage};
 use crate::format::cell_runs::{CellFile, CellRun, Merging, RunsManifest, Slots, Work};
@@ -19,11 +20,13 @@ pub enum Output {
     /// A merge has found this file lost or damaged, and has written nothing.
     Unreadable(u64),
     Spine(table::Merged<SpineRow>),
+    Rows(table::Run<u32>),
 }
 
 pub struct Sorted {
     /// The first of the slots that it had claimed, as far as its memory went.
     pub(super) slots: Vec<Range<u64>>,
+    pub(super) left_out: Slots,
     pub(super) began_ms: u64,
     pub(super) seconds: RangeInclusive<u64>,
     pub(super) appended: u64,
@@ -50,7 +53,7 @@ impl Root for RunJobs {
         match work {
             Work::Window(_) => Stage::LowLevel,
             Work::Merge { .. } => Stage::HighLevel,
-            Work::Spine(_) => Stage::LevelMerge,
+            Work::Spine(_) | Work::Rows => Stage::LevelMerge,
         }
     }
 
@@ -66,11 +69,16 @@ impl Root for RunJobs {
                 root.spine.publish(merge, merged);
                 root.jobs.discard_files(merged.replaced.iter().copied());
             }
+            (Work::Rows, Output::Rows(rows)) => root.spine.add_run(rows.clone()),
             _ => unreachable!("a job's output is of its work's kind"),
         }
         while let Some(merging) = schedule::due_merge(root, settings) {
             root.merges.push(merging);
         }
+    }
+
+    fn lease(holder: u64, settings: &Settings) -> Duration {
+        if holder == repair::HOLDER { repair::LONGEST_JOB } else { settings.housekeeping_interval }
     }
 
     fn searched_to(root: &mut RunsManifest) -> &mut String {
@@ -94,6 +102,7 @@ fn add_window(root: &mut RunsManifest, claimed: &[Range<u64>], sorted: &Sorted) 
         |(taken, own): (&rangemap::RangeSet<u64>, &Range<u64>)| !own.is_empty() && taken.overlaps(own);
     assert!(!root.taken.0.iter().zip(&sorted.slots).any(is_taken), "a slot is taken once");
     root.taken.add(&slots);
+    root.left_out.add(&sorted.left_out);
     root.spine.add_run(sorted.rows.clone());
     root.last_window_ms =
         if slots == Slots::of(claimed) { root.last_window_ms.max(sorted.began_ms) } else { 0 };
@@ -144,6 +153,7 @@ pub fn forget_run(root: &mut RunsManifest, file: u64) {
     let ended = root.merges.extract_if(.., |merging| merging.inputs.contains(&run.id())).collect_vec();
     discard(root, ended.iter().flat_map(|merging| &merging.output).chain(&run.files));
     root.taken.remove(&run.slots);
+    root.left_out.remove(&run.slots);
 }
 
 fn discard<'a>(root: &mut RunsManifest, files: impl IntoIterator<Item = &'a CellFile>) {

@@ -23,6 +23,7 @@ use crate::base::{Budget, Trace};
 use crate::catalog::Tree;
 use crate::cells::build::{Part, Window};
 use crate::cells::label::Labels;
+use crate::format::cell_runs::Slots;
 use crate::format::names::FILES_IN_FLIGHT;
 use crate::labels;
 use crate::lsm::table::Writer;
@@ -50,6 +51,7 @@ struct Portion {
     blocks: Vec<Labelled>,
     /// For reading from their files.
     reader: Option<FileBlocks>,
+    is_damaged: bool,
 }
 
 struct Labelled {
@@ -95,11 +97,14 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
         if !fits {
             break;
         } else if sorting.len() >= PORTIONS_IN_FLIGHT {
-            windows.extend(sorting.try_next().await?.flatten());
+            windows.extend(sorting.try_next().await?);
         }
     }
     drop(portions);
-    windows.extend(sorting.try_collect::<Vec<_>>().await?.into_iter().flatten());
+    windows.extend(sorting.try_collect::<Vec<_>>().await?);
+    let (windows, damaged): (Vec<_>, Vec<Region>) = windows.into_iter().partition_result();
+    let mut left_out = Slots::default();
+    damaged.into_iter().for_each(|region| left_out.insert(region.partition.key.number, region.slots));
 
     let bytes = windows.iter().map(Window::memory_bytes).sum::<usize>();
     let parts = Window::divide(windows, bytes / (PART_FILES * tree.storage.settings.file_bytes));
@@ -117,7 +122,15 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
     let tops = files.into_iter().flat_map(|(_, tops)| tops).sorted().rev().collect_vec();
     let tops = tops.iter().copied().step_by(tops.len().div_ceil(MOST_TOPS).max(1)).collect_vec();
     let rows = writer.run(spine::rows_for(tree, &tree.runs_manifest.known(), &tops).await?).await?;
-    Ok(Sorted { slots: taken, began_ms, seconds: first_ms / 1000..=last_ms / 1000, appended, stored, rows })
+    Ok(Sorted {
+        slots: taken,
+        left_out,
+        began_ms,
+        seconds: first_ms / 1000..=last_ms / 1000,
+        appended,
+        stored,
+        rows,
+    })
 }
 
 /// The portions, and the bytes of their files. The partitions take turns, so that any first few are about the oldest.
@@ -183,12 +196,12 @@ impl Portion {
         };
         let heads = stream::iter(tree.storage.runtime.compute(bytes, label).await);
         let blocks = heads.map(complete).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
-        Ok(Portion { region, blocks, reader })
+        Ok(Portion { region, blocks, reader, is_damaged: false })
     }
 
     async fn read_unless_damaged(tree: Arc<Tree>, region: Region) -> Result<Portion> {
         let read = unless_damaged(&tree, &region, Portion::read(&tree, region.clone()).await)?;
-        Ok(read.unwrap_or(Portion { region, blocks: Vec::new(), reader: None }))
+        Ok(read.unwrap_or(Portion { region, blocks: Vec::new(), reader: None, is_damaged: true }))
     }
 
     fn bytes_of_slots(&self) -> impl Iterator<Item = (u64, u64)> {
@@ -218,7 +231,11 @@ impl Portion {
         });
     }
 
-    async fn sort_unless_damaged(self, tree: Arc<Tree>) -> Result<Option<Window>> {
+    /// Otherwise gives its slots.
+    async fn sort_unless_damaged(self, tree: Arc<Tree>) -> Result<Result<Window, Region>> {
+        if self.is_damaged {
+            return Ok(Err(self.region));
+        }
         let (region, first_try) = (self.region.clone(), Mutex::new(Some(self)));
         let sort = || async {
             let at_hand = first_try.lock().take();
@@ -227,7 +244,8 @@ impl Portion {
                 None => Portion::read(&tree, region.clone()).await?.sort(&tree).await,
             }
         };
-        unless_damaged(&tree, &region, region.partition.despite_compaction(&Trace::default(), sort).await)
+        let sorted = region.partition.despite_compaction(&Trace::default(), sort).await;
+        Ok(unless_damaged(&tree, &region, sorted)?.ok_or(region))
     }
 
     async fn sort(self, tree: &Tree) -> Outcome<Window> {
@@ -291,7 +309,7 @@ impl Portion {
     }
 }
 
-/// The runs go on without the nodes of a damaged portion. A query then reads their blocks, and finds out for itself.
+/// The runs go on without the nodes of a damaged portion, until a repair. A query then reads their blocks, and finds out for itself.
 fn unless_damaged<T>(tree: &Tree, region: &Region, read: Result<T>) -> Result<Option<T>> {
     match read {
         Err(error) if error.code == Code::Corrupt => {

@@ -21,7 +21,7 @@ use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
 
-fn by_cell() -> Settings {
+pub fn by_cell() -> Settings {
     Settings { level_design: LevelDesign::Cells, ..Settings::tiny() }
 }
 
@@ -33,16 +33,16 @@ fn descriptor(tree: &Tree) -> Descriptor {
     record(tree.world(), &format!("catalog/{}", tree.name))
 }
 
-fn folder(tree: &Tree) -> Folder {
+pub fn folder(tree: &Tree) -> Folder {
     Folder::Runs(descriptor(tree).current.id)
 }
 
-fn manifest(tree: &Tree) -> RunsManifest {
+pub fn manifest(tree: &Tree) -> RunsManifest {
     record(tree.world(), folder(tree).manifest().as_ref())
 }
 
 /// The cell and the parent of each node in the runs. None may be there twice.
-fn stored_nodes(tree: &Tree) -> BTreeMap<NodeId, (Cell, Option<NodeId>)> {
+pub fn stored_nodes(tree: &Tree) -> BTreeMap<NodeId, (Cell, Option<NodeId>)> {
     let (mut nodes, folder) = (BTreeMap::new(), folder(tree));
     for file in manifest(tree).runs.iter().flat_map(|run| &run.files) {
         let bytes = tree.world().store.bucket.lock().get(folder.data(file.number).path().as_ref()).unwrap().1;
@@ -64,7 +64,7 @@ fn stored_nodes(tree: &Tree) -> BTreeMap<NodeId, (Cell, Option<NodeId>)> {
 }
 
 /// The runs have the whole path, and each of its nodes is in the cell that follows from its parent's.
-fn assert_sorted(tree: &Tree, leaf: NodeId) {
+pub fn assert_sorted(tree: &Tree, leaf: NodeId) {
     let (nodes, levels) = (stored_nodes(tree), Levels { salt: descriptor(tree).salt });
     let top_level = tree.cluster.settings.lock().stored_levels[2];
     let get = |id| *nodes.get(&id).unwrap_or_else(|| panic!("no run has {id}"));
@@ -80,7 +80,7 @@ async fn lag(tree: &Tree) -> f64 {
 }
 
 /// A tree of two partitions, and a pen in each.
-async fn spread(world: &Arc<World>, settings: Settings, nodes: [usize; 3]) -> (Arc<Tree>, [Pen; 2]) {
+pub async fn spread(world: &Arc<World>, settings: Settings, nodes: [usize; 3]) -> (Arc<Tree>, [Pen; 2]) {
     let cluster = Cluster::start(world, settings, nodes).await;
     wait(2.0).await;
     let tree = Tree::create(&cluster, "main", 2).await;
@@ -89,7 +89,7 @@ async fn spread(world: &Arc<World>, settings: Settings, nodes: [usize; 3]) -> (A
 }
 
 /// Lengthens a path that changes partition with every batch, and returns the worst lag.
-async fn zigzag(tree: &Tree, pens: &mut [Pen; 2], batches: usize) -> f64 {
+pub async fn zigzag(tree: &Tree, pens: &mut [Pen; 2], batches: usize) -> f64 {
     let mut worst = 0.0f64;
     for _ in 0..batches {
         pens.swap(0, 1);
@@ -110,8 +110,7 @@ fn a_path_ends_up_whole_in_merged_runs_and_no_spans_are_built() {
         assert_sorted(&tree, pens[0].leaf());
         let tiers = manifest(&tree).runs.iter().map(|run| run.tier).counts();
         assert!(tiers.keys().max() >= Some(&2) && tiers.values().all(|&runs| runs <= 6), "{tiers:?}");
-        let of_spans = [Object::LevelsManifest, Object::Spans, Object::Rows].map(|sort| world.stored(sort));
-        assert_eq!(of_spans.concat(), [""; 0]);
+        assert!(world.store.bucket.lock().keys().all(|key| !key.contains("/levels/")));
         assert_intact(&tree).await;
     });
 }

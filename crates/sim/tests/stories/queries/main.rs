@@ -9,6 +9,7 @@ mod bugs;
 mod causes;
 mod cell_jobs;
 mod cell_paths;
+mod cell_repairs;
 mod columns;
 mod exchange;
 mod freshness;

@@ -21,7 +21,7 @@ fn size(world: &World, key: &str) -> usize {
     world.store.bucket.lock().get(key).unwrap().1.len()
 }
 
-fn spoil(world: &World, key: &str, is_lost: bool) {
+pub fn spoil(world: &World, key: &str, is_lost: bool) {
     let mut bucket = world.store.bucket.lock();
     if is_lost { bucket.delete(key) } else { bucket.damage(key, |bytes| *bytes.last_mut().unwrap() ^= 1) }
 }
@@ -33,7 +33,7 @@ async fn in_use(tree: &Tree, leaf: NodeId, sort: Object) -> Vec<String> {
 }
 
 /// `verify` names the damage and writes nothing, and `--repair` mends it.
-async fn assert_found_and_repaired(tree: &Tree, name: &str) {
+pub async fn assert_found_and_repaired(tree: &Tree, name: &str) {
     let (cluster, names_it) =
         (&tree.cluster, |found: &[String]| found.iter().any(|line| line.contains(name)));
     let look = async {
@@ -68,7 +68,7 @@ fn a_flipped_bit_anywhere_in_the_levels_changes_no_path() {
 
 #[test]
 fn no_query_waits_for_a_manifest_of_the_levels_that_was_just_found_damaged() {
-    story(|world| async move {
+    stories_of_both_designs(0..4, |world| async move {
         let (tree, pen) = built_trunk(&world, Settings::tiny()).await;
         let key = &world.stored(Object::LevelsManifest)[0];
         spoil(&world, key, false);
@@ -152,7 +152,7 @@ fn verify_takes_damaged_files_and_lists_out_of_a_deep_table() {
 
 #[test]
 fn a_node_that_has_met_a_damaged_span_reads_the_repaired_one() {
-    story(|world| async move {
+    stories_of_both_designs(0..4, |world| async move {
         let (tree, pen) = built_trunk(&world, Settings::tiny()).await;
         // Only the last body of each file, so that the node keeps the sound heads.
         world.stored(Object::Spans).iter().for_each(|key| spoil(&world, key, false));
@@ -168,7 +168,7 @@ fn a_node_that_has_met_a_damaged_span_reads_the_repaired_one() {
     });
 }
 
-fn mend_checksum(frame: &mut [u8]) {
+pub fn mend_checksum(frame: &mut [u8]) {
     let (content, checksum) = frame.split_last_chunk_mut().unwrap();
     *checksum = crc32c::crc32c(content).to_le_bytes();
 }
@@ -380,7 +380,7 @@ fn a_manifest_of_a_later_version_is_left_alone() {
 #[test]
 fn levels_that_are_deleted_come_back_by_themselves_under_new_names() {
     for sorts in [&SORTS[..], &[Object::LevelsManifest]] {
-        story(|world| async move {
+        stories_of_both_designs(0..4, |world| async move {
             let settings = Settings { orphan_search_objects: 8, ..Settings::tiny() };
             let (tree, mut pen) = built_trunk(&world, settings).await;
             // Every node has the manifest in its memory when it goes.
@@ -408,7 +408,7 @@ fn levels_that_are_deleted_come_back_by_themselves_under_new_names() {
 
 #[test]
 fn a_late_copy_of_the_first_manifest_brings_back_no_job_number() {
-    story(|world| async move {
+    stories_of_both_designs(0..4, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let late = world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::LevelsManifest));
         let mut pen = Pen::start(&tree, 400).await;

@@ -96,7 +96,7 @@ fn all_compact_nodes_prune_a_tree_to_its_kept_paths() {
 
 #[test]
 fn the_levels_of_a_pruned_tree_copy_its_paths_only_once() {
-    stories(0..2, |world| async move {
+    stories_of_spans(0..2, |world| async move {
         let settings = Settings {
             stored_levels: [6, 8, 10, 13],
             anchor_spacing: 16,
@@ -457,7 +457,9 @@ fn damaged_levels_in_the_copy_do_not_hold_the_switch_up() {
         let damage = async {
             copied.sprung().await;
             let staged = world.stored(Object::Manifest).into_iter().find(|key| !old.contains(key)).unwrap();
-            let (key, levels) = [(); 2].map(|()| staged.replace("/0/", "/levels/")).into();
+            let has_cells = tree.cluster.settings.lock().level_design == rootline_engine::LevelDesign::Cells;
+            let folder = if has_cells { "/runs/" } else { "/levels/" };
+            let (key, levels) = [(); 2].map(|()| staged.replace("/0/", folder)).into();
             let begun = world.store.trap_next(Mishap::SlowReply, move |request| {
                 request.is_write() && request.key.as_ref() == key
             });

@@ -42,8 +42,8 @@ pub async fn check(
     let manifest = match tree.levels_manifest.reload(&Trace::default()).await {
         Err(error) if error.code == Code::Corrupt => {
             match repairer {
-                // guard later-manifests-stay: `!has_sound_checksum(tree).await?` -> `true`
-                Some(repairer) if !has_sound_checksum(tree).await? => {
+                // guard later-manifests-stay: `!has_sound_checksum(tree, Folder::Levels(tree.id)).await?` -> `true`
+                Some(repairer) if !has_sound_checksum(tree, Folder::Levels(tree.id)).await? => {
                     repairer.delete_manifest().await?;
                     note(true, format!("{} (all levels are built afresh)", error.message));
                 }
@@ -89,9 +89,8 @@ pub async fn check(
 }
 
 /// Then a later version wrote the manifest, and it must stay.
-async fn has_sound_checksum(tree: &Tree) -> Result<bool> {
-    let (path, is_sound) =
-        (Folder::Levels(tree.id).manifest(), |read: Fetched| unframe(&read.bytes).map(drop));
+pub async fn has_sound_checksum(tree: &Tree, folder: Folder) -> Result<bool> {
+    let (path, is_sound) = (folder.manifest(), |read: Fetched| unframe(&read.bytes).map(drop));
     let read = tree.storage.store.read(&path, Extent::first(u32::MAX), &Trace::default(), is_sound).await;
     Ok(damage(read)?.is_ok())
 }

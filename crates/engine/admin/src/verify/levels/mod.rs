@@ -7,10 +7,10 @@
 //! Beside a live cluster a row may be missing only because it is not built yet. So a flaw counts once it has
 //! been seen again, after a manifest in which its node waited in no list and in no slot that was not taken.
 
-mod files;
+pub(super) mod files;
 mod marks;
 mod rows;
-mod sums;
+pub(super) mod sums;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

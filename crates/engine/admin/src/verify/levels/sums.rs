@@ -118,7 +118,7 @@ async fn read_together(tree: &Tree, places: &[Place]) -> Result<FxHashMap<Place,
     Ok(frames)
 }
 
-fn check<'a>(copy: &SpanCopy, frame: impl Fn(Place) -> Option<&'a Bytes>) -> Option<Checked> {
+pub fn check<'a>(copy: &SpanCopy, frame: impl Fn(Place) -> Option<&'a Bytes>) -> Option<Checked> {
     let (head, keys) = (SpanHead::decode(frame(copy.head)?)?, |keys| copy.keys(keys).and_then(&frame));
     let (ids, nodes) = (head.ids()?, head.all_rows(frame(copy.body)?, keys(Keys::All))?);
     let is_right = nodes.depths.iter().copied().eq(copy.held.clone())
@@ -129,11 +129,7 @@ fn check<'a>(copy: &SpanCopy, frame: impl Fn(Place) -> Option<&'a Bytes>) -> Opt
         && head_describes(&head, keys(Keys::Matching), &nodes.payloads);
     let (parents, mut sums) = ([head.parent].into_iter().chain(ids.iter().map(Some)), vec![Sum::default()]);
     for ((id, parent), payload) in ids.iter().zip(parents).zip(nodes.payloads.iter()) {
-        sums.push(
-            [sums[sums.len() - 1], of_parent(id, parent), of_payload(id, payload.as_bytes())]
-                .into_iter()
-                .sum(),
-        );
+        sums.push([sums[sums.len() - 1], of_node(id, parent, payload.as_bytes())].into_iter().sum());
     }
     is_right.then_some((ids, sums))
 }
@@ -210,6 +206,10 @@ fn payload_sums(visit: &Visit<u32>) -> Option<Vec<Sum>> {
             .map(|&(id, _)| of_payload(id, payloads.get((id - visit.entry.first_id) as usize).as_bytes()))
             .collect(),
     )
+}
+
+pub fn of_node(id: NodeId, parent: Option<NodeId>, payload: &[u8]) -> Sum {
+    [of_parent(id, parent), of_payload(id, payload)].into_iter().sum()
 }
 
 fn of_parent(id: NodeId, parent: Option<NodeId>) -> Sum {
