@@ -594,3 +594,13 @@ No second reader has checked these yet.
 - `Settings::tiny` has a checkpoint for every four slots, so that all stories and seeds use them. That changes their histories.
 - `forks_around_a_loss` loses the slot that holds its batch, and no longer the partition's last. In seed 14 the batch was sent again after a move, so the last piece was empty and no node was lost. It failed alike with all checkpoints deleted.
 - The fleets' bounds on requests are on top of a fixed 1,090 a second, which is what those stories measured before. So the same totals pass and fail. See [the journal](checkpoints.md#a-calm-that-was-not-calm).
+
+## The stories with cells
+
+No second reader has checked these yet. Every story keeps its seeds and assertions with spans.
+
+- `Object::Spans` and `Object::LevelsManifest` also match their counterparts under `runs/`. So `a_path_ends_up_whole_in_merged_runs_and_no_spans_are_built` looks for keys under `levels/` instead.
+- The seeds with cells now damage runs where the others damage spans, and may lose the runs' manifest. So they tell other stories than before.
+- `damaged_levels_in_the_copy_do_not_hold_the_switch_up` damages the manifest of whichever design its tree has.
+- Four stories are not told with cells: `a_false_link_under_a_good_checksum_…`, `a_truncated_or_missing_file_…`, `the_levels_of_a_pruned_tree_copy_…`, and `a_manifest_that_is_lost_just_before_a_swap_…`, which counts the reads of one telling for the next.
+- `chaos` may lose objects under `runs/`, and takes their repair for harmless, as it does under `levels/`.

@@ -62,6 +62,8 @@ None of these was measured against its alternative.
 
 ## What remains
 
+[repairs-by-cell.md](repairs-by-cell.md) has since dealt with the first three of these, and the last.
+
 - **Only a merge finds a lost or damaged run.** A run of the last tier is never read again by a job. `write::forget_run` is the repair, and
   `verify` and queries should call it. Nothing replaces a damaged manifest either. Deleting it does.
 - **A window leaves out a partition's run that it finds damaged, for good.** It logs a warning. Once the file is put back, only deleting the

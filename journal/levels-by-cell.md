@@ -255,6 +255,8 @@ and `recall.rs` also use spans. Old spans stay readable: a resolver asks them fo
 
 ### 4. Checks, pruning, backups and the simulation
 
+[repairs-by-cell.md](repairs-by-cell.md) says what was built.
+
 | where | change |
 |---|---|
 | `admin/src/verify/levels/` | open each page with `Page::open_whole`, hold its nodes against their blocks, and follow each route. A repair drops the run, and retakes its slots |
