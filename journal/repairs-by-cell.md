@@ -51,6 +51,20 @@ their end. Most of the other 21 look for lists, tables of spans or a repair's ow
 | `verify_repairs_any_damaged_or_lost_file_and_leaves_the_others` | a whole run is made again, and not one file |
 | `verify_ends_although_the_levels_have_taken_slots_that_a_restore_has_lost` | `verify` names the runs with lost nodes, where it passes over such spans |
 
+## A seed that this tipped
+
+Seed 3375000000005 then failed with "the pruning of ended does not end". Cells had no part in it. The store went back between a leader's files and its
+copy's manifest, so the manifest landed and the files were lost. The next leader made the files again, but kept that manifest. It met the loss after
+157 s, and the second try ran out of patience.
+
+A leader that takes over now looks for the files of the copy's manifests, and begins another copy if one is missing. Replacing the manifest would
+save the rewrites, but a late leader with a false reading could then replace that of a live tree. The seed's pruning ends at 244 s, where the client waits until 332.
+
+## On real processes
+
+One run of `rootline chaos --seed 65 --seconds 90 --writers 12 --readers 4 --trees 4 --pruned 1 --depth 20000 --backups --faults basic,groups,links,losses`
+with cells broke no promise in 18,058 calls. It dealt only seven faults, and none was a loss. It had a test build, on a machine with a load of 200 to 300.
+
 ## What remains
 
 - **A query that meets a damaged run only counts it.** An operator must run the repair, as with spans.

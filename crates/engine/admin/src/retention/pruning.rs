@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Retention;
 use super::policy::is_held;
-use super::staging::stage;
+use super::staging::{has_its_files, stage};
 use super::sweep::{Counts, Sweep};
 use super::tasks::Tasks;
 use crate::admission::in_time;
@@ -137,7 +137,10 @@ impl Leader<'_> {
                 }
                 Step::Requested | Step::Copying { .. } => {
                     // guard resumed-copies: `self.pruning.step.staged()` -> `$.filter(|_| false)`
-                    let staged = self.pruning.step.staged().unwrap_or_else(|| runtime.random());
+                    let staged = match self.pruning.step.staged() {
+                        Some(staged) if has_its_files(&self.tree.with_id(staged)).await? => staged,
+                        _ => runtime.random(),
+                    };
                     self.step_to(Step::Copying { leader: membership.me.id, staged }).await?;
                     let sizes = self.while_leading(self.sweep(Some(&self.tree.with_id(staged)))).await?;
                     self.step_to(Step::Copied { staged, sizes, seal: 0 }).await?;

@@ -26,6 +26,7 @@ const MOST_RUNS_IN_A_TASK: usize = 16;
 /// The memory of a rewrite that makes a full run, in multiples of that run's bytes.
 const FULL_TASK: u64 = 3;
 const PARTITIONS_IN_FLIGHT: usize = 16;
+const FILES_IN_FLIGHT: usize = 64;
 
 struct Staging<'a> {
     tasks: &'a Arc<Tasks>,
@@ -63,6 +64,19 @@ pub async fn stage(tasks: &Arc<Tasks>, tree: &Arc<Tree>, staged: &Tree, keep: &K
             Swept::End(counts) => return staging.finish().await.map(|()| counts),
         }
     }
+}
+
+/// Whether a leader can go on with this copy. An earlier leader's manifest stays, though it may have landed in an older copy
+/// of the store than its files. The check would find that only at the very end.
+pub async fn has_its_files(staged: &Tree) -> Result<bool> {
+    let (store, mut paths) = (&staged.storage.store, Vec::new());
+    for key in (0..staged.partition_count()).map(|number| staged.key(number)) {
+        let manifest: Manifest = store.load(&key.manifest(), &Trace::default()).await?;
+        let files = manifest.runs.iter().flat_map(|run| &run.files);
+        paths.extend(files.map(|file| key.folder().data(file.name).path()));
+    }
+    let looks = Vec::from_iter(paths.iter().map(|path| store.lists(path).boxed()));
+    stream::iter(looks).buffer_unordered(FILES_IN_FLIGHT).try_all(std::future::ready).await
 }
 
 impl Staging<'_> {

@@ -505,6 +505,31 @@ fn a_new_leader_repeats_no_rewrite_that_was_finished() {
     });
 }
 
+/// As when the store has gone back between a leader's files and its manifests.
+#[test]
+fn a_new_leader_begins_another_copy_if_a_manifest_of_the_first_lacks_a_file() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = campaign(&world, Settings::tiny()).await;
+        fall_silent(&cluster).await;
+        let (old, copied) = (world.stored(Object::Data), trap_step(&world, Mishap::Error, 1));
+        let crash = async {
+            copied.sprung().await;
+            ["compact-0", "compact-1"].iter().for_each(|node| cluster.kill(node));
+            wait(1.0).await;
+            copied.release();
+            world
+                .stored(Object::Data)
+                .iter()
+                .filter(|key| !old.contains(key))
+                .for_each(|key| world.lose(key));
+            cluster.restart("compact-0").await;
+            cluster.restart("compact-1").await;
+        };
+        tokio::join!(biased; tree.prune("crash"), crash);
+        assert_intact(&tree).await;
+    });
+}
+
 #[test]
 fn parents_in_much_older_runs_wait_in_the_store_and_are_all_kept() {
     stories(0..2, |world| async move {
