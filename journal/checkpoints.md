@@ -22,6 +22,21 @@ Checkpoints are the only difference between the two builds. In the next 10 s the
 
 **The target of 40 requests for each partition is missed.** Of the 59, about 13 still read the log or its checkpoints. Most others are the takeover itself, with its reads of the manifest and the descriptor, and compact nodes that end epochs and merge them.
 
+### With real processes
+
+These are single runs on the stand-in store: nine owners, 1,000 trees and 1,000 batches a second. The machine's load was 100 to 230 on 32 cores, so the waits say little. Every answer and count was right.
+
+| fault | build | longest wait, s | normal after, s | more requests for each takeover |
+|---|---|---|---|---|
+| a third killed | release, before | 3.9 | 3 | 68 |
+| | development, with checkpoints | 4.7 | 4 | 22 |
+| a cold start 30 s later | release, before | 11.6 | 13 | 120 |
+| | development, with checkpoints | 15.6 | 24 | 75 |
+| a cold start alone, both side by side | development, with the store denying the checkpoints | 22.3 | 28 | 98 |
+| | development, with checkpoints | 11.3 | 14 | 51 |
+
+**The first four rows show fewer requests and longer waits.** Their builds differ, and the second ran beside the creation of 10,000 trees. Only the last two rows compare like with like. No run met the longest wait of 3 s.
+
 ## The design
 
 After each 32 slots, the writer stores a copy of their directories and of their pieces' starts, under the number of the first slot. It is cut into pages of 256 KiB by partition, and its first read brings a small one whole.
@@ -71,6 +86,6 @@ The cache takes up to a 64th of a node's memory, and fills only when that node r
 
 ## Not done
 
-- **No run on real processes.** One with 10,000 trees was begun, and had not created them after 280 s, with a load of 150 on 32 cores. So the waits with 1,000 and 10,000 trees are not known.
+- **No run with 10,000 trees.** Two were begun, and had not created them after 280 and 200 s on the busy machine.
 - **Takeovers are not admitted in turns.** That can gain only where CPU is short, which the simulation does not show. It would be one semaphore at the top of `Partition::take_over`. A takeover that waits for a slow owner's release would hold its turn for seconds.
 - The models do not have checkpoints, since these decide nothing.
