@@ -1,0 +1,90 @@
+# Cells against spans at the full rate
+
+**As the engine stands, spans answer queries faster in both shapes that were run, so they stay the default.** With
+[a patch](cells-against-spans/copies-and-trunks.patch), cells draw level in `search`, with half the cold reads and a twentieth of the levels'
+requests. The patch is **not in the engine**, since [some tests fail with it](#what-the-patch-still-needs). Neither design holds `relay`.
+
+## Method
+
+    journal/compare-levels target/release/rootline cells search --seconds 45
+
+Each run loads 20 million nodes with keys, 400,000 deep. Then 4,000 writers offer 1.5M nodes/s for 45 s, beside 200 queriers whose caches are off.
+Two cold bursts follow. Every answer is checked. The machine has 32 AMD EPYC cores, and runs two nodes of each role, the store and the load.
+
+**Each row is one run, and the runs are short.** Cells had no first merge in `search`, and no second in any shape. Spans had hardly begun their upper
+levels. So the lag is not shown to be flat. *Stolen* is the time that the machine's cores waited for their host, which spoils a run's warm p99.
+
+## The figures
+
+Cold figures are of the two bursts. Their rounds are medians, and their reads are those of one query node. Dollars are for all requests.
+
+| `search` | stolen, s | M/s | ack p99, s | warm p99, s | queries/s | CPU ms | cold p99, s | rounds | reads | worst lag, s | $ an hour |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| spans | 50 | 1.50 | 0.56 | 0.71 | 580 | 12 | 0.61, 0.65 | 7, 7 | 2,899, 2,820 | 14 | 13 |
+| spans | 233 | 1.49 | 1.35 | 1.16 | 470 | 11 | 0.83, 0.90 | 7, 7 | 2,832, 2,834 | 19 | 11 |
+| cells | 67 | 1.50 | 0.38 | 0.93 | 334 | 26 | 1.36, 1.42 | 8, 4 | 2,324, 1,378 | 18 | 7.9 |
+| patched | 263 | 1.50 | 2.15 | 1.05 | 509 | 11 | 0.62, 0.59 | 8, 8 | 1,276, 1,260 | 23 | 8.9 |
+| patched, with the old crowds | 26 | 1.50 | 0.39 | 0.51 | 687 | 11 | 0.56, 0.59 | 8, 8 | 1,331, 1,293 | 16 | 9.8 |
+
+| `relay` | stolen, s | M/s | ack p99, s | warm p99, s | queries/s | CPU ms | cold p99, s | rounds | reads | worst lag, s | $ an hour |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| spans | 9 | **0.70** | **25.5** | 1.56 | 473 | 20 | 1.33, 1.40 | 8, 8 | 7,884, 8,324 | 36 | 22 |
+| cells | 38 | 1.32 | 7.2 | **8.4** | 109 | 76 | **10.4, 8.8** | 8, 8 | 9,352, 9,832 | 20 | 11 |
+| patched | 25 | 1.38 | 5.3 | **6.2** | 153 | 50 | 1.24, 1.56 | 8, 7 | 3,598, 4,027 | 17 | 13 |
+
+The warm figures of `relay` are not at equal loads: with spans it took half the appends. Its warm queries took up to 17 rounds with cells, and 5 with spans.
+
+| the levels, for an appended node | µs | bytes read | bytes written | requests a million |
+|---|---|---|---|---|
+| `search`, spans | 0.45, 0.39 | 76, 64 | 6, 5 | 548, 476 |
+| cells, windows only | 0.84 | 41 | 31 | 28 |
+| patched, windows and trunks | 0.73, 0.81 | 36, 43 | 26, 33 | 24, 30 |
+| `relay`, spans, lowest level only | 1.9 | 125 | 46 | 420 |
+| cells, with some first merges | 2.0 | 91 | 69 | 85 |
+| patched, likewise | 2.1 | 85 | 73 | 66 |
+
+## What was slow
+
+- **Pieces, and not reads.** A burst read less with cells, and still took twice as long. A path earns a promotion in 4,096 nodes, and each adds a
+  loose stay and a cell. So a path has about 100 of each, which every query finds, plans and sends anew. This is inferred from what trunks gain.
+- **Rows in place of copies.** Only a second merge made copies, and never where all is trunk. In a profile of a query node in `relay`, the
+  top functions were ZSTD's, in both directions. A burst there decodes and encodes most of the tree.
+
+## The patch
+
+| change | what it does |
+|---|---|
+| Copies at once | Any job stores a chain of 2,048 nodes as a copy. Its end stays rows, for as long as the cell's longest dead end, since only a whole copy is sent as it is |
+| Trunks | Once a high node has a descendant 4,096 deeper, the path up to the next high node is copied if promotions have broken it up. The row names that copy in place of its exits, so it takes no index and no routes |
+| Narrow cells are no crowds | 128 nodes for each step in depth do not count. A fast load then has few promotions. A tree that grew slowly still has them, and the rows "with the old crowds" stand for that |
+| Rows in a job of their own | A window only adds its tops to a bounded list in the manifest |
+| `Recall` keeps rows and pages | The story of a union with no cache now passes with cells |
+
+The story in which a time filter must skip parts of a path passes too, since copies have times. A page of rows still has none.
+
+## Wrong guesses
+
+- *Rows delay the windows.* With rows in their own job the worst lag in `search` was 16 and 23 s, against 18. No gain is shown.
+- *A climb with one bushy file needs only one page of routes.* A story then took 61 rounds where it allows 60, and passed once that was undone.
+- *Narrow cells must be spared their promotions.* With trunks, `search` is as fast without that rule. It is unproven in other shapes, so it may go.
+
+## What the patch still needs
+
+The tests ran on its base before the last changes to `verify`. The crate `cells` and all stories of `cell_paths` pass. These fail:
+
+1. **`RunsManifest::{file_count, bytes}` do not count trunks.** The audit of live files fails in three stories of `cell_repairs`, two of `losses`, and seed
+   125000000002, presumably for this reason. Keep both sums in the manifest.
+2. **`verify` does not open trunks,** and `forget_spine` leaves their files behind. A lost trunk costs only time, and a new story shows that.
+3. `verify_finds_a_page_whose_checksum_fits…` looks for its event in a page of rows, where there is now a copy.
+4. `a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again` caught no request. It has not been traced, or run without the patch.
+5. The fixture `v11-cells` must be written again, and `formats.md` must name trunks.
+
+The stories of failures, restores and retention did not run, and nor did clippy. The patch gives no figure for a tree that is hours old.
+
+## What stands in the way of cells
+
+1. The list above.
+2. **Warm queries in `relay`.** They have not been traced. A fresh leaf has about nine nodes in a shared page of each window, and decodes all those pages.
+3. **Acknowledgements in `relay`** take seconds with either design, so that limit is probably in ingest.
+4. The lag is over 15 s in every run, and the log's own merge is 5 s of it. The levels' CPU in `relay` is over 2 µs before any second merge.
+5. A run of over 20 minutes, three times for each design, and the other shapes.
