@@ -192,6 +192,12 @@ impl Shard {
     pub fn share(self, total: u64) -> u64 {
         (total + self.count - 1 - self.index) / self.count
     }
+
+    /// The numbers of that share, which follow those of the generators before it.
+    pub fn numbers(self, total: u64) -> std::ops::Range<u64> {
+        let start = (0..self.index).map(|index| Shard { index, ..self }.share(total)).sum();
+        start..start + self.share(total)
+    }
 }
 
 impl Args {
@@ -322,4 +328,9 @@ fn shard(text: &str) -> Result<Shard, String> {
     valid
         .map(|(index, count)| Shard { index, count })
         .ok_or("expected I/N with I below N, such as 0/4".into())
+}
+
+#[test]
+fn generators_number_their_shares_in_turn() {
+    assert!((0..12).flat_map(|index| Shard { index, count: 12 }.numbers(200)).eq(0..200));
 }

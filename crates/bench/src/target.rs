@@ -15,6 +15,7 @@ use tempfile::TempDir;
 use tokio::sync::{Mutex, MutexGuard};
 
 use crate::Args;
+use crate::args::Shard;
 use crate::board::Board;
 use crate::link::Link;
 
@@ -133,11 +134,13 @@ impl Target {
         texts.into_iter().map(Result::unwrap_or_default).collect()
     }
 
-    /// Clients with connections of their own, spread evenly over the query nodes.
-    pub fn queriers(&self, count: u64) -> Result<Vec<Client>> {
-        let all =
-            Client::with_options(&self.query_urls.join(","), self.options.clone())?.with_disk_cache(None);
-        (0..count).map(|number| Ok(all.fork().with_caller(&format!("querier-{number}"))?)).collect()
+    /// One generator's share of `total` clients with connections of their own. All generators' together are spread evenly
+    /// over the query nodes, since each goes on at the node where the one before has stopped.
+    pub fn queriers(&self, total: u64, shard: Shard) -> Result<Vec<Client>> {
+        let (mut urls, numbers) = (self.query_urls.clone(), shard.numbers(total));
+        urls.rotate_left(numbers.start as usize % self.query_urls.len().max(1));
+        let all = Client::with_options(&urls.join(","), self.options.clone())?.with_disk_cache(None);
+        numbers.map(|number| Ok(all.fork().with_caller(&format!("querier-{number}"))?)).collect()
     }
 
     /// A client that asks only the first query node.

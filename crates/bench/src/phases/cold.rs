@@ -36,7 +36,7 @@ impl Bench<'_> {
                 live.until(self.args.warmup.into()).await;
             }
             self.target.restart_queries(usize::MAX).await?;
-            let clients = self.target.queriers(self.args.shard.share(self.args.queriers))?;
+            let clients = self.target.queriers(self.args.queriers, self.args.shard)?;
             let asks: Vec<_> = clients
                 .into_iter()
                 .map(|client| (client, Leaf::deep(&self.tree, &mut rand::rng())))

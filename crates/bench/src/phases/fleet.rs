@@ -67,7 +67,7 @@ impl Bench<'_> {
         let (start, answers) =
             (Instant::now(), Arc::new(Mutex::new(QueryTally::new(window.clone(), 0.0..0.0))));
         let write = try_join_all(teams.iter().zip(first).map(|(team, first)| fleet.work(team, first, start)));
-        let ask = target.queriers(args.shard.share(args.queriers))?.into_iter().map(|client| {
+        let ask = target.queriers(args.queriers, args.shard)?.into_iter().map(|client| {
             let asking = keep_asking(client, teams.clone(), answers.clone(), start, fleet.stop.clone());
             async { AbortOnDropHandle::new(tokio::spawn(asking)).await? }
         });

@@ -17,7 +17,7 @@ impl Bench<'_> {
         queriers: Option<Arc<Queriers>>,
         fault: Option<Fault>,
     ) -> Result<PhaseReport> {
-        let clients = self.target.queriers(self.args.shard.share(self.args.queriers))?;
+        let clients = self.target.queriers(self.args.queriers, self.args.shard)?;
         let (warmup, seconds) = (f64::from(self.args.warmup), f64::from(self.args.seconds));
         let window = warmup..warmup + seconds;
         let trouble = warmup + seconds / 3.0..warmup + seconds * 2.0 / 3.0;
