@@ -359,12 +359,19 @@ impl Node {
         format: Format,
     ) -> Result<(Option<String>, StoreCost)> {
         let Parts { queries, membership, .. } = &*self.0;
-        if !queries.homes.may_pass_on(query) {
-            return Ok(Default::default());
+        let roster = membership.roster();
+        let home = queries.light_trees.home(tree, &roster);
+        if home.is_some() || !queries.homes.may_pass_on(query) {
+            return Ok((home, StoreCost::default()));
         }
-        let (roster, trace) = (membership.roster(), Trace::default());
+        let trace = Trace::default();
         let find = |tree| homes::home(queries, tree, (leaf, query, format), &roster, &trace);
         Ok((self.query(tree, Freshness::Refusals, &trace, find).await?, trace.cost()))
+    }
+
+    /// Tells [`Self::home_of_path`] of a path's length, whichever node has answered.
+    pub fn note_path_length(&self, tree: &str, nodes: u64) {
+        self.0.queries.light_trees.note_length(tree, nodes);
     }
 
     /// Folds a path's rows in order, without holding them all.

@@ -1,4 +1,4 @@
-//! Passes a path query to its trunk's home, and relays the reply. If that node fails, this one answers.
+//! Passes a path query to the home of its trunk or tree, and relays the reply. If that node fails, this one answers.
 
 use std::collections::HashMap;
 use std::pin::pin;

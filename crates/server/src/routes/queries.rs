@@ -15,7 +15,7 @@ use http_body_util::{BodyStream, StreamBody};
 use rootline_engine::{Caller, PathReply, Queue};
 use rootline_protocol::held::Held;
 use rootline_protocol::json::{Ancestor, Id, KeyMatches, PathBody, UnknownKinds, unpack, unpacked_len};
-use rootline_protocol::{Format, PathQuery, Result, StoreCost, query_string};
+use rootline_protocol::{Format, PathQuery, Result, StoreCost, headers, query_string};
 use tokio::time::Instant;
 
 use super::call::Call;
@@ -72,6 +72,8 @@ pub async fn path(call: Call) -> Reply<impl IntoResponse> {
         ))
     };
     let (reply, permit) = call.ask(PathQuery::parse, answer).await?;
+    let nodes = reply.headers().get(headers::NODES).and_then(|nodes| nodes.to_str().ok()?.parse().ok());
+    node.note_path_length(tree, nodes.unwrap_or(0));
     Ok((Extension(Asked(call.first_asked())), permit.hold_during(reply)))
 }
 

@@ -33,6 +33,7 @@ use rootline_protocol::{Code, Error, EventFilter, Result};
 pub use select::Selector;
 
 use self::path::homes;
+use self::path::light_trees::LightTrees;
 use self::path::part::{Encoded, PartKey};
 use crate::admission::{Admission, Class, Limits, in_time};
 use crate::base::{Flights, Overdue, Runtime, Shares, Trace};
@@ -54,6 +55,7 @@ pub struct Queries {
     encodings: Flights<PartKey, Encoded>,
     limits: Limits,
     pub homes: homes::Homes,
+    pub light_trees: LightTrees,
     /// How much of one reply may be in segments, which it holds without a permit.
     segment_bytes: usize,
     deadline: Duration,
@@ -69,6 +71,7 @@ impl Queries {
             parts,
             encodings: Flights::default(),
             homes: homes::Homes::default(),
+            light_trees: LightTrees::default(),
             limits: Limits::new(shares.queries, storage.runtime.cores()),
             segment_bytes: shares.queries as usize / 300,
             deadline: storage.settings.query_deadline,

@@ -1,8 +1,10 @@
 //! A query pays for what it touches, in few rounds.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::{join, join_all};
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{EventFilter, Format, NodeId, PathQuery, PathSummary, SearchQuery};
 use rootline_sim::layout::Object;
@@ -170,5 +172,43 @@ fn a_snapshot_reads_each_log_once_if_that_shows_no_child_without_its_parent() {
         wait(0.6).await;
         let reads = reads_of(&requests_for(&world, search()).await, Object::Manifest);
         assert!((2..=3).contains(&reads), "{reads} reads of two manifests");
+    });
+}
+
+/// The mean of all four query nodes' requests for a path, while 64 trees grow and each is asked at any node.
+async fn requests_in_a_fleet(cluster: &Arc<Cluster>, prefix: &str, goes_home: bool) -> f64 {
+    let (world, nodes) = (&cluster.world, ["query-0", "query-1", "query-2", "query-3"]);
+    let start = async |number| {
+        let tree = Tree::create(cluster, format!("{prefix}-{number}").leak(), 1).await;
+        Pen::open(&tree, "ingest-0").await
+    };
+    let mut pens = join_all((0..64).map(start)).await;
+    let grow_and_ask = async |pen: &mut Pen| {
+        let (leaf, asked) = (write_keyed(pen, 20).await, nodes[world.dice.roll(0..nodes.len())]);
+        let name = pen.tree.name;
+        let find = move |node: Node| async move {
+            node.home_of_path(name, leaf, &PathQuery::default(), Format::Arrow).await
+        };
+        let home = cluster.call(asked, find).await.unwrap().0.filter(|_| goes_home);
+        pen.tree.path(home.as_deref().unwrap_or(asked), leaf).await.unwrap();
+    };
+    let mut requests = Vec::new();
+    for _ in 0..20 {
+        let round = join(join_all(pens.iter_mut().map(&grow_and_ask)), wait(1.0));
+        requests.push(world.store.requests_during(round.map(drop)).await);
+    }
+    let of_queries = requests[10..].iter().flatten().filter(|request| request.caller.starts_with("query"));
+    of_queries.count() as f64 / (10.0 * 64.0)
+}
+
+#[test]
+fn a_light_tree_is_read_by_one_query_node_and_not_by_all() {
+    stories(0..2, |world| async move {
+        let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [1, 4, 1]).await;
+        wait(2.0).await;
+        let at_home = requests_in_a_fleet(&cluster, "home", true).await;
+        wait(10.0).await;
+        let anywhere = requests_in_a_fleet(&cluster, "any", false).await;
+        assert!(at_home <= 4.0 && at_home < 0.6 * anywhere, "{at_home} requests against {anywhere}");
     });
 }

@@ -34,9 +34,9 @@ const CROWDED_FOR: Duration = Duration::from_secs(300);
 /// A path whose trunk is cached reads less than so many full blocks.
 const MANY_BLOCKS: u64 = 32;
 /// A trunk's share is taken of about so many recent paths.
-const RECENT_PATHS: f64 = 512.0;
+pub(super) const RECENT_PATHS: f64 = 512.0;
 /// A trunk is hot if it alone would be this much of its home's work.
-const HOT_SHARE: f64 = 0.125;
+pub(super) const HOT_SHARE: f64 = 0.125;
 const REMEMBERED_TRUNKS: u64 = 4096;
 
 pub struct Homes(Mutex<State>);
@@ -47,11 +47,25 @@ struct State {
     trunks: Cache<u64, Trunk, UnitWeighter, FxBuildHasher>,
 }
 
+/// Of a node's recent paths, as of the path with this number.
 #[derive(Clone, Copy, Default)]
-struct Trunk {
-    /// Of the recent paths, as of the path with this number.
+pub(super) struct Share {
     share: f64,
     as_of: u64,
+}
+
+impl Share {
+    /// Adds the path with this number, and gives the share with it.
+    pub fn count(&mut self, path: u64) -> f64 {
+        let earlier = self.share * (-((path - self.as_of) as f64) / RECENT_PATHS).exp();
+        *self = Share { share: earlier + 1.0 / RECENT_PATHS, as_of: path };
+        self.share
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Trunk {
+    share: Share,
     /// The shapes of question that this node has answered on it, and those that it seems to have cached still.
     answered: u64,
     cached: u64,
@@ -82,11 +96,9 @@ impl Homes {
     fn keeps(&self, visit: Visit, nodes: usize) -> bool {
         let state = &mut *self.0.lock();
         state.paths += 1;
-        let trunk = state.trunks.get(&visit.trunk).copied().unwrap_or_default();
-        let share = trunk.share * (-((state.paths - trunk.as_of) as f64) / RECENT_PATHS).exp();
-        state
-            .trunks
-            .insert(visit.trunk, Trunk { share: share + 1.0 / RECENT_PATHS, as_of: state.paths, ..trunk });
+        let mut trunk = state.trunks.get(&visit.trunk).copied().unwrap_or_default();
+        let share = trunk.share.count(state.paths) - 1.0 / RECENT_PATHS;
+        state.trunks.insert(visit.trunk, trunk);
         trunk.cached & visit.shape != 0 || share >= HOT_SHARE / nodes as f64
     }
 

@@ -6,6 +6,7 @@
 
 pub mod held;
 pub mod homes;
+pub mod light_trees;
 pub(super) mod load;
 pub(super) mod part;
 mod pipeline;
