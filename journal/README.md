@@ -61,6 +61,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Streaming paths, and admitting queries by cost](streaming-and-admission.md)
 - [One pool and one fair queue for all queries](fair-queue.md)
 - [Letting the query nodes' caches add up](routing-by-trunk.md)
+- [A home for each light tree](homes-for-light-trees.md): a short path's reads by purpose.
+- [Rounds in the archive](rounds-in-the-archive.md): a patch that takes a cold path from 11 rounds to 7, and the test that it still fails.
 - [Leaving a frozen query node](frozen-query-nodes.md)
 - [Work that outlives its request](abandoned-work.md)
 
