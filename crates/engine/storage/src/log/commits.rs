@@ -17,6 +17,9 @@ use std::collections::VecDeque;
 use crate::format::names::LogId;
 use crate::format::slot::{Mark, Replica};
 
+/// Of one slot at a time. A look that waited for the one before would take two rounds, and a slow store must not get ever more.
+const MOST_READS: u8 = 3;
+
 pub struct Commits {
     log: LogId,
     /// From the first that a look may still need, to the last that was cut.
@@ -37,8 +40,9 @@ struct Slot {
     replicas: Vec<Replica>,
     /// It has been found for the looks of the slots before this one.
     found_for: u64,
-    /// One read at a time, so that a slow store gets fewer.
-    is_sought: bool,
+    /// Those on their way, and the same as `found_for` once they have all passed.
+    reads: u8,
+    sought_for: u64,
 }
 
 /// A search for any of a slot's `replicas`. It serves the looks of all slots that were saved before it.
@@ -92,17 +96,22 @@ impl Commits {
         // guard look-after-the-write: `self.saved` -> `self.next()`
         let serves = self.saved;
         let is_due = |&number: &u64| {
-            let Slot { found_for, is_sought, .. } = self.slot(number);
-            !is_sought && *found_for < serves && self.reach(*found_for) <= number
+            let Slot { found_for, reads, sought_for, .. } = self.slot(number);
+            let next = *found_for.max(sought_for);
+            *reads < MOST_READS && next < serves && self.reach(next) <= number
         };
         let slot = (self.first..self.saved).find(is_due)?;
-        self.slot_mut(slot).is_sought = true;
+        self.slot_mut(slot).reads += 1;
+        self.slot_mut(slot).sought_for = serves;
         Some(Read { slot, replicas: self.slot(slot).replicas.clone(), serves })
     }
 
     pub fn note_found(&mut self, read: Read) {
-        let slot = self.slot_mut(read.slot);
-        (slot.found_for, slot.is_sought) = (read.serves, false);
+        // A later read may have overtaken it.
+        if read.slot >= self.first {
+            let slot = self.slot_mut(read.slot);
+            (slot.found_for, slot.reads) = (read.serves.max(slot.found_for), slot.reads - 1);
+        }
     }
 
     pub fn next_acknowledgement(&mut self) -> Option<u64> {
@@ -162,6 +171,21 @@ mod tests {
         let slots = reads.iter().map(|read| read.slot).collect();
         reads.into_iter().for_each(|read| commits.note_found(read));
         (slots, from_fn(|| commits.next_acknowledgement()).collect())
+    }
+
+    #[test]
+    fn a_look_does_not_wait_for_the_one_before() {
+        let commits = &mut Commits::new(LogId { writer: 1, serial: 0 });
+        let mut save = || {
+            let slot = commits.cut();
+            write(commits, slot, &[0, 1]);
+            Vec::from_iter(from_fn(|| commits.next_read()))
+        };
+        let [_, slow, later] = [(); 3].map(|()| save());
+        later.into_iter().for_each(|read| commits.note_found(read));
+        assert_eq!(Vec::from_iter(from_fn(|| commits.next_acknowledgement())), [0, 1, 2]);
+        slow.into_iter().for_each(|read| commits.note_found(read));
+        assert_eq!(look(commits), (vec![], vec![]));
     }
 
     #[test]
