@@ -3,7 +3,9 @@
 //! `route` takes a command to its `owner`. There the batches of a `stream` take turns, `parents` gets the `ancestries`
 //! of their parents, `build` turns them into blocks, and `pieces` commits those in the node's log and checks the parents' `marks`.
 //! A `slow` command outlives its request. `numbering` opens streams, and `growth` adds partitions. Owners ask each other in `bundles`.
+//! An append that waits for a takeover looks its parents up `ahead`.
 
+mod ahead;
 mod ancestries;
 mod build;
 mod bundles;
@@ -161,13 +163,17 @@ impl Ingest {
         if let Command::Open { .. } = command {
             return self.open_here(tree, partition).boxed().await;
         }
-        let owner = self.owner(tree, partition).await?;
+        let (owner, ahead) = match (self.working_owner(tree.key(partition)), &command) {
+            (Some(owner), _) => (owner, None),
+            (None, Command::Append(batch)) => self.take_over_for(tree, partition, batch).boxed().await?,
+            (None, _) => (self.owner(tree, partition).await?, None),
+        };
         // guard stalled-logs-refuse: drop
         owner.unless_stalled()?;
         let outcome = match command {
             Command::Append(ref batch) | Command::HandOver(ref batch) => {
                 let is_hand_over = matches!(command, Command::HandOver(_));
-                owner.append(batch, is_hand_over, &self.parents, &self.room).await
+                owner.append(batch, is_hand_over, ahead, &self.parents, &self.room).await
             }
             Command::Seal { first_id } => owner.seal(first_id, &self.parents).boxed().await,
             Command::AwaitTurn { first_id } => owner.await_turn(first_id).boxed().await,

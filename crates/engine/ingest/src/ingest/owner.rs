@@ -18,6 +18,7 @@ use rootline_protocol::{Batch, Code, Error, NodeId, Received, Result, limits};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
+use super::ahead::Ahead;
 use super::ancestries::{Ancestries, block_of};
 use super::build::{build, memory_bytes, work_bytes};
 use super::bundles::Bundles;
@@ -181,12 +182,13 @@ impl Owner {
         self: &Arc<Self>,
         batch: &Arc<Received>,
         is_hand_over: bool,
+        ahead: Option<Box<Ahead>>,
         parents: &Arc<Parents>,
         room: &Arc<Room>,
     ) -> Result<NodeId> {
         let (owner, sent, lookups, room) = (self.clone(), batch.clone(), parents.clone(), room.clone());
         let attempt = async move {
-            owner.try_append(&sent, is_hand_over, &lookups, &room).await.map(|()| sent.end_id())
+            owner.try_append(&sent, is_hand_over, ahead, &lookups, &room).await.map(|()| sent.end_id())
         };
         self.go_on_with(Change::Append(batch), parents, attempt.boxed()).await
     }
@@ -275,6 +277,7 @@ impl Owner {
         &self,
         batch: &Arc<Received>,
         is_hand_over: bool,
+        ahead: Option<Box<Ahead>>,
         parents: &Arc<Parents>,
         room: &Room,
     ) -> Result<()> {
@@ -296,7 +299,9 @@ impl Owner {
         let number = self.partition.key.number;
         let may_wait = committed.iter().any(|&id| id::bank(id) != id::bank(batch.first_id));
         let _expected = may_wait.then(|| self.pieces.nudger.expect_commit());
-        let mut ancestries = parents.look_up(&self.tree, committed, number, &[]).await?;
+        let mut ancestries = ahead.and_then(|ahead| ahead.unless_stale()).unwrap_or_default();
+        committed.retain(|&id| ancestries.packed(id).is_none());
+        ancestries.extend(parents.look_up(&self.tree, committed, number, &[]).await?);
         let (youngest, proofs) =
             (std::mem::take(&mut ancestries.youngest), std::mem::take(&mut ancestries.proofs));
         let ties = youngest

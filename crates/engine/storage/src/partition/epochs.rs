@@ -121,6 +121,7 @@ impl Partition {
         let ((writer, seat), opened_ms) = (self.storage.logs.open(key), self.storage.runtime.unix_ms());
         let logged = LoggedEpoch { epoch, opened_ms, log: writer.id, anchor: seat.slot, end: None };
         let tenure = Tenure { key, logged, writer };
+        self.opening.notify_waiters();
         let opening = seat.fill(epoch.start, Bytes::new(), 0, 0, None);
         let (checks, (passed, has_passed)) =
             (try_join3(opening, self.confirm_stop(&view, &reached), is_wanted()), oneshot::channel());

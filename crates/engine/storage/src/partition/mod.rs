@@ -60,6 +60,8 @@ pub struct Partition {
     state: Mutex<State>,
     /// Told of each new slot.
     pub extended: Notify,
+    /// Told when a takeover here has chosen its log, and has only its opening and its swap left.
+    pub opening: Notify,
     manifest_reads: Refresher<()>,
     unwritten: Unwritten,
     log_reads: Refresher<Reached>,
@@ -94,6 +96,7 @@ impl Partition {
             restored_end: OnceLock::new(),
             state: Mutex::new(State { view, manifest_read: None, renewing: false, is_assumed: false }),
             extended: Notify::new(),
+            opening: Notify::new(),
             manifest_reads: Refresher::default(),
             unwritten: Unwritten::default(),
             log_reads: Refresher::default(),

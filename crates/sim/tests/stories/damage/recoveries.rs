@@ -189,6 +189,36 @@ fn no_child_is_acknowledged_on_a_lost_parent_that_came_without_a_mark() {
     });
 }
 
+/// Both epochs have ended, so the parent's owner has no mark, and confirms its view before it answers.
+#[test]
+fn a_parent_is_confirmed_beside_its_childs_takeover_and_again_if_that_is_slow() {
+    story(|world| async move {
+        let settings = Settings { idle_after: Duration::from_secs(10), ..Settings::for_memory(256 << 20) };
+        let (_, tree) = scene_with(&world, [2, 1, 0], settings).await;
+        tree.grow_to(2).await;
+        wait(2.0).await;
+        let (mut parents, mut children) = (pen_in(&tree, 0).await, pen_in(&tree, 1).await);
+        children.write(1).await;
+        children.tip = Some(parents.write(1).await);
+        assert_ne!(parents.owner, children.owner);
+        wait(40.0).await;
+
+        let opening = hold(&world, &children.owner, |request| request.writes(Object::Slot));
+        let meanwhile = async {
+            opening.sprung().await;
+            let requests = world.store.requests_during(wait(1.0)).await;
+            let mut of_owner = requests.iter().filter(|request| *request.caller == parents.owner);
+            assert!(of_owner.any(|request| request.concerns(Object::Slot)), "it waits for the takeover");
+            let check = hold(&world, &parents.owner, |request| request.concerns(Object::Slot));
+            opening.release();
+            wait(1.0).await;
+            assert_eq!(tree.describe("query-0").await.unwrap().nodes, 2, "an old answer has served");
+            check.release();
+        };
+        tokio::join!(biased; children.write(1), meanwhile);
+    });
+}
+
 /// The lost slots hold only another tree's pieces, and the parent lands behind them, past the log's end.
 #[test]
 fn a_child_of_a_parent_that_lands_behind_a_failovers_gap_is_refused_or_lasts() {
