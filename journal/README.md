@@ -198,6 +198,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A record for each section of a log](sections-of-the-record.md)
 - [A stall ends no log](stalls-end-no-log.md)
 - [Only a partition's owner vouches for its parents](only-owners-vouch.md)
+- [The waits of an append](waits-of-an-append.md)
 - [Aimed faults at vouching, the placement and the cache of paths](testing-owners-placement-and-cache.md)
 - [Judging an owner by its real work](judging-by-real-work.md)
 - [Telling twins apart in an import or a copy](telling-twins-apart.md)

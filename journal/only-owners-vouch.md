@@ -76,4 +76,4 @@ With 300 light trees and a third of nine owners killed, this change alone took 4
 - **`a_few_slow_keys_leave_most_appends_fast` failed** once this change met the stored placement. Seed 0 has a median of 200 ms, and the bound is under 200. Five other seeds have 181 to 190, and six with this change alone have 181 to 193. The test is unchanged, and nothing was made faster for it.
 - **Both stories of `zones` that lose a third failed then too,** with six owners and seed 1. An append waited 2.003 and 2.085 s, against 2 s. Both passed with this change alone. An heir without a mark checks its ties, then its view, and its view again after the child's write, one after another.
   [A patch](only-owners-vouch/quicker-heirs.patch) brings the longest to 1.95 s. To run the first two checks side by side did not do that alone (2.04 s). So an heir that has its epoch also skips the check before the write, as an owner with a mark does.
-  A rollback in that moment then leaves a refused orphan for `recover`, where it left nothing. The stories of damage, restores, zones and late owners pass with it. It is not applied, since the other stories and the seeds have not run.
+  A rollback in that moment then leaves a refused orphan for `recover`, where it left nothing. The stories of damage, restores, zones and late owners pass with it. It is not applied. [The waits of an append](waits-of-an-append.md) has what was done instead.
