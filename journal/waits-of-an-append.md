@@ -49,9 +49,13 @@ One seed each. Rows with a star ran for 60 s, where the first row has 154, 264 a
 | those, and the third key after 40 ms or twice the first copy's time* | 144 | 251 | 2,370 | 170 to 184 |
 | those three, and four slots in an interval* | 143 | 251 | 2,695 | |
 
-The slow keys' story adds up to 20 ms to each request, and cuts a slot about every 66 ms. Its usual median of 186 ms is mostly those ordinary waits. The slow keys spread it over 20 ms, which crossed the bound.
+The slow keys' story adds up to 20 ms to each request, and cuts a slot about every 66 ms. Its usual median of 186 ms is mostly those ordinary waits. The slow keys spread it over 20 ms.
 
-Hedging more reads looked cheap, and was built. With three reads it broke three bounds on the requests of a fleet's takeovers: a killed third cost 9,191 more requests, where 7,980 are allowed.
+**That story still fails.** With three reads all eight seeds passed on 1b902cdc. On 305e92ca seven have 178 to 187 ms, and the story's seed 1 has 200.
+Its trace shows one slot whose second and third keys were both late, and a log that recorded nothing for 2.1 s. That is a tenth of the measured time, and the other owner's forks wait too.
+It is the known issue of two slow keys. A cure needs a further key for a slot, or an ordinary median some 15 ms lower.
+
+Hedging more reads looked cheap, and was built. With three reads it broke six stories' bounds on requests: a killed third cost 9,191 more requests, where 7,980 are allowed.
 It was 6,432 with neither, 7,221 with the three reads alone, and 6,112 with the hedges alone, so the measure is noisy. The hedges were dropped, since they add most when the store is busiest.
 
 ## From a lost zone to the first acknowledgement
@@ -81,12 +85,14 @@ Two reads of a manifest at a time gained nothing either. These are the longest w
 The append asked for its parents only once its own takeover had ended. It now asks beside the opening and the swap, in `ingest/ahead.rs`.
 The check before the write is kept, and so is its age: the answer serves for one commit interval, which any append may wait for its slot, and is asked for again after that.
 
-ZONES
+With it and the three reads, the 32 tellings of both stories have a mean of 1.48 s and a longest of 1.80, on 305e92ca. That base also has checkpoints, and shifts every history.
+So the change was not timed by itself. The mean has not moved, and the lower longest wait may be partly chance.
 
 To give an heir its mark sooner would spare both checks of its view. That changes what a mark stands for, so it needs the model first, and was not built.
 
 ## What is left
 
+- **The slow keys' story.** Try the earlier third key first, which took 5 ms off its median. It is `X_TF=1 X_TP=40` in the patch, and no other story has run with it.
 - **The p99 of 0.3 s on real processes was not measured, and 8 ms will not reach it.** The simulation has 0.26 s, so about 0.13 s lies in what it leaves out: the CPU, and slots of over a megabyte. Measure those next. More hedged writes buy 20 ms for 8% more cost.
 - **A parent without a mark still holds up its child's partition,** if its owner turns late between its two answers. An owner that only reads a partition would need the nonces of its last slots to give a mark.
 - **Half of a lost zone's wait is its detection.**
