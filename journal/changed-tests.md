@@ -604,3 +604,10 @@ No second reader has checked these yet. Every story keeps its seeds and assertio
 - `damaged_levels_in_the_copy_do_not_hold_the_switch_up` damages the manifest of whichever design its tree has.
 - Four stories are not told with cells: `a_false_link_under_a_good_checksum_…`, `a_truncated_or_missing_file_…`, `the_levels_of_a_pruned_tree_copy_…`, and `a_manifest_that_is_lost_just_before_a_swap_…`, which counts the reads of one telling for the next.
 - `chaos` may lose objects under `runs/`, and takes their repair for harmless, as it does under `levels/`.
+
+## A merge before the failover of one store
+
+`recovery/backup_after_one_stores_failover_is_short` failed in about one run of seven, also before the changes to the fleet. It assumes
+that every append still has a copy after the failover. But a merge landed at 2.1 s, the failover came at 2.1 to 2.6 s, and a run has one
+copy. The script now starts its compact node only after the failover. A second reader found it as strict: its demand is unchanged, and
+the bug that it guards needs slots that are not merged.

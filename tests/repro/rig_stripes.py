@@ -2,16 +2,18 @@
 
 from rig_log import *
 
+ROLES = ("ingest", "compact")
+
 
 class TwoStores:
     count = 2
 
-    def __init__(self, env=KEYS):
+    def __init__(self, env=KEYS, first_roles=ROLES):
         self.dir, self.env = tempfile.mkdtemp(prefix="data-", dir=os.environ.get("WORK")), env
         atexit.register(shutil.rmtree, self.dir, True)
-        self.start()
+        self.start(first_roles)
 
-    def start(self):
+    def start(self, roles=ROLES):
         command = [BIN, "store", "--listen", "127.0.0.1:0", "--profile", "instant", "--dir"]
         self.processes = [
             subprocess.Popen(
@@ -25,9 +27,7 @@ class TwoStores:
         for store in self.processes:
             atexit.register(store.kill)
         self.stores = [store.stdout.readline().split()[-1] for store in self.processes]
-        nodes = [
-            Node(role, "s3://rootline", ",".join(self.stores), self.env) for role in ("ingest", "compact")
-        ]
+        nodes = [Node(role, "s3://rootline", ",".join(self.stores), self.env) for role in roles]
         self.url, self.processes = nodes[0].url, [one.process for one in nodes] + self.processes
 
     def copy(self):

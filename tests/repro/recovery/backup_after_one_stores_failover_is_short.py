@@ -13,7 +13,8 @@ Right: the backup is whole, or fails. --control takes no store back."""
 
 from rig_stripes import *
 
-c = TwoStores(KEYS | {"ROOTLINE_REPLICA_LAG": "900"})
+# A compact node would merge after 2 s, and a run has only one copy, which the failover may take.
+c = TwoStores(KEYS | {"ROOTLINE_REPLICA_LAG": "900"}, first_roles=["ingest"])
 chain = Chain(c.url, "t").grow(3)
 time.sleep(1)
 c.copy()
