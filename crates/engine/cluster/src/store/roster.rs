@@ -3,8 +3,8 @@
 //! It is rewritten for ever, and some stores refuse a key that has too many versions. Then it goes on under the next key:
 //! `members/roster`, `members/roster.1` and so on. The full key cannot point there, so a reader looks whether the next exists.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use futures::FutureExt;
 use futures::future::try_join;
@@ -33,6 +33,7 @@ const LEAD: u64 = 64 * RENEWALS_PER_LOOK;
 #[derive(Default)]
 pub(super) struct Keys {
     newest: AtomicU64,
+    are_listed: AtomicBool,
     /// The version that it last wrote.
     written: AtomicU64,
 }
@@ -102,7 +103,15 @@ impl Store {
 
     #[boxed]
     async fn find_roster(&self) -> Result<Found> {
-        let newest = &self.0.roster_keys.newest;
+        let Keys { newest, are_listed, .. } = &self.0.roster_keys;
+        // A process that has just started may be thousands of keys behind, and the earlier ones may be gone.
+        if !are_listed.load(SeqCst)
+            && let Some(folder) = path_of(0).parent()
+        {
+            let listed = self.list(&folder).await?;
+            newest.fetch_max(listed.iter().filter_map(|it| key_of(&it.location)).max().unwrap_or(0), SeqCst);
+            are_listed.store(true, SeqCst);
+        }
         loop {
             let key = newest.load(SeqCst);
             let next = path_of(key + 1);
@@ -112,15 +121,7 @@ impl Store {
             if later.is_none() {
                 return Ok(found);
             }
-            // A process that has just started may be thousands of keys behind.
-            let listed = match (key, next.parent()) {
-                (0, Some(folder)) => self.list(&folder).await?,
-                _ => Vec::new(),
-            };
-            newest.fetch_max(
-                listed.iter().filter_map(|it| key_of(&it.location)).fold(key + 1, u64::max),
-                SeqCst,
-            );
+            newest.fetch_max(key + 1, SeqCst);
         }
     }
 

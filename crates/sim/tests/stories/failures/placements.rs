@@ -135,16 +135,12 @@ fn a_new_node_finds_a_roster_whose_newest_key_was_lost() {
     a_new_node_joins_after_the_loss_of(&["members/roster.2"]);
 }
 
-/// A known issue: the members write only their newest key again, and a new node looks no further than the second.
 #[test]
-#[should_panic(expected = "has founded a second cluster")]
 fn a_new_node_finds_a_roster_whose_keys_were_all_lost() {
     a_new_node_joins_after_the_loss_of(&["members/roster", "members/roster.1", "members/roster.2"]);
 }
 
-/// A known issue: the same without any loss of the newest.
 #[test]
-#[should_panic(expected = "has founded a second cluster")]
 fn a_new_node_finds_a_roster_whose_old_keys_were_deleted() {
     a_new_node_joins_after_the_loss_of(&["members/roster", "members/roster.1"]);
 }
