@@ -93,6 +93,7 @@ To give an heir its mark sooner would spare both checks of its view. That change
 ## What is left
 
 - **The slow keys' story.** Try the earlier third key first, which took 5 ms off its median. It is `X_TF=1 X_TP=40` in the patch, and no other story has run with it.
+- **`a_parent_that_its_owner_cannot_read_gives_a_retryable_error_and_no_other_owner_reads_it` fails in seed 1.** It expects three errors, but an unread partition now moves after two. In seed 1 the roster changes 15 ms into the third append, which the new owner rightly serves. The other three seeds move the partition too, and still get their error. Whether it failed before these changes was not tested.
 - **The p99 of 0.3 s on real processes was not measured, and 8 ms will not reach it.** The simulation has 0.26 s, so about 0.13 s lies in what it leaves out: the CPU, and slots of over a megabyte. Measure those next. More hedged writes buy 20 ms for 8% more cost.
 - **A parent without a mark still holds up its child's partition,** if its owner turns late between its two answers. An owner that only reads a partition would need the nonces of its last slots to give a mark.
 - **Half of a lost zone's wait is its detection.**
