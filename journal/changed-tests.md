@@ -588,7 +588,7 @@ A second reader has [checked these](second-readings-of-0.10.0.md#the-placement-t
 
 ## Checkpoints
 
-No second reader has checked these yet.
+A second reader has [checked these](second-readings-of-0.10.0.md#checkpoints-cells-and-the-last-changes).
 
 - The kit's `pen_in` varies its pause from the 50th attempt on. Two pens that kept step each got the other's partition for ever, which also failed a fleet of 500 trees without checkpoints.
 - `Settings::tiny` has a checkpoint for every four slots, so that all stories and seeds use them. That changes their histories.
@@ -597,13 +597,25 @@ No second reader has checked these yet.
 
 ## The stories with cells
 
-No second reader has checked these yet. Every story keeps its seeds and assertions with spans.
+A second reader has [checked these](second-readings-of-0.10.0.md#checkpoints-cells-and-the-last-changes). Every story keeps its seeds and assertions with spans.
 
 - `Object::Spans` and `Object::LevelsManifest` also match their counterparts under `runs/`. So `a_path_ends_up_whole_in_merged_runs_and_no_spans_are_built` looks for keys under `levels/` instead.
 - The seeds with cells now damage runs where the others damage spans, and may lose the runs' manifest. So they tell other stories than before.
 - `damaged_levels_in_the_copy_do_not_hold_the_switch_up` damages the manifest of whichever design its tree has.
 - Four stories are not told with cells: `a_false_link_under_a_good_checksum_…`, `a_truncated_or_missing_file_…`, `the_levels_of_a_pruned_tree_copy_…`, and `a_manifest_that_is_lost_just_before_a_swap_…`, which counts the reads of one telling for the next.
 - `chaos` may lose objects under `runs/`, and takes their repair for harmless, as it does under `levels/`.
+
+## MinIO's drives, SQL, the cache and the roster's keys
+
+These were listed afterwards, by [second readers](second-readings-of-0.10.0.md#the-placement-the-owners-and-the-cache).
+
+- `stored/minio_drive_outages_lose_a_tree` is no longer open. It passes because the node refuses three drives.
+- `log/store_that_comes_back_full_holds_appends` accepts the success of an append that already had its slot.
+- `test_the_tutorial_runs_and_its_sql_agrees` follows the tutorial's new query, and no longer compares `preceded_by` with DuckDB.
+- `assert_agrees`, in the stories of SQL, tries again after a retryable error.
+- `long_json_is_compressed_…` reads only one ZSTD frame.
+- Tests run with the cache of paths off, unless they are about it.
+- `a_new_node_finds_a_roster_whose_keys_were_all_lost` and `…_whose_old_keys_were_deleted` are no longer expected to fail.
 
 ## A merge before the failover of one store
 

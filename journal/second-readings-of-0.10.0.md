@@ -103,3 +103,34 @@ A tester, a model that had written none of them, read the changes to existing te
 | The cache is off in the other tests of Python, cargo and the scripts | As strict as before. But so only `test_disk_cache.py` and the benchmark's test run with the shipped default |
 | `the_held_paths_stay_within_their_size`, `a_loose_rollout_stays_loose_…` | Moved, or an unused `mut` removed. The assertions are the same |
 | `long_json_is_compressed_…` | It was new, and too lenient: it read any number of ZSTD frames. It now reads one |
+
+## Checkpoints, cells and the last changes
+
+A tester, a model that had written none of them, read the changes to existing tests from f9ac0cff to 2286a1fc, and those before that the last section leaves out. It ran nothing. No test was deleted.
+
+### Weaker
+
+| test | what is lost | the cure |
+|---|---|---|
+| The constant calm in `failures/fleets.rs` | It allows the totals that the build before was allowed, and now catches a rise of the calm load too. But **both stories of a return failed under the old measure, with 51 and 64 against 50, and this change made them pass.** A settled fleet makes about 230 requests a second fewer than the constant. So a return's bound of 50 for each takeover is really about 90, a lost third's 70 is 90, and the limping hosts' 10% is 39%. The old measure had that slack by luck, and the totals have not grown | Measure a settled calm, as the two stories with long logs do, and state the true bounds. The cost is now a known issue |
+| `assert_agrees`, in the stories of SQL | It tries again after a retryable error, which the new story with faults needs. But the story without faults shares it, and used to fail on any error. Wrong rows still fail | Try again only in the story with faults |
+| `Settings::tiny` with a checkpoint for four slots | No assertion changed. But the kept seeds tell other histories, so they may no longer meet the bugs that they were kept for. And a pass over many slots with no checkpoint is now rare outside `checkpoints.rs` | Let the seeds draw `checkpoint_slots` |
+
+### The others
+
+| test | verdict |
+|---|---|
+| `pen_in` | As strict. The first 50 attempts draw nothing and wait as before, and it still gives up after 100. It is set-up only |
+| `forks_around_a_loss` | As strict. It loses the slot that has the batch, which its callers always assumed, and panics if there is none. The dice and the assertions stay |
+| Stories that are told with cells too | Stricter. Each keeps its seeds with spans, and so do the four that are left to spans. The telling with cells has one seed, and some such tellings test nothing |
+| `Object::includes`, and the audit's `files` | As strict. A tree of spans has no key under `runs/`, and the audit still counts the runs' files, once. It does not count checkpoints, so only `checkpoints.rs` would notice leaked ones |
+| `a_path_ends_up_whole_in_merged_runs_…` | Slightly stricter: it forbids any key under `levels/` |
+| `damaged_levels_in_the_copy_…` | As strict. With spans it damages the same key |
+| The seeds' `damage_levels` and lost manifests | As strict. With spans they draw and do the same. No older kept seed lies in the range that has cells |
+| `chaos`: losses and `is_harmless` | As strict with spans, where no repair names `/runs/`. With cells it excuses what it excuses under `levels/` |
+| `chaos`: `Family::bound` | As strict. The old families keep 3 s for one kill and 5 s otherwise |
+| `stored/minio_drive_outages_lose_a_tree` | Its code is the same. But it now ends at the refusal, and takes any exit at the start for one, so nothing runs outages on three drives. `a_cluster_on_minio_with_too_few_drives_can_only_move` checks the message, against a mock. Five drives or more have only `hide.py` |
+| `recovery/backup_after_one_stores_failover_is_short` | As strict. Its demand stays, the bug needs unmerged slots, and a compact node still runs after the failover. It was not run again on a build with that bug. Other scripts keep both roles |
+| The two stories of the roster's lost keys | Stricter: they must now pass, with the same bodies |
+| `scripts/test` without its stage for SQL | As strict. That crate is now in the workspace, whose tests, lints and formatting cover it |
+| The scans in `tables.rs` of SQL, the kit of `cells`, helpers made public | They follow new fields and signatures. The demands are the same |
