@@ -623,3 +623,9 @@ These were listed afterwards, by [second readers](second-readings-of-0.10.0.md#t
 that every append still has a copy after the failover. But a merge landed at 2.1 s, the failover came at 2.1 to 2.6 s, and a run has one
 copy. The script now starts its compact node only after the failover. A second reader found it as strict: its demand is unchanged, and
 the bug that it guards needs slots that are not merged.
+
+## The rig waits for a killed process's last thread
+
+`stored/revoked_job_number_deletes_live_run` failed once on a busy machine, because its store never came back after a kill. The store's log was not kept, so the cause is inferred.
+`Cluster.stop` returned once the first thread had ended, while others could hold the port. A new store waits for the old one's lock, but not if its folder was replaced, as in a failover.
+Just after the first thread's end the port was still taken in 23 of 25 kills, and after the last thread's in none of 25. `stop` now waits for that. No script or demand has changed.

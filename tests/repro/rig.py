@@ -146,10 +146,15 @@ class Cluster:
         except OSError:
             return False
 
+    def has_ended(self, name):
+        """The first thread may end before the others, which keep the port open."""
+        threads = glob.glob(f"/proc/{self.procs[name]['pid']}/task/*")
+        return not self.has_its_id(name) or not self.alive(name) and len(threads) <= 1
+
     def stop(self, name, number=9):
         self.signal(name, number)
         for _ in range(600):
-            if not self.alive(name):
+            if self.has_ended(name):
                 break
             time.sleep(0.05)
         self.procs[name]["pid"] = None
