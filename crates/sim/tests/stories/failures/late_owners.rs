@@ -131,9 +131,18 @@ fn an_owner_that_is_often_late_adds_no_requests() {
     });
 }
 
-/// The owner serves, and no read of a run ends for it.
 #[test]
 fn a_parent_that_its_owner_cannot_read_gives_a_retryable_error_and_no_other_owner_reads_it() {
+    unread_parent(true);
+}
+
+#[test]
+fn a_parent_that_its_owner_never_reads_moves_and_its_child_stays() {
+    unread_parent(false);
+}
+
+/// The owner serves, and no read of a run ends for it. The roster is held meanwhile, since an heir would rightly answer.
+fn unread_parent(recovers: bool) {
     story(|world| async move {
         let settings = Settings { most_cache_bytes: 0, ..Settings::tiny() };
         let (cluster, tree) = scene_with(&world, [2, 1, 1], settings).await;
@@ -148,6 +157,7 @@ fn a_parent_that_its_owner_cannot_read_gives_a_retryable_error_and_no_other_owne
         let owner = parents.owner.clone();
         let unread =
             world.store.trap_all(Mishap::Error, move |it| it.is_from(&owner) && it.reads(Object::Data));
+        let moves = world.store.trap_all(Mishap::SlowRequest, |it| it.writes(Object::Roster));
         let ids = children.number(1);
         let (owner, append) = (children.owner.clone(), async {
             for _ in 0..3 {
@@ -158,9 +168,14 @@ fn a_parent_that_its_owner_cannot_read_gives_a_retryable_error_and_no_other_owne
         let requests = world.store.requests_during(append).await;
         let reads_parent = |it: &Request| it.reads(Object::Data) && it.key.as_ref().contains("/0/");
         assert!(!requests.iter().any(|request| request.is_from(&children.owner) && reads_parent(request)));
-        unread.release();
+        let ended = if recovers { &unread } else { &moves };
+        ended.release();
         children.send(ids).await;
         assert_eq!(children.owner, owner, "the child's partition has moved");
+        moves.release();
+        wait(5.0).await;
+        children.write(1).await;
+        assert_eq!(children.owner, owner, "the child's partition has moved later");
         tree.path("query-0", children.leaf()).await.unwrap();
     });
 }
