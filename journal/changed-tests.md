@@ -629,3 +629,20 @@ the bug that it guards needs slots that are not merged.
 `stored/revoked_job_number_deletes_live_run` failed once on a busy machine, because its store never came back after a kill. The store's log was not kept, so the cause is inferred.
 `Cluster.stop` returned once the first thread had ended, while others could hold the port. A new store waits for the old one's lock, but not if its folder was replaced, as in a failover.
 Just after the first thread's end the port was still taken in 23 of 25 kills, and after the last thread's in none of 25. `stop` now waits for that. No script or demand has changed.
+
+## An unread parent's third error
+
+No second reader has checked this yet.
+
+`a_parent_that_its_owner_cannot_read_gives_a_retryable_error_and_no_other_owner_reads_it` demands three errors in a row. Since 2ca06428
+the parent's partition moves just after the second, and the third append races with the new roster. If the roster wins, the append succeeds.
+That is right: the parent was acknowledged, and the node that reads it is now its owner.
+
+The story now holds all writes of the roster during the three appends, and keeps every assertion and seed. It also checks that the child's
+partition is still in place 5 s after the roster is free. In its twin, `a_parent_that_its_owner_never_reads_moves_and_its_child_stays`,
+the owner never recovers, so the append must succeed by the move.
+
+On ab21b832 the old story passes with its own seeds, but fails in 5 of 100 rounds of four seeds (`STORY_ROUND` 0 to 99), always on that
+success. The two new ones pass all 100.
+
+With the guard `late-parents-move-nothing` broken, the old story fails and so does its replacement, on the child's move. The twin still passes.
