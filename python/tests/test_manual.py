@@ -66,7 +66,8 @@ def of_the_client(page: str) -> list[str]:
 def test_every_command_names_options_and_files_that_exist(page: str) -> None:
     """This is all for those that build, measure, break or deploy a cluster."""
     for line in commands(page):
-        if call := re.match(r"(?:\w+=\S+ )*rootline ([^|&$]*)&?$", line.partition(" #")[0].strip()):
+        command = re.split(" #| <<", line)[0].strip()
+        if call := re.match(r"(?:\w+=\S+ )*rootline ([^|&$]*)&?$", command):
             subprocess.run(
                 [program(), *shlex.split(call[1]), "--help"], check=True, stdout=subprocess.DEVNULL
             )
