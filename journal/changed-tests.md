@@ -630,9 +630,13 @@ the bug that it guards needs slots that are not merged.
 `Cluster.stop` returned once the first thread had ended, while others could hold the port. A new store waits for the old one's lock, but not if its folder was replaced, as in a failover.
 Just after the first thread's end the port was still taken in 23 of 25 kills, and after the last thread's in none of 25. `stop` now waits for that. No script or demand has changed.
 
+## A command with a here-document
+
+`test_every_command_names_options_and_files_that_exist` leaves out `<<` and what follows it, as it does a comment.
+
 ## An unread parent's third error
 
-No second reader has checked this yet.
+A second reader has [checked this](second-readings-of-0.10.0.md#three-edits-during-the-last-test-run), and the two edits above.
 
 `a_parent_that_its_owner_cannot_read_gives_a_retryable_error_and_no_other_owner_reads_it` demands three errors in a row. Since 2ca06428
 the parent's partition moves just after the second, and the third append races with the new roster. If the roster wins, the append succeeds.

@@ -134,3 +134,11 @@ A tester, a model that had written none of them, read the changes to existing te
 | The two stories of the roster's lost keys | Stricter: they must now pass, with the same bodies |
 | `scripts/test` without its stage for SQL | As strict. That crate is now in the workspace, whose tests, lints and formatting cover it |
 | The scans in `tables.rs` of SQL, the kit of `cells`, helpers made public | They follow new fields and signatures. The demands are the same |
+
+### Three edits during the last test run
+
+| edit | verdict |
+|---|---|
+| The story of an unread parent, 6cbda110 | As strict. The old story could fail on a right answer. Every assertion and seed stays. While the roster is held, the check that the child has not moved can hardly fail, and the new check 5 s later makes up for that. Its twin is new |
+| `Cluster.stop` in the rig, af108752 | As strict. It waits for more, within the same 30 s, and no verdict depends on it |
+| `test_every_command_names_options_and_files_that_exist`, 96f0fbb8 | As strict. It cuts a here-document's marker off, which the shell never passes on, and still checks the command before it |
