@@ -170,13 +170,15 @@ impl<'a> Race<'a> {
             && schedule.has_hedged
             && schedule.last.elapsed() >= traffic.deadline / 2;
         // On a full link, a rare hedge finds out whether only the connections are slow. A quick one raises the estimate.
-        let mut turn =
-            (body.is_some() && on_the_link > QUEUED).then(|| traffic.next_hedge_on_a_full_link.lock());
+        // That leaves small transfers out, so they may have filled the link if the first hedge of one has not helped.
+        let is_small_and_late = request.load().bytes < LARGE_BYTES && schedule.has_hedged;
+        let rest = (on_the_link > QUEUED).then_some(5 * PROMPT).or(is_small_and_late.then_some(2 * PROMPT));
+        let mut turn = body.and(rest).map(|_| traffic.next_hedge_on_a_full_link.lock());
         if turn.as_deref() > Some(&now) || !(is_free || lane.hedging.lock().try_spend(bytes)) {
             return now + (now - schedule.last);
         }
-        if let Some(mut turn) = turn.take() {
-            *turn = now + 5 * PROMPT;
+        if let Some((mut turn, rest)) = turn.take().zip(rest) {
+            *turn = now + rest;
         }
         self.runners.pop_if(|_| is_replacement).inspect(|last| last.abort.abort());
         self.start(link.force(request.load()), true);

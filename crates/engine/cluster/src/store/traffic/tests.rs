@@ -453,6 +453,19 @@ async fn a_read_on_a_slow_connection_gets_copies_until_one_is_on_a_sound_one() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn small_reads_that_all_arrive_slowly_share_their_later_hedges() {
+    const READS: usize = 10;
+    let (node, sent) = (traffic(false), Mutex::new(0));
+    // Each takes 10 s.
+    let attempt = || {
+        *sent.lock() += 1;
+        download(1000, 10)
+    };
+    try_join_all((0..READS).map(|_| node.run(Request { bytes: 1000, ..READ }, attempt))).await.unwrap();
+    assert!(*sent.lock() <= 2 * READS + 10, "{} attempts", sent.lock());
+}
+
 /// The larger one is alone on its link, and so makes that look slow.
 #[tokio::test(start_paused = true)]
 async fn a_read_that_meets_many_slow_connections_in_a_row_ends_within_15_s() {
