@@ -92,3 +92,9 @@ cells and a lost spine, it took 39 to 47 rounds against 37 to 41, and 154 to 183
 7. A tree has one design. To go on with runs, a tree of 0.9.0 needs the resolver to hand its old ancestors to the spans' resolver.
 8. `verify` does not check rows, and the seeds damage no run on purpose. The stories do.
 9. Eight more stories of paths fail with `ROOTLINE_LEVELS=cells`. Six look for spans, one counts steps of compaction, and one wants a path that no level holds.
+
+## A lost spine was asked for again and again
+
+`a_deep_path_reads_few_blocks_in_few_rounds_and_the_spine_saves_most_of_those` allows 60 rounds without the spine. It took 71 with one of its seeds, and 61 to 84
+with 13 of the seeds 0 to 99. Each cell's lookup waited anew for the same lost files. A query now remembers the segments that it could not read, and all 100 seeds pass.
+Giving up the whole spine after two faults changed nothing, since a lossy table hides its faults. It would also have wasted the sound segments.

@@ -192,6 +192,7 @@ impl<'a> Resolver<'a> {
     }
 
     async fn run(mut self) -> Result<Vec<Piece>> {
+        let spine = &spine::Reader::default();
         let (path, old_below, mut lookups) = (self.path, &AtomicU32::new(0), FuturesUnordered::new());
         let leaf = label(path, path.leaf.clone(), &self.trace).await?;
         let (mut link, mut answer, mut round) = (path.leaf.link, Answer::Block(leaf), self.trace.rounds());
@@ -209,7 +210,7 @@ impl<'a> Resolver<'a> {
                 let prefetch = path.prefetch.filter(|_| self.coverage.wanted.contains(&link.depth));
                 lookups.push(async move {
                     let answer =
-                        look_up(Path { prefetch, ..path }, &manifest, link, lookup, old_below, &trace);
+                        look_up(Path { prefetch, ..path }, &manifest, link, lookup, old_below, spine, &trace);
                     (link, answer.await, trace.rounds())
                 });
             }
@@ -460,6 +461,7 @@ async fn look_up(
     link: Link,
     lookup: Lookup,
     old_below: &AtomicU32,
+    spine: &spine::Reader,
     trace: &Trace,
 ) -> Result<Answer> {
     let Path { queries, tree, selector, .. } = path;
@@ -469,7 +471,7 @@ async fn look_up(
             Answer::Block(label(path, look_up_block(path, link, old_below, trace).await?, trace).await?)
         }
         Lookup::Row(cell, top) => {
-            let row = spine::rows(tree, manifest, &[cell], trace).await?.pop().flatten();
+            let row = spine.row(tree, manifest, cell, trace).await?;
             Answer::Row(row.filter(|row| top.is_none() || row.top() == top))
         }
         Lookup::Runs(wanted) => {

@@ -8,8 +8,11 @@
 mod build;
 
 pub use build::rows_for;
+use futures::future::try_join_all;
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Result};
+use rustc_hash::FxHashSet;
 
 use crate::base::Trace;
 use crate::base::fault::Outcome;
@@ -19,6 +22,7 @@ use crate::cells::label::Cell;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::names::Folder;
 use crate::format::spine::SpineRow;
+use crate::format::table::{Segment, Table};
 use crate::lsm::table::{Files, ReadTable, Reading};
 use crate::span::usable;
 
@@ -43,6 +47,42 @@ pub async fn rows(
     let keys = cells.iter().map(|cell| (cell.0, Some(cell.0.into()))).collect_vec();
     let found = manifest.spine.get(&files(tree), &keys, Reading::Pages, trace).await;
     Ok(usable(tree, found)?.unwrap_or_else(|| vec![None; cells.len()]))
+}
+
+/// One query's lookups. They follow one another, so each would wait anew for a segment that cannot be read.
+#[derive(Default)]
+pub struct Reader {
+    unreadable: Mutex<FxHashSet<u64>>,
+}
+
+impl Reader {
+    /// As [`rows`].
+    pub async fn row(
+        &self,
+        tree: &Tree,
+        manifest: &RunsManifest,
+        cell: Cell,
+        trace: &Trace,
+    ) -> Result<Option<SpineRow>> {
+        let (files, keys) = (&Files { is_lossy: false, ..files(tree) }, &[(cell.0, Some(cell.0.into()))]);
+        let read = |segment: &Segment<u32>| {
+            let (name, trace) = (segment.name, trace.fork());
+            let alone = Table::<SpineRow> { runs: vec![vec![segment.clone()]], merging: Vec::new() };
+            async move {
+                let found = usable(tree, alone.get(files, keys, Reading::Pages, &trace).await)?;
+                if found.is_none() {
+                    self.unreadable.lock().insert(name);
+                }
+                Result::<_>::Ok(found.and_then(|mut rows| rows.pop()?))
+            }
+        };
+        let may_have_it = |segment: &&Segment<u32>| {
+            (segment.first..=segment.last).contains(&cell.0)
+                && !self.unreadable.lock().contains(&segment.name)
+        };
+        let reads = manifest.spine.segments().filter(may_have_it).map(read).collect_vec();
+        Ok(try_join_all(reads).await?.into_iter().flatten().next())
+    }
 }
 
 /// Reads what any lookup starts with.
