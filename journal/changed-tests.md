@@ -650,3 +650,17 @@ On ab21b832 the old story passes with its own seeds, but fails in 5 of 100 round
 success. The two new ones pass all 100.
 
 With the guard `late-parents-move-nothing` broken, the old story fails and so does its replacement, on the child's move. The twin still passes.
+
+## Two stories of damage, told with cells
+
+No second reader has checked this yet.
+
+8daebb38 gave two stories of `queries/levels.rs` a further telling with cells. Both demand that work is put off and tried again, which only spans do.
+Cells leave damaged blocks out until a repair, as that commit's [own entry](repairs-by-cell.md) and the known issues say. The tellings with spans are unchanged.
+
+| story | with cells it demanded | it now demands |
+|---|---|---|
+| `the_levels_go_on_without_any_one_file_and_gain_its_spans_when_it_comes_back` | that the levels gain the file's nodes by themselves | that `verify` names what was left out and a repair takes it up. All other assertions stay |
+| `branches_of_a_trunk_that_is_unreadable_for_long_keep_the_levels_manifest_small` | a lag of over 100 s, as the sign of the damage, and no repair | fewer than 40 runs as well as claims, and the same `verify` and repair |
+
+So with cells they ask for less than with spans: the levels do not heal by themselves. That gap remains.

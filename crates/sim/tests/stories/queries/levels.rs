@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use rootline_engine::{Settings, TableSettings};
+use rootline_engine::{LevelDesign, Settings, TableSettings};
 use rootline_protocol::{Format, NodeId, PathQuery};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent};
@@ -13,6 +13,7 @@ use rootline_sim::world::{Mishap, Request, World};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
+use crate::repairs::assert_found_and_repaired;
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -690,6 +691,11 @@ async fn unbuilt_trunk(world: &Arc<World>) -> (Arc<Tree>, Pen) {
     (tree, pen)
 }
 
+/// Such levels leave out what is damaged until a repair, where spans put it off and try it again.
+fn has_cells(tree: &Tree) -> bool {
+    tree.cluster.settings.lock().level_design == LevelDesign::Cells
+}
+
 #[test]
 fn the_levels_go_on_without_any_one_file_and_gain_its_spans_when_it_comes_back() {
     stories_of_both_designs(0..16, |world| async move {
@@ -708,6 +714,9 @@ fn the_levels_go_on_without_any_one_file_and_gain_its_spans_when_it_comes_back()
         tree.cluster.restart("compact-0").await;
         wait(5.0).await;
         put_back();
+        if has_cells(&tree) {
+            assert_found_and_repaired(&tree, "whose blocks were damaged").await;
+        }
         fall_silent(&tree.cluster).await;
         assert_eq!(lag(&tree).await, 0.0);
         assert_verified(&tree).await;
@@ -742,9 +751,16 @@ fn branches_of_a_trunk_that_is_unreadable_for_long_keep_the_levels_manifest_smal
         branch.write_alike(600, None, b"step").await;
         wait(10.0).await;
         let manifest = world.inspect(&world.stored(Object::LevelsManifest)[0]);
-        assert!(manifest.matches("holder").count() < 40 && lag(&tree).await > 100.0, "{manifest}");
+        assert!(manifest.matches("holder").count() < 40, "{manifest}");
+        match has_cells(&tree) {
+            true => assert!(manifest.matches("CellRun {").count() < 40, "{manifest}"),
+            false => assert!(lag(&tree).await > 100.0, "{manifest}"),
+        }
         assert!(reads_of(&cold_path(&tree, branch.leaf()).await, Object::Spans) > 0);
         garbling.release();
+        if has_cells(&tree) {
+            assert_found_and_repaired(&tree, "whose blocks were damaged").await;
+        }
         assert_intact(&tree).await;
     });
 }
