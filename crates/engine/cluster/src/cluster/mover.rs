@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | from an owner that is leaving | a sixth of its shares, or the budget if that is more | at once, since it will not wait |
 //! | from one owner that answers late | the budget | while it is late |
-//! | to an owner that is back, or new | the budget | while appends are prompt |
+//! | to an owner that is back, or new | three quarters of the budget | while appends are prompt |
 //! | the balancer's pins | the budget | while appends are prompt |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,6 +34,8 @@ const LONGEST_PAUSE: Duration = STEADY_AFTER;
 pub struct Owner {
     pub site: Site,
     pub is_leaving: bool,
+    /// It answers late, whether or not it is its turn to be relieved.
+    pub is_late: bool,
     /// The partitions that it has lately had commands for, if it has said.
     pub partitions: Option<usize>,
     pub busy: f64,
@@ -108,7 +110,9 @@ impl Mover {
             given.extend(held_by(late, budget));
         }
         if !given.is_empty() {
-            hand_on(placement, given, &takers);
+            // What went to another late owner would have to move again.
+            let prompt = &takers - &owners.iter().filter(|it| it.is_late).map(|it| it.site).collect();
+            hand_on(placement, given, if prompt.is_empty() { &takers } else { &prompt });
             self.stepped = Instant::now();
             return false;
         }
@@ -121,6 +125,8 @@ impl Mover {
             return false;
         }
         let changes = self.way_home(placement, &takers);
+        // The budget assumes shares of the average size, and some hold far more. These moves can wait, so they leave room for that.
+        let budget = budget - budget / 4;
         // guard budget-of-moves: `budget` -> `budget.max(usize::MAX)`
         changes.iter().take(budget).for_each(|&(share, owner)| placement.set(share, owner));
         if !changes.is_empty() {
@@ -171,6 +177,7 @@ mod tests {
             let owners = Vec::from_iter(roster.serving().map(|member| Owner {
                 site: site_of(member),
                 is_leaving: leaving == Some(member.id),
+                is_late: false,
                 partitions: Some(before.iter().filter(|&&id| id == member.id).count()),
                 busy: 0.5,
             }));
