@@ -83,6 +83,25 @@ The same new build had one run of `rootline chaos --seed 1 --seconds 62 --ingest
 On separate machines, one owner's slots took 1 to 5 s for 40 s, and it kept its partitions. [A patch](stored-placement-lagging-owners.patch) relieves an owner whose median commit is over 0.5 s and three times that of most peers, for 6 s.
 Its story passes. But `slow_keys_in_the_store_suspend_nobody` fails with it, since an owner that is unlucky with slow keys looks the same. So it is not in. The fastest commit, or the time that the process waits for a core, might tell the two apart.
 
+## Two faults that other timings showed
+
+Later changes shifted the stories' histories, and two of them failed. The first guess was the [causes of early merges](slow-owners.md). A trace of the mover's steps showed others.
+
+| story | cause | now |
+|---|---|---|
+| two slow owners | Only the owner whose turn it was counted as late. So the other inherited five partitions, which moved twice | A late owner inherits nothing from a step, unless all are late |
+| a killed third returns | The budget turns partitions into shares by their average. This third had 132 partitions and not 120, unevenly spread, and 81 moved in 2 s against a bound of under 80 | Steps towards home take three quarters of the budget |
+
+These are eight seeds of each story (`STORY_ROUND` 0 to 7). The two changes were run together, but each acts on another sort of step.
+
+| | before | after |
+|---|---|---|
+| two slow owners: seeds that fail | 5 | 0 |
+| the same: longest wait in the other seven seeds than the story's own, s | 2.7 to 4.5 | 2.7 to 2.9 |
+| the return: most moves in 2 s | 53 to 81 | 44 to 62 |
+
+The second change is slack, and no exact count: the coordinator does not know how many partitions a share has. A large return takes a third more steps. It was not timed on real processes.
+
 ## Limits
 
 - A late owner is one whose heartbeats are late. One whose commits take 0.5 s while its heartbeats are prompt keeps its partitions.
