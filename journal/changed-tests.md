@@ -664,3 +664,10 @@ Cells leave damaged blocks out until a repair, as that commit's [own entry](repa
 | `branches_of_a_trunk_that_is_unreadable_for_long_keep_the_levels_manifest_small` | a lag of over 100 s, as the sign of the damage, and no repair | fewer than 40 runs as well as claims, and the same `verify` and repair |
 
 So with cells they ask for less than with spans: the levels do not heal by themselves. That gap remains.
+
+## Writers that gave up before the fault
+
+`stored/slow_twin_of_a_slot_hides_a_failover` failed one whole run with "the slow write was not raced". That did not happen in 48 copies
+on a calm machine, and did in 3 of 100 beside 250 busy loops. In all three, every writer had given up after its 3 s before the fault was
+set, so no slot was written. Why those appends took over 3 s was not traced beyond the load. A writer now sends its batch again until
+the failover, and gives up as before after it. The limits and the verdict are the same.

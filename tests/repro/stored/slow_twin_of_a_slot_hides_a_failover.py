@@ -24,11 +24,15 @@ def loses_appends():
     def write(id):
         while not is_over.is_set():
             sent = time.time()
-            if call(ingest, "POST", "/v1/trees/t/nodes", {"nodes": [node(id, None)]}, timeout=3)[0] != 200:
-                return
+            batch = {"nodes": [node(id, None)]}
+            while call(ingest, "POST", "/v1/trees/t/nodes", batch, timeout=3)[0] != 200:
+                # The fault needs busy writers, so they give up only after it.
+                if gateway.released.is_set() or is_over.is_set():
+                    return
+                time.sleep(0.05)
             acknowledged[id], id = sent, id + 1
 
-    writers = [threading.Thread(target=write, args=(stream(ingest, "t"),)) for _ in range(4)]
+    writers = [threading.Thread(target=write, args=(stream(ingest, "t"),), daemon=True) for _ in range(4)]
     for writer in writers:
         writer.start()
     time.sleep(1)
