@@ -78,9 +78,6 @@ pub fn climb(
         if routes.is_empty() {
             file.index.pages_of(cell..=cell).iter().for_each(|page| climber.page(file, page));
         } else if routes[0].depths.start <= start.depth && least < routes[0].depths.end {
-            if routes[0].extent.through(routes[routes.len() - 1].extent).len <= rules.whole_routes_bytes {
-                routes.iter().for_each(|routes| _ = climber.routes(file.address(routes.extent)));
-            }
             bushy.push((file, routes));
         }
     }
@@ -105,7 +102,15 @@ pub fn climb(
         next = piece.above();
         pieces.push(piece);
     }
-    if climber.wants.is_empty() { Climb::Done { pieces, above: next } } else { Climb::Wants(climber.wants) }
+    if climber.wants.is_empty() {
+        return Climb::Done { pieces, above: next };
+    }
+    for (file, routes) in bushy {
+        if routes[0].extent.through(routes[routes.len() - 1].extent).len <= rules.whole_routes_bytes {
+            routes.iter().for_each(|routes| _ = climber.routes(file.address(routes.extent)));
+        }
+    }
+    Climb::Wants(climber.wants)
 }
 
 struct Opened {

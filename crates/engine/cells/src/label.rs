@@ -3,7 +3,8 @@
 //! A child inherits its parent's cell, unless the parent is a top. Most tops are chosen by their level. That is not enough
 //! in two cases, in which ingest **promotes** an entry:
 //!
-//! - Its cell is **crowded**. If a million lineages start from one node, they should not all share a cell.
+//! - Its cell is **crowded**. If a million lineages start from one node, they should not all share a cell. A few fast ones
+//!   are no crowd, since they soon reach the next tops.
 //! - Its parent is **stale**: it is many seconds old. Such a fork is nearly always a dead end, and not worth a copy.
 //!
 //! A promoted entry's stay in its block is **loose**: it is in no run, and each of its nodes is a top. So a dead end
@@ -18,8 +19,8 @@
 //! A path whose parents are stale again and again is simply slow. It earns nothing while that lasts, and so is sorted
 //! like any other once it has spent its savings.
 
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI32, AtomicU32};
 
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,8 @@ use crate::stored::labels;
 const COUNTERS: usize = 1 << 16;
 /// An entry adds a route, so it counts as so many nodes more.
 const ENTRY_NODES: u32 = 8;
+/// A cell's depth grows in leaps, so it may save up room for so many crowds.
+const SAVED_CROWDS: i64 = 8;
 
 /// A hash of the cell's top. Two cells with the same hash are stored as one, which does no harm.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -99,6 +102,7 @@ pub struct Entry {
 #[derive(Clone, Copy)]
 pub struct Parent {
     pub id: NodeId,
+    pub depth: u32,
     pub label: Label,
     /// About when it was appended.
     pub second: u64,
@@ -107,15 +111,16 @@ pub struct Parent {
 impl Parent {
     /// From its whole ancestry. One that has no tag is taken to be from the second `now`.
     pub fn of(id: NodeId, ancestry: &Ancestry, now: u64, rules: &Rules) -> Parent {
+        let depth = ancestry.depth;
         let Some(tag) = ancestry.tag else {
-            return Parent { id, label: Label::from_tower(ancestry, rules), second: now };
+            return Parent { id, depth, label: Label::from_tower(ancestry, rules), second: now };
         };
         let above = Label::from(tag.label);
         let mut between =
             ancestry.tower.iter().rev().take_while(|link| link.depth + tag.at >= ancestry.depth);
         let cell = between.find(|link| rules.is_high(link.id)).map_or(above.cell, |top| Cell::under(top.id));
         let label = Label { cell, debt: above.debt.saturating_sub(tag.at), ..above };
-        Parent { id, label, second: if tag.second == 0 { now } else { tag.second.into() } }
+        Parent { id, depth, label, second: if tag.second == 0 { now } else { tag.second.into() } }
     }
 }
 
@@ -126,9 +131,11 @@ pub struct Crowds(Box<[Counter]>);
 #[derive(Default)]
 struct Counter {
     second: AtomicU32,
-    nodes: AtomicU32,
+    /// Less those that its gain in depth makes room for.
+    nodes: AtomicI32,
     /// In the second before.
-    earlier: AtomicU32,
+    earlier: AtomicI32,
+    deepest: AtomicU32,
 }
 
 impl Default for Crowds {
@@ -149,13 +156,14 @@ impl Crowds {
         if parent.is_some_and(is_cut) {
             return Label { loose: Some(Loose::UnderLoose), ..label };
         }
-        let age = parent.map_or(0, |parent| second.saturating_sub(parent.second));
+        let (age, depth) =
+            parent.map_or((0, 0), |parent| (second.saturating_sub(parent.second), parent.depth));
         let can_pay =
             |promotions: u32| label.debt + rules.promotion_nodes <= promotions * rules.promotion_nodes;
         let (is_stale, unreserved) =
             (age > rules.stale_seconds, rules.saved_promotions - rules.reserved_promotions);
         if is_stale && can_pay(unreserved)
-            || self.count(label.cell, nodes, second as u32, rules) > rules.crowd
+            || self.count(label.cell, (depth, nodes), second as u32, rules) > rules.crowd.into()
                 && can_pay(rules.saved_promotions)
         {
             label.loose = Some(if age > rules.old_seconds { Loose::UnderOld } else { Loose::UnderRecent });
@@ -167,20 +175,27 @@ impl Crowds {
     }
 
     /// A crowd counts for a second more, so that all its lineages are split, and not only the last to arrive.
-    fn count(&self, cell: Cell, more: u32, now: u32, rules: &Rules) -> u32 {
+    fn count(&self, cell: Cell, (depth, more): (u32, u32), now: u32, rules: &Rules) -> i64 {
         // Every tree has the roots' cell.
-        let Counter { second, nodes, earlier } =
+        let Counter { second, nodes, earlier, deepest } =
             &self.0[(u64::from(cell.0) ^ rules.levels.salt) as usize % COUNTERS];
-        let (last, mut count) = (second.load(Relaxed), nodes.load(Relaxed));
+        let (last, mut count, mut reached) =
+            (second.load(Relaxed), nodes.load(Relaxed), deepest.load(Relaxed));
         // A batch that began in the last second may still be at work.
         if last != now && last != now.wrapping_add(1) {
-            earlier.store(if last.wrapping_add(1) == now { count } else { 0 }, Relaxed);
+            if last.wrapping_add(1) != now {
+                (count, reached) = (0, depth);
+            }
+            earlier.store(count, Relaxed);
             second.store(now, Relaxed);
-            count = 0;
+            count = count.min(0);
         }
-        count = count.saturating_add(more + ENTRY_NODES);
-        nodes.store(count, Relaxed);
-        count.max(earlier.load(Relaxed))
+        let room = i64::from(depth.saturating_sub(reached)) * i64::from(rules.narrow_width);
+        let least = (-SAVED_CROWDS * i64::from(rules.crowd)).max(i32::MIN.into());
+        let count = (i64::from(count) + i64::from(more + ENTRY_NODES) - room).clamp(least, i32::MAX.into());
+        nodes.store(count as i32, Relaxed);
+        deepest.store(reached.max(depth), Relaxed);
+        count.max(earlier.load(Relaxed).into())
     }
 }
 

@@ -11,6 +11,8 @@ pub struct Rules {
 
     /// A cell is crowded if it gains more nodes in a second. Each owner counts its own, so it gets its share of this.
     pub crowd: u32,
+    /// So many nodes for each step in depth do not count. A cell that is no wider ends before it is giant. It is shared likewise.
+    pub narrow_width: u32,
     /// A parent is stale after so many seconds...
     pub stale_seconds: u64,
     /// ...and old after so many. By then a merge has decided whether to keep it.
@@ -26,7 +28,7 @@ pub struct Rules {
     pub shared_page_nodes: usize,
     /// A chain of so many nodes gets pages of its own, which later merges move without decoding them.
     pub long_chain: usize,
-    /// A chain of so many nodes is stored as a copy, by a merge that makes copies.
+    /// A chain of so many nodes is stored as a copy, by the first job that sees it so long.
     pub copied_chain: usize,
     /// A page of routes ends after so many bytes, before it is compressed.
     pub route_page_bytes: usize,
@@ -49,6 +51,7 @@ impl Rules {
             levels,
             top_level: 14,
             crowd: 40_000,
+            narrow_width: 128,
             stale_seconds: 8,
             old_seconds: 80,
             promotion_nodes: 4096,

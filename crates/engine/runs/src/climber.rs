@@ -10,9 +10,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cells::Rules;
 use crate::cells::climb::{Climb, Held, Want, climb};
-use crate::cells::format::{Address, File, Page, Routes};
+use crate::cells::format::{Address, CopyFrames, File, Page, Routes};
 use crate::cells::label::Cell;
 use crate::format::cell_runs::RunsManifest;
+use crate::format::spine::TrunkPage;
 use crate::place::SKEW_SECONDS;
 use crate::read::{Opened, StoredPage, Wanted};
 use crate::skiptree::Link;
@@ -129,6 +130,38 @@ impl Climber {
             Climb::Done { .. } => {}
         }
         Climbed::Wants(wanted)
+    }
+
+    /// The pages of a trunk that have some of these depths. `None` if there are none, or if one is unusable.
+    pub fn trunk(
+        &mut self,
+        trunk: &[TrunkPage],
+        depths: &Range<u32>,
+        cached: &dyn Fn(Address) -> Option<Opened>,
+    ) -> Option<Climbed> {
+        let at_hand = AtHand { held: RefCell::new(&mut self.held), cached };
+        let (mut pieces, mut wanted) = (Vec::new(), Vec::new());
+        for own in trunk.iter().filter(|own| own.depths.start < depths.end && depths.start < own.depths.end) {
+            let address = Address { file: own.file, extent: own.extent };
+            match at_hand.stored_page(address) {
+                _ if self.unusable_files.contains(&own.file) => return None,
+                Some(page) => {
+                    let only = page.page.outline.fragments.iter().exactly_one().ok()?;
+                    let (depths, parent) = (only.depth..only.depth + only.nodes.len() as u32, only.parent);
+                    pieces.push((depths == own.depths).then_some(PagePiece {
+                        page,
+                        depths,
+                        position: 0,
+                        parent,
+                    })?);
+                }
+                None => wanted.push(Wanted::Page(address, own.copy.map(CopyFrames::from))),
+            }
+        }
+        match wanted.is_empty() {
+            true => (!pieces.is_empty()).then_some(Climbed::Done { pieces, above: None }),
+            false => Some(Climbed::Wants(wanted)),
+        }
     }
 
     /// Later climbs do without the files of which something could not be opened.

@@ -25,6 +25,7 @@ pub fn rules_for(settings: &Settings, levels: Levels) -> Rules {
     }
     Rules {
         crowd: 2000,
+        narrow_width: 4,
         promotion_nodes: 64,
         saved_promotions: 4,
         reserved_promotions: 1,

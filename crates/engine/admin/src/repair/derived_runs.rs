@@ -5,7 +5,7 @@
 //! | a damaged manifest | it is deleted, and compact nodes build everything afresh |
 //! | a file of a run that is lost, damaged or not as the blocks are | the run is forgotten, and they sort its slots again |
 //! | slots that a window has left out | likewise, with the run around them |
-//! | such a file of the spine | the spine is forgotten, and its rows are made here |
+//! | such a file of the spine, or such a trunk | the spine is forgotten, and its rows are made here |
 //! | missing rows | they are made here |
 
 use std::sync::Arc;

@@ -12,6 +12,7 @@ use super::jobs::{HasJobs, Jobs};
 use super::record::{Record, Versioned};
 use super::spine::SpineRow;
 use super::table::{Merge, Table};
+use crate::skiptree::Link;
 
 /// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -29,9 +30,21 @@ pub struct RunsManifest {
     pub last_window_ms: u64,
     pub merges: Vec<Merging>,
     pub spine: Table<SpineRow>,
+    /// The tops of some cells that began in the newest windows, and still wait for their rows.
+    pub tops: Vec<Link>,
+    pub trunks: Trunks,
     pub jobs: Jobs<Work>,
     /// The key in the folder after which the search for orphans goes on.
     pub searched_to: String,
+}
+
+/// The files that only the spine's rows name. They stay for as long as that spine.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Trunks {
+    /// Those of earlier jobs belonged to a spine that was forgotten.
+    pub first_job: u64,
+    pub files: u64,
+    pub bytes: u64,
 }
 
 /// Some slots of each partition.
@@ -85,7 +98,7 @@ pub enum Work {
         cells: RangeInclusive<u32>,
     },
     Spine(Merge),
-    /// Adds rows that the spine has lost. Only a repair claims it.
+    /// Adds the rows of the waiting tops with their trunks, or in a repair those that the spine has lost.
     Rows,
 }
 
@@ -104,11 +117,11 @@ impl RunsManifest {
     }
 
     pub fn file_count(&self) -> u64 {
-        self.files().count() as u64 + self.spine.file_count()
+        self.files().count() as u64 + self.spine.file_count() + self.trunks.files
     }
 
     pub fn bytes(&self) -> u64 {
-        self.files().map(CellFile::bytes).sum::<u64>() + self.spine.bytes()
+        self.files().map(CellFile::bytes).sum::<u64>() + self.spine.bytes() + self.trunks.bytes
     }
 
     /// Of the runs, with those of unfinished merges.

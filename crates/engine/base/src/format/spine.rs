@@ -7,10 +7,17 @@
 //! exits   top in b, y which is loose, x in a
 //! ```
 //!
+//! A **trunk** is a copy of a path from one high node to the next, in a sorted file that no run names. Its exit stands for
+//! all the cells and loose stays in between.
+//!
 //! Pages are postcard, and the table's filter holds each row's cell. Of two rows whose cells share a hash, one is kept.
+
+use std::cmp::Reverse;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
+use super::file::Extent;
 use super::table::Row;
 use crate::base::TableSettings;
 use crate::skiptree::Link;
@@ -28,13 +35,24 @@ pub struct SpineRow {
 }
 
 /// The last node that a path has in a cell, or in a loose stay.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Exit {
     pub node: Link,
     /// `None` if it is loose.
     pub cell: Option<u32>,
     /// The Unix time of its stamp.
     pub second: u64,
+    /// If there are any, they hold the path from below the next exit down to this one.
+    pub trunk: Vec<TrunkPage>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TrunkPage {
+    pub depths: Range<u32>,
+    pub file: u64,
+    pub extent: Extent,
+    /// If it is a copy: its head, its digest's keys, its keys and its body.
+    pub copy: Option<[Extent; 4]>,
 }
 
 impl SpineRow {
@@ -62,8 +80,18 @@ impl Row for SpineRow {
         postcard::from_bytes(page).ok()
     }
 
+    /// A row is written again when trunks shorten it.
+    fn absorb(&mut self, other: &Self) {
+        let worth =
+            |row: &Self| (row.exits.first().map(|top| !top.trunk.is_empty()), Reverse(row.exits.len()));
+        if other.top() == self.top() && worth(other) > worth(self) {
+            self.clone_from(other);
+        }
+    }
+
     fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + size_of_val(&self.exits[..]) + size_of_val(&self.links[..])
+        let trunks = self.exits.iter().map(|exit| size_of_val(&exit.trunk[..])).sum::<usize>();
+        size_of::<Self>() + size_of_val(&self.exits[..]) + trunks + size_of_val(&self.links[..])
     }
 
     fn settings(usual: &TableSettings) -> TableSettings {

@@ -11,3 +11,4 @@ mod writer;
 
 pub use merge::{Damaged, Merge, Plan};
 pub use window::{Part, Window};
+pub use writer::write_chain;

@@ -140,7 +140,7 @@ impl Part {
     }
 
     pub fn finish(self) -> Written {
-        let mut writer = FileWriter::new(self.rules, Form::Rows, self.memory_bytes() / 2);
+        let mut writer = FileWriter::new(self.rules, Form::ColumnsAndKinds, self.memory_bytes() / 2);
         let (mut forest, mut sorted) = (Forest::default(), Vec::new());
         for buckets in self.buckets {
             for (holder, bucket) in (0u32..).zip(&buckets) {

@@ -2,9 +2,9 @@
 
 use std::iter::successors;
 
-use rootline_protocol::Payloads;
+use rootline_protocol::{NodeId, Payloads};
 
-use super::forest::{Chain, Forest};
+use super::forest::{Chain, Forest, Piece, Runs};
 use crate::Rules;
 use crate::format::{Body, Fragment, Index, Outline, Page, RouteFence, RouteWriter, Written, append};
 use crate::label::Cell;
@@ -17,6 +17,8 @@ const NODE_BYTES: usize = 256;
 const LONG_PAGE: usize = 4;
 /// ...and copies so many.
 const COPY_PAGE: usize = 32;
+/// A merge joins a copy to its neighbours unless it has so many times the nodes of the shortest.
+const MOVED_COPY: usize = 2;
 /// A cell is bushy if it has more pages after those of its first chain.
 const SIDE_PAGES: u32 = 2;
 
@@ -43,6 +45,18 @@ pub struct FileWriter {
     page_of: Vec<u32>,
 }
 
+/// A file with one chain, whose first node has this parent.
+pub fn write_chain(parent: Option<Link>, ids: &[NodeId], payloads: &Payloads, rules: Rules) -> Written {
+    let (mut forest, cell) = (Forest::default(), Cell::default());
+    let (depth, parent) = (parent.map_or(0, |parent| parent.depth + 1), parent.map(|parent| parent.id));
+    let piece = Piece { depth, parent, nodes: ids.len() as u32, run: 0, holder: 0, position: 0 };
+    forest.push(piece, ids.iter().map(|&id| (id, false)));
+    forest.arrange(cell, Runs { merged: 1, all: 1 }, &rules);
+    let mut writer = FileWriter::new(rules, Form::ColumnsAndKinds, payloads.byte_len());
+    writer.push(cell, &forest, &[Holder::Decoded(payloads)]).expect("they are decoded already");
+    writer.finish()
+}
+
 impl FileWriter {
     /// It has room for so many `bytes`.
     pub fn new(rules: Rules, copies: Form, bytes: usize) -> Self {
@@ -63,8 +77,11 @@ impl FileWriter {
     /// Cells come in order. An error is the number of a holder that cannot be decoded.
     pub fn push(&mut self, cell: Cell, forest: &Forest, holders: &[Holder]) -> Result<(), u32> {
         self.page_of.clear();
+        // A chain's end may yet prove a dead end as long as any other, and only a whole copy is sent as it is stored.
+        let sides = forest.chains.iter().filter(|chain| chain.above.is_some());
+        let tail = sides.map(|chain| chain.order.len()).max().unwrap_or(0).min(self.rules.copied_chain);
         for chain in &forest.chains {
-            self.push_chain(cell, chain, forest, holders)?;
+            self.push_chain(cell, (chain, tail), forest, holders)?;
         }
         if let Some(first) = forest.chains.first()
             && self.index.pages.len() as u32 > self.page_of[first.order.end - 1] + SIDE_PAGES
@@ -95,29 +112,26 @@ impl FileWriter {
         Written { bytes: self.bytes.into(), index: self.index, index_at, tops: self.tops }
     }
 
+    /// Its last `tail` nodes are not copied.
     fn push_chain(
         &mut self,
         cell: Cell,
-        chain: &Chain,
+        (chain, tail): (&Chain, usize),
         forest: &Forest,
         holders: &[Holder],
     ) -> Result<(), u32> {
         let (order, rules) = (&forest.order[chain.order.clone()], self.rules);
         let is_long = order.len() >= rules.long_chain;
-        let form = if is_long && order.len() >= rules.copied_chain { self.copies } else { Form::Rows };
-        let pages = if form != Form::Rows {
-            COPY_PAGE
-        } else if is_long {
-            LONG_PAGE
-        } else {
-            1
-        };
-        let most_nodes = pages * rules.shared_page_nodes;
+        let copied = order.len().saturating_sub(tail);
+        let mut form = if is_long && copied >= rules.copied_chain { self.copies } else { Form::Rows };
         if is_long {
             self.end_page(Form::Rows);
         }
         let mut at = 0;
         while at < order.len() {
+            if at >= copied && form != Form::Rows {
+                self.end_page(std::mem::replace(&mut form, Form::Rows));
+            }
             let (piece, first) = forest.pieces[forest.nodes[order[at] as usize].piece as usize];
             let (holder, nodes) = (holders[piece.holder as usize], piece.nodes as usize);
             if let Holder::Page(page) = holder
@@ -125,7 +139,9 @@ impl FileWriter {
                 && nodes == page.outline.ids.len()
                 && order[at] == first
                 && order.get(at + nodes - 1) == Some(&(first + piece.nodes - 1))
-                && (form == Form::Rows || matches!(page.body, Body::Copy(_)))
+                && (form == Form::Rows
+                    || matches!(page.body, Body::Copy(_))
+                        && nodes >= copied.min(MOVED_COPY * rules.copied_chain))
             {
                 self.end_page(form);
                 (at..at + nodes).for_each(|at| self.push_id(cell, chain, forest, at));
@@ -139,6 +155,12 @@ impl FileWriter {
             };
             self.payloads.push_payload(payloads.get((piece.position + order[at] - first) as usize));
             self.push_id(cell, chain, forest, at);
+            let pages = match form {
+                Form::Rows if is_long => LONG_PAGE,
+                Form::Rows => 1,
+                _ => COPY_PAGE,
+            };
+            let most_nodes = pages * rules.shared_page_nodes;
             if self.payloads.len() >= most_nodes || self.payloads.byte_len() >= NODE_BYTES * most_nodes {
                 self.end_page(form);
             }

@@ -41,6 +41,13 @@ pub struct CopyFrames {
     pub body: Extent,
 }
 
+/// As a row of the spine has them.
+impl From<[Extent; 4]> for CopyFrames {
+    fn from([head, digest_keys, keys, body]: [Extent; 4]) -> Self {
+        CopyFrames { head, digest_keys, keys, body }
+    }
+}
+
 impl PageFence {
     pub fn whole(&self) -> Extent {
         self.copy.map_or(self.extent, |copy| self.extent.through(copy.body))

@@ -35,6 +35,19 @@ fn lineages_that_start_in_a_crowd_get_cells_of_their_own() {
 }
 
 #[test]
+fn fast_lineages_are_a_crowd_only_if_they_are_many() {
+    for (lineages, is_crowd) in [(3, false), (30, true)] {
+        let mut tree = Grower::new(Rules { crowd: 500, narrow_width: 40, top_level: 60, ..small_rules(0) });
+        let mut tips = vec![tree.rollout(1, None); lineages];
+        for step in 0..200 {
+            tree.second = step / 50;
+            tips = tree.append(tips.len(), |at, _, _| Some(tips[at]));
+        }
+        assert_eq!(tips.iter().any(|&tip| tree.promotions(tip) > 0), is_crowd);
+    }
+}
+
+#[test]
 fn a_path_is_promoted_only_as_often_as_it_can_pay() {
     let rules = Rules { crowd: 0, ..small_rules(0) };
     let (mut tree, mut tip) = (Grower::new(rules), None);
@@ -81,10 +94,11 @@ fn blocks_that_are_joined_keep_their_labels() {
 #[test]
 fn a_loose_rollout_stays_loose_past_the_end_of_one_batch_only() {
     let rules = Rules { stale_seconds: 1, ..small_rules(0) };
-    let (crowds, mut parent) = (Crowds::default(), Parent { id: 1, label: Label::default(), second: 0 });
+    let (crowds, mut parent) =
+        (Crowds::default(), Parent { id: 1, depth: 0, label: Label::default(), second: 0 });
     let kinds = [50, 51, 52].map(|id| {
         let label = crowds.enter(Entry { id, parent: Some(parent), nodes: 1, second: 9 }, &rules);
-        parent = Parent { id, label, second: 9 };
+        parent = Parent { id, depth: parent.depth + 1, label, second: 9 };
         label.loose
     });
     assert_eq!(kinds, [Some(Loose::UnderRecent), Some(Loose::UnderLoose), None]);

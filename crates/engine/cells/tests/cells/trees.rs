@@ -20,6 +20,7 @@ pub fn small_rules(seed: u64) -> Rules {
     Rules {
         top_level: 10,
         crowd: u32::MAX,
+        narrow_width: 0,
         stale_seconds: u64::MAX,
         promotion_nodes: 64,
         saved_promotions: 4,

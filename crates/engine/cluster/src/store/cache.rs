@@ -20,6 +20,7 @@ use crate::format::names::FileKey;
 use crate::format::rows::Row;
 use crate::format::slot::Directory;
 use crate::format::span_row::SpanRow;
+use crate::format::spine::SpineRow;
 use crate::format::table::Row as _;
 
 /// What the cache spends on an entry besides its value.
@@ -63,6 +64,12 @@ impl Cached for Directory {
 }
 
 impl Cached for SpanRow {
+    fn weight(&self) -> usize {
+        self.memory_bytes()
+    }
+}
+
+impl Cached for SpineRow {
     fn weight(&self) -> usize {
         self.memory_bytes()
     }

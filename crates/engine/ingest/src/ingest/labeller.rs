@@ -31,13 +31,15 @@ impl<'a> Labeller<'a> {
         let rules = tree.has_cells().then(|| rules(tree))?;
         let members = tree.storage.membership.get().and_then(Weak::upgrade);
         let owners = members.map_or(1, |members| members.roster().count(Role::Ingest));
+        let owners = owners.clamp(1, tree.partition_count().max(1).into()) as u32;
         let is_entry = |parent: &&Option<NodeId>| {
             parent.is_none_or(|id| !(batch.first_id..batch.end_id()).contains(&id))
         };
         Some(Labeller {
             crowds: crowds.get_or_init(Crowds::default),
             rules: Rules {
-                crowd: rules.crowd / owners.clamp(1, tree.partition_count().max(1).into()) as u32,
+                crowd: rules.crowd / owners,
+                narrow_width: rules.narrow_width.div_ceil(owners),
                 ..rules
             },
             second: tree.storage.runtime.unix_ms() / 1000,

@@ -6,6 +6,7 @@
 //! |---|---|---|
 //! | its cell, or that it is a top | the spine's row | an ancestor in each earlier cell, and when the path was there |
 //! | its cell and the time | that cell in the runs of that time | the path from it up to the cell's top |
+//! | its trunk, which a row names | that trunk | the path from it up to the next high node |
 //! | nothing, or that the runs lack it | its block | its stay, its cell and time, and more ancestors at every scale |
 //!
 //! An ancestor waits while a lookup for a deeper one may make it needless. So a path with a row and runs takes a few rounds
@@ -34,7 +35,8 @@ use crate::base::Trace;
 use crate::base::fault::{Fault, broken_links};
 use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
-use crate::format::spine::SpineRow;
+use crate::format::names::is_value_file;
+use crate::format::spine::{SpineRow, TrunkPage};
 use crate::levels::usable;
 use crate::runs::cells::Rules;
 use crate::runs::cells::format::Address;
@@ -94,7 +96,9 @@ pub async fn resolve_without(
     trace: &Trace,
 ) -> Result<Vec<Piece>> {
     let manifest = usable(path.tree, path.tree.runs_manifest.reload(trace).await.map_err(Fault::from))?;
-    let is_gone = |manifest: &RunsManifest, number: &u64| manifest.files().all(|file| file.number != *number);
+    let is_gone = |manifest: &RunsManifest, &number: &u64| {
+        !is_value_file(number) && manifest.files().all(|file| file.number != number)
+    };
     match manifest.is_some_and(|manifest| files.iter().any(|number| is_gone(&manifest, number))) {
         true => resolve(path, depths, trace).await,
         false => path.resolve_without_spans(depths, trace.clone()).await,
@@ -124,6 +128,8 @@ struct Stretch {
     seconds: RangeInclusive<u64>,
     /// A row has listed it, so its own row would tell nothing new.
     is_listed: bool,
+    /// If there are any, it reaches as far up as they do, through other cells.
+    trunk: Vec<TrunkPage>,
 }
 
 enum Lookup {
@@ -265,7 +271,8 @@ impl<'a> Resolver<'a> {
             Some(_) => None,
             None => self.tops.contains_key(&link.depth).then(|| (Cell::under(link.id), Some(link))),
         };
-        let stretch = stretch.map(|Stretch { cell, seconds, .. }| (*cell, seconds.clone()));
+        let stretch =
+            stretch.map(|Stretch { cell, seconds, trunk, .. }| (*cell, seconds.clone(), trunk.clone()));
         if let Some((cell, top)) = row
             && (top.is_some() || self.may_guess && cell != Cell::default())
             && self.asked_rows.insert(cell)
@@ -273,12 +280,15 @@ impl<'a> Resolver<'a> {
             let end = self.tops_above(link.depth).find(|top| spine::ends_rows(top.id, &self.rules));
             return Ok(Some((Lookup::Row(cell, top), after(end))));
         }
-        let Some((cell, seconds)) = stretch else {
+        let Some((cell, seconds, trunk)) = stretch else {
             return Ok(Some((Lookup::Block { is_probe: true }, after(top))));
         };
-        let (Path { queries, tree, .. }, least) = (self.path, self.coverage.wanted.start);
-        let cached = |address| queries.runs.cached(tree, address);
-        match cell.map(|cell| self.climber.climb(cell, (link, least), &seconds, &self.rules, &cached)) {
+        let (Path { queries, tree, recall, .. }, least) = (self.path, self.coverage.wanted.start);
+        let cached = |address| queries.runs.cached(tree, address).or_else(|| recall?.opened(address));
+        let climbed = self.climber.trunk(&trunk, &self.coverage.wanted, &cached);
+        match climbed
+            .or_else(|| Some(self.climber.climb(cell?, (link, least), &seconds, &self.rules, &cached)))
+        {
             Some(Climbed::Wants(wanted)) => return Ok(Some((Lookup::Runs(wanted), after(top)))),
             Some(Climbed::Done { pieces, above }) if !pieces.is_empty() => {
                 self.known.remove(&link.depth);
@@ -351,8 +361,8 @@ impl<'a> Resolver<'a> {
             let above = row.exits.get(at + 1);
             if above.is_some() || row.links.is_empty() {
                 let seconds = above.map_or(0, |above| above.second.min(exit.second))..=exit.second;
-                self.stretches
-                    .insert(exit.node.depth, Stretch { cell: exit.cell.map(Cell), seconds, is_listed: true });
+                let (cell, trunk) = (exit.cell.map(Cell), exit.trunk.clone());
+                self.stretches.insert(exit.node.depth, Stretch { cell, seconds, is_listed: true, trunk });
             }
             self.tops.insert(exit.node.depth, exit.node.id);
             self.learn(exit.node, None, round);
@@ -418,7 +428,9 @@ impl<'a> Resolver<'a> {
             place::seconds(tree, manifest, &*tree.storage.cached_head(tree.id, top.id)?, top.id)
         });
         let first = top.map_or(0, |top| *top.start()).max(self.climber.horizon(last)).min(last);
-        self.stretches.insert(depth, Stretch { cell: Some(cell), seconds: first..=last, is_listed: false });
+        let stretch =
+            Stretch { cell: Some(cell), seconds: first..=last, is_listed: false, trunk: Vec::new() };
+        self.stretches.insert(depth, stretch);
         true
     }
 
@@ -464,19 +476,24 @@ async fn look_up(
     spine: &spine::Reader,
     trace: &Trace,
 ) -> Result<Answer> {
-    let Path { queries, tree, selector, .. } = path;
+    let Path { queries, tree, selector, recall, .. } = path;
     Ok(match lookup {
         Lookup::Block { is_probe } => {
             let path = if is_probe { Path { prefetch: None, selector: None, ..path } } else { path };
             Answer::Block(label(path, look_up_block(path, link, old_below, trace).await?, trace).await?)
         }
         Lookup::Row(cell, top) => {
-            let row = spine.row(tree, manifest, cell, trace).await?;
+            let row = match recall.and_then(|recall| recall.spine_row(cell)) {
+                Some(row) => row,
+                None => spine.row(tree, manifest, cell, trace).await?,
+            };
+            recall.inspect(|recall| recall.keep_spine_row(cell, &row));
             Answer::Row(row.filter(|row| top.is_none() || row.top() == top))
         }
         Lookup::Runs(wanted) => {
             let keys = selector.map_or(Keys::None, Selector::keys_with_span);
             let opened = queries.runs.open(tree, &wanted, keys, trace).await?;
+            recall.inspect(|recall| recall.keep_opened(&opened));
             let newer = match opened.iter().all(|(_, opened)| opened.is_some()) {
                 true => None,
                 false => usable(tree, tree.runs_manifest.reload(trace).await.map_err(Fault::from))?,

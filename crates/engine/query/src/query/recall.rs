@@ -16,20 +16,36 @@ use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
+use crate::format::spine::SpineRow;
 use crate::levels::{Span, SpanName};
 use crate::lsm::{BlockCache, WithHead};
+use crate::runs::cells::format::Address;
+use crate::runs::cells::label::Cell;
+use crate::runs::read::Opened;
 use crate::skiptree::SpanKey;
 use crate::store::Cache;
 
-/// In all. Heads get a half, spans and their rows a quarter, and the rest is [`Recall::SPARE_BYTES`].
+/// In all. Heads get a half, the levels a quarter, and the rest is [`Recall::SPARE_BYTES`].
 const RECALL_BYTES: u64 = 3 << 20;
 
 pub struct Recall {
     heads: BlockCache<Arc<Head>>,
     /// Also those that were not found. Blocks stand in for a span, so that is never wrong.
-    rows: Cache<NodeId>,
-    spans: Cache<SpanName>,
+    rows: Cache<RowOf>,
+    parts: Cache<Part>,
     _memory: Permit,
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum RowOf {
+    Span(NodeId),
+    Cell(Cell),
+}
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Part {
+    Span(SpanName),
+    OfRun(Address),
 }
 
 impl Recall {
@@ -44,7 +60,7 @@ impl Recall {
         memory.now_or_never().map(|memory| Recall {
             heads: BlockCache::new(RECALL_BYTES / 2),
             rows: Cache::new(RECALL_BYTES / 12, runtime.clone()),
-            spans: Cache::new(RECALL_BYTES / 6, runtime.clone()),
+            parts: Cache::new(RECALL_BYTES / 6, runtime.clone()),
             _memory: memory,
         })
     }
@@ -76,6 +92,25 @@ impl Recall {
         }
     }
 
+    /// The outer `None` means that it was not looked up.
+    pub fn spine_row(&self, cell: Cell) -> Option<Option<SpineRow>> {
+        self.rows.get(&RowOf::Cell(cell)).as_deref().cloned()
+    }
+
+    pub fn keep_spine_row(&self, cell: Cell, row: &Option<SpineRow>) {
+        self.rows.insert(RowOf::Cell(cell), row.clone());
+    }
+
+    pub fn opened(&self, address: Address) -> Option<Opened> {
+        self.parts.get(&Part::OfRun(address)).as_deref().cloned()
+    }
+
+    pub fn keep_opened(&self, all: &[(Address, Option<Opened>)]) {
+        for (address, opened) in all {
+            opened.clone().map(|opened| self.parts.insert(Part::OfRun(*address), opened));
+        }
+    }
+
     /// As [`Spans::longest`].
     pub async fn longest(
         &self,
@@ -84,9 +119,9 @@ impl Recall {
         key: SpanKey,
         trace: &Trace,
     ) -> Result<Option<Arc<SpanRow>>> {
-        let row = match self.rows.get::<Option<Arc<SpanRow>>>(&key.node.id) {
+        let row = match self.rows.get::<Option<Arc<SpanRow>>>(&RowOf::Span(key.node.id)) {
             Some(row) => row,
-            None => self.rows.insert(key.node.id, spans.longest(tree, key, trace).await?),
+            None => self.rows.insert(RowOf::Span(key.node.id), spans.longest(tree, key, trace).await?),
         };
         Ok(Option::clone(&row))
     }
@@ -100,15 +135,16 @@ impl Recall {
         keys: Keys,
         trace: &Trace,
     ) -> Result<Vec<Option<Arc<Span>>>> {
-        let kept =
-            |row: &SpanCopy| self.spans.get::<Arc<Span>>(&SpanName::of(tree, row)).map(Arc::unwrap_or_clone);
+        let kept = |row: &SpanCopy| {
+            self.parts.get::<Arc<Span>>(&Part::Span(SpanName::of(tree, row))).map(Arc::unwrap_or_clone)
+        };
         let mut all = rows.iter().map(kept).collect_vec();
         let (positions, unread): (Vec<_>, Vec<_>) =
             rows.iter().cloned().enumerate().filter(|(at, _)| all[*at].is_none()).unzip();
         for (at, span) in
             positions.into_iter().zip(spans.open(tree, &unread, keys, &|_, _, _| {}, trace).await?)
         {
-            all[at] = span.inspect(|span| drop(self.spans.insert(span.name, span.clone())));
+            all[at] = span.inspect(|span| drop(self.parts.insert(Part::Span(span.name), span.clone())));
         }
         Ok(all)
     }

@@ -80,7 +80,7 @@ impl Job<'_> {
     /// This node as an exit, and the next exit above it. That never passes over a node that is high enough to be a top.
     async fn hop(&self, node: Link) -> Result<(Exit, Option<Link>)> {
         if let Some(hop) = self.hops.lock().get(&node.id) {
-            return Ok(*hop);
+            return Ok(hop.clone());
         }
         let (tree, trace) = (self.tree, &Trace::default());
         let head = tree.head(node.id, trace).await?.ok_or_else(|| broken_links(node.id))?;
@@ -98,8 +98,11 @@ impl Job<'_> {
         };
         let seconds = place::seconds(tree, self.manifest, &head, node.id);
         let second = seconds.map_or_else(|| tree.storage.runtime.unix_ms() / 1000, |seconds| *seconds.end());
-        let hop = (Exit { node, cell: label.loose.is_none().then_some(label.cell.0), second }, above);
-        self.hops.lock().insert(node.id, hop);
+        let hop = (
+            Exit { node, cell: label.loose.is_none().then_some(label.cell.0), second, trunk: Vec::new() },
+            above,
+        );
+        self.hops.lock().insert(node.id, hop.clone());
         Ok(hop)
     }
 

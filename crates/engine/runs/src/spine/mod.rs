@@ -1,11 +1,14 @@
 //! The spine, which says for a cell where its path has been before. `format/spine.rs` has its rows.
 //!
-//! Windows and merges `build` the rows of the cells that begin in their runs. What always holds:
+//! Merges `build` the rows of the cells that begin in their runs, and a job of its own does so for the newest windows. That
+//! job also shortens them with `trunks`, whose nodes it `gather`s from the runs. What always holds:
 //! - A row is made from blocks' links, so its exits are true ancestors of its top whatever the labels and the runs say.
 //! - A cell is only a hash. So a row is known to be a path's only if its top is known to be on that path.
 //! - A row that is missing or damaged costs a query the head of the top's block.
 
 mod build;
+mod gather;
+mod trunks;
 
 pub use build::rows_for;
 use futures::future::try_join_all;
@@ -13,6 +16,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{NodeId, Result};
 use rustc_hash::FxHashSet;
+pub use trunks::{TRUNK_JOB_BYTES, rows_with_trunks};
 
 use crate::base::Trace;
 use crate::base::fault::Outcome;

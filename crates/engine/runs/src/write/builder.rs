@@ -11,7 +11,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
 use tokio::time::Instant;
 
-use super::root::{Output, RunJobs};
+use super::root::{Output, Rows, RunJobs};
 use super::schedule::{Schedule, free_slots};
 use super::{behind_since_ms, merge, most_job_bytes, window};
 use crate::base::{Budget, Trace};
@@ -24,6 +24,7 @@ use crate::format::names::Folder;
 use crate::jobs::{Driver, Interrupted, Outbox, Pause, Planner, Requests};
 use crate::lsm::View;
 use crate::lsm::table::{Files, MergeTable, Writer};
+use crate::spine;
 
 /// Each archived run takes a read.
 const FIRST_RUNS: usize = 16;
@@ -118,7 +119,12 @@ impl Builder {
                 Work::Merge { inputs, cells } => {
                     merge::run(&tree, &manifest, (&inputs, cells), &memory, &writer).await
                 }
-                Work::Rows => unreachable!("only a repair claims rows"),
+                Work::Rows => {
+                    let _memory = memory.reserve(spine::TRUNK_JOB_BYTES.min(memory.bytes() / 4)).await;
+                    let (rows, trunk_bytes) =
+                        spine::rows_with_trunks(&tree, &manifest, &manifest.tops, &writer).await?;
+                    Ok(Output::Rows(Rows { run: writer.run(rows).await?, tops: manifest.tops, trunk_bytes }))
+                }
                 Work::Spine(merge) => {
                     let (spine, settings) = (&manifest.spine, &tree.storage.settings.table);
                     let _memory = memory.reserve(spine.merge_memory_bytes(&merge, settings)).await;
@@ -159,6 +165,7 @@ impl Planner<RunJobs> for Shift<'_> {
         let has_no_jobs = |manifest: &RunsManifest| {
             manifest.jobs.claims.is_empty()
                 && manifest.merges.is_empty()
+                && manifest.tops.is_empty()
                 && schedule.spine_merge(manifest).is_none()
         };
         if driver.settle(&manifest, has_no_jobs(&manifest) && schedule.until_window(&manifest).is_none()) {

@@ -91,16 +91,15 @@ async fn plan(
     let (usual, most_bytes) = (rules(tree), most_job_bytes(memory));
     let fitting_nodes = (most_bytes / GROWTH * nodes / bytes.max(1)).max(usual.giant_tips as u64);
     let rules = Rules { giant_nodes: usual.giant_nodes.min(fitting_nodes as usize), ..usual };
-    // Copies cost a microsecond for each node that is kept, which is too much where all is trunk.
-    let kept: u64 = merged.iter().flat_map(|run| &run.files).map(|file| file.nodes).sum();
-    let has_copies = tier > 0 && 2 * kept < merged.iter().map(|run| run.appended).sum();
-    let copies = if has_copies { Form::ColumnsAndKinds } else { Form::Rows };
     let new = |indexes: &[Indexes]| {
         let runs = indexes
             .iter()
             .map(|run| run.iter().map(|(number, index)| File { number: *number, index }).collect());
         let ahead = indexes.len() - merged.len();
-        Merge::new(&Plan { runs: runs.collect(), ahead, cells: cells.clone(), copies }, rules)
+        Merge::new(
+            &Plan { runs: runs.collect(), ahead, cells: cells.clone(), copies: Form::ColumnsAndKinds },
+            rules,
+        )
     };
     let mut merge = new(&indexes);
     if merge.has_giant() && tier == 0 {

@@ -12,7 +12,7 @@ use crate::format::cell_runs::RunsManifest;
 use crate::format::manifest::Run;
 use crate::lsm::View;
 
-/// When the oldest append was written that no window has taken. If there is none but a merge is left, when the newest was.
+/// When the oldest append was written that no window has taken. If there is none but other work is left, when the newest was.
 pub async fn behind_since_ms(
     tree: &Tree,
     manifest: &RunsManifest,
@@ -26,7 +26,7 @@ pub async fn behind_since_ms(
     };
     let oldest = try_join_all(views.iter().map(oldest).collect_vec()).await?.into_iter().flatten().min();
     let newest = views.iter().map(|view| view.manifest.floor_ms()).max();
-    Ok(oldest.or(newest.filter(|_| !manifest.merges.is_empty())))
+    Ok(oldest.or(newest.filter(|_| !manifest.merges.is_empty() || !manifest.tops.is_empty())))
 }
 
 /// About when a slot was written. A run may have been merged from some that are taken and some that are not.

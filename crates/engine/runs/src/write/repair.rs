@@ -6,10 +6,10 @@ use std::time::Duration;
 use itertools::Itertools;
 use rootline_protocol::Result;
 
-use super::root::{Output, RunJobs, forget_run};
+use super::root::{Output, Rows, RunJobs, forget_run};
 use crate::base::Trace;
 use crate::catalog::Tree;
-use crate::format::cell_runs::{RunsManifest, Work};
+use crate::format::cell_runs::{RunsManifest, Trunks, Work};
 use crate::format::jobs::Claim;
 use crate::format::names::Folder;
 use crate::jobs::Worker;
@@ -36,11 +36,13 @@ pub fn retake_left_out(root: &mut RunsManifest) {
     root.taken.remove(&std::mem::take(&mut root.left_out));
 }
 
-/// `files` are those that the spine is known to have had. The search for orphans finds any others.
+/// `files` are those that the spine is known to have had, with its trunks. The search for orphans finds any others.
 pub fn forget_spine(root: &mut RunsManifest, files: impl IntoIterator<Item = u64>) {
     let spine = std::mem::take(&mut root.spine);
     root.jobs.discard_files(spine.segments().map(|segment| segment.name).chain(files).sorted().dedup());
-    root.jobs.revoke(|claim| matches!(claim.work, Work::Spine(_)));
+    root.trunks = Trunks { first_job: root.jobs.next, ..Trunks::default() };
+    // The others build on the old rows, which name the old trunks.
+    root.jobs.revoke(|claim| !matches!(claim.work, Work::Window(_)));
 }
 
 /// Adds the rows that these tops lack. The job may fail or lose its claim, so the caller looks afterwards.
@@ -50,14 +52,15 @@ pub async fn add_rows(tree: &Arc<Tree>, tops: &[Link]) -> Result<()> {
     let mut worker = Worker::<RunJobs>::sharing(tree.storage.clone(), Folder::Runs(tree.id), HOLDER);
     let start = |_: &RunsManifest, claim: Claim<Work>| {
         let (writer, rows) = (Writer::new(spine::files(tree), claim.job), rows.clone());
-        async move { Ok(Output::Rows(writer.run(rows).await?)) }
+        async move { Ok(Output::Rows(Rows { run: writer.run(rows).await?, ..Rows::default() })) }
     };
     let mut is_due = !rows.is_empty();
     while is_due || !worker.is_idle() {
         let known = tree.runs_manifest.reload(&Trace::default()).await?;
         // A recovery deletes the manifest when it gives up nodes, which these rows may name.
         let next = |root: &RunsManifest| {
-            (is_due && root.has_begun() && root.first_job == read.first_job).then_some(Work::Rows)
+            let is_same = (root.first_job, root.trunks.first_job) == (read.first_job, read.trunks.first_job);
+            (is_due && root.has_begun() && is_same).then_some(Work::Rows)
         };
         worker.update(&known, |_, _| false, next, start).await?;
         is_due = false;

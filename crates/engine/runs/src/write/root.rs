@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
+use super::window::MOST_TOPS;
 use super::{Stored, repair, schedule};
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage};
 use crate::format::cell_runs::{CellFile, CellRun, Merging, RunsManifest, Slots, Work};
-use crate::format::names::FileName;
+use crate::format::names::{FileName, is_value_file, job_of};
 use crate::format::spine::SpineRow;
 use crate::jobs::Root;
 use crate::lsm::table::{self, Files, MergeTable, ReadTable};
+use crate::skiptree::Link;
 
 pub enum Output {
     Window(Sorted),
@@ -20,7 +22,16 @@ pub enum Output {
     /// A merge has found this file lost or damaged, and has written nothing.
     Unreadable(u64),
     Spine(table::Merged<SpineRow>),
-    Rows(table::Run<u32>),
+    Rows(Rows),
+}
+
+#[derive(Default)]
+pub struct Rows {
+    pub(super) run: table::Run<u32>,
+    /// The waiting tops that they are for.
+    pub(super) tops: Vec<Link>,
+    /// Of each trunk that the job has written.
+    pub(super) trunk_bytes: Vec<u64>,
 }
 
 pub struct Sorted {
@@ -31,7 +42,7 @@ pub struct Sorted {
     pub(super) seconds: RangeInclusive<u64>,
     pub(super) appended: u64,
     pub(super) stored: Stored,
-    pub(super) rows: table::Run<u32>,
+    pub(super) tops: Vec<Link>,
 }
 
 #[derive(Default)]
@@ -69,7 +80,12 @@ impl Root for RunJobs {
                 root.spine.publish(merge, merged);
                 root.jobs.discard_files(merged.replaced.iter().copied());
             }
-            (Work::Rows, Output::Rows(rows)) => root.spine.add_run(rows.clone()),
+            (Work::Rows, Output::Rows(Rows { run, tops, trunk_bytes })) => {
+                root.spine.add_run(run.clone());
+                root.trunks.files += trunk_bytes.len() as u64;
+                root.trunks.bytes += trunk_bytes.iter().sum::<u64>();
+                root.tops.retain(|top| !tops.contains(top));
+            }
             _ => unreachable!("a job's output is of its work's kind"),
         }
         while let Some(merging) = schedule::due_merge(root, settings) {
@@ -92,6 +108,11 @@ impl Root for RunJobs {
 
     async fn needs(root: &RunsManifest, files: &Files, file: FileName, _: u64) -> Outcome<bool> {
         let Some(number) = file.data().filter(|_| !Self::names(root, file)) else { return Ok(true) };
+        // A trunk stays as long as the spine in which its job was published.
+        if is_value_file(number) {
+            let (job, first_job) = (job_of(number), root.first_job.max(root.trunks.first_job));
+            return Ok(job >= first_job && !root.jobs.unpublished.contains(&job));
+        }
         Ok(root.spine.all_segments(files).await?.iter().any(|segment| segment.name == number))
     }
 }
@@ -103,7 +124,9 @@ fn add_window(root: &mut RunsManifest, claimed: &[Range<u64>], sorted: &Sorted) 
     assert!(!root.taken.0.iter().zip(&sorted.slots).any(is_taken), "a slot is taken once");
     root.taken.add(&slots);
     root.left_out.add(&sorted.left_out);
-    root.spine.add_run(sorted.rows.clone());
+    // A row's job makes those above it too, so the oldest tops are needed least.
+    root.tops.extend(&sorted.tops);
+    root.tops.drain(..root.tops.len().saturating_sub(2 * MOST_TOPS));
     root.last_window_ms =
         if slots == Slots::of(claimed) { root.last_window_ms.max(sorted.began_ms) } else { 0 };
     if !files.is_empty() {

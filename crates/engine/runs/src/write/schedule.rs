@@ -54,7 +54,7 @@ impl Schedule<'_> {
         let windows = mine.clone().filter(|claim| window_of(claim).is_some()).count();
         let window = (windows < WINDOWS_AT_ONCE).then(|| self.window(manifest)).flatten();
         let merges = mine.filter(|claim| matches!(claim.work, Work::Merge { .. })).count();
-        let window = window.or_else(|| self.spine_merge(manifest));
+        let window = window.or_else(|| rows(manifest)).or_else(|| self.spine_merge(manifest));
         window.or_else(|| (merges < self.merges_at_once).then(|| merge(manifest))?)
     }
 
@@ -121,6 +121,12 @@ impl Schedule<'_> {
         });
         of_partition.kmerge_by(|a, b| a.last_ms < b.last_ms).collect()
     }
+}
+
+/// One job at a time takes all the tops that wait, so no trunk is made twice.
+fn rows(manifest: &RunsManifest) -> Option<Work> {
+    let is_free = manifest.jobs.claims.iter().all(|claim| claim.work != Work::Rows);
+    (is_free && !manifest.tops.is_empty()).then_some(Work::Rows)
 }
 
 fn window_of(claim: &Claim<Work>) -> Option<&[Range<u64>]> {

@@ -28,7 +28,6 @@ use crate::format::names::FILES_IN_FLIGHT;
 use crate::labels;
 use crate::lsm::table::Writer;
 use crate::lsm::{FileBlocks, Region, StampedHead};
-use crate::spine;
 
 /// A window's memory is usually at most so many times its stored blocks.
 pub const GROWTH: u64 = 3;
@@ -42,9 +41,9 @@ const LOOKUPS_IN_FLIGHT: usize = 64;
 const PART_FILES: usize = 4;
 /// People ask for the paths to crashes, and to other rare events. Those of the rarest kinds are kept, up to one in so many nodes.
 const NODES_FOR_A_RARE_EVENT: u64 = 4096;
-/// So many of its cells get their rows in the spine at once, and so do those above them. Each takes a few reads, and most of
+/// So many of its cells get their rows in the spine before any merge, and so do those above them. Each takes a few reads, and most of
 /// the others will prove to be dead ends. They are taken from all depths, so that a long path is walked side by side.
-const MOST_TOPS: usize = 256;
+pub const MOST_TOPS: usize = 256;
 
 struct Portion {
     region: Region,
@@ -121,7 +120,6 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
     drop(room);
     let tops = files.into_iter().flat_map(|(_, tops)| tops).sorted().rev().collect_vec();
     let tops = tops.iter().copied().step_by(tops.len().div_ceil(MOST_TOPS).max(1)).collect_vec();
-    let rows = writer.run(spine::rows_for(tree, &tree.runs_manifest.known(), &tops).await?).await?;
     Ok(Sorted {
         slots: taken,
         left_out,
@@ -129,7 +127,7 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
         seconds: first_ms / 1000..=last_ms / 1000,
         appended,
         stored,
-        rows,
+        tops,
     })
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use rootline_engine::{LevelDesign, Settings};
 use rootline_engine_base::format::cell_runs::RunsManifest;
+use rootline_engine_base::format::names::is_value_file;
 use rootline_engine_base::format::record::Record;
 use rootline_engine_base::format::spine::SpineRow;
 use rootline_engine_base::format::table::{Body, decode_file, encode_file};
@@ -127,6 +128,30 @@ fn a_deep_path_reads_few_blocks_in_few_rounds_and_the_spine_saves_most_of_those(
         let heads = reads_of(&requests, Object::Data);
         assert!(blocks < 40 && 2 * blocks < heads && heads < 200, "{blocks} and {heads} reads of blocks");
         assert!(cost.rounds <= 14 && without.rounds <= 60, "{cost:?} and {without:?}");
+    });
+}
+
+#[test]
+fn a_path_that_was_promoted_often_comes_from_trunks_and_does_without_them() {
+    stories(0..3, |world| async move {
+        let (tree, trunk) = bush(&world, with_usual_tables(), 90, 2).await;
+        let (leaf, is_trunk) = (trunk[85], |key: &str| {
+            is_value_file(u64::from_str_radix(key.rsplit('/').next().unwrap(), 16).unwrap())
+        });
+        let (cost, requests) = cold_cost(&tree, leaf).await;
+        assert!(requests.iter().any(|request| reads_runs(request) && is_trunk(request.key.as_ref())));
+
+        // This node has the outlines, and meets the loss only when it comes to the events.
+        tree.cluster.kill("compact-0");
+        tree.cluster.restart("query-0").await;
+        let bare = PathQuery { filter: EventFilter::of_kinds(["absent"]), ..PathQuery::default() };
+        tree.narrowed_path("query-0", leaf, &bare, Default::default()).await.unwrap();
+        world.stored(Object::Cells).iter().filter(|key| is_trunk(key)).for_each(|key| world.lose(key));
+        tree.path("query-0", leaf).await.unwrap();
+        let (without, others) = cold_cost(&tree, leaf).await;
+        let blocks = [requests, others].map(|requests| reads_of(&requests, Object::Data));
+        assert!(2 * blocks[0] < blocks[1], "{blocks:?} reads of blocks, in {cost:?} and {without:?}");
+        ask_at_random(&tree, 10).await;
     });
 }
 

@@ -164,8 +164,9 @@ fn verify_finds_a_page_whose_checksum_fits_but_whose_events_are_not_the_blocks()
             let key = key_of(&tree, file.number);
             let index = Index::decode(&file.index_at.within(&bytes_of(&world, &key), 0).unwrap()).unwrap();
             world.store.bucket.lock().damage(&key, |bytes| {
-                for fence in &index.pages {
-                    let page = &mut bytes[fence.extent.start as usize..][..fence.extent.len as usize];
+                for frame in index.pages.iter().map(|fence| fence.copy.map_or(fence.extent, |copy| copy.body))
+                {
+                    let page = &mut bytes[frame.start as usize..][..frame.len as usize];
                     if let Some(at) = page.windows(32).position(|some| *some == body[100..132]) {
                         page[at] ^= 1;
                         mend_checksum(page);

@@ -1,4 +1,4 @@
-//! Opens every part of every run, and holds the pages' nodes against their blocks.
+//! Opens every part of every run and trunk, and holds the pages' nodes against their blocks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,8 +14,9 @@ use crate::catalog::Tree;
 use crate::format::cell_runs::{CellFile, RunsManifest};
 use crate::format::names::Folder;
 use crate::format::span_row::Place;
+use crate::format::spine::Exit;
 use crate::format::tally::Sum;
-use crate::runs::cells::format::{Index, Page, PageFence, Routes};
+use crate::runs::cells::format::{CopyFrames, Index, Page, PageFence, Routes};
 use crate::runs::cells::label::Cell;
 use crate::runs::{labels, read};
 use crate::skiptree::{IdRuns, Link};
@@ -76,6 +77,46 @@ pub async fn check(tree: &Arc<Tree>, manifest: &RunsManifest) -> Result<Found> {
     Ok(found)
 }
 
+/// Says what is wrong with the trunks of these exits.
+pub async fn check_trunks(tree: &Arc<Tree>, exits: impl Iterator<Item = &Exit>) -> Result<Vec<String>> {
+    let (mut found, mut batch) = (Found::default(), Batch::default());
+    let read = async |exit: &Exit| (exit.trunk[0].file, read_trunk(tree, exit).await);
+    let mut reads = stream::iter(exits.map(read).collect_vec()).buffered(READS_IN_FLIGHT);
+    while let Some((number, summary)) = reads.next().await {
+        match damage(summary)? {
+            Ok(summary) => batch.add(tree, number, summary, &mut found).await?,
+            Err(fault) => drop(found.faults.insert(number, fault.to_string())),
+        }
+    }
+    batch.compare(tree, &mut found).await?;
+    Ok(found.faults.into_values().collect())
+}
+
+/// Its index repeats what the row says, and ends the file.
+async fn read_trunk(tree: &Tree, exit: &Exit) -> Outcome<Summary> {
+    let file = Folder::Runs(tree.id).data(exit.trunk[0].file);
+    let (path, bytes) = (file.path(), tree.storage.store.read_whole(file, Some).await?);
+    let (exit, work) = (exit.clone(), 4 * bytes.len());
+    let summarise = move || {
+        let (mut summary, mut last) = (Summary::default(), None);
+        let index_at = exit.trunk.iter().map(|own| own.copy.map_or(own.extent, |[.., body]| body)).last()?;
+        let index = Index::decode(bytes.get((index_at.start + index_at.len) as usize..)?)?;
+        (index.pages.len() == exit.trunk.len()).then_some(())?;
+        for (fence, own) in index.pages.iter().zip(&exit.trunk) {
+            let whole = fence.whole().within(&bytes, 0)?;
+            let page = Page::open_whole(fence, &whole)?;
+            let only = page.outline.fragments.iter().exactly_one().ok()?;
+            let is_as_named = (own.extent, own.copy.map(CopyFrames::from)) == (fence.extent, fence.copy)
+                && own.depths == (only.depth..only.depth + fence.nodes);
+            (is_as_named && (last.is_none() || last == only.parent)).then_some(())?;
+            last = page.outline.ids.last().copied();
+            summary.add(fence, &page, &whole)?;
+        }
+        (last == Some(exit.node.id)).then_some(summary)
+    };
+    tree.storage.runtime.compute(work, summarise).await.ok_or_else(|| Fault::Damaged(path.to_string()))
+}
+
 async fn check_file(
     tree: &Arc<Tree>,
     file: &CellFile,
@@ -115,12 +156,8 @@ async fn check_file(
     let mut reads = stream::iter(reads.map(read).collect_vec()).buffered(READS_IN_FLIGHT);
     let mut cells = Summary::default();
     while let Some(summary) = reads.try_next().await? {
-        summary.cells.into_iter().for_each(|(cell, (nodes, top))| cells.count(cell, nodes, top));
-        batch.parts.push((number, summary.ids, summary.sum));
-        batch.nodes += summary.nodes;
-        if batch.nodes >= NODES_IN_A_BATCH {
-            std::mem::take(batch).compare(tree, found).await?;
-        }
+        summary.cells.iter().for_each(|(&cell, &(nodes, top))| cells.count(cell, nodes, top));
+        batch.add(tree, number, summary, found).await?;
     }
     let long_chain = labels::rules(tree).long_chain;
     let tops = cells.cells.into_values().filter(|(nodes, _)| *nodes >= long_chain).filter_map(|(_, top)| top);
@@ -164,6 +201,12 @@ impl Summary {
 }
 
 impl Batch {
+    async fn add(&mut self, tree: &Arc<Tree>, file: u64, summary: Summary, found: &mut Found) -> Result<()> {
+        self.parts.push((file, summary.ids, summary.sum));
+        self.nodes += summary.nodes;
+        if self.nodes >= NODES_IN_A_BATCH { std::mem::take(self).compare(tree, found).await } else { Ok(()) }
+    }
+
     async fn compare(self, tree: &Arc<Tree>, found: &mut Found) -> Result<()> {
         let (ids, stored): (_, Vec<_>) =
             self.parts.into_iter().map(|(file, ids, sum)| (ids, (file, sum))).unzip();

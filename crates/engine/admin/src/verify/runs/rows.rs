@@ -1,17 +1,19 @@
-//! Checks that the spine can be read, that each row names only ancestors of its top, and that no row is missing.
+//! Checks that the spine can be read, that each row names only ancestors of its top, and that no row is missing. Its
+//! trunks are checked as the runs are.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::Result;
 
+use super::pages::check_trunks;
 use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::catalog::Tree;
 use crate::format::names::Folder;
-use crate::format::spine::SpineRow;
+use crate::format::spine::{Exit, SpineRow};
 use crate::format::table::Segment;
 use crate::lsm::table::{Files, ReadTable};
 use crate::runs::cells::label::Cell;
@@ -24,7 +26,7 @@ const ROWS_IN_FLIGHT: usize = 64;
 
 #[derive(Default)]
 pub struct Spine {
-    /// All that were met, lists among them.
+    /// All that were met, lists and trunks among them.
     pub files: BTreeSet<u64>,
     /// Each names a file.
     pub damage: Vec<String>,
@@ -40,7 +42,7 @@ impl Spine {
 /// The `due` tops were in runs of the manifest that began with `first_job`, so their rows are in every later version.
 pub async fn check(tree: &Arc<Tree>, first_job: u64, due: &[Link]) -> Result<Spine> {
     let (files, trace) = (&Files { is_lossy: false, ..spine::files(tree) }, &Trace::default());
-    let (mut found, mut cells) = (Spine::default(), BTreeSet::new());
+    let (mut found, mut cells, mut trunks) = (Spine::default(), BTreeSet::new(), BTreeMap::new());
     // Files that a merge replaces meanwhile are made up for by checking their replacements.
     let manifest = loop {
         let manifest = tree.runs_manifest.reload(trace).await?;
@@ -52,7 +54,7 @@ pub async fn check(tree: &Arc<Tree>, first_job: u64, due: &[Link]) -> Result<Spi
                     .await
                     .map(|list| segments.extend(list.0.clone()))
                     .map(|()| None),
-                true => check_file(tree, files, &segment, &mut cells).await,
+                true => check_file(tree, files, &segment, &mut cells, &mut trunks).await,
                 false => Ok(None),
             };
             faults.extend(
@@ -72,6 +74,9 @@ pub async fn check(tree: &Arc<Tree>, first_job: u64, due: &[Link]) -> Result<Spi
         }
     };
 
+    found.files.extend(trunks.keys());
+    found.damage.extend(check_trunks(tree, trunks.values()).await?);
+
     let lacking = due.iter().copied().filter(|top| !cells.contains(&Cell::under(top.id).0)).collect_vec();
     // A path with very many cells gets no row.
     let is_possible =
@@ -88,15 +93,19 @@ pub async fn check(tree: &Arc<Tree>, first_job: u64, due: &[Link]) -> Result<Spi
     Ok(found)
 }
 
-/// Adds the cells that have a row. Says what is wrong, if a row is.
+/// Adds the cells that have a row, and the exits that have a trunk, by its file. Says what is wrong, if a row is.
 async fn check_file(
     tree: &Tree,
     files: &Files,
     file: &Segment<u32>,
     cells: &mut BTreeSet<u32>,
+    trunks: &mut BTreeMap<u64, Exit>,
 ) -> Outcome<Option<String>> {
     let rows = files.all_rows::<SpineRow>(file).await?;
     cells.extend(rows.iter().map(|row| row.cell));
+    for exit in rows.iter().flat_map(|row| &row.exits) {
+        exit.trunk.first().map(|page| trunks.entry(page.file).or_insert_with(|| exit.clone()));
+    }
     let checks = stream::iter(rows.iter().map(|row| is_right(tree, row)).collect_vec());
     let are_right = checks.buffer_unordered(ROWS_IN_FLIGHT).try_all(std::future::ready).await?;
     let path = files.folder.data(file.name).path();

@@ -52,8 +52,12 @@ impl Log {
             }
             topology.push_entry(&ancestry);
             if is_labelled {
-                let parent =
-                    parent.map(|id| Parent { id, label: self.label(id), second: self.block(id).second });
+                let parent = parent.map(|id| Parent {
+                    id,
+                    depth: ancestry.depth - 1,
+                    label: self.label(id),
+                    second: self.block(id).second,
+                });
                 let entry =
                     Entry { id: batch.first_id + u64::from(position), parent, nodes: stay_nodes, second };
                 labels.push(position, self.crowds.enter(entry, &self.rules));

@@ -1,0 +1,178 @@
+//! Reads the nodes of a stretch of a path for a job: from the runs, and from blocks where those lack a few.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use futures::future::try_join_all;
+use itertools::Itertools;
+use rootline_protocol::{Keys, NodeId, Payloads, Result};
+
+use crate::base::Trace;
+use crate::base::fault::{Outcome, broken_links};
+use crate::catalog::Tree;
+use crate::cells::label::Cell;
+use crate::climber::{Climbed, Climber, PagePiece};
+use crate::format::cell_runs::RunsManifest;
+use crate::format::spine::Exit;
+use crate::labels;
+use crate::lsm::BodyPart;
+use crate::read::{Reader, RunPart};
+use crate::skiptree::Link;
+use crate::span::{FrameName, usable};
+use crate::store::Cache;
+
+/// Of one stretch's payloads.
+pub const MOST_BYTES: usize = 24 << 20;
+/// For one exit. With more, a window is probably still to come.
+const MOST_BLOCKS: usize = 16;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Key {
+    Frame(FrameName),
+    Part(RunPart),
+}
+
+pub struct Gatherer<'a> {
+    tree: &'a Tree,
+    manifest: Arc<RunsManifest>,
+    frames: Arc<Cache<Key>>,
+    reader: Reader<Key>,
+}
+
+/// Each is the parent of the next.
+struct Nodes {
+    parent: Option<NodeId>,
+    ids: Vec<NodeId>,
+    payloads: Payloads,
+}
+
+impl<'a> Gatherer<'a> {
+    pub fn new(tree: &'a Tree, manifest: &RunsManifest) -> Self {
+        let (runtime, bytes) = (&tree.storage.runtime, MOST_BYTES as u64);
+        let frames = Arc::new(Cache::new(bytes, runtime.clone()));
+        let reader = Reader::new(frames.clone(), Cache::new(bytes, runtime.clone()));
+        Gatherer { tree, manifest: manifest.clone().into(), frames, reader }
+    }
+
+    /// The path from below `above` down to the first exit, proven to join up. `None` if it is damaged, scattered or too large.
+    pub async fn gather(
+        &self,
+        exits: &[Exit],
+        above: Option<&Exit>,
+    ) -> Result<Option<(Vec<NodeId>, Payloads)>> {
+        let (bytes, aboves) = (&AtomicUsize::new(0), exits[1..].iter().map(Some).chain([above]));
+        let reads =
+            exits.iter().zip(aboves).map(|(exit, above)| self.up_to(exit, above, bytes)).collect_vec();
+        let read = usable(self.tree, try_join_all(reads).await)?;
+        let Some(read) = read.and_then(|read| read.into_iter().collect::<Option<Vec<_>>>()) else {
+            return Ok(None);
+        };
+        let (mut ids, mut payloads, mut last) =
+            (Vec::new(), Payloads::default(), above.map(|above| above.node.id));
+        for nodes in read.into_iter().flatten().rev() {
+            if std::mem::replace(&mut last, nodes.ids.last().copied()) != nodes.parent {
+                return Ok(None);
+            }
+            payloads.extend_from(&nodes.payloads, 0..nodes.ids.len());
+            ids.extend(nodes.ids);
+        }
+        Ok((last == Some(exits[0].node.id)).then_some((ids, payloads)))
+    }
+
+    /// From the exit upwards. It adds their size to `bytes`.
+    async fn up_to(
+        &self,
+        exit: &Exit,
+        above: Option<&Exit>,
+        bytes: &AtomicUsize,
+    ) -> Outcome<Option<Vec<Nodes>>> {
+        let (tree, least) = (self.tree, above.map_or(0, |above| above.node.depth + 1));
+        let seconds = above.map_or(0, |above| above.second.min(exit.second))..=exit.second;
+        let (mut climber, rules) = (Climber::new(self.manifest.clone()), labels::rules(tree));
+        let (mut all, mut next, mut blocks) = (Vec::new(), Some(exit.node), 0);
+        let fits = |nodes: &Nodes| bytes.fetch_add(nodes.payloads.byte_len(), Relaxed) < MOST_BYTES;
+        while let Some(node) = next.filter(|node| node.depth >= least) {
+            let climb = |cell| {
+                climber.climb(Cell(cell), (node, least), &seconds, &rules, &|at| self.reader.cached(tree, at))
+            };
+            let pieces = match exit.cell.map(climb) {
+                Some(Climbed::Wants(wanted)) => {
+                    climber.take(self.reader.open(tree, &wanted, Keys::All, &Trace::default()).await?, None);
+                    continue;
+                }
+                Some(Climbed::Done { pieces, .. }) => pieces,
+                None => Vec::new(),
+            };
+            blocks += usize::from(pieces.is_empty());
+            let mut end = node.depth + 1;
+            for piece in pieces.iter().map(Some).pad_using(1, |_| None) {
+                let mut nodes = match piece {
+                    Some(piece) => self.in_page(piece).await?,
+                    None => self.in_block(node).await?,
+                };
+                if blocks > MOST_BLOCKS || !fits(&nodes) {
+                    return Ok(None);
+                }
+                nodes.keep_last((end - least) as usize);
+                end -= nodes.ids.len() as u32;
+                next = nodes.parent.zip(end.checked_sub(1)).map(|(id, depth)| Link { depth, id });
+                all.push(nodes);
+            }
+        }
+        Ok(Some(all))
+    }
+
+    async fn in_page(&self, PagePiece { page, depths, position, parent }: &PagePiece) -> Outcome<Nodes> {
+        let (storage, trace, mut payloads) = (&self.tree.storage, &Trace::default(), Payloads::default());
+        let positions = *position as usize..*position as usize + depths.len();
+        if let Some(span) = page.span.clone() {
+            let read = |place| FrameName(span.folder, place).read(&self.frames, &storage.store, trace);
+            let body = read(span.body).await?;
+            let keys = try_join_all(span.keys(Keys::All).map(read)).await?.pop();
+            let (bytes, damaged) = (span.head.contents.bytes, span.damaged());
+            let rows = storage.runtime.compute(bytes, move || span.head.all_rows(&body, keys.as_ref())).await;
+            let rows = rows.filter(|rows| rows.ids == page.page.outline.ids).ok_or(damaged)?;
+            payloads.extend_from(&rows.payloads, positions.clone());
+        } else {
+            let decoded = self.reader.decode(self.tree, page.place, trace).await?;
+            payloads.extend_from(decoded.payloads(), positions.clone());
+        }
+        Ok(Nodes { parent: *parent, ids: page.page.outline.ids[positions].to_vec(), payloads })
+    }
+
+    /// The stay that ends at this node, as far as one body has it.
+    async fn in_block(&self, node: Link) -> Outcome<Nodes> {
+        let (tree, trace, broken) = (self.tree, &Trace::default(), || broken_links(node.id));
+        let head = tree.head(node.id, trace).await?.ok_or_else(broken)?;
+        let (entry, stay) = head.topology.follow(node).ok_or_else(broken)?;
+        let body = tree.partition_of(node.id, trace).await?.body(node.id, BodyPart::Whole, trace).await?;
+        let (before, ids): (Vec<_>, Vec<_>) = stay.iter().partition(|&id| id < body.ids.start);
+        let (first, mut payloads) = (body.ids.start, Payloads::default());
+        let all = tree.storage.runtime.compute(head.contents.bytes, move || body.decode()).await?;
+        ids.iter().for_each(|id| payloads.push_payload(all.get((id - first) as usize)));
+        Ok(Nodes { parent: before.last().copied().or(entry.parent()), ids, payloads })
+    }
+}
+
+impl Nodes {
+    fn keep_last(&mut self, count: usize) {
+        if let Some(dropped @ 1..) = self.ids.len().checked_sub(count) {
+            let all = std::mem::take(&mut self.payloads);
+            self.payloads.extend_from(&all, dropped..all.len());
+            self.parent = self.ids.drain(..dropped).next_back();
+        }
+    }
+}
+
+impl From<FrameName> for Key {
+    fn from(frame: FrameName) -> Self {
+        Key::Frame(frame)
+    }
+}
+
+impl From<RunPart> for Key {
+    fn from(part: RunPart) -> Self {
+        Key::Part(part)
+    }
+}
