@@ -1,8 +1,8 @@
 # Cells against spans at the full rate
 
 **As the engine stands, spans answer queries faster in `search` and `relay`, so they stay the default.** With
-[a patch](cells-against-spans/copies-and-trunks.patch), cells are level or a little ahead in `search`, with under half the cold reads and a twentieth
-of the levels' requests. In `islands` the two are then about level. The patch is **not in the engine**, since [some tests fail with it](#what-the-patch-still-needs). Neither design holds `relay`.
+copies and trunks, cells are level or a little ahead in `search`, with under half the cold reads and a twentieth
+of the levels' requests. In `islands` the two are then about level. That patch is now in the engine. Neither design holds `relay`.
 
 ## Method
 
@@ -82,23 +82,14 @@ The story in which a time filter must skip parts of a path passes too, since cop
 - *A climb with one bushy file needs only one page of routes.* A story then took 61 rounds where it allows 60, and passed once that was undone.
 - *Narrow cells must be spared their promotions.* With trunks, `search` is as fast without that rule. It is unproven in other shapes, so it may go.
 
-## What the patch still needs
+## Trunks in the manifest and in `verify`
 
-The tests ran on its base before the last changes to `verify`. The crate `cells` and all stories of `cell_paths` pass. These fail:
-
-1. **`RunsManifest::{file_count, bytes}` do not count trunks.** The audit of live files fails in three stories of `cell_repairs`, two of `losses`, and seed
-   125000000002, presumably for this reason. Keep both sums in the manifest.
-2. **`verify` does not open trunks,** and `forget_spine` leaves their files behind. A lost trunk costs only time, and a new story shows that.
-3. `verify_finds_a_page_whose_checksum_fits…` looks for its event in a page of rows, where there is now a copy.
-4. `a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again` caught no request. It has not been traced, or run without the patch.
-5. The fixture `v11-cells` must be written again, and `formats.md` must name trunks.
-
-The stories of failures, restores and retention did not run, and nor did clippy. The patch gives no figure for a tree that is hours old.
+The manifest counts the trunks' files and bytes, since only rows name them. `verify` reads each trunk whole, and holds it against its row and the blocks.
+A bad one is a fault of the spine, which a repair forgets with all its trunks. The rows are made again at once, and the trunks as new paths pass through them.
 
 ## What stands in the way of cells
 
-1. The list above.
-2. **Warm queries in `relay`.** They have not been traced. A fresh leaf has about nine nodes in a shared page of each window, and decodes all those pages.
-3. **Acknowledgements in `relay`** take seconds with either design, so that limit is probably in ingest.
-4. The worst lag is 14 to 23 s, and the log's own merge is 5 s of it. No run meets the warm target of 0.3 s in `search`. The levels' CPU in `relay` is over 2 µs before any second merge.
-5. A run of over 20 minutes, three times for each design, and the other shapes.
+1. **Warm queries in `relay`.** They have not been traced. A fresh leaf has about nine nodes in a shared page of each window, and decodes all those pages.
+2. **Acknowledgements in `relay`** take seconds with either design, so that limit is probably in ingest.
+3. The worst lag is 14 to 23 s, and the log's own merge is 5 s of it. No run meets the warm target of 0.3 s in `search`. The levels' CPU in `relay` is over 2 µs before any second merge.
+4. A run of over 20 minutes, three times for each design, and the other shapes.

@@ -671,3 +671,9 @@ So with cells they ask for less than with spans: the levels do not heal by thems
 on a calm machine, and did in 3 of 100 beside 250 busy loops. In all three, every writer had given up after its 3 s before the fault was
 set, so no slot was written. Why those appends took over 3 s was not traced beyond the load. A writer now sends its batch again until
 the failover, and gives up as before after it. The limits and the verdict are the same.
+
+## Copies and trunks
+
+No second reader has checked this yet.
+
+- `verify_finds_a_page_whose_checksum_fits_…` forges its event in a copy's body where the page is a copy, as its chain now is. The assertions are the same.
