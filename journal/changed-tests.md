@@ -677,3 +677,10 @@ the failover, and gives up as before after it. The limits and the verdict are th
 No second reader has checked this yet.
 
 - `verify_finds_a_page_whose_checksum_fits_…` forges its event in a copy's body where the page is a copy, as its chain now is. The assertions are the same.
+## With the change for slow owners
+
+No second reader has checked these yet.
+
+- `a_logs_collector_leaves_many_partitions_that_have_just_moved_to_their_successor` demanded the collector's wait of 28 s after any move, for trees that had been silent for 35 s. Its trees now have an append every 15 s until the move. Its periods and assertions are the same.
+- `slow_owners_release_their_partitions_one_after_another` allows a wait of 3 s and not 5, and no fence. The other stories in `fleets.rs` also allow no merge by a compact node.
+- Those stories measure their calm, which is 848 requests a second, where they took 1,090. So their bounds for each takeover are restated. In brackets is what the old bound came to on the true calm: a lost third 40 (88), its return 60 (87), a rolling restart 50 (73), and a cold start 70 (171). The set-up is 22 s longer, and `age` shorter by about as much.

@@ -1,10 +1,10 @@
 # Slow owners, and moves that start jobs
 
-**None of this is in the product.** Below, "now" and "after" mean with the patches. The figures are from the simulation, with one seed, before logs had checkpoints.
+The first patch has since landed. The figures are from the simulation, with one seed, before logs had checkpoints.
 
 | patch | holds | state |
 |---|---|---|
-| [engine.patch](slow-owners/engine.patch) | all but the next two | Passes clippy. It was run only together with the next |
+| the engine | all but the next two | In the product |
 | [standstills.patch](slow-owners/standstills.patch), on top | a suspended owner is asked to release | Probably harmful as it is |
 | [large-nodes.patch](slow-owners/large-nodes.patch) | `--large-nodes` and `--restart-every` in the benchmark's fleet | Passes clippy. Never run |
 

@@ -604,6 +604,7 @@ impl Node {
             Request::Release { partition, epoch } => {
                 Ok(Reply::Released(self.0.storage.answer_release(partition, epoch).await))
             }
+            Request::CollectsLog(log) => self.0.compactor.confirm_collection(log).map(|()| Reply::Done),
             Request::Nudges(nudges) => Ok(Reply::Accepted(self.0.compactor.accept_nudges(nudges).await)),
             Request::Offer { nudge, load } => {
                 self.0.compactor.accept_offer(nudge, load);

@@ -4,19 +4,20 @@
 //! predicts what a move would do to both nodes. A move stops a partition's appends for one takeover, so it
 //! is made only for a clear gain, and judged only on windows that began after the last change.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
 use tokio::time::Instant;
 
+use super::detector;
 use super::load::{Load, WINDOW};
 use super::mover::BUDGET;
 use crate::format::names::PartitionKey;
 use crate::format::placement::Placement;
 use crate::format::roster::{MemberId, StoredRoster};
 
-/// A node with more room than this keeps what it has.
+/// A node with more room than this keeps what it has. So does one that commits as promptly as its peers, until it is full.
 const BUSY: f64 = 0.4;
 /// Only a node that is this busy loses its last partition, after which its cost can no longer be measured.
 const FULL: f64 = 0.8;
@@ -76,6 +77,8 @@ struct Node {
     busy: f64,
     cost: f64,
     keeps_one: bool,
+    /// It loses work only if it is busier.
+    most_busy: f64,
     movable: Vec<(PartitionKey, f64)>,
 }
 
@@ -93,8 +96,14 @@ impl Balancer {
         Balancer { placement: Default::default(), since: Instant::now(), costs, pinned }
     }
 
-    /// Updates the pins from the loads of the ingest nodes that may be given work.
-    pub fn revise(&mut self, roster: &mut StoredRoster, loads: &[(MemberId, &Load)], may_move: bool) {
+    /// Updates the pins from the loads of the ingest nodes that may be given work. The `prompt` ones keep up with their peers.
+    pub fn revise(
+        &mut self,
+        roster: &mut StoredRoster,
+        loads: &[(MemberId, &Load)],
+        prompt: &BTreeSet<MemberId>,
+        may_move: bool,
+    ) {
         self.drop_stale_pins(roster, loads);
         let placement = (roster.epoch, roster.placement.clone(), roster.pins.clone());
         if self.placement != placement {
@@ -104,7 +113,7 @@ impl Balancer {
             self.since = Instant::now();
             let last_move = self.pinned.values().map(|pinned| pinned.moved).max();
             let inertia = if last_move.is_some_and(|moved| moved.elapsed() > REST) { INERTIA } else { 1.0 };
-            for (key, id) in plan(self.nodes(loads), inertia) {
+            for (key, id) in plan(self.nodes(loads, prompt), inertia) {
                 roster.pins.insert(key, id);
                 self.pinned.insert(key, Pinned { moved: self.since, worked: self.since });
             }
@@ -124,7 +133,7 @@ impl Balancer {
         self.pinned.retain(|key, _| roster.pins.contains_key(key));
     }
 
-    fn nodes(&mut self, loads: &[(MemberId, &Load)]) -> Vec<Node> {
+    fn nodes(&mut self, loads: &[(MemberId, &Load)], prompt: &BTreeSet<MemberId>) -> Vec<Node> {
         let cost =
             |&(id, load): &(MemberId, &Load)| Some((id, Cost::revised(self.costs.get(&id).copied(), load)?));
         self.costs = loads.iter().filter_map(cost).collect();
@@ -142,7 +151,9 @@ impl Balancer {
             let cost = self.costs.get(&id).map_or(median, |cost| cost.value);
             let busy = load.cost().map_or(load.busy, |_| cost * load.work);
             let keeps_one = load.busy < FULL && movable.len() == load.largest.len();
-            nodes.push(Node { id, busy, cost, keeps_one, movable });
+            // guard prompt-owners-keep-their-work: `prompt.contains(&id)` -> `$ && false`
+            let most_busy = if prompt.contains(&id) { detector::FULL } else { BUSY };
+            nodes.push(Node { id, busy, cost, keeps_one, most_busy, movable });
         }
         nodes
     }
@@ -166,9 +177,10 @@ fn plan(mut nodes: Vec<Node>, inertia: f64) -> Vec<(PartitionKey, MemberId)> {
 }
 
 fn best_exchange(nodes: &[Node], from: &Node, inertia: f64) -> Option<Exchange> {
-    // guard balance: `from.busy > BUSY` -> `$ && false`
-    let with_room =
-        nodes.iter().positions(|to| from.busy > BUSY && to.busy < (1.0 - inertia * LEAST_GAP) * from.busy);
+    // guard balance: `from.busy > from.most_busy` -> `$ && false`
+    let with_room = nodes
+        .iter()
+        .positions(|to| from.busy > from.most_busy && to.busy < (1.0 - inertia * LEAST_GAP) * from.busy);
     let exchanges = with_room.cartesian_product(0..from.movable.len()).flat_map(|(to, given)| {
         let returns = nodes[to].movable.iter().enumerate().map(|(taken, &(_, work))| (Some(taken), work));
         let exchange = move |(taken, back)| Exchange { to, given, taken, work: from.movable[given].1 - back };
@@ -212,7 +224,7 @@ mod tests {
                 partitions: parts(node).count(),
             };
             let (loads, before) = ((0..speeds.len()).map(load).collect_vec(), roster.pins.clone());
-            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec(), true);
+            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec(), &BTreeSet::new(), true);
             late_moves += usize::from(second > 300 && roster.pins != before);
             tokio::time::advance(Duration::from_secs(1)).await;
         }
@@ -260,7 +272,7 @@ mod tests {
             };
             let loads = (0..8).map(load).collect_vec();
             counts.extend((second % 60 == 59).then_some(loads[0].largest.len()));
-            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec(), true);
+            balancer.revise(&mut roster, &(0..).zip(&loads).collect_vec(), &BTreeSet::new(), true);
             tokio::time::advance(Duration::from_secs(1)).await;
         }
         counts

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use rootline_protocol::Role;
 
 use super::balance::Balancer;
-use super::detector::{Detector, Health, Watch, most, peers};
+use super::detector::{Detector, Health, Watch, keeping_up, most, peers};
 use super::load::Pace;
 use super::messages::Plan;
 use super::mover::{Mover, Owner};
@@ -62,7 +62,8 @@ impl Coordinator {
         let slow = serving.clone().filter(|Watch { member, health, .. }| {
             // Those that are only on probation would take its place.
             let stays_out = |peer: &Watch| !peer.has_been_well_for(Duration::ZERO);
-            matches!(health, Health::Late | Health::Slow)
+            let is_relieved = self.mover.has_been_empty_for(site_of(member), Duration::ZERO);
+            (matches!(health, Health::Late | Health::Slow) || *health == Health::Lagging && !is_relieved)
                 && !has_twin(member)
                 && self.can_spare(roster, member, stays_out)
         });
@@ -70,8 +71,8 @@ impl Coordinator {
             slow.min_by_key(|watch| (Reverse(watch.health), !self.mover.is_resting(site_of(&watch.member))));
         // guard slow-members: `heeds_slowness` -> `$ && false`
         let slow = slow.filter(|_| heeds_slowness);
-        // guard late-owners-release: `watch.health == Health::Late` -> `$ && false`
-        let late = slow.filter(|watch| watch.health == Health::Late && watch.member.role == Role::Ingest);
+        // guard late-owners-release: `watch.health <= Health::Late` -> `$ && false`
+        let late = slow.filter(|watch| watch.health <= Health::Late && watch.member.role == Role::Ingest);
         let late = late.map(|watch| site_of(&watch.member));
         // It is suspended only if it is still late with no work, by which time it has released all that it will.
         let slow = slow.filter(|_| late.is_none_or(|site| self.mover.has_been_empty_for(site, SLOW_WINDOW)));
@@ -168,7 +169,7 @@ impl Coordinator {
         self.rescues.revise(roster, &watches, &reports().flat_map(|report| &report.stuck).copied().collect());
         let loads = watches.iter().map(|owner| Some((owner.member.id, &owner.report.as_ref()?.load)));
         if let Some(loads) = loads.collect::<Option<Vec<_>>>() {
-            self.balancer.revise(roster, &loads, may_move);
+            self.balancer.revise(roster, &loads, &keeping_up(&watches), may_move);
         }
     }
 

@@ -5,7 +5,7 @@
 //! held against theirs.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use itertools::Itertools;
@@ -27,6 +27,10 @@ pub const LEAST_PROMPTNESS: u32 = 60;
 const WORSE: u32 = 3;
 /// A member is stuck if it has passed no probe of the store in this time, which is enough for three.
 pub const STUCK_AFTER: Duration = percent(PROBE_TIME, 270);
+/// An append waits for two such writes, so with slower ones it is not prompt.
+const SLOW_COPY: Duration = percent(PROMPT, 50);
+/// Two owners' slots differ by up to this much on the same store.
+const NOISE: Duration = percent(PROMPT, 10);
 /// A process that uses this share of its cores has no room: the kernel needs the rest.
 pub const FULL: f64 = 0.75;
 
@@ -35,6 +39,8 @@ pub enum Health {
     Well,
     /// It does badly, but its peers may do no better with its work.
     Doubtful,
+    /// Its slots take far longer than its peers'. With no work it shows nothing, so this never suspends it.
+    Lagging,
     /// It answers late, but can still commit, and so can release its partitions.
     Late,
     Slow,
@@ -194,7 +200,8 @@ impl Watch {
             return Health::Silent;
         }
         let peers = &peers.iter().copied().filter(|peer| !peer.pulse.is_silent()).collect_vec();
-        self.by_answers(peers).max(self.by_connections(peers)).max(self.by_progress(peers))
+        let measures = [Self::by_answers, Self::by_commits, Self::by_connections, Self::by_progress];
+        measures.into_iter().map(|measure| measure(self, peers)).fold(Health::Well, Health::max)
     }
 
     fn patience(&self, peers: &[&Watch]) -> Duration {
@@ -218,6 +225,26 @@ impl Watch {
         if usual < LEAST_PROMPTNESS || 100 * self.pulse.promptness() >= LEAST_PROMPTNESS * usual {
             return Health::Well;
         }
+        self.late_unless_needed(peers)
+    }
+
+    /// Peers with less than half its work do not count, since that work may be the cause.
+    fn by_commits(&self, peers: &[&Watch]) -> Health {
+        let Some(Report { first_copy: Some(own), load, .. }) = &self.report else { return Health::Well };
+        let does_better = |theirs: &Report| {
+            2.0 * theirs.load.work >= load.work && theirs.first_copy.is_some_and(|took| WORSE * took < *own)
+        };
+        let serving = &peers.iter().copied().filter(|peer| peer.is_serving).collect_vec();
+        let lags = self.is_serving && *own > SLOW_COPY && load.work > 0.0;
+        // guard lagging-owners-release: if $ && false
+        if lags && most(serving, |peer| peer.report.as_ref().is_some_and(does_better)) {
+            self.late_unless_needed(peers).min(Health::Lagging)
+        } else {
+            Health::Well
+        }
+    }
+
+    fn late_unless_needed(&self, peers: &[&Watch]) -> Health {
         // Its own load may be what slows it. A little does not count.
         let reports = peers.iter().filter(|peer| peer.is_serving).filter_map(|peer| peer.report.as_ref());
         let room: f64 = reports.map(|report| (FULL - report.busy).max(0.0)).sum();
@@ -268,6 +295,15 @@ impl Watch {
             Health::Doubtful
         }
     }
+}
+
+/// Those of the `owners` whose slots take at most half as long again as a typical one's, or no more than chance adds.
+pub fn keeping_up(owners: &[&Watch]) -> BTreeSet<MemberId> {
+    let times = owners.iter().filter_map(|owner| Some((owner.report.as_ref()?.first_copy?, owner.member.id)));
+    let times = times.sorted().collect_vec();
+    let typical = times.get(times.len().saturating_sub(1) / 2).map_or(Duration::ZERO, |&(took, _)| took);
+    let is_prompt = |took| took <= typical + NOISE.max(typical / 2);
+    times.iter().filter(|&&(took, _)| is_prompt(took)).map(|&(_, id)| id).collect()
 }
 
 /// The greater one, if there are two.

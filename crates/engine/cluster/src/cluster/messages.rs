@@ -113,6 +113,8 @@ pub enum Request {
     RecentBatches {
         after: Duration,
     },
+    /// To a suspended owner: are you collecting this log of yours?
+    CollectsLog(LogId),
 }
 
 /// How far a node goes to find parents for another.
@@ -270,6 +272,8 @@ pub struct Report {
     pub busy: f64,
     pub load: Load,
     pub pace: Pace,
+    /// What most of its slots have lately taken at least, from their cut to their first copy.
+    pub first_copy: Option<Duration>,
     /// As an owner, since it started.
     pub has_had_work: bool,
 }

@@ -5,7 +5,7 @@
 //! | step | moves | when |
 //! |---|---|---|
 //! | from an owner that is leaving | a sixth of its shares, or the budget if that is more | at once, since it will not wait |
-//! | from one owner that answers late | the budget | while it is late |
+//! | from one owner that answers or commits late | the budget | while it is late |
 //! | to an owner that is back, or new | three quarters of the budget | while appends are prompt |
 //! | the balancer's pins | the budget | while appends are prompt |
 

@@ -26,6 +26,8 @@ type Spread = Vec<usize>;
 pub struct Roster {
     /// Rises whenever a member starts or stops serving.
     pub epoch: u64,
+    /// Those that serve by the stored roster. A failure is announced before it raises the epoch.
+    pub(super) of_epoch: Vec<(Role, MemberId)>,
     /// The first `serving` serve. Each of the others is the last of a role in which none does: it may only
     /// be cut off from the other nodes, and nobody else could do its work.
     members: Vec<Member>,
@@ -42,6 +44,7 @@ impl Roster {
         let serving = stored.serving().sorted_by_key(|member| (member.role, &member.url));
         Roster {
             epoch: stored.epoch,
+            of_epoch: serving.as_slice().iter().map(|member| (member.role, member.id)).collect(),
             serving: serving.len(),
             seated_owners: stored.seats.iter().filter(|seat| seat.member.role == Role::Ingest).count(),
             members: serving.chain(last_resorts(stored)).cloned().collect(),
@@ -59,6 +62,16 @@ impl Roster {
     /// The members that are alive and well, by role and address. A node that restarts has a new id.
     pub fn serving(&self) -> &[Member] {
         &self.members[..self.serving]
+    }
+
+    /// The members that served when the epoch began. So two rosters of one epoch agree on them.
+    pub fn of_epoch(&self, role: Role) -> Vec<MemberId> {
+        self.of_epoch.iter().filter(|member| member.0 == role).map(|member| member.1).collect()
+    }
+
+    /// The same roster, in which some failures are only announced, and are not in the `stored` one yet.
+    pub(super) fn ahead_of(self, stored: &StoredRoster) -> Self {
+        Roster { of_epoch: Roster::new(stored).of_epoch, ..self }
     }
 
     /// The partitions that the coordinator has moved, each with its owner.

@@ -96,6 +96,15 @@ impl Store {
         }
     }
 
+    /// For a slot that has its first copy so long after its cut.
+    pub fn note_first_copy(&self, took: Duration) {
+        self.0.traffic.first_copies.lock().note(took);
+    }
+
+    pub fn usual_first_copy(&self) -> Option<Duration> {
+        self.0.traffic.first_copies.lock().usual()
+    }
+
     pub fn last_commit(&self) -> Option<Instant> {
         *self.0.traffic.last_commit.lock()
     }

@@ -1,5 +1,5 @@
 //! Collects one log, and ends the epochs that its writer has left. The writer's node does that, and a compact node
-//! once it is gone.
+//! once it is gone, or is suspended and does not say that it gets on with it.
 //!
 //! A log loses its slots in order, up to the first that any of its epochs needs. A delete may be on its way when the store
 //! goes back to a copy that needs the slot. So a pass deletes only one key of each place, and each pass reads the
@@ -18,18 +18,20 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join;
 use futures::{StreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{Code, Result, Role};
+use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::{Instant, sleep};
 
 use self::survey::Survey;
 use super::Compactor;
-use crate::base::limits::COMMAND_DEADLINE;
 use crate::base::{Settings, Stage, Trace};
+use crate::cluster::Request;
 use crate::format::acks::section_of;
 use crate::format::manifest::Manifest;
 use crate::format::names::{LogId, PartitionKey};
+use crate::format::roster::Member;
 use crate::format::slot::EpochKey;
 use crate::jobs::note_manifest;
 use crate::log::{KEYS, Writer};
@@ -39,6 +41,8 @@ use crate::store::PAGE_OBJECTS;
 const READS_IN_FLIGHT: usize = 64;
 /// Garbage waits for up to this share of its grace period longer.
 const PASSES_IN_A_GRACE: u32 = 16;
+/// A pass reads each epoch's manifest. So while a log grows, its passes are this far apart for each of them.
+const PAUSE_FOR_AN_EPOCH: Duration = Duration::from_millis(250);
 /// Past every slot.
 const ALL: u64 = u64::MAX;
 
@@ -111,6 +115,21 @@ impl Compactor {
                 && self.membership.is_me(roster.member_for(Role::Compact, log.writer, 0, 1))
     }
 
+    /// Answers [`Request::CollectsLog`]. A node that does not know of its suspension would keep its epochs open.
+    pub fn confirm_collection(&self, log: LogId) -> Result<()> {
+        let gets_on = self.storage.logs.writer(log).is_some()
+            && !self.membership.roster().serves(log.writer)
+            && !self.stuck_logs.lock().contains(&log);
+        gets_on.then_some(()).ok_or_else(|| Error::unavailable("the log is left to a compact node"))
+    }
+
+    /// Then it needs no fence, and nobody has to read it.
+    async fn is_collected_by(&self, writer: Option<&Member>, log: LogId, patience: Duration) -> bool {
+        let Some(writer) = writer else { return false };
+        // guard suspended-owners-collect: `.is_ok()` -> `$ && false`
+        self.membership.messenger.ask(writer, Request::CollectsLog(log), patience).await.is_ok()
+    }
+
     pub(super) async fn collect_log(&self, log: LogId) -> Result<()> {
         // A write may have landed after its slot was collected. Or the store has gone back, so it is judged afresh.
         while let Some(kept) = self.empty_log(log).await?
@@ -134,24 +153,35 @@ impl Compactor {
             survey: None,
         };
         let interval = storage.settings.light_merge_interval.max(collector.grace() / PASSES_IN_A_GRACE);
+        let is_of_another = log.writer != self.membership.me.id;
+        let suspended = self.membership.recent_member(log.writer).filter(|_| is_of_another);
+        let (mut passed, saved) = (Instant::now(), || writer.as_deref().map(Writer::saved));
         loop {
-            sleep(interval).await;
-            // It would break the seals of the heirs, and read the log once more.
-            let moves_end = self.membership.owners_changed() + COMMAND_DEADLINE;
-            // guard collectors-wait-for-moves: `< moves_end` -> `$ && false`
-            while collector.epochs.len() > READS_IN_FLIGHT && Instant::now() < moves_end {
-                sleep(interval).await;
-            }
+            let saved_before = saved();
+            let asked = suspended.as_ref().filter(|_| collector.survey.is_none());
+            let (is_in_hand, ()) = join(self.is_collected_by(asked, log, interval), sleep(interval)).await;
             if !self.collects(log) || storage.runtime.unless_stopped().is_err() {
                 return Ok(None);
             }
+            let pause =
+                (PAUSE_FOR_AN_EPOCH * collector.epochs.len() as u32).min(storage.settings.longest_merge_wait);
+            // guard passes-of-many-epochs: `passed.elapsed() < pause` -> `$ && false`
+            if is_in_hand || saved() != saved_before && passed.elapsed() < pause {
+                continue;
+            }
+            passed = Instant::now();
             let pass = async {
                 if writer.is_none() && collector.survey.is_none() {
                     collector.survey = Some(collector.survey().await?);
                 }
                 collector.pass(writer.as_deref()).await
             };
-            match pass.await {
+            let progress = pass.await;
+            match progress.is_err() && writer.is_some() {
+                true => self.stuck_logs.lock().insert(log),
+                false => self.stuck_logs.lock().remove(&log),
+            };
+            match progress {
                 Ok(Progress::IsDone) => {
                     storage.logs.forget(log);
                     sleep(interval).await;
@@ -324,7 +354,10 @@ impl Collector<'_> {
     /// The first slot that the epoch needs, as of now.
     async fn needs(&self, key: EpochKey, tracked: &Tracked, writer: Option<&Writer>) -> Result<u64> {
         let (partition, trace) = (&tracked.partition, &Trace::default());
-        if tracked.read_manifest().await?.log.is_open(key.id) && !tracked.is_open {
+        let is_left_open = tracked.read_manifest().await?.log.is_open(key.id) && !tracked.is_open;
+        // The heir's takeover will end it. To do so here would break that one's seal, and start a merge.
+        // guard moved-epochs-await-their-heirs: `self.compactor.outbox.awaits_heir(key.partition)` -> `$ && false`
+        if is_left_open && !self.compactor.outbox.awaits_heir(key.partition) {
             partition.end_epoch(key.id).await?;
         }
         let manifest = partition.known().manifest.clone();

@@ -65,6 +65,8 @@ pub struct Compactor {
     budgets: Arc<Budgets>,
     sweeps: Mutex<Sweeps>,
     own_logs: Mutex<OwnLogs>,
+    /// Its own logs whose collection has failed in the last pass.
+    stuck_logs: Mutex<BTreeSet<LogId>>,
     inherited: Arc<Inherited>,
     /// The partitions in work whose owners have last said that they merge the log themselves.
     left_to_owners: Mutex<BTreeSet<PartitionKey>>,
@@ -143,6 +145,7 @@ impl Compactor {
             budgets: Arc::new(Budgets::new(shares.merges, storage.runtime.cores())),
             sweeps: Mutex::default(),
             own_logs: Mutex::default(),
+            stuck_logs: Mutex::default(),
             inherited: Inherited::new(storage.clone()),
             left_to_owners: Mutex::default(),
             runs: runs::write::Builder::new(membership.clone(), outbox.clone(), levels.memory.held.clone()),

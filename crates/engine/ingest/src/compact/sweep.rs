@@ -57,11 +57,12 @@ enum Depth {
 
 impl Depth {
     fn between(before: &Roster, after: &Roster) -> Depth {
-        let differ = |role| serving(before, role) != serving(after, role);
+        let differ = |role| before.of_epoch(role) != after.of_epoch(role);
         // A command asks for a sweep by raising the epoch alone, and an epoch that was missed may have been of any sort.
-        let expected = before.epoch + u64::from(before.serving() != after.serving());
+        let expected =
+            before.epoch + u64::from([Role::Ingest, Role::Query, Role::Compact].into_iter().any(differ));
         // The last owner keeps its log while it is suspended, so no collector comes to that.
-        let has_no_owner = differ(Role::Ingest) && after.count(Role::Ingest) == 0;
+        let has_no_owner = differ(Role::Ingest) && after.of_epoch(Role::Ingest).is_empty();
         if after.epoch != expected || differ(Role::Compact) || has_no_owner {
             Depth::Partitions
         } else if differ(Role::Ingest) {
@@ -76,7 +77,7 @@ impl Sweeps {
     /// Judges all changes up to `now`. The `recent` rosters, newest first, show the steps.
     fn note_changes(&mut self, now: &Arc<Roster>, recent: &[Arc<Roster>]) -> Depth {
         let known = self.seen.len();
-        self.seen.extend(serving(now, Role::Query));
+        self.seen.extend(now.of_epoch(Role::Query));
         let Some(last) = self.roster.replace(now.clone()).filter(|_| self.seen.len() == known) else {
             return Depth::Partitions;
         };
@@ -84,10 +85,6 @@ impl Sweeps {
         let steps = [now].into_iter().chain(between).chain([&last]).tuple_windows();
         steps.map(|(after, before)| Depth::between(before, after)).fold(Depth::Logs, Depth::max)
     }
-}
-
-fn serving(roster: &Roster, role: Role) -> Vec<MemberId> {
-    roster.serving().iter().filter(|member| member.role == role).map(|member| member.id).collect()
 }
 
 impl Compactor {

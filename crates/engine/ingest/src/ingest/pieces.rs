@@ -12,7 +12,7 @@
 //!
 //! A check that fails ends the epoch, so each is repeated while the store stalls.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -31,6 +31,7 @@ use crate::base::{Runtime, Trace};
 use crate::cluster::Proofs;
 use crate::format::epoch::Home;
 use crate::format::file::{File, FileWriter, Item, SlotHeader, SlotKind};
+use crate::format::names::LogId;
 use crate::format::rows::Row;
 use crate::format::tally::Tally;
 use crate::format::ties::{Tie, Ties};
@@ -104,7 +105,8 @@ struct Gathered {
     unmade: Vec<Box<dyn FnOnce() -> Entry + Send>>,
     work: usize,
     bytes: usize,
-    has_marks: bool,
+    /// The logs that hold its nodes' parents, and have marks.
+    marked: BTreeSet<LogId>,
     unmarked: Vec<Tie>,
 }
 
@@ -182,7 +184,7 @@ impl Pieces {
         let piece = gathering.entry(*number).or_default();
         piece.unmade.push(make);
         (piece.bytes, piece.work) = (piece.bytes + bytes, piece.work + work);
-        piece.has_marks |= !proofs.marks.is_empty();
+        piece.marked.extend(proofs.marks.iter().map(|mark| mark.log));
         piece.unmarked.extend(proofs.unmarked);
         if piece.work >= WORK_AT_ONCE {
             piece.begin(runtime);
@@ -221,7 +223,9 @@ impl Pieces {
         }
         let cut = seat.until_cut().await;
         let mut piece = self.state.lock().gathering.remove(&number).expect("a seat comes with an entry");
-        let (cut, has_marks, unmarked) = (cut?, piece.has_marks, Ties::from_iter(piece.unmarked.drain(..)));
+        let (marked, unmarked) =
+            (std::mem::take(&mut piece.marked), Ties::from_iter(piece.unmarked.drain(..)));
+        let (cut, has_marks) = (cut?, !marked.is_empty());
         let (written, writer) = (seat.until_written(), &self.epoch.tenure.writer);
         let write = async {
             let made = self.make(number, piece).await;
@@ -236,7 +240,7 @@ impl Pieces {
             OptionFuture::from((!unmarked.as_slice().is_empty()).then(confirm)).await.transpose()
         };
         let has_parent_logs = async {
-            Ok(!has_marks || marks::are_kept(&cut.marks, writer, &storage.logs.keys, &self.bundles).await)
+            Ok(marks::are_kept(&marked, &cut.marks, writer, &storage.logs.keys, &self.bundles).await)
         };
         let parents = async {
             // guard parents-after-the-write: `written.await?` -> `drop(written)`

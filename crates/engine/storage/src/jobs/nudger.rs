@@ -55,6 +55,8 @@ struct News {
     retries: Backoff,
     /// While it is kept back: when it came, and its first slot.
     kept: Option<(Instant, u64)>,
+    /// By their pace, the writers have stopped if they are silent until then.
+    silent_at: Instant,
     /// Since its partition has moved.
     is_put_off: bool,
     /// See [`Nudger::expect_commit`].
@@ -115,6 +117,7 @@ impl Nudger {
             self.tree.partition(self.partition).renew_manifest(&Trace::default());
         }
         self.outbox.update(&self.tree, Some(self.partition), |news, is_new| {
+            news.silent_at = now + silence;
             if is_new {
                 news.kept = Some((now, view.end().saturating_sub(1)));
             }
@@ -176,6 +179,13 @@ impl Outbox {
         news.kept.map(|_| news.due.saturating_duration_since(Instant::now()))
     }
 
+    /// Whether the partition has moved away, and by their pace its writers may still come to the new owner.
+    pub fn awaits_heir(&self, key: PartitionKey) -> bool {
+        let (all, subject) = (self.news.lock(), (key.tree, Some(key.number)));
+        let news = all.as_ref().and_then(|all| all.get(&subject));
+        news.is_some_and(|news| Instant::now() < news.silent_at && !self.owns(&news.tree, key.number))
+    }
+
     /// For a partition that has an heir. News that is no longer kept back still goes out.
     pub fn withdraw(&self, key: PartitionKey) {
         let subject = (key.tree, Some(key.number));
@@ -188,9 +198,11 @@ impl Outbox {
 
     /// Whether this is an owner's news that is kept back, and the partition now falls to another node.
     fn has_moved(&self, (_, partition): Subject, news: &News) -> bool {
-        partition.filter(|_| news.kept.is_some()).is_some_and(|number| {
-            !self.membership.is_me(news.tree.keeper(&self.membership.roster(), Role::Ingest, number))
-        })
+        partition.filter(|_| news.kept.is_some()).is_some_and(|number| !self.owns(&news.tree, number))
+    }
+
+    fn owns(&self, tree: &Tree, partition: u16) -> bool {
+        self.membership.is_me(tree.keeper(&self.membership.roster(), Role::Ingest, partition))
     }
 
     /// `change` is told whether the news is new, and so due at once.
@@ -210,6 +222,7 @@ impl Outbox {
             due: Instant::now(),
             retries: RETRIES,
             kept: None,
+            silent_at: Instant::now(),
             is_put_off: false,
             commits: Weak::new(),
         };
@@ -284,7 +297,9 @@ impl Outbox {
         if standstill > INTERVAL {
             let mut all = self.news.lock();
             let kept = all.iter_mut().flat_map(BTreeMap::values_mut).filter(|news| news.kept.is_some());
-            kept.for_each(|news| news.due += standstill);
+            kept.for_each(|news| {
+                (news.due, news.silent_at) = (news.due + standstill, news.silent_at + standstill)
+            });
         }
     }
 
@@ -307,8 +322,10 @@ impl Outbox {
             if news.due <= now && news.awaits_commit() {
                 news.due = now + INTERVAL;
             }
-            if news.due <= now && !news.is_put_off && self.has_moved(subject, news) {
-                (news.due, news.is_put_off) = (now + news.tree.storage.settings.idle_after, true);
+            // Not only once it is due: by then the partition may be back, with its first append still to come.
+            if !news.is_put_off && self.has_moved(subject, news) {
+                (news.due, news.is_put_off) =
+                    (news.due.max(now) + news.tree.storage.settings.idle_after, true);
             }
             news.due <= now
         };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use rootline_engine::{Settings, TableSettings};
 use rootline_protocol::Role;
 use rootline_sim::layout::Object;
@@ -41,6 +41,31 @@ fn a_machine_half_as_fast_ends_up_with_half_the_partitions() {
         cluster.kill("ingest-0");
         join_all(pens.iter_mut().map(|pen| pen.write(1))).await;
         assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_busier_machine_that_has_room_keeps_its_partitions_until_its_commits_suffer() {
+    stories(0..2, |world| async move {
+        let (cluster, tree) = scene_with(&world, [2, 1, 1], Settings::for_memory(256 << 20)).await;
+        world.store.faults.lock().is_like_s3 = true;
+        tree.grow_to(6).await;
+        tree.describe("query-0").await.unwrap();
+        let mut pens = join_all((0..6).map(|partition| pen_in(&tree, partition))).await;
+        let mut on_busier_after = async |seconds: usize, delay: f64| {
+            let mut on_busier = 0;
+            for _ in 0..2 * seconds {
+                let slots = hold(&world, "ingest-1", |request| request.writes(Object::Slot));
+                let delay = wait(delay).map(|()| slots.release());
+                tokio::join!(biased; wait(0.5), delay, join_all(pens.iter_mut().map(|pen| pen.write(1))));
+                on_busier = pens.iter().filter(|pen| pen.owner == "ingest-1").count();
+                cluster.process("ingest-0").add_busy_time(Duration::from_millis(50) * (6 - on_busier) as u32);
+                cluster.process("ingest-1").add_busy_time(Duration::from_millis(100) * on_busier as u32);
+            }
+            on_busier
+        };
+        assert_eq!(on_busier_after(60, 0.0).await, 3);
+        assert_eq!(on_busier_after(30, 0.15).await, 2);
     });
 }
 

@@ -21,9 +21,9 @@ const TREES: usize = 180;
 const PARTITIONS: u16 = 2;
 /// In seconds, between a writer's appends.
 const INTERVAL: f64 = 2.0;
-/// A second. The bounds on requests are on top of this. It is fixed, since a measurement would depend on how long the set-up
-/// took. A fleet that has settled makes a fifth fewer.
-const CALM_REQUESTS: f64 = 1090.0;
+/// In seconds. The first lets the jobs of the start end, and the second is two rounds of the logs' collectors.
+const SETTLING: f64 = 16.0;
+const CALM: f64 = 20.0;
 /// The first is the coordinator.
 const ZONE: [&str; 3] = ["ingest-0", "ingest-3", "ingest-6"];
 
@@ -49,6 +49,8 @@ struct Seen {
     extra_requests: f64,
     fenced_logs: usize,
     fewest_members: usize,
+    /// Owners merge their own logs, so a calm fleet has none.
+    merges_by_compact_nodes: usize,
 }
 
 impl Fleet {
@@ -61,10 +63,18 @@ impl Fleet {
         };
         let pens = join_all((0..TREES).map(start)).await.into_iter().flatten().collect();
         world.store.faults.lock().latency_ms = 40;
-        let mut fleet = Fleet { cluster, pens, calm_requests: CALM_REQUESTS };
-        fleet.watch(6.0, async {}).await;
-        fleet.watch(8.0, async {}).await;
+        let mut fleet = Fleet { cluster, pens, calm_requests: 0.0 };
+        fleet.watch(SETTLING, async {}).await;
+        fleet.measure_calm().await;
         fleet
+    }
+
+    /// The bounds on requests are on top of this.
+    async fn measure_calm(&mut self) {
+        self.calm_requests = 0.0;
+        let seen = self.watch(CALM, async {}).await;
+        assert_eq!((seen.takeovers, seen.merges_by_compact_nodes), (0, 0), "it has not settled");
+        self.calm_requests = seen.extra_requests / CALM;
     }
 
     async fn watch(&mut self, seconds: f64, fault: impl Future<Output = ()>) -> Seen {
@@ -103,6 +113,7 @@ impl Fleet {
         let (requests, moved) = (world.store.requests_during(all).await, moved.into_inner());
         // Each epoch leaves a receipt.
         let receipts = requests.iter().filter(|request| request.writes(Object::FolderSlot));
+        let runs = requests.iter().filter(|it| it.writes(Object::Data) && it.caller.starts_with("compact"));
         let near = |at: &f64| moved.iter().filter(|other| (*at..at + 2.0).contains(other)).count();
         let seen = Seen {
             takeovers: receipts.unique_by(|request| &request.key).count(),
@@ -110,6 +121,7 @@ impl Fleet {
             extra_requests: requests.len() as f64 - self.calm_requests * seconds,
             fenced_logs: fenced_logs(world).saturating_sub(fenced),
             fewest_members,
+            merges_by_compact_nodes: runs.unique_by(|request| &request.key).count(),
             ..seen.into_inner()
         };
         println!("{seen:.1?}");
@@ -121,8 +133,8 @@ impl Fleet {
         let faults = &self.cluster.world.store.faults;
         faults.lock().is_like_s3 = true;
         faults.lock().latency_ms = 2;
-        self.watch(70.0, async {}).await;
-        self.calm_requests += self.watch(10.0, async {}).await.extra_requests / 10.0;
+        self.watch(36.0, async {}).await;
+        self.measure_calm().await;
     }
 
     fn owned_by(&self, nodes: &[&str]) -> usize {
@@ -141,7 +153,8 @@ impl Fleet {
         assert_eq!((seen.takeovers, seen.fenced_logs, seen.fewest_members), (lost, 3, 9));
         let heirs = seen.moves.keys().map(|(from, _)| from).counts();
         assert!(heirs.iter().all(|(from, &heirs)| ZONE.contains(&from.as_str()) && heirs <= 3), "{heirs:?}");
-        assert!(seen.extra_requests < 70.0 * lost as f64, "{seen:?}");
+        assert_eq!(seen.merges_by_compact_nodes, 0, "{seen:?}");
+        assert!(seen.extra_requests < 40.0 * lost as f64, "{seen:?}");
     }
 
     /// The `cure` brings it back, and then each partition has its owner of `before`.
@@ -150,7 +163,8 @@ impl Fleet {
         assert!(self.owners() == before, "{seen:?}");
         assert!(seen.wait < 1.5 && seen.most_moves_at_once < 80 && seen.fenced_logs == 0, "{seen:?}");
         assert_eq!(seen.takeovers, self.owned_by(&ZONE));
-        assert!(seen.extra_requests < 50.0 * seen.takeovers as f64, "{seen:?}");
+        assert_eq!(seen.merges_by_compact_nodes, 0, "{seen:?}");
+        assert!(seen.extra_requests < 60.0 * seen.takeovers as f64, "{seen:?}");
     }
 }
 
@@ -184,6 +198,23 @@ fn a_third_that_is_paused_moves_its_partitions_once_and_gets_them_back_slowly() 
 }
 
 #[test]
+fn owners_that_fail_and_return_one_just_after_another_start_no_job() {
+    fleet_story(async |mut fleet, cluster| {
+        let pause = async |(turn, node): (usize, &str)| {
+            wait(0.45 * turn as f64).await;
+            cluster.pause(node);
+            wait(8.0).await;
+            cluster.resume(node);
+        };
+        for _ in 0..2 {
+            let pauses = join_all(["ingest-1", "ingest-4", "ingest-7"].into_iter().enumerate().map(pause));
+            let seen = fleet.watch(36.0, async { drop(pauses.await) }).await;
+            assert_eq!(seen.merges_by_compact_nodes, 0, "{seen:?}");
+        }
+    });
+}
+
+#[test]
 fn nodes_that_return_get_nothing_while_appends_are_late() {
     fleet_story(async |mut fleet, cluster| {
         fleet.watch(6.0, async { ZONE.iter().for_each(|node| cluster.kill(node)) }).await;
@@ -212,8 +243,9 @@ fn a_rolling_restart_hands_over_by_releases() {
         };
         let seen = fleet.watch(36.0, roll).await;
         assert!(fleet.owners() == before && seen.wait < 1.5, "{seen:?}");
+        assert_eq!(seen.merges_by_compact_nodes, 0, "{seen:?}");
         assert!(
-            seen.takeovers <= 5 * owned / 2 && seen.extra_requests < 40.0 * seen.takeovers as f64,
+            seen.takeovers <= 5 * owned / 2 && seen.extra_requests < 50.0 * seen.takeovers as f64,
             "{seen:?}"
         );
     });
@@ -245,7 +277,10 @@ fn slow_owners_release_their_partitions_one_after_another() {
         delays.lock().extend(slow.map(|node| (node.into(), Duration::from_millis(300))));
         let seen = fleet.watch(24.0, async {}).await;
         assert_eq!(fleet.owned_by(&slow), 0);
-        assert!(seen.wait < 5.0 && seen.most_moves_at_once < 50 && seen.takeovers == owned, "{seen:?}");
+        assert!(seen.wait < 3.0 && seen.most_moves_at_once < 50, "{seen:?}");
+        assert_eq!((seen.takeovers, seen.fenced_logs), (owned, 0));
+        assert_eq!(seen.merges_by_compact_nodes, 0, "{seen:?}");
+        assert_eq!(fleet.watch(20.0, async {}).await.fenced_logs, 0);
     });
 }
 
@@ -261,6 +296,24 @@ fn an_owner_that_is_slow_for_a_while_is_not_suspended_and_gets_its_work_back() {
         let seen = fleet.watch(36.0, crawl).await;
         assert_eq!((seen.fenced_logs, seen.fewest_members), (0, 12));
         assert!(fleet.owners() == before && seen.takeovers <= 2 * fleet.owned_by(&["ingest-3"]), "{seen:?}");
+        assert!(seen.wait < 3.0 && seen.extra_requests < 0.1 * 36.0 * fleet.calm_requests, "{seen:?}");
+    });
+}
+
+#[test]
+fn an_owner_whose_commits_are_slow_releases_its_partitions_although_it_answers_promptly() {
+    fleet_story(async |mut fleet, cluster| {
+        let owned = fleet.owned_by(&["ingest-3"]);
+        let crawl = async {
+            for _ in 0..14 {
+                let slots = hold(&cluster.world, "ingest-3", |request| request.writes(Object::Slot));
+                wait(1.0).await;
+                slots.release();
+            }
+        };
+        let seen = fleet.watch(14.0, crawl).await;
+        assert_eq!(fleet.owned_by(&["ingest-3"]), 0, "{seen:?}");
+        assert_eq!((seen.takeovers, seen.fenced_logs, seen.fewest_members), (owned, 0, 12));
     });
 }
 
@@ -269,9 +322,9 @@ fn a_cold_start_takes_each_partition_over_once() {
     fleet_story(async |mut fleet, cluster| {
         let before = fleet.owners();
         let seen = fleet.watch(16.0, cluster.restart_all()).await;
-        assert!(fleet.owners() == before && seen.normal_after < 10.0, "{seen:?}");
+        assert!(fleet.owners() == before && seen.normal_after < 5.0, "{seen:?}");
         assert!(
-            seen.takeovers == before.len() && seen.extra_requests < 160.0 * before.len() as f64,
+            seen.takeovers == before.len() && seen.extra_requests < 70.0 * before.len() as f64,
             "{seen:?}"
         );
     });

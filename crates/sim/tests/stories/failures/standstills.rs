@@ -83,6 +83,33 @@ fn an_owner_that_is_late_to_release_some_partitions_keeps_its_log() {
 }
 
 #[test]
+fn a_log_that_is_slow_to_confirm_delays_only_the_appends_that_fork_from_it() {
+    story(|world| async move {
+        let cluster = Cluster::start(&world, Settings::for_memory(1 << 30), [3, 1, 0]).await;
+        wait(3.0).await;
+        let tree = Tree::create(&cluster, "wide", 9).await;
+        let mut pens = join_all((0..9).map(|partition| pen_in(&tree, partition))).await;
+        write_all(&mut pens).await;
+        let mut slow_slots = world.store.requests_during(write_all(&mut pens)).await;
+        slow_slots.retain(|request| request.is_from("ingest-1") && request.writes(Object::Slot));
+        pens.sort_by(|a, b| a.owner.cmp(&b.owner));
+        let [leader, of_slow, of_prompt, slow, _, _, prompt, ..] = &mut pens[..] else { unreachable!() };
+        (of_slow.tip, of_prompt.tip) = (slow.tip, prompt.tip);
+        let reads = hold(&world, "ingest-0", move |request| {
+            request.reads(Object::Slot) && slow_slots.iter().any(|slot| slot.key == request.key)
+        });
+        // The forks share the slot after this one's.
+        leader.attempt("ingest-0", 1);
+        wait(0.002).await;
+        let [held_up, free] = [of_slow, of_prompt].map(|pen| pen.attempt("ingest-0", 1));
+        wait(1.0).await;
+        assert!(free.is_finished() && !held_up.is_finished());
+        reads.release();
+        assert!(free.await.unwrap().is_ok() && held_up.await.unwrap().is_ok());
+    });
+}
+
+#[test]
 fn a_takeover_ends_once_the_partition_has_moved_on() {
     story(|world| async move {
         let (cluster, _) = scene_with(&world, [1, 1, 0], Settings::for_memory(1 << 30)).await;

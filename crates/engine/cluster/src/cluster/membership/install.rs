@@ -148,7 +148,7 @@ impl Membership {
         // guard breaks-end-the-uptime: `state.learned.elapsed() < FORGOTTEN_AFTER` -> `true || $`
         state.was_in_touch = state.learned.elapsed() < FORGOTTEN_AFTER;
         (state.stored, state.learned) = (stored, Instant::now());
-        self.publish(&state.expected());
+        self.publish(state);
     }
 
     /// Tells the others at once. The next write of the roster may be a second away, and its key may be slow.
@@ -195,12 +195,14 @@ impl Membership {
         if state.stored.version < version + 2 {
             state.failed.extend(members.iter().map(|&id| (id, version + 2)));
             state.heirs = heirs;
-            self.publish(&state.expected());
+            self.publish(state);
         }
     }
 
-    fn publish(&self, stored: &StoredRoster) {
-        let roster = Roster::new(stored);
+    fn publish(&self, state: &State) {
+        let stored = &state.expected();
+        // guard announcements-are-no-epochs: `&state.stored` -> `stored`
+        let roster = Roster::new(stored).ahead_of(&state.stored);
         if !roster.is_same(&self.roster()) {
             let is_serving = roster.serving().contains(&self.me);
             if roster.serving() != self.roster().serving() {

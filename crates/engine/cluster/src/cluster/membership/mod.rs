@@ -127,6 +127,11 @@ impl Membership {
         self.rosters.lock().clone()
     }
 
+    /// The member with this id, if it has work or has lately had some.
+    pub fn recent_member(&self, id: MemberId) -> Option<Member> {
+        self.rosters().iter().find_map(|roster| roster.member(id)).cloned()
+    }
+
     /// Ends once `seen` is no longer the newest roster.
     pub async fn changed_from(&self, seen: &Arc<Roster>) {
         let changed = self.roster_changed.notified();
@@ -182,7 +187,7 @@ impl Membership {
         self.until_takeovers_are_done().await;
     }
 
-    pub fn owners_changed(&self) -> Instant {
+    fn owners_changed(&self) -> Instant {
         *self.owners_changed.lock()
     }
 
@@ -356,8 +361,9 @@ impl Membership {
         let progress = state.probing.report(&self.store);
         let (stuck, has_failed_probes) = (self.failures.lock().stuck(), state.probing.has_lately_failed());
         let (pace, has_had_work) = (self.pace.lock().read(), self.has_had_work.load(Ordering::Relaxed));
+        let (plan, first_copy) = (state.plan, self.store.usual_first_copy());
         let report =
-            Report { progress, has_failed_probes, stuck, plan: state.plan, busy, load, pace, has_had_work };
+            Report { progress, has_failed_probes, stuck, plan, busy, load, pace, first_copy, has_had_work };
         let version = state.stored.version;
         let coordinator = state.stored.coordinator().filter(|&coordinator| *coordinator != self.me).cloned();
         // One stalled heartbeat must not hold up the next.

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod deadline;
+mod first_copies;
 mod hedge;
 mod pace;
 mod quota;
@@ -38,6 +39,7 @@ use super::replies::{NO_REPLY, Throttling, given_up};
 use crate::base::limits::{COMMAND_DEADLINE, LARGE_BYTES, PROMPT, REFUSAL_DEADLINE, STORE_DEADLINE, percent};
 use crate::base::{Backoff, Link, Load, QUEUED, Rank, Runtime, Settings, Stage, Transfer, transfer_time};
 use crate::format::names::PROBES;
+use first_copies::FirstCopies;
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
 pub type Attempt<T> = Result<T, Failure>;
@@ -155,6 +157,7 @@ pub struct Traffic {
     pub answers: AtomicUsize,
     pub last_commit: Mutex<Option<Instant>>,
     pub prompt_commit: Mutex<Option<Instant>>,
+    pub first_copies: Mutex<FirstCopies>,
     pub failed_commit: Mutex<Option<Instant>>,
     share_of_a_slow_store: AtomicUsize,
 }
@@ -193,6 +196,7 @@ impl Traffic {
             answers: 0.into(),
             last_commit: Mutex::default(),
             prompt_commit: Mutex::default(),
+            first_copies: Mutex::default(),
             failed_commit: Mutex::default(),
             share_of_a_slow_store: MOST_AT_A_SLOW_STORE.into(),
         }

@@ -150,7 +150,7 @@ pub struct Cut {
 /// Of the other logs that hold the parents of a slot's nodes.
 pub struct Marks {
     pub by_log: BTreeMap<LogId, Mark>,
-    pub are_kept: OnceCell<bool>,
+    pub are_kept: BTreeMap<LogId, OnceCell<bool>>,
 }
 
 pub fn has_changed_hands() -> Error {
@@ -473,7 +473,8 @@ impl Writer {
             (state.commits.saved(), state.commits.mark().first, state.pace.note_cut(waiting));
         let directory =
             Directory { place: self.id.at(state.commits.cut()), saved, reach, entries: Vec::new() };
-        let marks = Arc::new(Marks { by_log: marks, are_kept: OnceCell::new() });
+        let are_kept = marks.keys().map(|&log| (log, OnceCell::new())).collect();
+        let marks = Arc::new(Marks { by_log: marks, are_kept });
         let _or_nobody_waits = cut.0.send(Cut { saved, silence, marks: marks.clone() });
         let full_since = (bytes >= self.full_bytes).then_some(began);
         let mut sent = Sent {
@@ -490,6 +491,12 @@ impl Writer {
         self.end_stage(&mut sent, "gather");
         state.sent.push_back(sent);
         self.clone().write(directory, pieces, marks, began, silence).boxed()
+    }
+
+    fn note_first_copy(&self, slot: u64, replica: Replica) {
+        let state = &mut *self.state.lock();
+        self.keys.store.note_first_copy(state.sent(slot).cut.elapsed());
+        state.commits.note_written(slot, replica);
     }
 
     fn note_second_copy(&self, directory: Directory, replica: Replica, is_prompt: bool) {

@@ -78,7 +78,7 @@ impl Writer {
         let (began, offer) = (Instant::now(), |key| self.clone().offer(assembled.clone(), key).boxed());
         let mut offers = FuturesUnordered::from_iter([offer(0), offer(1)]);
         let first = offers.select_next_some().await?;
-        self.state.lock().commits.note_written(assembled.slot, first);
+        self.note_first_copy(assembled.slot, first);
         // A slot in the third key counts by itself, so that must not be its only copy.
         let (third, due) =
             (offer(KEYS as u8 - 1), Instant::now() + (2 * began.elapsed()).max(SECOND_COPY_PATIENCE));
