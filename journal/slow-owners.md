@@ -6,7 +6,7 @@ The first patch has since landed. The figures are from the simulation, with one 
 |---|---|---|
 | the engine | all but the next two | In the product |
 | [standstills.patch](slow-owners/standstills.patch), on top | a suspended owner is asked to release | Probably harmful as it is |
-| [large-nodes.patch](slow-owners/large-nodes.patch) | `--large-nodes` and `--restart-every` in the benchmark's fleet | Passes clippy. Never run |
+| large nodes | `--large-nodes` and `--restart-every` in the benchmark's fleet | In the product |
 
 ## What remains
 

@@ -10,7 +10,7 @@ use serde_json::{Map, Value};
 
 use crate::phases::{Phase, SurgeIn};
 use crate::traffic::{ClientCache, UNEVEN_SPEEDS};
-use crate::tree::{Shape, Spec};
+use crate::tree::{LARGE_DUMP, Shape, Spec};
 
 const TREE: &str = "Tree";
 const TRAFFIC: &str = "Traffic";
@@ -49,6 +49,9 @@ pub struct Args {
     /// was loaded before]
     #[arg(long, num_args = 0..=1, default_missing_value = "true", help_heading = TREE)]
     keys: Option<bool>,
+    /// In fleet, give every node a further event of 4 to 20 kB
+    #[arg(long, help_heading = TREE)]
+    large_nodes: bool,
     /// Load so many nodes a second, with the store's usual latencies [default: as many as an instant store takes]
     #[arg(long, value_parser = count, help_heading = TREE)]
     pub(crate) load_rate: Option<u64>,
@@ -71,7 +74,7 @@ pub struct Args {
     /// Give the writers four speeds, from 0.1 to 2.7 times their mean
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) uneven: bool,
-    /// Restart all writers together this often, with new connections and streams
+    /// Restart all writers together this often, with new connections and streams; in fleet, each tree's writers
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u32).range(1..), help_heading = TRAFFIC)]
     pub(crate) restart_every: Option<u32>,
     /// The trees among which the phase fleet divides the writers, very unevenly
@@ -229,6 +232,7 @@ impl Args {
             writer_changes: writer_changes.unwrap_or(depth.div_ceil(100)),
             crash_every: self.crash_every.or(loaded.map(|spec| spec.crash_every)).unwrap_or(100_003),
             keys: self.keys.or(loaded.map(|spec| spec.keys)).unwrap_or(true),
+            large_nodes: self.large_nodes,
         }
     }
 
@@ -260,9 +264,15 @@ impl Args {
                 (fewest..=most).contains(&self.trees),
                 "--trees must be from {fewest} to the {most} --writers"
             );
+            ensure!(!self.uneven && self.python.is_none(), "fleet takes neither --uneven nor --python");
+        }
+        if self.large_nodes {
+            ensure!(self.phases == [Phase::Fleet], "--large-nodes needs --phases fleet");
+            let batch_nodes = self.rate() as f64 * self.batch_interval_s() / self.writers as f64;
+            let most = limits::BATCH_BYTES as u64 / LARGE_DUMP.end;
             ensure!(
-                !self.uneven && self.restart_every.is_none() && self.python.is_none(),
-                "fleet takes none of --uneven, --restart-every and --python"
+                batch_nodes <= most as f64,
+                "with --large-nodes a batch has at most {most} nodes; lower --rate"
             );
         }
         if self.phases.contains(&Phase::Surge) {

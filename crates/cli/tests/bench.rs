@@ -72,6 +72,14 @@ fn trees_of_a_fleet_come_and_go_with_right_answers_and_a_bill() {
 }
 
 #[test]
+fn a_fleet_of_large_nodes_in_short_streams_has_right_answers_and_counts() {
+    let options = "--phases fleet --trees 3 --large-nodes --restart-every 4 --seconds 6";
+    let fleet = &figures(bench(None, &format!("{SMALL_CLUSTER} {options}")))["fleet"];
+    assert!(number(&fleet["trees"]["in_all"]) == 3.0, "{fleet}");
+    assert!(number(&fleet["query_fresh_ms"]["count"]) > 0.0, "{fleet}");
+}
+
+#[test]
 fn unkeyed_writers_of_uneven_speed_restart_together_and_get_right_answers() {
     let options = "--keys false --uneven --restart-every 2 --seconds 5 --phases all,features";
     let figures = figures(bench(None, &format!("{TREE} {SMALL_CLUSTER} {options}")));

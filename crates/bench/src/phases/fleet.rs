@@ -23,7 +23,7 @@ use crate::traffic::{Crew, Leaves, OPENS_IN_FLIGHT, Pace, Queriers, Writers};
 use crate::traffic::{open_streams, write_history};
 use crate::tree::{Spec, Tree};
 
-const TREES_STARTING: usize = 64;
+const TREES_STARTING: usize = 512;
 /// The first batches of a team's next tree are due this long after it begins to open its streams.
 const OPENING_S: f64 = 2.0;
 
@@ -37,6 +37,7 @@ struct Team {
 #[derive(Clone)]
 struct Campaign {
     name: String,
+    history: Arc<Tree>,
     leaves: Arc<Leaves>,
     queriers: Arc<Queriers>,
     writers: Arc<Writers>,
@@ -111,7 +112,18 @@ impl Fleet<'_> {
         }
         let tree = Arc::new(tree);
         write_history(&target, &tree, Shard::ALONE, None).await?;
+        self.start_writers(team, name, tree, start).await
+    }
 
+    /// They have new streams, and fork from the tree's history and from each other.
+    async fn start_writers(
+        &self,
+        team: &Team,
+        name: String,
+        tree: Arc<Tree>,
+        start: Option<Instant>,
+    ) -> Result<Campaign> {
+        let (args, target, history) = (self.bench.args, self.bench.target.for_tree(&name), tree.clone());
         let first_s = start.map_or(0.0, |start| start.elapsed().as_secs_f64() + OPENING_S);
         let crew = Crew {
             writers: team.writers.clone(),
@@ -121,7 +133,7 @@ impl Fleet<'_> {
         let (writers, leaves) = (Writers::open(&target, &tree, crew, &self.acks).await?, Leaves::new(&tree));
         leaves.draw_from(&writers);
         let bench = Bench { args, target: &target, tree, checker: self.bench.checker.clone() };
-        let campaign = Campaign { name, leaves, queriers: bench.mix(Format::Arrow), writers };
+        let campaign = Campaign { name, history, leaves, queriers: bench.mix(Format::Arrow), writers };
         *team.campaign.write().await = Some(campaign.clone());
         Ok(campaign)
     }
@@ -140,23 +152,34 @@ impl Fleet<'_> {
     /// Returns how many trees the team has written. Every other one that ends is dropped, and the rest stay idle.
     async fn work(&self, team: &Team, mut campaign: Campaign, start: Instant) -> Result<u32> {
         let (client, mut life) = (&self.bench.target.watcher, 0);
+        let (mut restarts, mut earlier_nodes) = (0, 0);
         loop {
-            let Campaign { name, leaves, writers, .. } = campaign;
+            let Campaign { name, history, leaves, writers, .. } = campaign;
             let lives = f64::from(life) + 1.0 - scattered(team.number);
             let (end, stop) =
                 (Duration::from_secs(self.bench.args.tree_life).mul_f64(lives), self.stop.child_token());
+            let turns = f64::from(restarts) + 1.0 - scattered(team.number);
+            let restart =
+                self.bench.args.restart_every.map(|every| Duration::from_secs(every.into()).mul_f64(turns));
+            let restart = restart.filter(|&restart| restart < end);
             let end = async {
-                stop.run_until_cancelled(sleep_until(start + end)).await;
+                stop.run_until_cancelled(sleep_until(start + restart.unwrap_or(end))).await;
                 stop.cancel();
                 Ok(())
             };
             tokio::try_join!(writers.run(&leaves, &self.acks, start, &stop), end)?;
-            let (counted, nodes) = (client.describe_tree(&name).await?.nodes, writers.saved_nodes());
+            let (counted, nodes) =
+                (client.describe_tree(&name).await?.nodes, earlier_nodes + writers.saved_nodes());
             ensure!(
                 counted == nodes,
                 "WRONG ANSWER: {name} has {counted} nodes after {nodes} were acknowledged"
             );
-            life += 1;
+            if restart.is_some() && !self.stop.is_cancelled() {
+                (restarts, earlier_nodes) = (restarts + 1, nodes - history.loaded_nodes());
+                campaign = self.start_writers(team, name, history, Some(start)).await?;
+                continue;
+            }
+            (life, earlier_nodes) = (life + 1, 0);
             if self.stop.is_cancelled() {
                 return Ok(life);
             }

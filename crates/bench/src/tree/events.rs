@@ -1,5 +1,5 @@
 //! A node's key and events: none, one or two lines of text with random digits. In `hubs`, a few nodes also
-//! have a dump of many lines.
+//! have a dump of many lines. With `--large-nodes`, all have one.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -17,6 +17,8 @@ const KEY_EVERY: u64 = 10_007;
 const DUMP_EVERY: u64 = 5003;
 /// A dump has 2 to one of these powers of bytes.
 const DUMP_DOUBLINGS: Range<u64> = 8..21;
+/// The bytes of a large node's dump.
+pub const LARGE_DUMP: Range<u64> = 4000..20_000;
 /// The form whose lines fill a dump.
 const DUMP_FORM: usize = 3;
 
@@ -131,8 +133,7 @@ impl Template {
         &body.as_flattened()[..self.length]
     }
 
-    fn dump(&self, random: u64) -> Vec<u8> {
-        let length = 1 << (DUMP_DOUBLINGS.start + below(random, DUMP_DOUBLINGS.count() as u64));
+    fn dump(&self, random: u64, length: usize) -> Vec<u8> {
         let (mut dump, mut line) = (Vec::with_capacity(length + self.length), [[0; 8]; WORDS]);
         while dump.len() < length {
             dump.extend_from_slice(self.fill(mix(random, dump.len() as u64), &mut line));
@@ -183,8 +184,14 @@ impl Tree {
                 events[number] = Some(Event { kind: template.kind, time: Some(time as i64), body });
             }
         }
-        let dumps = self.spec.shape == Shape::Hubs && kinds == Kinds::All && index.is_multiple_of(DUMP_EVERY);
-        let dump = dumps.then(|| templates.all[DUMP_FORM].dump(random));
+        let any_of = |range: Range<u64>| range.start + below(random, range.end - range.start);
+        let dump_bytes = match self.spec.shape {
+            _ if kinds != Kinds::All => None,
+            _ if self.spec.large_nodes => Some(any_of(LARGE_DUMP)),
+            Shape::Hubs if index.is_multiple_of(DUMP_EVERY) => Some(1 << any_of(DUMP_DOUBLINGS)),
+            _ => None,
+        };
+        let dump = dump_bytes.map(|bytes| templates.all[DUMP_FORM].dump(random, bytes as usize));
         events[3] = dump.as_deref().map(|body| Event { kind: "dump", time: None, body });
         let has_key = kinds != Kinds::RareWithTheirKeys || events.iter().any(Option::is_some);
         out.push(has_key.then(|| self.key(node)).flatten().as_deref(), events.iter().flatten().copied());

@@ -19,7 +19,7 @@ use rand::Rng;
 use rootline_protocol::{Batch, NodeId, Payloads};
 use serde::{Deserialize, Serialize};
 
-pub use events::Kinds;
+pub use events::{Kinds, LARGE_DUMP};
 pub use grid::{BLOCK_NODES, Grid, Place};
 pub use plan::{Spec, live_grid};
 pub use shapes::Shape;

@@ -32,6 +32,9 @@ pub struct Spec {
     /// Whether every node has a key.
     #[serde(default)]
     pub keys: bool,
+    /// Whether every node has a dump of 4 to 20 kB.
+    #[serde(default)]
+    pub large_nodes: bool,
 }
 
 impl Tree {

@@ -18,6 +18,7 @@ impl Tree {
             writer_changes,
             crash_every: 100_003,
             keys: false,
+            large_nodes: false,
         });
         for segment in &mut tree.segments {
             segment.first_ids = first_ids.by_ref().take(segment.grid.streams as usize).collect();

@@ -166,7 +166,16 @@ fn load_history(args: &Args, log: &mut Log) -> Tree {
     let Args { shape, crash_every, .. } = *args;
     let depth =
         if matches!(shape, Shape::Scatter | Shape::Relay | Shape::Beam | Shape::Late) { 200 } else { 2000 };
-    let spec = Spec { shape, seed: 7, nodes: 300_000, depth, writer_changes: 20, crash_every, keys: true };
+    let spec = Spec {
+        shape,
+        seed: 7,
+        nodes: 300_000,
+        depth,
+        writer_changes: 20,
+        crash_every,
+        keys: true,
+        large_nodes: false,
+    };
     let (mut tree, mut first_ids) = (Tree::plan(spec), (1..).map(|stream: u64| stream << 32));
     for segment in &mut tree.segments {
         segment.first_ids = first_ids.by_ref().take(segment.grid.streams as usize).collect();
