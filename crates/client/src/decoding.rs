@@ -1,10 +1,10 @@
 //! Decodes a streamed reply's record batches as they arrive, side by side.
 
 use std::mem::take;
-use std::sync::{Arc, LazyLock};
+use std::sync::LazyLock;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, ready, try_join_all};
+use futures::future::{BoxFuture, ready};
 use futures::stream::FuturesOrdered;
 use futures::{FutureExt, StreamExt};
 use rootline_protocol::{Code, Error, Format, Payloads, Result, Rows, reply};
@@ -118,34 +118,8 @@ impl Decoder {
     }
 }
 
-/// The record batches of an Arrow stream that is known to be whole, but for the empty ones.
-pub(crate) async fn decode_stream(mut stream: Bytes) -> Result<Vec<Rows>> {
-    let (mut cutter, mut messages) = (Messages::default(), Vec::new());
-    while let Some(message) = cutter.next(&mut stream)? {
-        messages.extend(message);
-    }
-    let [schema, batches @ .., end] = &messages[..] else {
-        return Err(unreadable("the stream is cut short"));
-    };
-    let decode = |batch: &Bytes| {
-        let chunks = [schema, batch, end].map(Bytes::clone);
-        aside(batch.len(), || reply::decode_chunks(Format::Arrow, chunks))
-    };
-    let mut parts = try_join_all(Vec::from_iter(batches.iter().map(decode))).await?;
-    parts.retain(|rows| !rows.is_empty());
-    Ok(parts)
-}
-
-/// An Arrow stream with a record batch for each part.
-pub(crate) async fn encode_stream(parts: Vec<Arc<Rows>>) -> Result<Vec<Bytes>> {
-    let encode =
-        |rows: Arc<Rows>| aside(rows.memory_bytes(), move || Ok(reply::encode_part(Format::Arrow, &rows)));
-    let batches = try_join_all(Vec::from_iter(parts.into_iter().map(encode))).await?;
-    Ok([vec![reply::opening(Format::Arrow)], batches, vec![reply::closing(Format::Arrow)]].concat())
-}
-
 /// Begins at once.
-fn aside<T: Send + 'static>(
+pub(crate) fn aside<T: Send + 'static>(
     bytes: usize,
     decode: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> BoxFuture<'static, Result<T>> {

@@ -60,6 +60,11 @@ pub fn pack_part(format: Format, rows: &Rows) -> Bytes {
     }
 }
 
+/// A part in Arrow that is not compressed, for a file that is read more often than it is written.
+pub fn plain_arrow_part(rows: &Rows) -> Bytes {
+    arrow::write_plain_part(rows).into()
+}
+
 pub fn decode_arrow_part(part: Bytes) -> Result<Rows> {
     let mut nodes = Collector::new(Side::Reply);
     arrow::Reader::read_part(part, &mut nodes)?;

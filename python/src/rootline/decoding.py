@@ -63,6 +63,20 @@ def decode(read_into: ReadInto, schema: pa.Schema = NODE_SCHEMA, start: bytes | 
     )
 
 
+def decode_in_place(stream: bytes) -> pa.Table:
+    """A whole stream of a path. The table uses its bytes where they are not compressed."""
+    length, content = PREFIX_BYTES + _number(stream, 4, 4), pa.py_buffer(stream)
+    _check_end(stream[-PREFIX_BYTES:])
+    try:
+        schema = pa.ipc.read_schema(pa.py_buffer(_loosened(stream[:length])))
+        messages = pa.ipc.MessageReader.open_stream(content.slice(length))
+        return pa.Table.from_batches(
+            [pa.ipc.read_record_batch(each, schema) for each in messages], NODE_SCHEMA
+        )
+    except (pa.ArrowException, OSError, ValueError) as cause:
+        raise IncompleteReply(f"cannot be decoded: {cause}") from cause
+
+
 def read_start(read_into: ReadInto) -> bytes:
     """The whole stream, if that is shorter than `SHORT_BYTES`."""
     return _read(read_into, SHORT_BYTES)

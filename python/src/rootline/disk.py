@@ -25,10 +25,9 @@ from weakref import WeakValueDictionary
 import pyarrow as pa
 
 from rootline.bell import sleep
-from rootline.decoding import END_MARKER, MOST_THREADS, SENT_SCHEMA, decode
+from rootline.decoding import SENT_SCHEMA, decode_in_place
 from rootline.errors import BadRequest, IncompleteReply
 from rootline.host import os, time
-from rootline.parallel import map_on_threads
 
 with suppress(ImportError):  # On Windows, which has no such cache.
     import fcntl
@@ -183,7 +182,7 @@ class DiskCache:
             content = os.pread(file.fileno(), min(about.st_size, self.most_bytes), 0)
             if entry != entry.checked(crc := zlib.crc32(content)):
                 raise OSError("damaged")
-            nodes = decode(io.BytesIO(content).readinto)
+            nodes = decode_in_place(content)
         except (OSError, IncompleteReply):
             self.remove(entry.name)
             return None
@@ -279,15 +278,13 @@ def _is_locked(file: io.FileIO) -> bool:
     return False
 
 
-def encode(nodes: pa.Table) -> bytes:
-    """On several cores, and in batches of one size, since a path's end comes in many small ones."""
-    schema, rows = SENT_SCHEMA.serialize(), max(1, len(nodes) * BATCH_BYTES // nodes.nbytes)
-    options = pa.ipc.IpcWriteOptions(compression="zstd", use_threads=False)
+def encode(nodes: pa.Table) -> memoryview:
+    """In batches of one size, since a path's end comes in many small ones.
 
-    def batch(start: int) -> memoryview:
-        with pa.ipc.new_stream(stream := pa.BufferOutputStream(), SENT_SCHEMA, options=options) as writer:
+    It is not compressed, since expanding it would take most of a query's CPU.
+    """
+    rows = max(1, len(nodes) * BATCH_BYTES // nodes.nbytes)
+    with pa.ipc.new_stream(stream := pa.BufferOutputStream(), SENT_SCHEMA) as writer:
+        for start in range(0, len(nodes), rows):
             writer.write_table(nodes.slice(start, rows).combine_chunks().cast(SENT_SCHEMA))
-        return memoryview(stream.getvalue())[schema.size : -len(END_MARKER)]
-
-    batches = map_on_threads(batch, range(0, len(nodes), rows), min(pa.cpu_count(), MOST_THREADS))
-    return b"".join([memoryview(schema), *batches, END_MARKER])
+    return memoryview(stream.getvalue())

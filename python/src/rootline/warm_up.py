@@ -10,7 +10,7 @@ import pyarrow as pa
 
 from rootline import forest, tables
 from rootline.batch import Batch
-from rootline.decoding import SENT_FOREST_SCHEMA, decode
+from rootline.decoding import SENT_FOREST_SCHEMA, decode, decode_in_place
 from rootline.disk import Sort, encode
 from rootline.held import HeldPaths, Offer
 from rootline.path import PathQuery, narrowing
@@ -34,7 +34,7 @@ def _read(sent: pa.Table) -> None:
     for matching_only in (False, True):
         PathQuery(1, {}, matching_only, None, None, None).flaw(path, 2, 2)
     forest.warm_up(sent, narrowing(False, None, None, None, "all"))
-    encode(path)
+    decode_in_place(bytes(encode(path)))
     offer = Offer(Sort.of([], "", "", True), [], None)
     tables.events(HeldPaths(1).join(offer, None, None, None, path), text=True)
     tables.kinds_not_in(path, ["kind"])

@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File, Metadata};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
@@ -184,27 +184,32 @@ impl DiskCache {
         Ok(offered.entry(path).or_insert_with(|| Arc::downgrade(&file)).upgrade().unwrap_or(file))
     }
 
-    /// Marks it as used, and names it by its `renewed` tag. A damaged one is deleted.
-    pub(super) fn read(&self, entry: &mut Entry, file: &File, renewed: PathTag) -> io::Result<Bytes> {
-        let (path, mut bytes, mut content) =
-            (self.folder.join(entry.name()), Vec::new(), crc32fast::Hasher::new());
-        let length = file.metadata().and_then(|about| require_own(&about).map(|()| about.len()));
-        let read = length.and_then(|length| {
-            bytes = vec![0; length.min(self.most_bytes) as usize];
-            file.read_exact_at(&mut bytes, 0)
-        });
-        content.update(&bytes);
-        let with_tag = |tag| Entry::new(entry.sort.clone(), entry.family, tag, content.clone());
-        if read.is_err() || with_tag(entry.tag).check != entry.check {
+    /// Of a file that may be read.
+    pub(super) fn length_of(&self, file: &File) -> io::Result<u64> {
+        let about = file.metadata()?;
+        require_own(&about).map(|()| about.len().min(self.most_bytes))
+    }
+
+    /// Marks it as used, and names it by its `renewed` tag. It is deleted unless it was read, and its `content` has the right sum.
+    pub(super) fn confirm(
+        &self,
+        entry: &mut Entry,
+        file: &File,
+        content: Option<crc32fast::Hasher>,
+        renewed: PathTag,
+    ) -> io::Result<()> {
+        let path = self.folder.join(entry.name());
+        let with_tag = |tag| Some(Entry::new(entry.sort.clone(), entry.family, tag, content.clone()?));
+        let is_sound = with_tag(entry.tag).is_some_and(|read| read.check == entry.check);
+        let Some(renewed) = with_tag(renewed).filter(|_| is_sound) else {
             self.remove(entry);
             return Err(io::ErrorKind::InvalidData.into());
-        }
+        };
         _ = file.set_modified(SystemTime::now());
-        let renewed = with_tag(renewed);
         if renewed.tag != entry.tag && fs::rename(path, self.folder.join(renewed.name())).is_ok() {
             *entry = renewed;
         }
-        Ok(bytes.into())
+        Ok(())
     }
 
     pub(super) fn write(&self, sort: &Sort, family: u64, tag: PathTag, chunks: &[Bytes]) -> io::Result<()> {
@@ -292,8 +297,8 @@ fn queries_at_once_share_the_open_files() {
         (Sort::new("", "t", &Default::default()), PathTag { leaf: 1, commit: 0, end: 0, epoch: 0 });
     disk.list(&sort).unwrap();
     disk.write(&sort, 1, tag, &["nodes".into()]).unwrap();
-    let mut entry = disk.list(&sort).unwrap().remove(0);
+    let entry = disk.list(&sort).unwrap().remove(0);
     let files = [(); 2].map(|()| disk.open(&entry).unwrap());
     assert!(Arc::ptr_eq(&files[0], &files[1]));
-    files.iter().for_each(|file| assert_eq!(disk.read(&mut entry, file, tag).unwrap(), "nodes"));
+    assert_eq!(io::read_to_string(&*files[1]).unwrap(), "nodes");
 }

@@ -7,6 +7,7 @@
 //! Paths are held in memory, and behind that on `disk`. One that shares most of its nodes with a held path belongs to
 //! that path's **family**, which is named after its first leaf. Only one place offers a family.
 
+mod content;
 mod disk;
 mod stored;
 

@@ -6,19 +6,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rootline_protocol::held::{Continued, PathTag};
-use rootline_protocol::{Rows, limits};
+use rootline_protocol::limits;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep};
 
 use super::disk::{DiskCache, Entry, PATHS_OF_A_SORT, Sort};
-use super::{FIRST_WAIT, Held, Parts, bytes_of};
-use crate::decoding::{decode_stream, encode_stream};
+use super::{FIRST_WAIT, Held, Parts, bytes_of, content};
 
 /// Paths of other filters that are offered for their keys.
 const OFFERED_FOR_KEYS: usize = 2;
 const GLANCE: Duration = Duration::from_millis(10);
-/// A record batch of a file has about so many bytes, decoded, or is one part of a reply.
-const BATCH_BYTES: usize = 512 << 10;
 /// Arrow could not hold a larger part.
 const LARGEST_PATH_BYTES: u64 = 1 << 30;
 
@@ -80,9 +77,17 @@ impl Stored {
     pub async fn load(&mut self, Continued { tag, renewed, .. }: Continued) -> Option<Held> {
         let place = self.offered.iter().position(|(entry, _)| entry.tag == tag)?;
         let (mut entry, file) = self.offered.swap_remove(place);
-        let (bytes, entry) =
-            self.on_disk(move |disk, _| Ok((disk.read(&mut entry, &file, renewed)?, entry))).await?;
-        let parts = Parts::from_iter(decode_stream(bytes).await.ok()?.into_iter().map(Arc::new));
+        let read = async {
+            let opened = file.clone();
+            let messages =
+                self.on_disk(move |disk, _| content::find_messages(&opened, disk.length_of(&opened)?));
+            content::decode(&file, messages.await?).await
+        };
+        let (parts, sum) = read.await.unzip();
+        let entry = self
+            .on_disk(move |disk, _| disk.confirm(&mut entry, &file, sum, renewed).map(|()| entry))
+            .await?;
+        let parts = parts?;
         let held =
             Held { sort: entry.sort.clone(), tag, family: entry.family, bytes: bytes_of(&parts), parts };
         self.loaded = Some(entry);
@@ -91,13 +96,12 @@ impl Stored {
 
     /// If it `replaces` the family's other path that was loaded, that goes.
     pub async fn keep(&self, tag: PathTag, family: u64, path: &Parts, replaces: bool) -> Option<()> {
-        (bytes_of(path) as u64 <= self.disk.most_bytes.saturating_mul(4).min(LARGEST_PATH_BYTES))
-            .then_some(())?;
+        (bytes_of(path) as u64 <= self.disk.most_bytes.min(LARGEST_PATH_BYTES)).then_some(())?;
         let _lock = match self.first_lock {
             Some(_) => None,
             None => Some(self.on_disk(DiskCache::claim_writing).await?),
         };
-        let chunks = encode_stream(in_batches(path)).await.ok()?;
+        let chunks = content::encode(path).await?;
         let replaced = self.loaded.clone().filter(|loaded| replaces && loaded.tag != tag);
         self.on_disk(move |disk, sort| {
             disk.write(sort, family, tag, &chunks)?;
@@ -114,18 +118,4 @@ impl Stored {
         let (disk, sort) = (self.disk.clone(), self.sort.clone());
         spawn_blocking(move || work(&disk, &sort)).await.ok()?.ok()
     }
-}
-
-/// A path's end comes in many small parts, which would pile up in a path that is extended often.
-fn in_batches(path: &Parts) -> Parts {
-    let (mut batches, mut small) = (Parts::new(), Rows::default());
-    for part in path {
-        let is_large = part.memory_bytes() >= BATCH_BYTES / 2;
-        if !small.is_empty() && (is_large || small.memory_bytes() >= BATCH_BYTES) {
-            batches.push(std::mem::take(&mut small).into());
-        }
-        if is_large { batches.push(part.clone()) } else { small.extend_from(part, 0..part.len()) }
-    }
-    batches.extend((!small.is_empty()).then(|| small.into()));
-    batches
 }

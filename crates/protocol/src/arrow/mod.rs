@@ -21,7 +21,7 @@ pub(crate) use frames::{END_MARKER, message_length};
 pub(crate) use read::Reader;
 pub(crate) use sizes::declared_size;
 pub use splice::{Columns, Group};
-pub(crate) use write::{forest_opening, reply_opening, write_batch, write_part};
+pub(crate) use write::{forest_opening, reply_opening, write_batch, write_part, write_plain_part};
 
 use crate::Error;
 use crate::error::bad_request;

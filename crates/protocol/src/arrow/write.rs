@@ -66,6 +66,10 @@ pub(crate) fn write_part(rows: &Rows) -> Vec<u8> {
     compressed_message(&rows.to_record_batch())
 }
 
+pub(crate) fn write_plain_part(rows: &Rows) -> Vec<u8> {
+    write_between(&[], &rows.to_record_batch(), &PLAIN, &[])
+}
+
 pub(super) fn compressed_message(batch: &RecordBatch) -> Vec<u8> {
     write_between(&[], batch, &ZSTD, &[])
 }
