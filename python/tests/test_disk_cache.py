@@ -8,6 +8,7 @@ import shutil
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -283,6 +284,40 @@ def test_a_first_process_that_hangs_holds_the_next_up_only_briefly(
     with first.open() as locked:
         fcntl.flock(locked, fcntl.LOCK_EX)
         assert len(read(proxy.url, tree.name, trunk[-1])) == TRUNK
+
+
+@either
+def test_a_first_process_whose_path_keeps_arriving_is_waited_for(
+    read: Read, tree: Tree, trunk: list[int], proxy: Proxy, sent: list[Sent], folder: Path
+) -> None:
+    read(proxy.url, tree.name, trunk[-2])
+    (first,), (path,) = folder.glob("*.first"), paths_in(folder)
+    arriving = path.rename(folder / "arriving")
+    sent.clear()
+    with first.open() as locked, ThreadPoolExecutor() as pool:
+        fcntl.flock(locked, fcntl.LOCK_EX)
+        nodes = pool.submit(read, proxy.url, tree.name, trunk[-1])
+        for _ in range(40):
+            first.touch()
+            time.sleep(0.1)
+        arriving.rename(path)
+        fcntl.flock(locked, fcntl.LOCK_UN)
+        assert len(nodes.result()) == TRUNK
+    assert [each.rows for each in sent] == [2]
+
+
+@either
+def test_the_first_process_shows_that_its_path_is_arriving(
+    read: Read, tree: Tree, trunk: list[int], proxy: Proxy, folder: Path
+) -> None:
+    def age(call: Call) -> Answer:
+        for first in folder.glob("*.first") if "/path" in call.target else ():
+            os.utime(first, (0, 0))
+        return call.forward()
+
+    proxy.rule = age
+    read(proxy.url, tree.name, trunk[-1])
+    assert [first.stat().st_mtime > 0 for first in folder.glob("*.first")] == [True]
 
 
 @either

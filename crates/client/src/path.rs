@@ -99,6 +99,7 @@ impl Client {
             let (mut reply, mut parts) = (reply, Parts::new());
             let keep = |rows: Rows| {
                 parts.push(rows.into());
+                offer.inspect(|offer| offer.note_progress());
                 Ok(())
             };
             read_rows(&mut reply, Cores::All, keep).await?;

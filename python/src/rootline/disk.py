@@ -41,6 +41,8 @@ PATHS_OF_A_SORT = 6
 #: A record batch has about so many bytes, decoded.
 BATCH_BYTES = 1 << 20
 GLANCE_S = 0.01
+#: For a first path that keeps arriving. The largest usual one takes that long at 10 Mbit/s.
+LONGEST_WAIT_S = 15.0
 
 _OURS = re.compile(r"[0-9a-f]{32}-[0-9a-f]{32}(-.*\.arrows|-.*\.part|\.first)")
 _PATH = re.compile(
@@ -133,24 +135,29 @@ class DiskCache:
         return [entry for name, _ in files if (entry := Entry.parse(name))]
 
     @contextmanager
-    def turn(self, sort: Sort, longest_wait_s: float = 0) -> Iterator[bool]:
+    def turn(self, sort: Sort, patience_s: float = 0) -> Iterator[bool]:
         """Says whether this process holds the sort's lock.
 
         With a time to wait, it takes the lock only if nobody has asked for the sort lately, and otherwise
-        waits for whoever has it.
+        waits for whoever has it, until that has stood still for so long.
         """
-        deadline, is_mine = time.monotonic() + longest_wait_s, False
+        is_mine = False
         with ExitStack() as held:
             with suppress(OSError):
                 is_first = self._claim_first(sort, held)
                 if not is_first:
                     file = held.enter_context(self._open(_first_of(sort)))
-                    while time.monotonic() < deadline and _is_locked(file):
-                        sleep(GLANCE_S)
-                    if not longest_wait_s:
+                    if patience_s:
+                        _wait_for(file, patience_s)
+                    else:
                         _lock(file, held)
-                is_mine = is_first or not longest_wait_s
+                is_mine = is_first or not patience_s
             yield is_mine
+
+    def note_progress(self, sort: Sort) -> None:
+        """Tells those who wait for this first path that it is arriving."""
+        with suppress(OSError):
+            os.utime(self.folder / _first_of(sort))
 
     def _claim_first(self, sort: Sort, held: ExitStack) -> bool:
         """The file is locked before it has its name, so that nobody finds it free."""
@@ -267,6 +274,15 @@ def _new_part(sort: Sort) -> str:
 def _lock(file: io.FileIO, held: ExitStack) -> None:
     fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
     held.callback(fcntl.flock, file, fcntl.LOCK_UN)  # A forked child would keep it.
+
+
+def _wait_for(lock: io.FileIO, patience_s: float) -> None:
+    began = moved = time.monotonic()
+    seen = None
+    while time.monotonic() < min(moved + patience_s, began + LONGEST_WAIT_S) and _is_locked(lock):
+        sleep(GLANCE_S)
+        if (modified := os.fstat(lock.fileno()).st_mtime_ns) != seen:
+            moved, seen = time.monotonic(), modified
 
 
 def _is_locked(file: io.FileIO) -> bool:

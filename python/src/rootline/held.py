@@ -34,7 +34,7 @@ REST_AFTER_WRITING = 20
 LISTING_S = 1.0
 #: A path's end comes in many small record batches, which would pile up in a path that is extended often.
 JOINED_BYTES = 2 << 20
-#: How long the first path of a sort may hold up others, which probably share most of it.
+#: How long the first path of a sort may stand still and hold up others, which probably share most of it.
 FIRST_WAIT_S = 2.0
 REMEMBERED_SORTS = 1024
 #: After so many unrelated paths in a row none is offered, since the server would only lose time on them.
@@ -151,6 +151,10 @@ class HeldPaths:
             if until is mine:
                 self._first_until[sort] = 0
                 self._bell.ring()
+
+    def note_progress(self, offer: Offer) -> None:
+        if offer.has_lock and self._disk:
+            self._disk.note_progress(offer.sort)
 
     def load(self, offer: Offer, continued: Continued) -> Held | None:
         """`None` if its file is gone or damaged."""

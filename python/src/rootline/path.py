@@ -1,7 +1,8 @@
 """A path query, and the check that its reply is whole."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, replace
+from functools import partial
 from typing import Literal, NamedTuple, get_args
 
 import pyarrow as pa
@@ -67,7 +68,8 @@ class PathQuery:
         ):
             return tables.with_summary(*self._ask(transport, tree_path)[:2])
         with held.offer(self._sort(transport, tree_path)) as offer:
-            rest, summary, tag, continued = self._ask(transport, tree_path, offer.paths)
+            moved = partial(held.note_progress, offer) if offer.has_lock else None
+            rest, summary, tag, continued = self._ask(transport, tree_path, offer.paths, moved)
             base, family = None, self.leaf
             if continued:
                 base = held.load(offer, continued)
@@ -99,12 +101,18 @@ class PathQuery:
         tree, text = tree_path.rpartition("/")[2], Request("GET", "", query).target()[1:]
         return Sort.of(transport.urls, tree, text, self.keys == "all" and not self.matching_only)
 
-    def _ask(self, transport: Transport, tree_path: str, offered: Sequence[Held | Entry] = ()) -> Fetched:
+    def _ask(
+        self,
+        transport: Transport,
+        tree_path: str,
+        offered: Sequence[Held | Entry] = (),
+        moved: Callable[[], None] | None = None,
+    ) -> Fetched:
         headers = {"Accept": ARROW}
         if offered:
             headers["Rootline-Held-Tags"] = ",".join(path.tag for path in offered)
         request = Request("GET", f"{tree_path}/nodes/{self.leaf}/path", self._parameters(), headers)
-        return transport.call(request, lambda reply: self._read(reply, offered))
+        return transport.call(request, lambda reply: self._read(reply, offered, moved))
 
     def _with_events(
         self, keyed: pa.Table, transport: Transport, tree_path: str, tag: str | None
@@ -119,7 +127,14 @@ class PathQuery:
         is_same = tag and events.tag == tag and events.nodes["id"].equals(keyed["id"])
         return events.nodes.set_column(2, "key", keyed["key"]) if is_same else None
 
-    def _read(self, reply: Reply, offered: Sequence[Held | Entry]) -> Fetched:
+    def _read(
+        self, reply: Reply, offered: Sequence[Held | Entry], moved: Callable[[], None] | None
+    ) -> Fetched:
+        def read_into(view: memoryview) -> int:
+            if moved:
+                moved()
+            return reply.read_into(view)
+
         try:
             rows, nodes, *cost = (
                 int(reply.headers[f"Rootline-{name}"])
@@ -131,7 +146,7 @@ class PathQuery:
         except (KeyError, ValueError) as cause:
             raise UnexpectedReply(f"{reply.url} sent a path without Rootline's headers ({cause})") from None
         try:
-            table = decode(reply.read_into)
+            table = decode(read_into)
         except IncompleteReply as error:
             raise IncompleteReply(f"the path from {reply.url} {error}") from error.__cause__
         continued = _continued(reply, offered, table)

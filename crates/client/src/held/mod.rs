@@ -34,7 +34,7 @@ const WORTH_HOLDING_BYTES: usize = 256 << 10;
 const WORTH_WRITING_SHARE: usize = 64;
 /// After a write, a client writes only the first paths of sorts for so many times as long.
 const REST_AFTER_WRITING: u32 = 20;
-/// How long the first path of a sort may hold up others, which probably share most of it.
+/// How long the first path of a sort may stand still and hold up others, which probably share most of it.
 const FIRST_WAIT: Duration = Duration::from_secs(2);
 const REMEMBERED_SORTS: usize = 1024;
 /// After so many unrelated paths in a row none is offered, since the server would only lose time on them.
@@ -171,6 +171,10 @@ impl Offer<'_> {
     pub fn tags(&self) -> Vec<PathTag> {
         let stored = self.stored.iter().flat_map(|stored| &stored.offered).map(|(entry, _)| entry.tag);
         self.paths.iter().map(|path| path.tag).chain(stored).collect()
+    }
+
+    pub fn note_progress(&self) {
+        self.stored.iter().for_each(Stored::note_progress);
     }
 
     /// Whether `rest` continues an offered path, as far as that shows without reading one.

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use rootline_protocol::held::{Continued, PathTag};
 use rootline_protocol::limits;
@@ -16,6 +16,8 @@ use super::{FIRST_WAIT, Held, Parts, bytes_of, content};
 /// Paths of other filters that are offered for their keys.
 const OFFERED_FOR_KEYS: usize = 2;
 const GLANCE: Duration = Duration::from_millis(10);
+/// For a first path that keeps arriving. The largest usual one takes that long at 10 Mbit/s.
+const LONGEST_WAIT: Duration = Duration::from_secs(15);
 /// Arrow could not hold a larger part.
 const LARGEST_PATH_BYTES: u64 = 1 << 30;
 
@@ -46,12 +48,7 @@ impl Stored {
             match stored.on_disk(DiskCache::claim_first).await {
                 Some(Ok(lock)) => stored.first_lock = Some(lock),
                 Some(Err(theirs)) => {
-                    let began = Instant::now();
-                    while matches!(theirs.try_lock_shared(), Err(std::fs::TryLockError::WouldBlock))
-                        && began.elapsed() < FIRST_WAIT
-                    {
-                        sleep(GLANCE).await;
-                    }
+                    wait_for(&theirs).await;
                     entries = stored.on_disk(DiskCache::list).await?;
                 }
                 None => {}
@@ -71,6 +68,11 @@ impl Stored {
             Ok(own.into_iter().filter_map(|entry| disk.open(&entry).ok().map(|file| (entry, file))).collect())
         };
         Some(Stored { offered: stored.on_disk(open).await?, ..stored })
+    }
+
+    /// Tells those who wait for this first path that it is arriving.
+    pub fn note_progress(&self) {
+        self.first_lock.iter().for_each(|lock| _ = lock.set_modified(SystemTime::now()));
     }
 
     /// The path that the server has confirmed, which may be of another sort. It keeps the tag under which it was offered.
@@ -117,5 +119,20 @@ impl Stored {
     ) -> Option<T> {
         let (disk, sort) = (self.disk.clone(), self.sort.clone());
         spawn_blocking(move || work(&disk, &sort)).await.ok()?.ok()
+    }
+}
+
+/// Waits for the process that fetches a first path, unless that stands still. If all gave up on a slow link, each would fetch it.
+async fn wait_for(lock: &File) {
+    let (began, mut moved, mut seen) = (Instant::now(), Instant::now(), None);
+    while matches!(lock.try_lock_shared(), Err(std::fs::TryLockError::WouldBlock))
+        && moved.elapsed() < FIRST_WAIT
+        && began.elapsed() < LONGEST_WAIT
+    {
+        sleep(GLANCE).await;
+        let modified = lock.metadata().and_then(|about| about.modified()).ok();
+        if std::mem::replace(&mut seen, modified) != modified {
+            moved = Instant::now();
+        }
     }
 }
