@@ -10,18 +10,18 @@ use std::sync::Arc;
 use rootline_protocol::compression::{compress, decompress};
 
 /// A merge holds one block of each run.
-const BLOCK_BYTES: usize = 64 << 10;
+pub const BLOCK_BYTES: usize = 64 << 10;
 
 pub const DAMAGED: &str = "a temporary file is damaged";
 
 pub struct BlockWriter {
-    pub file: File,
+    pub file: Arc<File>,
     block: Vec<u8>,
 }
 
 impl BlockWriter {
     pub fn new() -> io::Result<BlockWriter> {
-        Ok(BlockWriter { file: tempfile::tempfile()?, block: Vec::new() })
+        Ok(BlockWriter { file: tempfile::tempfile()?.into(), block: Vec::new() })
     }
 
     pub fn write(&mut self, mut bytes: &[u8]) -> io::Result<()> {

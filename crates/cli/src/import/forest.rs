@@ -1,28 +1,27 @@
 //! Gathers rows into nodes, and finds each node's parent.
 
 use std::mem::replace;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use anyhow::{Context, Result, bail, ensure};
 use rootline_protocol::{NodeId, Payloads, limits};
 use tokio::runtime::Handle;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::gathered::Gathered;
+use super::gathering::{GatheredSpan, Gathering, SPAN_SHIFT};
 use super::options::Roots;
 use super::order::{Fault, NONE};
-use super::source::Row;
+use super::sorter::Sorter;
 use super::spelling::{is_null_word, whole_float};
-use super::spill::{DAMAGED, Records, Sorter, Spool};
-use super::{Lookup, Memory, Options, Progress};
+use super::spill::{DAMAGED, Records, Span, Spool};
+use super::{Lookup, Options, Progress};
 use crate::births::{DRAWN_IDS, Name, TreeName};
+use crate::output::Threads;
 
-/// The buffers have room for a node up to this size. A larger one is copied this often on its way.
-const SMALL_NODE_BYTES: usize = 4 << 20;
-const NODE_COPIES: u64 = 6;
 /// What stands between the names in a cell with several parents.
 const PARENT_SEPARATORS: [char; 4] = [' ', ',', ';', '|'];
 /// In a child's record, marks a parent that came from a list.
-const FROM_LIST: &str = "list";
+pub const FROM_LIST: &str = "list";
 /// There, stands for a name that was cut from a cell which may be one name.
 const IN_DOUBT: &str = "";
 
@@ -41,8 +40,10 @@ pub struct Nodes {
     is_export: bool,
     /// From name to payload.
     payloads: Records,
-    /// The same for the roots that have no row, which are numbered last.
-    unlisted: Option<Records>,
+    /// One for each thread, with the number of its first node.
+    spans: Vec<(u32, Span)>,
+    /// The payloads of the roots that have no row, which are numbered last.
+    unlisted: Option<(u32, Records)>,
     place: &'static str,
 }
 
@@ -67,73 +68,50 @@ impl Nodes {
             ids,
             is_export: true,
             payloads,
+            spans: vec![(0, Span::default())],
             unlisted: None,
             births: Vec::new(),
             place: "node",
         }
     }
 
-    /// Also gives the children: from parent's name and child number to the child's place in the file.
-    pub fn gather(
-        rows: Records,
-        place: &'static str,
-        options: &Options,
-        memory: Memory,
-        progress: &Progress,
-    ) -> Result<(Nodes, Sorter)> {
-        let (mut rows, mut payloads, mut children) = (rows.read()?, Spool::new()?, Sorter::new());
-        let (mut count, mut ids, mut births, mut current) = (0u32, Vec::new(), Vec::new(), None::<Gathered>);
-        let (mut largest, mut checked_bytes, mut events, mut is_export) = (0, SMALL_NODE_BYTES, 0, false);
-        loop {
-            let next = rows.take()?.map(|(key, row)| (unnumbered(key), row));
-            if let Some(mut node) =
-                current.take_if(|node| next.is_none_or(|((key, _), _)| key[2..] != *node.name.as_bytes()))
-            {
-                ensure!(u64::from(count) < limits::STREAM_IDS, "it has over {} nodes", limits::STREAM_IDS);
-                let payload = node.payload().with_context(|| format!("{place} {}", node.place))?;
-                events += payload.get(0).raw_events().count() as u64;
-                largest = largest.max(payload.bytes_of(0..1).len());
-                payloads.push(unnumbered(&numbered(&node.name, 0)).0, payload.bytes_of(0..1))?;
-                if !node.parent.is_empty() {
-                    let origin = if node.has_parent_list { FROM_LIST } else { "" };
-                    children.push(
-                        &numbered(&node.parent, count.into()),
-                        &[&node.place.to_be_bytes(), origin.as_bytes()].concat(),
-                    )?;
-                }
-                ids.extend(is_export.then(|| id_of(&node.name)));
-                if node.birth.is_some() {
-                    births.resize(count as usize, None);
-                    births.push(node.birth);
-                }
-                count += 1;
+    /// Also gives the children of [`GatheredSpan`].
+    pub fn gather(gathering: Gathering<'_>) -> Result<(Nodes, Records)> {
+        let Gathering { rows, place, memory, .. } = gathering;
+        let spans = Vec::from_iter((0..).zip(rows.records.spans(memory.threads(), |key| unnumbered(key).0)));
+        let gathered = Threads(spans.len()).each(&spans, |(number, span)| gathering.gather(*number, span))?;
+        let count = gathered.iter().map(|span| span.tally.count).sum::<u64>();
+        ensure!(count <= limits::STREAM_IDS, "it has over {} nodes", limits::STREAM_IDS);
+        let first = gathered.iter().map(|span| &span.tally).find(|tally| tally.count > 0);
+        let has_ids = first.is_none_or(|tally| tally.begins_with_export);
+        let (mut payloads, mut children) = (Vec::new(), Vec::new());
+        let mut nodes = Nodes {
+            is_export: rows.has_export,
+            spans: Vec::new(),
+            place,
+            ..Nodes::numbered(Vec::new(), 0, Records::from_iter([]))
+        };
+        for (GatheredSpan { tally, payloads: own, children: theirs }, (_, span)) in
+            gathered.into_iter().zip(spans)
+        {
+            nodes.spans.push((nodes.count, span));
+            if has_ids {
+                nodes.ids.reserve_exact(count as usize - nodes.ids.len());
+                nodes.ids.extend(tally.ids);
             }
-            let Some(((_, number), encoded)) = next else { break };
-            let row = postcard::from_bytes::<Row<'_>>(encoded)?;
-            is_export |= row.is_export;
-            let node = current.get_or_insert_with(|| Gathered::new(&row));
-            node.add(&row, number, encoded, place, options)
-                .with_context(|| format!("{place} {}", row.place))?;
-            if node.event_bytes > checked_bytes {
-                checked_bytes = 2 * node.event_bytes.min(limits::BATCH_BYTES / 2);
-                let fits = memory.check(NODE_COPIES * checked_bytes as u64, "a node of this size");
-                fits.with_context(|| format!("{place} {}", row.place))?;
+            if !tally.births.is_empty() {
+                // An edge list was joined to the export.
+                ensure!(has_ids, "it has both an export and an edge list; import them one after the other");
+                nodes.births.reserve_exact(count as usize - nodes.births.len());
+                nodes.births.resize(nodes.count as usize, None);
+                nodes.births.extend(tally.births);
             }
-            progress.step();
+            nodes.count += tally.count as u32;
+            (nodes.events, nodes.largest) = (nodes.events + tally.events, nodes.largest.max(tally.largest));
+            payloads.push(own);
+            children.push(theirs);
         }
-        let payloads = payloads.finish()?;
-        if ids.len() < count as usize {
-            // An edge list was joined to the export.
-            ensure!(
-                births.is_empty(),
-                "it has both an export and an edge list; import them one after the other"
-            );
-            ids.clear();
-        }
-        Ok((
-            Nodes { count, events, largest, ids, is_export, payloads, unlisted: None, births, place },
-            children,
-        ))
+        Ok((Nodes { payloads: payloads.into_iter().collect(), ..nodes }, children.into_iter().collect()))
     }
 
     /// The tree of their ids.
@@ -166,7 +144,7 @@ impl Nodes {
     /// `NA` may be keys.
     pub fn link(
         &mut self,
-        children: Sorter,
+        children: Records,
         tree: Option<&Lookup>,
         options: &Options,
         progress: &Progress,
@@ -175,7 +153,8 @@ impl Nodes {
         let mut links = Links { parents: vec![NONE; self.count as usize], ..Links::default() };
         let (mut respelled, mut longer_names, mut further_names) =
             (Sorter::new(), Sorter::new(), Sorter::new());
-        self.find_parents(children, &mut links, outside, |cell, child, place, origin| {
+        let in_span = |child: u64| self.spans[(child >> SPAN_SHIFT) as usize].0 + child as u32;
+        self.find_parents(children, in_span, &mut links, outside, |cell, child, place, origin| {
             let written = if origin == FROM_LIST { cell } else { first_name(cell, options) };
             let is_cut = written != cell;
             let is_in_doubt = is_cut && may_be_one_name(cell);
@@ -199,7 +178,7 @@ impl Nodes {
                 .push(&numbered(&parent, child.into()), &[&place.to_be_bytes(), written.as_bytes()].concat())
         })?;
         let (mut orphans, mut outsiders) = (Sorter::new(), Vec::new());
-        self.find_parents(respelled, &mut links, outside, |parent, child, place, written| match &options.roots {
+        self.find_parents(respelled.finish()?, |child| child as u32, &mut links, outside, |parent, child, place, written| match &options.roots {
             Some(Roots::Parent(none)) if parent == none => Ok(()),
             Some(Roots::Unlisted) => {
                 ensure!(
@@ -270,7 +249,7 @@ impl Nodes {
     /// Adds a root for each parent of the `orphans`. Its key is as they spell it, or the plain number if they differ.
     fn add_unlisted(&mut self, orphans: Sorter, parents: &mut Vec<u32>) -> Result<()> {
         let (mut orphans, mut unlisted) = (orphans.finish()?.read()?, Spool::new()?);
-        let mut current = None::<(Vec<u8>, String)>;
+        let (first, mut current) = (self.count, None::<(Vec<u8>, String)>);
         loop {
             let next = orphans.take()?.map(|(link, written)| (unnumbered(link), written));
             if let Some((root, key)) =
@@ -297,7 +276,7 @@ impl Nodes {
             }
             parents[child as usize] = self.count;
         }
-        self.unlisted = Some(unlisted.finish()?);
+        self.unlisted = Some((first, unlisted.finish()?));
         parents.resize(self.count as usize, NONE);
         Ok(())
     }
@@ -315,14 +294,22 @@ impl Nodes {
                 name_text(name)?
             )
         };
-        for nodes in [&self.payloads].into_iter().chain(&self.unlisted) {
-            look_up(replace(&mut longer, Sorter::new()), nodes, |link, place, node| match node {
-                Some(_) => refuse(link, place, "is a node too;"),
-                None => longer.push(link, place),
-            })?;
-            look_up(replace(&mut further, Sorter::new()), nodes, |link, place, node| match node {
-                Some(_) => Ok(()),
-                None => further.push(link, place),
+        for nodes in [&self.payloads].into_iter().chain(self.unlisted.as_ref().map(|(_, roots)| roots)) {
+            let all = &(0, Span::default());
+            look_up(
+                &replace(&mut longer, Sorter::new()).finish()?,
+                nodes,
+                all,
+                |link, place, node| match node {
+                    Some(_) => refuse(link, place, "is a node too;"),
+                    None => longer.push(link, place),
+                },
+            )?;
+            look_up(&replace(&mut further, Sorter::new()).finish()?, nodes, all, |link, place, node| {
+                match node {
+                    Some(_) => Ok(()),
+                    None => further.push(link, place),
+                }
             })?;
         }
         outside.look_up(longer.finish()?, |link, place, ids| match ids {
@@ -339,21 +326,29 @@ impl Nodes {
     /// record.
     fn find_parents(
         &self,
-        children: Sorter,
+        children: Records,
+        number_of: impl Fn(u64) -> u32 + Sync,
         links: &mut Links,
         outside: Outside<'_>,
         mut missing: impl FnMut(&str, u32, u64, &str) -> Result<()>,
     ) -> Result<()> {
-        let mut without_row = Spool::new()?;
-        look_up(children, &self.payloads, |link, value, node| {
-            outside.progress.step();
-            match node {
-                Some(number) => links.parents[unnumbered(link).1 as usize] = number,
-                None => without_row.push(link, value)?,
-            }
-            Ok(())
+        let parents = Vec::from_iter(std::mem::take(&mut links.parents).into_iter().map(AtomicU32::new));
+        let progress = outside.progress;
+        let without_row = Threads(self.spans.len()).each(&self.spans, |span| {
+            let mut without_row = Spool::new()?;
+            look_up(&children, &self.payloads, span, |link, value, node| {
+                progress.step();
+                let (parent, child) = unnumbered(link);
+                match (node, number_of(child)) {
+                    (Some(number), child) => parents[child as usize].store(number, Relaxed),
+                    (None, child) => without_row.push(&numbered(name_text(parent)?, child.into()), value)?,
+                }
+                Ok(())
+            })?;
+            without_row.finish()
         })?;
-        outside.look_up(without_row.finish()?, |link, value, ids| {
+        links.parents = parents.into_iter().map(AtomicU32::into_inner).collect();
+        outside.look_up(without_row.into_iter().collect(), |link, value, ids| {
             let ((parent, child), (place, text)) = (unnumbered(link), value.split_first_chunk().context(DAMAGED)?);
             let (parent, child, place) = (name_text(parent)?, child as u32, u64::from_be_bytes(*place));
             match *ids {
@@ -371,15 +366,24 @@ impl Nodes {
         })
     }
 
-    /// Gives `visit` each payload, in the order of the nodes' numbers.
-    pub fn for_each(&self, mut visit: impl FnMut(&[u8]) -> Result<()>) -> Result<()> {
-        for records in [&self.payloads].into_iter().chain(&self.unlisted) {
-            let mut nodes = records.read()?;
+    /// Sorts the payloads by the keys that `key_of` writes for their nodes' numbers.
+    pub fn sort_by(&self, key_of: impl Fn(u32, &mut Vec<u8>) + Sync) -> Result<Records> {
+        let all = Span::default();
+        let listed = self.spans.iter().map(|(first, span)| (*first, &self.payloads, span));
+        let spans =
+            Vec::from_iter(listed.chain(self.unlisted.iter().map(|(first, roots)| (*first, roots, &all))));
+        let sorted = Threads(self.spans.len()).each(&spans, |&(mut number, records, span)| {
+            let (mut nodes, mut sorter, mut key) =
+                (records.read_span(span)?, Sorter::with(Threads(1)), Vec::new());
             while let Some((_, payload)) = nodes.take()? {
-                visit(payload)?;
+                key.clear();
+                key_of(number, &mut key);
+                sorter.push(&key, payload)?;
+                number += 1;
             }
-        }
-        Ok(())
+            sorter.finish()
+        })?;
+        Ok(sorted.into_iter().collect())
     }
 
     pub fn explain(&self, fault: Fault) -> Result<String> {
@@ -415,11 +419,12 @@ impl Nodes {
 
 /// A walk along both side by side. `visit` gets each record of `names`, and the number of the node with that name.
 fn look_up(
-    names: Sorter,
+    names: &Records,
     nodes: &Records,
+    (first, span): &(u32, Span),
     mut visit: impl FnMut(&[u8], &[u8], Option<u32>) -> Result<()>,
 ) -> Result<()> {
-    let (mut names, mut nodes, mut number) = (names.finish()?.read()?, nodes.read()?, 0);
+    let (mut names, mut nodes, mut number) = (names.read_span(span)?, nodes.read_span(span)?, *first);
     while let Some((link, value)) = names.take()? {
         let sought = unnumbered(link).0;
         while nodes.peek().is_some_and(|(name, _)| name < sought) {
@@ -498,7 +503,7 @@ fn advice_on_missing(parent: &str) -> String {
 }
 
 /// Another program may have written any text as an id.
-fn id_of(name: &str) -> NodeId {
+pub fn id_of(name: &str) -> NodeId {
     let number = name.parse().ok().filter(|&id| itoa::Buffer::new().format::<NodeId>(id) == name);
     number.unwrap_or_else(|| xxh3_64(name.as_bytes()) | DRAWN_IDS.end)
 }
@@ -508,7 +513,7 @@ pub fn numbered(key: &str, number: u64) -> Vec<u8> {
     [&(key.len() as u16).to_be_bytes(), key.as_bytes(), &number.to_be_bytes()].concat()
 }
 
-fn unnumbered(record_key: &[u8]) -> (&[u8], u64) {
+pub fn unnumbered(record_key: &[u8]) -> (&[u8], u64) {
     let (key, number) = record_key.split_last_chunk().expect("made by `numbered`");
     (key, u64::from_be_bytes(*number))
 }

@@ -4,22 +4,36 @@ use std::hint::black_box;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanBytes;
+use rlimit::Resource;
 use sysinfo::System;
+
+use crate::output::Threads;
 
 /// For the sorts, the longest row and the batches in flight.
 const BUFFER_BYTES: u64 = 192 << 20;
 /// Memory is taken in about this many pieces. The allocator may grant those, and deny their sum as one.
 const PIECES: u64 = 6;
+/// A thread usually needs 40 MB, but may meet the largest node.
+const BYTES_A_THREAD: u64 = 1 << 30;
+const MOST_THREADS: usize = 16;
 
 /// What the machine or the container has.
 #[derive(Clone, Copy)]
-pub struct Memory(u64);
+pub struct Memory(pub(super) u64);
 
 impl Memory {
     pub fn of_machine() -> Memory {
         let mut system = System::new();
         system.refresh_memory();
         Memory(system.total_memory().min(rootline_server::cgroup_memory_limit().unwrap_or(u64::MAX)))
+    }
+
+    /// Only where memory is plentiful does an import use several, since [`Memory::check`] reckons with one.
+    pub fn threads(self) -> Threads {
+        let is_free = |resource: Resource| resource.get_soft().is_ok_and(|bytes| bytes == rlimit::INFINITY);
+        let room = if is_free(Resource::AS) && is_free(Resource::DATA) { self.0 / BYTES_A_THREAD } else { 1 };
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Threads(cores.min(room as usize).clamp(1, MOST_THREADS))
     }
 
     /// `doing` takes `bytes` beside the buffers.

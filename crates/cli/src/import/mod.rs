@@ -4,6 +4,7 @@
 mod blocks;
 mod forest;
 mod gathered;
+mod gathering;
 mod memory;
 mod options;
 mod order;
@@ -11,6 +12,7 @@ mod paths;
 mod plan;
 mod progress;
 mod requoted;
+mod sorter;
 mod source;
 mod spelling;
 mod spill;

@@ -13,7 +13,8 @@ use tokio::task::block_in_place;
 use super::forest::{Links, Nodes};
 use super::order::{self, NONE};
 use super::plan::MEMORY_PER_ID;
-use super::spill::{DAMAGED, Sorter, Spool};
+use super::sorter::Sorter;
+use super::spill::{DAMAGED, Spool};
 use super::{Memory, Plan, Progress};
 use crate::births::Births;
 

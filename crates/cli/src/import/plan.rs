@@ -1,17 +1,19 @@
 //! Turns rows in any order into the nodes to send, or names what keeps them from being a forest.
 //!
 //! Keys and events pass through three sorts on disk: rows by key, which gathers each node; children by their
-//! parent's key, which finds the parents; and nodes by position. Only node numbers stay in memory.
+//! parent's key, which finds the parents; and nodes by position. Each thread takes a span of the names.
+//! Only node numbers stay in memory.
 
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use rootline_protocol::{NodeId, Payload, limits};
 
-use super::forest::{Links, Nodes, numbered};
+use super::forest::{Links, Nodes};
+use super::gathering::Gathering;
 use super::order::{self, NONE};
-use super::source::{self, Row, Rows};
-use super::spill::{Cursor, DAMAGED, Records, Sorter};
+use super::source::{self, Rows};
+use super::spill::{Cursor, DAMAGED, Records};
 use super::{Lookup, Memory, Options, Progress};
 use crate::births::{DRAWN_IDS, Name, TreeName};
 use crate::output::count;
@@ -67,23 +69,19 @@ impl Plan {
     ) -> Result<Plan> {
         memory.check(0, "an import")?;
         progress.begin("Reading", 0);
-        let (mut rows, mut row_count, mut encoded) = (Sorter::new(), 0u64, Vec::new());
-        let mut add = |row: Row<'_>| {
-            row_count += 1;
-            encoded.clear();
-            rows.push(&numbered(row.name, row_count), postcard::to_io(&row, &mut encoded)?)
-        };
-        let mut reader = Rows::new(options, memory, &mut add);
+        let mut reader = Rows::new(options, memory, memory.threads());
         let place = source::read(file, &progress.bar, &mut reader)?;
-        let has_exponents = reader.has_exponents;
+        let (has_exponents, rows) = (reader.has_exponents, reader.finish()?);
 
         let check_memory = |nodes: &Nodes| {
             let doing = format!("ordering its {}", count(nodes.count.into(), "node"));
             let each = if nodes.ids.is_empty() { MEMORY_PER_NODE } else { MEMORY_PER_ID };
             memory.check(each * u64::from(nodes.count), &doing)
         };
-        progress.begin("Gathering", row_count);
-        let (mut nodes, children) = Nodes::gather(rows.finish()?, place, options, memory, progress)?;
+        progress.begin("Gathering", rows.count);
+        let (mut nodes, children) =
+            Nodes::gather(Gathering { rows: &rows, place, options, memory, progress })?;
+        drop(rows);
         check_memory(&nodes)?;
         nodes.refuse_shared_births()?;
         progress.begin("Linking", nodes.count.into());
@@ -108,19 +106,14 @@ impl Plan {
         progress.begin("Ordering", nodes.count.into());
         let Links { parents, mut saved_parents, outside } = links;
         saved_parents.sort_unstable();
-        let mut saved_parents = saved_parents.into_iter().peekable();
-        let (mut placed, mut node, mut link) = (Sorter::new(), 0, Vec::new());
-        nodes.for_each(|payload| {
-            link.clear();
-            link.extend(positions[node].to_be_bytes());
-            if parents[node] != NONE {
-                link.extend(positions[parents[node] as usize].to_be_bytes());
-            } else if let Some((_, id)) = saved_parents.next_if(|&(child, _)| child as usize == node) {
-                link.extend(id.to_be_bytes());
+        let placed = nodes.sort_by(|node, link| {
+            link.extend(positions[node as usize].to_be_bytes());
+            if parents[node as usize] != NONE {
+                link.extend(positions[parents[node as usize] as usize].to_be_bytes());
+            } else if let Ok(at) = saved_parents.binary_search_by_key(&node, |&(child, _)| child) {
+                link.extend(saved_parents[at].1.to_be_bytes());
             }
-            node += 1;
             progress.step();
-            placed.push(&link, payload)
         })?;
         let mut ids = vec![0; nodes.ids.len()];
         nodes.ids.iter().zip(positions).for_each(|(&id, &position)| ids[position as usize] = id);
@@ -135,7 +128,7 @@ impl Plan {
             events: nodes.events,
             largest_node: nodes.largest,
             has_exponents: false,
-            placed: placed.finish()?,
+            placed,
         })
     }
 
@@ -191,5 +184,78 @@ impl PlanCursor {
         };
         let payload = Payload::from_bytes(payload).context(DAMAGED)?;
         Ok(Some(Planned { position: u32::from_be_bytes(*position), parent, payload }))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow_array::{ArrayRef, RecordBatch, StringArray};
+    use parquet::arrow::ArrowWriter;
+    use parquet::file::properties::WriterProperties;
+    use rand::rngs::StdRng;
+    use rand::seq::SliceRandom;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+    use crate::import::options::Roots;
+
+    const NODES: u64 = 40_000;
+
+    /// Each node has two equal rows. The groups are odd, so that some end between those.
+    fn write(columns: [&str; 2], first_id: u64, flaw: impl Fn(u64, u64) -> u64) -> tempfile::NamedTempFile {
+        let (mut random, mut nodes) = (StdRng::seed_from_u64(1), Vec::from_iter(1..NODES));
+        nodes.shuffle(&mut random);
+        let parents =
+            Vec::from_iter(nodes.iter().map(|&node| flaw(node, random.random_range(node / 2..node))));
+        let column = |cell: &dyn Fn(usize) -> String| {
+            Arc::new(StringArray::from_iter_values((0..2 * nodes.len()).map(|row| cell(row / 2)))) as ArrayRef
+        };
+        let mut all = vec![
+            (columns[0], column(&|at| (first_id + nodes[at]).to_string())),
+            (columns[1], column(&|at| (first_id + parents[at]).to_string())),
+            ("kind", column(&|_| "log".into())),
+            ("body", column(&|at| format!("{at:050}"))),
+        ];
+        all.extend((columns[0] == "id").then(|| ("depth", column(&|_| "1".into()))));
+        all.extend((columns[0] == "id").then(|| ("key", column(&|at| format!("k{at}")))));
+        let (batch, file) =
+            (RecordBatch::try_from_iter(all).unwrap(), tempfile::NamedTempFile::new().unwrap());
+        let groups = WriterProperties::builder().set_max_row_group_row_count(Some(3001)).build();
+        let mut writer = ArrowWriter::try_new(file.as_file(), batch.schema(), Some(groups)).unwrap();
+        writer.write(&batch).unwrap();
+        writer.close().unwrap();
+        file
+    }
+
+    type Content = (Vec<NodeId>, u64, Vec<(Vec<u8>, Vec<u8>)>);
+
+    fn plan(file: &Path, roots: Option<Roots>, gib: u64) -> Result<Content, String> {
+        let options = Options { roots, ..Options::default() };
+        let plan = Plan::new(file, &options, None, Memory(gib << 30), &Progress::new());
+        let plan = plan.map_err(|error| format!("{error:#}"))?;
+        let (mut cursor, mut nodes) = (plan.placed.read().unwrap(), Vec::new());
+        while let Some((link, payload)) = cursor.take().unwrap() {
+            nodes.push((link.to_vec(), payload.to_vec()));
+        }
+        Ok((plan.ids, plan.events, nodes))
+    }
+
+    #[test]
+    fn many_threads_make_the_plan_or_the_refusal_that_one_makes() {
+        for (columns, first_id) in [(["key", "parent_key"], 0), (["id", "parent"], DRAWN_IDS.start)] {
+            let sound = write(columns, first_id, |_, parent| parent);
+            let alone = plan(sound.path(), Some(Roots::Unlisted), 1).unwrap();
+            assert_eq!((alone.2.len() as u64, alone.1), (NODES, 2 * (NODES - 1)));
+            assert!(plan(sound.path(), Some(Roots::Unlisted), 16).unwrap() == alone);
+
+            let orphans =
+                write(columns, first_id, |node, parent| if node % 7001 == 0 { NODES + node } else { parent });
+            let roots = || Some(Roots::Parent(first_id.to_string()));
+            let refusal = plan(orphans.path(), roots(), 1).err().unwrap();
+            assert!(refusal.contains("is missing"), "{refusal}");
+            assert_eq!(plan(orphans.path(), roots(), 16).err(), Some(refusal));
+        }
     }
 }

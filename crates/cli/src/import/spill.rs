@@ -1,39 +1,57 @@
 //! Records, each a key and a value, kept and sorted in temporary files. The files have no name, so they vanish
-//! however the program ends.
+//! however the program ends. Sorted records can be cut into **spans** of keys, one for each thread.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::fs::File;
 use std::io::{self, Read};
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::mpsc::{SyncSender, sync_channel};
-use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 
 pub use super::blocks::DAMAGED;
-use super::blocks::{BlockReader, BlockWriter};
+use super::blocks::{BLOCK_BYTES, BlockReader, BlockWriter};
+use crate::output::Threads;
 
-/// Sorted at once. One such run fills while another is sorted and written.
-const RUN_BYTES: usize = 32 << 20;
+/// Reading can begin about this often in a run. It is a little less than whole blocks, which leaves no tiny ones.
+const MARK_BYTES: usize = 2 * BLOCK_BYTES - (4 << 10);
+/// A span has at least so many marks, or it is not worth a thread.
+const MARKS_A_SPAN: usize = 8;
+/// The cursors of all spans together hold at most so many blocks for each thread, unless one alone needs more.
+const BLOCKS_A_THREAD: usize = 2048;
 
 pub type Record<'a> = (&'a [u8], &'a [u8]);
+
+/// Records that are read in the order in which they were written.
+struct Run {
+    file: Arc<File>,
+    /// Where a block begins with a record, and that record's key. The first is the run's start.
+    marks: Vec<(u64, Box<[u8]>)>,
+    end: u64,
+}
 
 /// Keeps records in the order given.
 pub struct Spool {
     blocks: BlockWriter,
-    runs: Vec<Range<u64>>,
+    marks: Vec<(u64, Box<[u8]>)>,
+    bytes_since_mark: usize,
+    runs: Vec<Run>,
 }
 
 impl Spool {
     pub fn new() -> Result<Spool> {
-        Ok(Spool { blocks: BlockWriter::new().with_context(no_room)?, runs: Vec::new() })
+        let blocks = BlockWriter::new().with_context(no_room)?;
+        Ok(Spool { blocks, marks: Vec::new(), bytes_since_mark: 0, runs: Vec::new() })
     }
 
     pub fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
+        if self.marks.is_empty() || self.bytes_since_mark >= MARK_BYTES {
+            self.marks.push((self.blocks.end_block().with_context(no_room)?, key.into()));
+            self.bytes_since_mark = 0;
+        }
         let lengths = [key.len() as u32, value.len() as u32].map(u32::to_le_bytes);
+        self.bytes_since_mark += size_of_val(&lengths) + key.len() + value.len();
         [lengths.as_flattened(), key, value]
             .into_iter()
             .try_for_each(|bytes| self.blocks.write(bytes))
@@ -42,13 +60,12 @@ impl Spool {
 
     pub fn finish(mut self) -> Result<Records> {
         self.end_run()?;
-        Ok(Records { file: Arc::new(self.blocks.file), runs: self.runs })
+        Ok(Records(self.runs))
     }
 
-    fn end_run(&mut self) -> Result<()> {
-        let run =
-            self.runs.last().map_or(0, |last| last.end)..self.blocks.end_block().with_context(no_room)?;
-        self.runs.extend((!run.is_empty()).then_some(run));
+    pub fn end_run(&mut self) -> Result<()> {
+        let (end, marks) = (self.blocks.end_block().with_context(no_room)?, std::mem::take(&mut self.marks));
+        self.runs.extend((!marks.is_empty()).then(|| Run { file: self.blocks.file.clone(), marks, end }));
         Ok(())
     }
 }
@@ -57,93 +74,65 @@ fn no_room() -> String {
     format!("cannot sort in {}; set TMPDIR to a folder with more room", std::env::temp_dir().display())
 }
 
-/// Keeps records in the order of their keys.
-pub struct Sorter {
-    run: Run,
-    full_runs: SyncSender<Run>,
-    writer: JoinHandle<Result<Records>>,
-}
-
-#[derive(Default)]
-struct Run {
-    bytes: Vec<u8>,
-    /// Each record's [`prefix`], and where its key starts, its value starts and it ends.
-    index: Vec<(u128, [u32; 3])>,
-}
-
-impl Sorter {
-    pub fn new() -> Sorter {
-        let (full_runs, received) = sync_channel::<Run>(0);
-        let writer = thread::spawn(move || {
-            let mut spool = Spool::new()?;
-            for run in received {
-                run.write_sorted(&mut spool)?;
-                spool.end_run()?;
-            }
-            spool.finish()
-        });
-        Sorter { run: Run::default(), full_runs, writer }
-    }
-
-    pub fn push(&mut self, key: &[u8], value: &[u8]) -> Result<()> {
-        let Run { bytes, index } = &mut self.run;
-        let start = bytes.len();
-        bytes.extend_from_slice(key);
-        bytes.extend_from_slice(value);
-        index.push((prefix(key), [start, start + key.len(), bytes.len()].map(|offset| offset as u32)));
-        let is_full = bytes.len() + size_of_val(&index[..]) >= RUN_BYTES;
-        if is_full && self.full_runs.send(std::mem::take(&mut self.run)).is_err() {
-            // The writer ends early only with an error.
-            std::mem::replace(self, Sorter::new()).finish()?;
-        }
-        Ok(())
-    }
-
-    pub fn finish(self) -> Result<Records> {
-        self.full_runs.send(self.run).ok();
-        drop(self.full_runs);
-        self.writer.join().expect("the writer does not panic")
-    }
-}
-
-impl Run {
-    fn write_sorted(mut self, spool: &mut Spool) -> Result<()> {
-        let between = |start: u32, end: u32| &self.bytes[start as usize..end as usize];
-        self.index.sort_unstable_by(|(a, [a_key, a_value, _]), (b, [b_key, b_value, _])| {
-            a.cmp(b).then_with(|| between(*a_key, *a_value).cmp(between(*b_key, *b_value)))
-        });
-        self.index
-            .iter()
-            .try_for_each(|&(_, [key, value, end])| spool.push(between(key, value), between(value, end)))
-    }
-}
-
 /// A key's first bytes, which settle most comparisons without a look at the keys.
-fn prefix(key: &[u8]) -> u128 {
+pub fn prefix(key: &[u8]) -> u128 {
     let mut bytes = [0; 16];
     let length = key.len().min(16);
     bytes[..length].copy_from_slice(&key[..length]);
     u128::from_be_bytes(bytes)
 }
 
-/// What a [`Spool`] or a [`Sorter`] was given.
-pub struct Records {
-    file: Arc<File>,
-    runs: Vec<Range<u64>>,
+/// What spools or sorters were given.
+pub struct Records(Vec<Run>);
+
+/// The keys from `start` on, and before `end`.
+#[derive(Clone, Default)]
+pub struct Span {
+    start: Box<[u8]>,
+    end: Option<Box<[u8]>>,
+}
+
+impl FromIterator<Records> for Records {
+    fn from_iter<All: IntoIterator<Item = Records>>(all: All) -> Records {
+        Records(all.into_iter().flat_map(|records| records.0).collect())
+    }
 }
 
 impl Records {
     pub fn read(&self) -> io::Result<Cursor> {
-        let mut runs =
-            Vec::from_iter(self.runs.iter().map(|run| BlockReader::new(self.file.clone(), run.clone())));
-        let mut heads = BinaryHeap::new();
+        self.read_span(&Span::default())
+    }
+
+    /// Spans of about equal bytes that cover all keys, in order. Keys that begin with the same `group` stay together.
+    pub fn spans(&self, threads: Threads, group: fn(&[u8]) -> &[u8]) -> Vec<Span> {
+        let mut keys = Vec::from_iter(self.0.iter().flat_map(|run| &run.marks).map(|(_, key)| group(key)));
+        keys.sort_unstable();
+        let fitting = threads.0 * BLOCKS_A_THREAD / self.0.len().max(1);
+        let count = threads.0.min(fitting).min(keys.len() / MARKS_A_SPAN);
+        let mut cuts = Vec::from_iter((1..count).map(|span| keys[span * keys.len() / count]));
+        cuts.dedup();
+        let starts = [&[][..]].into_iter().chain(cuts.iter().copied());
+        let ends = cuts.iter().map(|&cut| Some(cut.into())).chain([None]);
+        starts.zip(ends).map(|(start, end)| Span { start: start.into(), end }).collect()
+    }
+
+    pub fn read_span(&self, span: &Span) -> io::Result<Cursor> {
+        let open = |run: &Run| {
+            let mark = run.marks.partition_point(|(_, key)| *key < span.start).saturating_sub(1);
+            BlockReader::new(run.file.clone(), run.marks[mark].0..run.end)
+        };
+        let (mut runs, mut heads) = (Vec::from_iter(self.0.iter().map(open)), BinaryHeap::new());
         for (run, input) in runs.iter_mut().enumerate() {
             let mut head = Head { run, ..Head::default() };
-            if head.advance(input)? {
-                heads.push(Reverse(head));
+            while head.advance(input, &span.end)? {
+                if head.key[..] >= span.start[..] {
+                    heads.push(Reverse(head));
+                    break;
+                }
+                io::copy(&mut input.by_ref().take(head.value_length as u64), &mut io::sink())?;
             }
         }
-        Ok(Cursor { runs, heads, key: Vec::new(), value: Vec::new() })
+        Ok(Cursor { runs, heads, end: span.end.clone(), key: Vec::new(), value: Vec::new() })
     }
 }
 
@@ -151,6 +140,7 @@ impl Records {
 pub struct Cursor {
     runs: Vec<BlockReader>,
     heads: BinaryHeap<Reverse<Head>>,
+    end: Option<Box<[u8]>>,
     key: Vec<u8>,
     value: Vec<u8>,
 }
@@ -176,7 +166,7 @@ impl Cursor {
         std::mem::swap(&mut self.key, &mut head.key);
         self.value.resize(head.value_length, 0);
         input.read_exact(&mut self.value)?;
-        if !head.advance(input)? {
+        if !head.advance(input, &self.end)? {
             PeekMut::pop(first);
         }
         Ok(Some((&self.key, &self.value)))
@@ -188,8 +178,8 @@ impl Cursor {
 }
 
 impl Head {
-    /// False at the run's end.
-    fn advance(&mut self, input: &mut BlockReader) -> io::Result<bool> {
+    /// False at the run's end, and at the key `end`.
+    fn advance(&mut self, input: &mut BlockReader, end: &Option<Box<[u8]>>) -> io::Result<bool> {
         if input.is_at_end() {
             return Ok(false);
         }
@@ -199,34 +189,6 @@ impl Head {
         self.key.resize(key_length, 0);
         input.read_exact(&mut self.key)?;
         (self.prefix, self.value_length) = (prefix(&self.key), value_length);
-        Ok(true)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use rand::rngs::StdRng;
-    use rand::{Rng, SeedableRng};
-
-    use super::*;
-
-    #[test]
-    fn records_of_several_runs_come_back_sorted() {
-        let mut random = StdRng::seed_from_u64(1);
-        // Short keys that differ only in their trailing zeros, and long ones that differ only past the prefix.
-        let key = |random: &mut StdRng| {
-            (0..random.random_range(0..24)).map(|_| random.random_ratio(1, 9).into()).collect()
-        };
-        let value = |key: &Vec<u8>| key.repeat(400);
-        let mut keys: Vec<Vec<u8>> = (0..20_000).map(|_| key(&mut random)).collect();
-        let mut sorter = Sorter::new();
-        keys.iter().for_each(|key| sorter.push(key, &value(key)).unwrap());
-        let records = sorter.finish().unwrap();
-        assert!(records.runs.len() > 2);
-
-        keys.sort();
-        let mut cursor = records.read().unwrap();
-        keys.iter().for_each(|key| assert_eq!(cursor.take().unwrap(), Some((&key[..], &value(key)[..]))));
-        assert_eq!(cursor.take().unwrap(), None);
+        Ok(end.as_ref().is_none_or(|end| self.key[..] < end[..]))
     }
 }

@@ -23,6 +23,7 @@ pub use draft::Draft;
 pub use escape::{Escaped, from_spreadsheet_text};
 pub use export::{NodeFormat, Shape, write_json_nodes};
 pub use nodes::NodeWriter;
+pub use parallel::Threads;
 pub use text::EventLines;
 
 /// For results other than a list of nodes.

@@ -1,4 +1,4 @@
-//! Formats pieces on several cores.
+//! Works on pieces on several cores.
 
 use std::sync::mpsc::sync_channel;
 use std::thread;
@@ -11,7 +11,7 @@ const BYTES_A_THREAD: usize = 1 << 20;
 const MOST_THREADS: usize = 8;
 
 #[derive(Clone, Copy)]
-pub struct Threads(usize);
+pub struct Threads(pub usize);
 
 impl Threads {
     /// As many as these nodes are worth.
@@ -23,6 +23,16 @@ impl Threads {
     pub fn for_compressing(pieces: &[Rows]) -> Threads {
         let worth = pieces.iter().map(Rows::memory_bytes).sum::<usize>() / BYTES_A_THREAD;
         Threads(worth.min(thread::available_parallelism().map_or(1, usize::from)))
+    }
+
+    /// What `make` makes of each item, or the error of the first that fails.
+    pub fn each<Item: Sync, Made: Send, Error: Send>(
+        self,
+        items: &[Item],
+        make: impl Fn(&Item) -> Result<Made, Error> + Sync,
+    ) -> Result<Vec<Made>, Error> {
+        let mut all = Vec::new();
+        self.in_order(items, make, |made| made.map(|made| all.push(made))).map(|()| all)
     }
 
     /// Gives `take` what `make` makes of each item, in order. Each thread is at most two items ahead.

@@ -17,7 +17,7 @@ use indicatif::ProgressBar;
 
 pub use self::csv::{ESCAPES, unescape};
 pub use header::Naming;
-pub use rows::{Row, Rows};
+pub use rows::{Row, Rows, SortedRows};
 
 use crate::output::NodeFormat;
 

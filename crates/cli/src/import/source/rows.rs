@@ -8,7 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use super::header::{Column, Header, Links};
 use crate::births::Name;
+use crate::import::forest::numbered;
+use crate::import::sorter::Sorter;
+use crate::import::spill::Records;
 use crate::import::{Memory, Options, spelling};
+use crate::output::Threads;
 
 /// One row as written. A null or absent cell is empty.
 #[derive(Clone, Copy, Default)]
@@ -102,13 +106,28 @@ impl<'a> Row<'a> {
     }
 }
 
+/// Takes a file's rows, and sorts them by name and number.
 pub struct Rows<'a> {
     pub options: &'a Options,
     pub memory: Memory,
-    sink: &'a mut dyn FnMut(Row<'_>) -> Result<()>,
+    sorter: Sorter,
+    /// What other threads have read.
+    sections: Vec<SortedRows>,
+    /// Of the last row. Rows that follow one another in the file have consecutive numbers.
+    number: u64,
+    count: u64,
+    has_export: bool,
+    encoded: Vec<u8>,
     path: PathEnd,
     /// Some key is a number of JSON with an exponent, and so is not read as it is written.
     pub has_exponents: bool,
+}
+
+pub struct SortedRows {
+    pub records: Records,
+    pub count: u64,
+    /// Some row is of an export.
+    pub has_export: bool,
 }
 
 /// How far an exported path has come.
@@ -141,8 +160,19 @@ impl PathEnd {
 }
 
 impl<'a> Rows<'a> {
-    pub fn new(options: &'a Options, memory: Memory, sink: &'a mut dyn FnMut(Row<'_>) -> Result<()>) -> Self {
-        Rows { options, memory, sink, path: PathEnd::default(), has_exponents: false }
+    pub fn new(options: &'a Options, memory: Memory, threads: Threads) -> Self {
+        Rows {
+            options,
+            memory,
+            sorter: Sorter::with(threads),
+            sections: Vec::new(),
+            number: 0,
+            count: 0,
+            has_export: false,
+            encoded: Vec::new(),
+            path: PathEnd::default(),
+            has_exponents: false,
+        }
     }
 
     /// Checks the row and passes it on, unless it is blank.
@@ -155,7 +185,37 @@ impl<'a> Rows<'a> {
             let text = |column| cells.text(column, limits::KEY_BYTES);
             above = self.path.parent_of(text(Column::Id)?, text(Column::Depth)?)?;
         }
-        (self.sink)(Row { place, ..Row::of(cells, links, above, self.options, &mut decoded)? })
+        let row = Row { place, ..Row::of(cells, links, above, self.options, &mut decoded)? };
+        (self.number, self.count) = (self.number + 1, self.count + 1);
+        self.has_export |= row.is_export;
+        self.encoded.clear();
+        self.sorter.push(&numbered(row.name, self.number), postcard::to_io(&row, &mut self.encoded)?)
+    }
+
+    /// Reads each section of a file on a thread of its own. Its rows' numbers follow the one that is given with it.
+    pub fn read_sections<Section: Sync>(
+        &mut self,
+        sections: &[(u64, Section)],
+        read: impl Fn(&Section, &mut Rows<'_>) -> Result<()> + Sync,
+    ) -> Result<()> {
+        let Rows { options, memory, .. } = *self;
+        let threads = Threads(memory.threads().0 / sections.len().max(1));
+        self.sections = Threads(sections.len()).each(sections, |(number, section)| {
+            let mut rows = Rows { number: *number, ..Rows::new(options, memory, threads) };
+            read(section, &mut rows)?;
+            rows.finish()
+        })?;
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<SortedRows> {
+        let Rows { count, has_export, .. } = self;
+        self.sections.push(SortedRows { records: self.sorter.finish()?, count, has_export });
+        Ok(SortedRows {
+            count: self.sections.iter().map(|section| section.count).sum(),
+            has_export: self.sections.iter().any(|section| section.has_export),
+            records: self.sections.into_iter().map(|section| section.records).collect(),
+        })
     }
 }
 

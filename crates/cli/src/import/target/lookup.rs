@@ -9,7 +9,8 @@ use tokio::task::block_in_place;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 use crate::import::Progress;
-use crate::import::spill::{Cursor, DAMAGED, Sorter};
+use crate::import::sorter::Sorter;
+use crate::import::spill::{Cursor, DAMAGED};
 
 const REQUESTS_IN_FLIGHT: usize = 6;
 /// In JSON a byte takes at most six, and a key three more.

@@ -4,19 +4,20 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use futures::TryStreamExt;
-use futures::stream::FuturesOrdered;
 use rootline_client::EncodedBatch;
 use rootline_protocol::{Batch, Format, NodeId};
+use tokio::task::{JoinSet, spawn_blocking};
 
 use super::Target;
-use crate::import::Plan;
 use crate::import::plan::{Parent, PlanCursor};
 use crate::import::spill::DAMAGED;
+use crate::import::{Memory, Plan};
 
 const BATCH_NODES: usize = 16_384;
 const BATCH_BYTES: usize = 2 << 20;
 const BATCHES_IN_FLIGHT: usize = 8;
+/// Where memory is plentiful. At 0.2 s each, eight allow only 650,000 nodes a second.
+const MOST_BATCHES_IN_FLIGHT: usize = 32;
 /// Batches that share a narrow link may all be too slow for the node. So one goes first, and each that is saved within
 /// this time lets one more go.
 const PROMPT: Duration = Duration::from_secs(4);
@@ -28,23 +29,25 @@ impl Target<'_> {
     pub(super) async fn send(&self, plan: &Plan, ids: &[NodeId], new: Range<NodeId>) -> Result<u64> {
         let Target { client, tree, progress, .. } = self;
         progress.begin("Sending", new.end - new.start);
-        let most = (BYTES_IN_FLIGHT / plan.largest_node.max(1)).clamp(1, BATCHES_IN_FLIGHT);
+        let most = MOST_BATCHES_IN_FLIGHT.min(BATCHES_IN_FLIGHT * Memory::of_machine().threads().0);
+        let most = (BYTES_IN_FLIGHT / plan.largest_node.max(1)).clamp(1, most);
         let mut batches = Batches { cursor: plan.read()?, ids, unsent: new, events: 0 };
-        let (mut appends, mut at_once) = (FuturesOrdered::new(), 1);
+        let (mut appends, mut at_once) = (JoinSet::new(), 1);
         loop {
             while appends.len() < at_once && !batches.unsent.is_empty() {
-                let batch = batches.cut()?;
-                batch.validate()?;
-                // In Arrow, the largest nodes would pass the limit.
-                let batch = EncodedBatch::new(Format::Compact, &batch);
-                appends.push_back(async move {
-                    let sent = Instant::now();
-                    client.append_prepared(tree, &batch).await?;
-                    progress.bar.inc(batch.ids.end - batch.ids.start);
+                let (batch, client, tree, bar) =
+                    (batches.cut()?, (*client).clone(), tree.to_string(), progress.bar.clone());
+                appends.spawn(async move {
+                    // In Arrow, the largest nodes would pass the limit.
+                    let encode =
+                        move || batch.validate().map(|()| EncodedBatch::new(Format::Compact, &batch));
+                    let (batch, sent) = (spawn_blocking(encode).await??, Instant::now());
+                    client.append_prepared(&tree, &batch).await?;
+                    bar.inc(batch.ids.end - batch.ids.start);
                     anyhow::Ok(sent.elapsed())
                 });
             }
-            at_once = match appends.try_next().await? {
+            at_once = match appends.join_next().await.transpose()?.transpose()? {
                 Some(took) if took < PROMPT => most.min(at_once + 1),
                 Some(took) if took > 2 * PROMPT => (at_once - 1).max(1),
                 Some(_) => at_once,

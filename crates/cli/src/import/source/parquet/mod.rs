@@ -3,6 +3,7 @@
 mod footer;
 mod index;
 mod nested;
+mod sections;
 mod text;
 mod types;
 
@@ -10,7 +11,7 @@ use std::fs::File;
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::cast::AsArray;
-use arrow_array::{Array, ArrayRef, LargeListArray};
+use arrow_array::{Array, ArrayRef, LargeListArray, RecordBatch};
 use arrow_cast::cast;
 use arrow_schema::{DataType, Fields};
 use indicatif::ProgressBar;
@@ -22,8 +23,9 @@ use parquet::data_type::{Int96, Int96Type};
 use parquet::file::metadata::ParquetMetaData;
 use parquet::file::reader::{FileReader, SerializedFileReader};
 
+use self::sections::{Section, SharedFile};
 use self::text::Texts;
-use super::header::{Column, Header, RowNumbers, is_asked_to_skip, would_be_lost};
+use super::header::{Column, Header, Links, RowNumbers, is_asked_to_skip, would_be_lost};
 use super::rows::{Cells, Rows};
 use crate::import::Options;
 
@@ -33,6 +35,8 @@ const ROWS_AT_ONCE: u64 = 128;
 const BYTES_AT_ONCE: u64 = 4 << 20;
 /// A page is decompressed whole, and writers end one only after about this many values.
 const PAGE_VALUES: u64 = 1024;
+/// With larger pages, one thread reads the file.
+const SMALL_PAGE_BYTES: u64 = 64 << 20;
 
 pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<()> {
     let footer = footer::read(&file)?;
@@ -83,42 +87,69 @@ pub fn read(file: File, progress: &ProgressBar, rows: &mut Rows<'_>) -> Result<(
     let projection = ProjectionMask::roots(schema, known);
     let all_rows = builder.metadata().file_metadata().num_rows().unsigned_abs();
     progress.set_length(all_rows);
+    progress.set_position(0);
     let (row_bytes, page_bytes) = sizes(builder.metadata(), &projection);
     rows.memory.check(page_bytes.saturating_mul(3), "reading its pages")?;
     let rows_at_once = (BYTES_AT_ONCE / row_bytes.max(1)).clamp(1, ROWS_AT_ONCE) as usize;
-    let mut row = 0;
-    for batch in builder.with_projection(projection).with_batch_size(rows_at_once).build().context(DAMAGED)? {
-        let batch = batch.context(DAMAGED)?;
-        let (mut own, mut events, mut has_parent_list) = (Vec::new(), None, false);
-        for (&column, array) in header.columns.iter().flatten().zip(batch.columns()) {
-            has_parent_list |= column == Column::ParentKey && array.data_type().is_nested();
-            match column {
-                Column::Events => events = Some(Events::new(array, options).context("events")?),
-                _ => own.push(Texts::new(column, array, uuids.contains(&column), options)?),
-            }
+    // A path's rows take their parents from their order.
+    let is_whole = header.links == Links::Order || page_bytes > SMALL_PAGE_BYTES;
+    let sections = sections::cut(builder.metadata(), if is_whole { 1 } else { rows.memory.threads().0 });
+    // Without lists of events, a node's rows may go on in the next section, and so must their numbers.
+    let has_lists = header.columns.contains(&Some(Column::Events));
+    let numbered = |(index, section): (u64, Section)| {
+        (if has_lists { index << 56 } else { section.rows_before }, section)
+    };
+    let file = SharedFile::from(file);
+    rows.read_sections(&Vec::from_iter((0..).zip(sections).map(numbered)), |section, rows| {
+        let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(file.clone(), footer.clone());
+        let builder = builder.with_row_groups(section.groups.clone()).with_projection(projection.clone());
+        let mut row = section.rows_before;
+        for batch in builder.with_batch_size(rows_at_once).build().context(DAMAGED)? {
+            let batch = batch.context(DAMAGED)?;
+            emit_batch(&batch, &header, &uuids, &mut row, rows)?;
+            progress.inc(batch.num_rows() as u64);
         }
-        for index in 0..batch.num_rows() {
-            row += 1;
-            let mut emit = || {
-                let mut node = with(Cells::default(), &own, index)?;
-                node.has_parent_list = has_parent_list;
-                node.part = if events.is_some() { row } else { 0 };
-                let Some(Events { list, header: of_event, fields }) =
-                    events.as_ref().filter(|events| events.has_any(index))
-                else {
-                    return rows.emit(&node, header.links, row);
-                };
-                let mut events =
-                    list.value_offsets()[index] as usize..list.value_offsets()[index + 1] as usize;
-                events.try_for_each(|event| {
-                    rows.emit(&with(node.for_event(of_event)?, fields, event)?, header.links, row)
-                })
-            };
-            emit().with_context(|| format!("row {row}"))?;
+        let (found, said) = (row - section.rows_before, section.rows);
+        ensure!(found == said, "{DAMAGED}: it has {found} rows where it says that it has {said}");
+        Ok(())
+    })
+}
+
+/// `row` is the number of the last one.
+fn emit_batch(
+    batch: &RecordBatch,
+    header: &Header,
+    uuids: &[Column],
+    row: &mut u64,
+    rows: &mut Rows<'_>,
+) -> Result<()> {
+    let options = rows.options;
+    let (mut own, mut events, mut has_parent_list) = (Vec::new(), None, false);
+    for (&column, array) in header.columns.iter().flatten().zip(batch.columns()) {
+        has_parent_list |= column == Column::ParentKey && array.data_type().is_nested();
+        match column {
+            Column::Events => events = Some(Events::new(array, options).context("events")?),
+            _ => own.push(Texts::new(column, array, uuids.contains(&column), options)?),
         }
-        progress.set_position(row);
     }
-    ensure!(row == all_rows, "{DAMAGED}: it has {row} rows, and says that it has {all_rows}");
+    for index in 0..batch.num_rows() {
+        *row += 1;
+        let mut emit = || {
+            let mut node = with(Cells::default(), &own, index)?;
+            node.has_parent_list = has_parent_list;
+            node.part = if events.is_some() { *row } else { 0 };
+            let Some(Events { list, header: of_event, fields }) =
+                events.as_ref().filter(|events| events.has_any(index))
+            else {
+                return rows.emit(&node, header.links, *row);
+            };
+            let mut events = list.value_offsets()[index] as usize..list.value_offsets()[index + 1] as usize;
+            events.try_for_each(|event| {
+                rows.emit(&with(node.for_event(of_event)?, fields, event)?, header.links, *row)
+            })
+        };
+        emit().with_context(|| format!("row {row}"))?;
+    }
     Ok(())
 }
 
