@@ -45,6 +45,8 @@ pub enum Message {
     // From the intake, in each connection's order.
     Opened(u64, watch::Sender<bool>),
     Lines(Chunk),
+    /// All its lines have come. Its waits may last.
+    Read(u64),
     /// With its place among the connections.
     Closed(u64, Option<OwnedSemaphorePermit>),
     InputEnded(Result<()>),
@@ -145,7 +147,7 @@ impl Keeper {
         }
         let refusals = Refusals::open(&args.spool)?;
         metrics.untold.set(refusals.is_marked_untold.into());
-        numbering.resume(spool.numbers());
+        numbering.resume(spool.numbers())?;
         demand.send_replace(Demand { synced: spool.synced, checks: 1 });
         Ok(Keeper {
             done: Progress { saved: numbering.saved, ..Progress::default() },
@@ -252,13 +254,9 @@ impl Keeper {
                 self.after_commit.push(kept);
                 self.next_commit = Some(Instant::now());
             }
-            Message::Lost(numbers) => self.forget(numbers, "the tree has gone back, as after a restore"),
+            Message::Lost(numbers) => self.note_lost(numbers),
             Message::TreeClosed(cause) => self.closure = Some(cause),
-            Message::Stuck(error) => {
-                let cause = format!("the lines stay in the spool, since they cannot be saved now: {error}");
-                self.connections.values_mut().for_each(|connection| connection.give_up_waiting(&cause));
-                self.stuck = self.input_outcome.is_some().then_some(error);
-            }
+            Message::Stuck(error) => self.give_up_waiting(error, false),
             Message::Found(keys, found) => {
                 let saved = self.lookup.take().expect("it was asked for");
                 self.take_found(keys, found, saved);
@@ -268,10 +266,20 @@ impl Keeper {
         }
     }
 
+    /// Ends the waits for `saved` that a final `error` holds up: all, or `only_parked`.
+    fn give_up_waiting(&mut self, error: Error, only_parked: bool) {
+        let cause = format!("the lines stay in the spool, since they cannot be saved now: {error}");
+        self.connections.values_mut().for_each(|connection| connection.give_up_waiting(&cause, only_parked));
+        if !only_parked || self.done.saved == self.spool.next_number {
+            self.stuck = self.input_outcome.is_some().then_some(error);
+        }
+    }
+
     fn take(&mut self, message: Message) {
         match message {
             Message::Opened(number, hold) => drop(self.connections.insert(number, Connection::new(hold))),
             Message::Lines(chunk) => self.take_lines(chunk),
+            Message::Read(number) => self.connection(number).is_read = true,
             Message::Closed(number, place) => {
                 self.connections.remove(&number);
                 self.held.entry(number).and_modify(|held| *held = place);
@@ -412,7 +420,8 @@ impl Keeper {
             );
         }
         self.refusals.mark_told();
-        if !is_spooled || !self.held.is_empty() && self.input_outcome.is_none() {
+        let is_read = self.input_outcome.is_some() || self.connections.values().all(|it| it.is_read);
+        if !is_spooled || !is_read {
             bail!(
                 "stopped while writers were blocked, so they must send their unconfirmed lines again. {backlog}"
             );

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::Instant;
 
-use rootline_protocol::{NodeId, Result};
+use rootline_protocol::{Code, NodeId, Result};
 
 use super::{Keeper, Refusal};
 use crate::line::{Identity, KeyHash, Node, Nodes, hash_key};
@@ -165,8 +165,18 @@ impl Keeper {
         numbers.into_iter().for_each(|numbers| self.forget(numbers, &nodes[0].refusal.cause));
     }
 
+    /// They were saved, and the tree lacks them now.
+    pub(super) fn note_lost(&mut self, numbers: Range<u64>) {
+        let cause = "the tree has gone back, as after a restore";
+        self.forget(numbers.clone(), cause);
+        let cause =
+            format!("lines since the last wait for \"saved\" may be lost, so send them again: {cause}");
+        let reports: usize = self.connections.values_mut().map(|it| it.fail_lost(&numbers, &cause)).sum();
+        self.metrics.untold.inc_by(reports as i64);
+    }
+
     /// The tree lacks these nodes, so their keys are free again.
-    pub(super) fn forget(&mut self, numbers: Range<u64>, cause: &str) {
+    fn forget(&mut self, numbers: Range<u64>, cause: &str) {
         let cause =
             format!("a line may have been skipped as a repeat of a node that the tree lacks: {cause}");
         let reports: usize = self.connections.values_mut().map(|it| it.fail_repeats(&numbers, &cause)).sum();
@@ -191,6 +201,8 @@ impl Keeper {
     /// Takes the cluster's answer about parents. `saved` is what was saved when it was asked.
     pub(super) fn take_found(&mut self, keys: Vec<String>, found: Result<Vec<Vec<NodeId>>>, saved: u64) {
         let now = Instant::now();
+        let unique = keys.iter().zip(found.iter().flatten()).filter(|(_, ids)| ids.len() == 1);
+        self.parked.note_found(unique.map(|(text, _)| hash_key(text.as_bytes())));
         for (index, text) in keys.iter().enumerate() {
             let key = hash_key(text.as_bytes());
             if !self.parked.is_sought(key) {
@@ -208,7 +220,9 @@ impl Keeper {
                     self.refuse_below(key, &format!("the parent_key {text:?} names {} nodes", ids.len()));
                 }
                 outcome => {
-                    let saved = Some(saved).filter(|_| !outcome.is_err_and(|error| error.is_retryable()));
+                    // No other failure says anything about the parent.
+                    let saved =
+                        Some(saved).filter(|_| outcome.err().is_none_or(|it| it.code == Code::TooLarge));
                     let missed_for = self.parked.miss(key, saved, now);
                     if let Some(cause) = self.closure.clone().filter(|_| missed_for.is_some()) {
                         self.refuse_below(key, &cause);
@@ -222,6 +236,9 @@ impl Keeper {
                     }
                 }
             }
+        }
+        if let Some(error) = found.err().filter(|it| !it.is_retryable() && it.code != Code::TooLarge) {
+            self.give_up_waiting(error, true);
         }
     }
 }

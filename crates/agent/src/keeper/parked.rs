@@ -42,6 +42,8 @@ struct Awaited {
     due: Instant,
     last_miss: Option<Instant>,
     missed_for: Duration,
+    /// The part of that which no longer counts.
+    excused: Duration,
 }
 
 #[derive(Default)]
@@ -79,7 +81,8 @@ impl Parked {
             if !self.tickets.contains_key(&parent) {
                 self.lookups.insert((due, parent));
             }
-            Awaited { children: Vec::new(), numbered, due, last_miss: None, missed_for: Duration::ZERO }
+            let (missed_for, excused) = Default::default();
+            Awaited { children: Vec::new(), numbered, due, last_miss: None, missed_for, excused }
         });
         awaited.children.push(ticket);
         self.tickets.extend(identity.map(|identity| (identity.key, ticket)));
@@ -138,7 +141,18 @@ impl Parked {
         self.lookups.remove(&(awaited.due, key));
         awaited.due = now + (awaited.missed_for / 4).clamp(5 * FIRST_LOOKUP, LONGEST_PAUSE);
         self.lookups.insert((awaited.due, key));
-        counts.then_some(awaited.missed_for)
+        counts.then_some(awaited.missed_for - awaited.excused)
+    }
+
+    /// For parents that the cluster has found, before their children are taken. A later node may descend from those through
+    /// other machines, with a look-up for each hop, so its wait begins again. Only earlier nodes prolong it, so it ends.
+    pub fn note_found(&mut self, keys: impl Iterator<Item = KeyHash>) {
+        let Some(first) = keys.filter_map(|key| Some(self.awaited.get(&key)?.children[0])).min() else {
+            return;
+        };
+        for later in self.awaited.values_mut().filter(|awaited| awaited.children[0] > first) {
+            later.excused = later.missed_for;
+        }
     }
 
     /// The awaited keys above which no parent is sought: their ancestors form a circle.

@@ -26,7 +26,14 @@ struct Stretch {
     parked: BTreeSet<u64>,
     /// The numbers of the nodes that its repeats stand for lie in here.
     repeated: Option<Range<u64>>,
+    /// The same for the nodes that it has added.
+    added: Option<Range<u64>>,
     answer: Answer,
+}
+
+fn widen(range: &mut Option<Range<u64>>, numbers: Option<Range<u64>>) {
+    let both = [range.take(), numbers].into_iter().flatten();
+    *range = both.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
 }
 
 impl Stretch {
@@ -42,12 +49,13 @@ impl Stretch {
             std::mem::swap(&mut earlier.parked, &mut self.parked);
         }
         self.parked.extend(earlier.parked);
-        self.repeat(earlier.repeated);
+        widen(&mut self.repeated, earlier.repeated);
+        widen(&mut self.added, earlier.added);
     }
 
-    fn repeat(&mut self, numbers: Option<Range<u64>>) {
-        let both = [self.repeated.take(), numbers].into_iter().flatten();
-        self.repeated = both.reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+    fn include(&mut self, number: u64, is_repeat: bool) {
+        self.needs.saved = self.needs.saved.max(number + 1);
+        widen(if is_repeat { &mut self.repeated } else { &mut self.added }, Some(number..number + 1));
     }
 }
 
@@ -60,6 +68,8 @@ struct Wait {
 pub struct Connection {
     /// While it is true, the intake passes nothing on.
     pub hold: watch::Sender<bool>,
+    /// The intake has passed all its lines on.
+    pub is_read: bool,
     waits: VecDeque<Wait>,
     latest: Stretch,
     /// A repeat was skipped since the last wait for `saved`.
@@ -68,7 +78,13 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(hold: watch::Sender<bool>) -> Connection {
-        Connection { hold, waits: VecDeque::new(), latest: Stretch::default(), has_repeated: false }
+        Connection {
+            hold,
+            is_read: false,
+            waits: VecDeque::new(),
+            latest: Stretch::default(),
+            has_repeated: false,
+        }
     }
 
     fn stretches(&mut self) -> impl Iterator<Item = &mut Stretch> {
@@ -76,12 +92,11 @@ impl Connection {
     }
 
     pub fn note_numbered(&mut self, number: u64) {
-        self.latest.needs.saved = self.latest.needs.saved.max(number + 1);
+        self.latest.include(number, false);
     }
 
     pub fn note_repeat(&mut self, number: u64) {
-        self.note_numbered(number);
-        self.latest.repeat(Some(number..number + 1));
+        self.latest.include(number, true);
         self.has_repeated = true;
     }
 
@@ -92,8 +107,7 @@ impl Connection {
     /// The spool names only a node's first sender, so for the others it counts as a repeat.
     pub fn note_released(&mut self, ticket: u64, number: u64, is_first_sender: bool) {
         for stretch in self.stretches().filter_map(|it| it.parked.remove(&ticket).then_some(it)) {
-            stretch.needs.saved = stretch.needs.saved.max(number + 1);
-            stretch.repeat((!is_first_sender).then_some(number..number + 1));
+            stretch.include(number, !is_first_sender);
         }
     }
 
@@ -114,15 +128,30 @@ impl Connection {
 
     /// Fails the waits whose repeats may stand for one of these nodes, which the tree will not have.
     pub fn fail_repeats(&mut self, numbers: &Range<u64>, cause: &str) -> usize {
-        let overlaps =
-            |repeated: &mut Range<u64>| repeated.start < numbers.end && numbers.start < repeated.end;
-        let stretches = self.stretches().filter_map(|it| it.repeated.take_if(overlaps).map(|_| it));
+        self.fail_overlaps(|stretch| &mut stretch.repeated, numbers, cause)
+    }
+
+    /// Fails the waits whose own nodes may be among these, which the tree has lost.
+    pub fn fail_lost(&mut self, numbers: &Range<u64>, cause: &str) -> usize {
+        self.fail_overlaps(|stretch| &mut stretch.added, numbers, cause)
+    }
+
+    fn fail_overlaps(
+        &mut self,
+        range_of: fn(&mut Stretch) -> &mut Option<Range<u64>>,
+        numbers: &Range<u64>,
+        cause: &str,
+    ) -> usize {
+        let overlaps = |range: &mut Range<u64>| range.start < numbers.end && numbers.start < range.end;
+        let stretches = self.stretches().filter_map(|it| range_of(it).take_if(overlaps).map(|_| it));
         stretches.map(|stretch| stretch.fail(cause)).count()
     }
 
     /// Ends the waits for `saved`, whose lines stay in the spool.
-    pub fn give_up_waiting(&mut self, cause: &str) {
-        for wait in self.waits.iter_mut().filter(|wait| wait.until == Until::Saved) {
+    pub fn give_up_waiting(&mut self, cause: &str, only_parked: bool) {
+        let first = self.waits.iter().position(|wait| !only_parked || !wait.lines.parked.is_empty());
+        let held_up = self.waits.iter_mut().skip(first.unwrap_or(usize::MAX));
+        for wait in held_up.filter(|wait| wait.until == Until::Saved) {
             wait.lines.answer.error.get_or_insert_with(|| cause.into());
             wait.until = Until::Spooled;
             self.has_repeated = true;

@@ -94,9 +94,16 @@ impl Numbering {
     }
 
     /// At a start, given the numbers that the spool has.
-    pub fn resume(&mut self, spooled: Range<u64>) {
+    pub fn resume(&mut self, spooled: Range<u64>) -> Result<()> {
+        // With a stream, its seal shows whether the others were saved.
+        let absent = self.saved..spooled.start;
+        ensure!(
+            !self.spans.is_empty() || absent.is_empty() || self.gone.gaps(&absent).next().is_none(),
+            "it lacks a file with nodes that were never sent, and nothing was changed"
+        );
         self.saved = self.saved.clamp(spooled.start, spooled.end);
         self.gone.remove(spooled.end..u64::MAX);
+        Ok(())
     }
 
     pub fn gone(&self) -> &RangeSet<u64> {
@@ -106,6 +113,16 @@ impl Numbering {
     /// Oldest first.
     pub fn streams(&self) -> Vec<NodeId> {
         self.spans.chunk_by(|a, b| a.stream == b.stream).map(|spans| spans[0].stream).collect()
+    }
+
+    /// One for each stream that has saved a node which is not known to be gone.
+    pub fn last_saved_ids(&self) -> Vec<NodeId> {
+        let in_span = |span: &Span| {
+            let saved = span.numbers.start..span.numbers.end.min(self.saved);
+            self.id(self.gone.gaps(Some(&saved).filter(|saved| !saved.is_empty())?).last()?.end - 1)
+        };
+        let streams = self.spans.chunk_by(|a, b| a.stream == b.stream);
+        streams.filter_map(|spans| spans.iter().rev().find_map(in_span)).collect()
     }
 
     pub fn id(&self, number: u64) -> Option<NodeId> {

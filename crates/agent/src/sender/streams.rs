@@ -13,14 +13,11 @@ impl Sender {
         let checks = self.demand.borrow().checks;
         let incarnation = self.identify().await?;
         let was_restored = incarnation != self.numbering.incarnation;
-        if !self.needs_stream
-            && let Some(last) = self.last_saved_id()
-        {
-            self.needs_stream = !self.has(last).await?;
-        }
-        if self.needs_stream || was_restored {
+        // A recovery keeps the incarnation, and may take nodes from any stream.
+        let may_have_lost = was_restored || !self.has_all_saved().await?;
+        if self.needs_stream || may_have_lost {
             self.needs_stream = true;
-            self.end_streams(was_restored).await?;
+            self.end_streams(may_have_lost).await?;
             self.open_stream(incarnation).await?;
         }
         self.checks = checks;
@@ -58,10 +55,16 @@ impl Sender {
         ))
     }
 
-    fn last_saved_id(&self) -> Option<NodeId> {
-        let last = self.numbering.saved.checked_sub(1)?;
-        let gone = self.numbering.gone().get(&last);
-        self.numbering.id(gone.map_or(Some(last), |gone| gone.start.checked_sub(1))?)
+    /// A stream has no holes, so its last node stands for all. False also if that cannot be shown, as in a pruned tree.
+    async fn has_all_saved(&self) -> Result<bool> {
+        let ids = self.numbering.last_saved_ids();
+        if ids.is_empty() {
+            return Ok(true);
+        }
+        match self.client.common_ancestor(&self.numbering.tree, &ids).await {
+            Err(error) if error.is_retryable() => Err(error),
+            found => Ok(found.is_ok()),
+        }
     }
 
     async fn has(&self, id: NodeId) -> Result<bool> {

@@ -169,6 +169,13 @@ impl Spool {
                 ));
                 file.set_len(whole)?;
             }
+            // A later segment begins where this one ended, so a cut between two records shows too.
+            let next = names.range(name..).nth(1).filter(|next| next.index == name.index + 1);
+            ensure!(
+                next.is_none_or(|next| next.first == number),
+                "{} is cut off at byte {whole}, and nothing was changed",
+                path.display()
+            );
             let segment = segments.last().1;
             (segment.bytes, segment.numbers.end, last) = (whole, number, Some(file));
         }

@@ -48,6 +48,48 @@ async fn parents_are_found_across_connections_restarts_and_machines() {
     assert_tree(&world, &[&early[..], &trunk, &late].concat()).await;
 }
 
+/// After an outage, each hop between the machines takes a look-up, and all of them take longer than one parent may.
+#[tokio::test]
+async fn a_lineage_that_hops_between_machines_outlasts_the_wait_for_a_parent() {
+    let world = world().await;
+    let here = Agent::start(&world, "here", &["--parent-wait", "8s"]).await;
+    let there = Agent::start(&world, "there", &[]).await;
+    let (mut local, mut remote, lines) = (here.worker().await, there.worker().await, chain("a", 14, 1));
+    let mut spooled = Vec::from_iter(lines.iter().skip(1).step_by(2).cloned());
+    spooled.insert(1, line("stray", Some("nobody")));
+    local.send(&spooled, "spooled").await;
+    for hop in lines.chunks(2) {
+        tokio::time::sleep(std::time::Duration::from_millis(1500)).await;
+        remote.send(&hop[..1], "saved").await;
+    }
+    local.fails(&[], "\"nobody\" has not come").await;
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn a_refused_token_shows_no_lack_of_a_parent() {
+    let mut world = world().await;
+    let lines = [line("remote", None), line("local", None), line("child", Some("remote"))];
+    assert_eq!(pipe(&world, text_of(&lines[..1]), &[]).await.code, Some(0));
+    let agent = Agent::start(&world, "spool", &["--parent-wait", "0s"]).await;
+    let mut worker = agent.worker().await;
+    worker.send(&lines[1..2], "saved").await;
+
+    begin_outage(&mut world).await;
+    let (bucket, address) = (world.cluster.bucket(), world.cluster.url().trim_start_matches("http://"));
+    let mut node = world.program().command(&["serve", "--role", "ingest", "--listen", address]);
+    node.args(["--store", &bucket.store, "--endpoint", &bucket.endpoint]).envs(bucket.credentials());
+    let mut node = node.env("ROOTLINE_ADMIN_TOKEN", "a".repeat(64)).stderr(Stdio::null()).spawn().unwrap();
+    let answer = worker.try_send(&lines[2..], "saved").await.unwrap();
+    assert!(answer["ok"] == false && answer["refused"] == 0, "{answer}");
+
+    node.kill().await.unwrap();
+    end_outage(&mut world).await;
+    agent.until("backlog_nodes", 0).await;
+    worker.send(&[], "saved").await;
+    assert_tree(&world, &lines).await;
+}
+
 #[tokio::test]
 async fn each_refusal_fails_its_own_workers_next_wait_and_is_kept() {
     let world = world().await;

@@ -3,6 +3,7 @@
 mod examples;
 mod faults;
 mod lines;
+mod losses;
 mod spools;
 
 use std::collections::BTreeMap;

@@ -82,6 +82,44 @@ async fn a_torn_last_record_is_dropped_and_other_damage_stops_the_agent() {
 }
 
 #[tokio::test]
+async fn a_spool_that_lacks_unsaved_records_before_its_last_file_stops_the_agent() {
+    let mut world = world().await;
+    begin_outage(&mut world).await;
+    let mut agent = Agent::start(&world, "piped", &["--spool-size", "1MiB"]).await;
+    let (mut worker, mut files) = (agent.worker().await, Vec::new());
+    // Each fills a file.
+    let lines = ["a", "b", "c"].map(|name| chain(name, 1, 140_000));
+    for root in &lines {
+        worker.send(root, "spooled").await;
+        files.push(last_segment(&agent.spool));
+    }
+    agent.end(Signal::SIGKILL).await;
+    end_outage(&mut world).await;
+    for (path, is_removed) in [(&files[1], false), (&files[1], true), (&files[0], true)] {
+        let whole = fs::read(path).unwrap();
+        if is_removed { fs::remove_file(path) } else { fs::write(path, "") }.unwrap();
+        let ended = pipe(&world, "", &[]).await;
+        assert!(ended.code == Some(1) && ended.stderr.contains("nothing was changed"), "{}", ended.stderr);
+        fs::write(path, whole).unwrap();
+    }
+    assert_eq!(pipe(&world, "", &[]).await.code, Some(0));
+    assert_tree(&world, &lines.concat()).await;
+}
+
+/// The connection is blocked by its unanswered waits, so its last lines are still in the socket.
+#[tokio::test]
+async fn a_stop_that_leaves_lines_unread_does_not_say_that_the_spool_has_them() {
+    let mut world = world().await;
+    begin_outage(&mut world).await;
+    let mut agent = Agent::start(&world, "spool", &[]).await;
+    let mut worker = agent.worker().await;
+    let with_wait = |line: &Value| format!("{line}\n{{\"wait\": \"saved\"}}\n");
+    worker.write(String::from_iter(chain("a", 1100, 1).iter().map(with_wait))).await;
+    assert_eq!(agent.end(Signal::SIGTERM).await, Some(1), "{}", agent.log());
+    assert!(agent.log().contains("must send their unconfirmed lines again"), "{}", agent.log());
+}
+
+#[tokio::test]
 async fn a_spool_and_a_socket_belong_to_one_agent_and_one_tree() {
     let world = world().await;
     let (mut agent, program) = (Agent::start(&world, "spool", &[]).await, world.program());
