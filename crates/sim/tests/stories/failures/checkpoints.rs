@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootline_engine::Settings;
+use rootline_engine::{Node, Settings};
 use rootline_protocol::Code;
 use rootline_sim::layout::{Object, SlotKey};
+use rootline_sim::model::Moment;
 use rootline_sim::workload::read_back;
 use rootline_sim::world::{Mishap, Request, World};
-use rootline_sim::{Cluster, Tree};
+use rootline_sim::{Cluster, Tree, persist};
 
 use crate::kit::*;
 
@@ -166,4 +167,107 @@ fn checkpoints_that_land_in_an_older_copy_of_the_store_bring_nothing_back_and_ar
         assert_eq!(world.stored(Object::Checkpoint), [""; 0]);
         read_back(&tree).await;
     });
+}
+
+/// The heir knows of these only from checkpoints: a stream's end, its seal, and the nodes that a resent batch must equal.
+#[test]
+fn an_heir_keeps_the_seals_and_batches_that_checkpoints_stand_for() {
+    story(|world| async move {
+        let (cluster, tree, mut pen) = long_log(&world).await;
+        let [mut sealed, mut resent] = [Pen::start(&tree, 3).await, Pen::start(&tree, 3).await];
+        // Its heads do not fit into a checkpoint.
+        let batches = [2, 3000].map(|nodes| resent.number(nodes));
+        for ids in batches.clone() {
+            resent.send(ids).await;
+        }
+        let stream = sealed.stream;
+        let seal = || cluster.call("query-0", move |node| async move { node.seal("main", stream).await });
+        let end = persist(seal).await.unwrap().value;
+        extend(&mut pen, 70).await;
+        let reads = reads_of_heir(&mut pen).await;
+        assert!(reads < SLOTS, "{reads}");
+
+        for ids in batches {
+            resent.send(ids.clone()).await;
+            let mut other = tree.model.lock().batch(ids);
+            other.parents[1] = None;
+            let append = |node: Node| async move { node.append("main", other).await.map(drop) };
+            assert_eq!(cluster.call("query-0", append).await.unwrap_err().code, Code::Conflict);
+        }
+        let ids = sealed.number(1);
+        let batch = tree.model.lock().batch(ids);
+        let append = |node: Node| async move { node.append("main", batch).await.map(drop) };
+        assert_eq!(cluster.call("query-0", append).await.unwrap_err().code, Code::Conflict);
+        assert_eq!(persist(seal).await.unwrap().value, end);
+        resent.write(1).await;
+        read_back(&tree).await;
+    });
+}
+
+#[test]
+fn a_checkpoint_hides_no_orphan_from_a_new_owner() {
+    story(|world| async move {
+        let (cluster, tree, mut parents) = long_log(&world).await;
+        tree.grow_to(2).await;
+        wait(2.0).await;
+        let mut children = pen_in(&tree, 1).await;
+        children.write(1).await;
+        assert_ne!(parents.owner, children.owner);
+        wait(0.5).await;
+        let (before, parents_log) = (copy_of(&world), SlotKey::parse(&slot_of(&world, 0)).unwrap().log);
+        children.tip = Some(parents.write(1).await);
+        extend(&mut children, 70).await;
+        cluster.kill_all();
+        wait(1.0).await;
+        // Only the parent's log goes back, and nothing but the child's tie shows it.
+        for key in copy_of(&world).keys().filter(|key| key.contains(&parents_log) && before.get(key).is_err())
+        {
+            world.lose(key);
+        }
+        lose_acks(&world);
+        world.stored(Object::Witness).iter().for_each(|witness| world.lose(witness));
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart_all().await;
+        let ids = children.number(1);
+        let refusal = persist(|| tree.append("query-0", ids.clone())).await.unwrap_err();
+        assert!(refusal.message.contains("still have its children"), "{refusal}");
+    });
+}
+
+/// A listing shows such a slot, so the heir takes its piece from the checkpoint and acknowledges children.
+#[test]
+fn a_slot_that_is_damaged_behind_a_checkpoint_is_kept_until_it_is_mended_or_given_up() {
+    for (is_mended, is_wiped) in [(true, false), (true, true), (false, false), (false, true)] {
+        stories(0..1, |world| async move {
+            let (cluster, tree, mut pen) = long_log(&world).await;
+            let (sound, keys) = (copy_of(&world), world.copies_of(&early_slot(&world)));
+            let rewrite = |change: &dyn Fn(&str, &mut Vec<u8>)| {
+                keys.iter().for_each(|key| world.store.bucket.lock().damage(key, |bytes| change(key, bytes)));
+            };
+            rewrite(&|_, bytes| if is_wiped { bytes.fill(0) } else { bytes[30] ^= 1 });
+            *cluster.excuses_corrupt.lock() = true;
+            reads_of_heir(&mut pen).await;
+            wait(400.0).await;
+            if is_mended {
+                if keys.iter().all(|key| exists(&world, key)) {
+                    rewrite(&|key, bytes| *bytes = sound.get(key).unwrap().1.to_vec());
+                }
+                *cluster.excuses_corrupt.lock() = false;
+                read_back(&tree).await;
+            } else {
+                let done = cluster.recover("main").await.unwrap();
+                assert_eq!(done.problems, [""; 0]);
+                *cluster.excuses_corrupt.lock() = false;
+                cluster.restart_all().await;
+                let describe = |node: Node| async move { node.describe_tree("main").await };
+                let nodes = persist(|| cluster.call("query-0", describe)).await.unwrap().nodes;
+                assert!(
+                    nodes == SLOTS as u64 + 2 || !done.given_up.is_empty(),
+                    "{nodes} nodes after {done:?}"
+                );
+                tree.model.lock().go_back_to(Moment(nodes as usize));
+                read_back(&tree).await;
+            }
+        });
+    }
 }
