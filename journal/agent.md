@@ -45,6 +45,18 @@ A worker pays 2.0 to 3.0 µs for a node, and a branch of ten nodes takes at most
 
 ## Left
 
-- A scanner for lines of the usual shape, ahead of serde. Parsing is about 500 ns, so that alone should reach the target.
+- A scanner for lines of the usual shape, ahead of serde. I took parsing for about 500 ns, so that alone should have reached the target.
 - Waiting nodes are held in memory. In a long outage, a worker below another machine's parent is blocked at 256 MiB, although the spool has room.
 - No test has a path that is too deep, a proxy's 413, a stream's last id, `recover`, tokens or 4,096 connections. The power losses and full disks are those of a preloaded library, and the seed fixes the record and the faults but not their timing.
+
+## Another parser would not reach the target
+
+A second profile, of a release build with LTO on a busy machine, gave serde_json about 15% of the agent. The kernel's side of the read had about 35%, new pages for the spool and the window 8%, and the window's cache misses 8%.
+
+| one usual line, the best of 200 rounds | ns |
+|---|---|
+| serde_json 1 | 219 |
+| sonic-rs, with the same derived types and no flags for the CPU | 254 |
+| jiter, pulled field by field, building nothing | 157 |
+
+So my guess above, that a scanner alone would do, was wrong: the best library saves about 60 ns of the 230 that were missing, and gives up the derived errors. The parser stayed. Writing the spool into recycled segments would spare the new pages, but a stale record must then be told from a torn one.

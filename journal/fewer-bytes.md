@@ -28,3 +28,19 @@ It goes by kinds alone. With a filter on text it still reads the keys of nodes t
 Lengths for offsets, deltas and a dictionary of kinds would save 5%, 12% and 19% of a keyed reply for rare kinds, logs and all events. That was computed from saved replies.
 
 Standard Arrow cannot say this, so it needs a new format, and a decoder in each client. And a node now sends events as their spans store them. In a new format it would decode and encode them for each cold query, and cache them twice. With [the cache on disk](paths-on-disk.md), a trunk crosses the link once anyway. It would pay for unrelated paths with all events.
+
+### Within standard Arrow
+
+A better ZSTD frame would need no new format, and old programs would gain too. These are the buffers of one path with all events, which has 18.07 MB, compressed again batch by batch. The times are CPU, in single runs on a busy machine.
+
+| buffer | plain, KB | level 1, as sent | level 9 | level 14 | level 16 |
+|---|---|---|---|---|---|
+| offsets of the lists | 1,602 | 643 | 646 | 371 | 383 |
+| offsets of the kinds | 1,602 | 986 | 986 | 447 | 447 |
+| offsets of the bodies | 1,602 | 1,185 | 1,185 | 674 | 676 |
+| those three, ms | | 16 | 40 | 197 | 216 |
+| kinds | 2,394 | 214 | 129 | 111 | 101 |
+| times | 3,204 | 877 | 880 | 876 | 875 |
+| bodies | 27,302 | 6,962 | 7,623 | 7,394 | 6,394 |
+
+Level 14 is the first that finds matches of three bytes. On the offsets alone it saves 1.3 MB, which is 7% of the reply and 12% of its events. But it takes the compression of a path's ids and events from 135 to 316 ms, in compact nodes and in cold queries. It was not taken.
