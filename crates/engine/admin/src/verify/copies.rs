@@ -56,12 +56,16 @@ pub async fn flaws(tree: &Tree) -> Result<Vec<Flaw>> {
         if !has_piece && !has_lone_directory(tree, place).await? {
             return Ok(Vec::new());
         }
-        let mut flaws = of_place(tree, place).await?;
-        flaws.retain(|flaw| has_piece || flaw.is_mendable());
+        let examine = async || -> Result<Vec<Flaw>> {
+            let flaws = of_place(tree, place).await?;
+            Ok(flaws.into_iter().filter(|flaw| has_piece || flaw.is_mendable()).collect())
+        };
         // A writer that was killed between the copies has acknowledged nothing of the slot.
-        if flaws.is_empty() || !tree.storage.logs.reader(place.log).was_saved(place.slot).await? {
+        if examine().await?.is_empty() || !tree.storage.logs.reader(place.log).was_saved(place.slot).await? {
             return Ok(Vec::new());
         }
+        // A slow one may have saved it only since the first look.
+        let flaws = examine().await?;
         // The copies of a slot that is no longer needed are collected one after the other.
         Result::<_>::Ok(if is_needed(tree, place, epochs).await? { flaws } else { Vec::new() })
     };
