@@ -53,6 +53,9 @@ use crate::format::slot::EpochKey;
 use crate::jobs::{Nudger, Outbox};
 use crate::lsm::{OwnEpoch, Storage};
 
+/// With more, a node that is short of CPU would end all of them late, and some would time out and begin again.
+const TAKEOVERS_AT_ONCE: usize = 256;
+
 /// An answer, and the node that should get the stream's next append.
 pub struct Routed<T> {
     pub value: T,
@@ -76,6 +79,7 @@ pub struct Ingest {
     /// Those of the owners, and of former owners for as long as they have pieces at hand.
     epochs: Mutex<BTreeMap<EpochKey, Arc<OwnEpoch>>>,
     takeovers: Flights<PartitionKey, Arc<Owner>>,
+    takeover_turns: tokio::sync::Semaphore,
     slow_openings: SlowOpenings<Opened>,
     next_partition: AtomicU16,
     /// For hand-overs that wait at other owners. They leave half of the calls to the appends, such as their parents.
@@ -98,6 +102,7 @@ impl Ingest {
             owners: Mutex::default(),
             epochs: Mutex::default(),
             takeovers: Flights::default(),
+            takeover_turns: tokio::sync::Semaphore::new(TAKEOVERS_AT_ONCE),
             slow_openings: SlowOpenings::new(),
             waiting_calls: tokio::sync::Semaphore::new(membership.messenger.most_forwards() / 2),
             next_partition: AtomicU16::new(storage.runtime.random() as u16),
@@ -249,6 +254,11 @@ impl Ingest {
             if let Some(owner) = ingest.working_owner(key) {
                 return Ok(owner);
             }
+            let _turn = tokio::select! {
+                biased;
+                error = ingest.until_moved(&tree, number) => return Err(error.into()),
+                turn = ingest.takeover_turns.acquire() => turn,
+            };
             let nudger = Nudger::new(ingest.outbox.clone(), tree.clone(), number);
             let growth = Growth::new(tree.clone(), ingest.membership.clone());
             let (bundles, moved) = (ingest.bundles.clone(), ingest.until_moved(&tree, number).boxed());

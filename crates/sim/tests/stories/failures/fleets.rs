@@ -318,6 +318,21 @@ fn an_owner_whose_commits_are_slow_releases_its_partitions_although_it_answers_p
 }
 
 #[test]
+fn an_owner_that_stands_still_for_just_too_long_costs_little() {
+    fleet_story(async |mut fleet, cluster| {
+        let before = fleet.owners();
+        let stand_still = async {
+            cluster.pause("ingest-3");
+            wait(0.75).await;
+            cluster.resume("ingest-3");
+        };
+        let seen = fleet.watch(30.0, stand_still).await;
+        assert!(fleet.owners() == before && seen.fewest_members == 11 && seen.wait < 3.0, "{seen:?}");
+        assert!(seen.extra_requests < 0.1 * 30.0 * fleet.calm_requests, "{seen:?}");
+    });
+}
+
+#[test]
 fn a_cold_start_takes_each_partition_over_once() {
     fleet_story(async |mut fleet, cluster| {
         let before = fleet.owners();

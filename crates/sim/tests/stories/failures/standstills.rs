@@ -1,5 +1,6 @@
 //! Many trees, a wrong clock or a slow node must not bring a cluster to a standstill.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -106,6 +107,24 @@ fn a_log_that_is_slow_to_confirm_delays_only_the_appends_that_fork_from_it() {
         assert!(free.is_finished() && !held_up.is_finished());
         reads.release();
         assert!(free.await.unwrap().is_ok() && held_up.await.unwrap().is_ok());
+    });
+}
+
+#[test]
+fn many_takeovers_take_turns() {
+    stories(0..1, |world| async move {
+        let (cluster, _) = scene_with(&world, [1, 1, 0], Settings::for_memory(4 << 30)).await;
+        let mut pens = light_trees(&cluster, 300).await;
+        cluster.kill("ingest-0");
+        cluster.restart("ingest-0").await;
+        let seals = hold(&world, "ingest-0", |request| request.writes(Object::Manifest));
+        let watch = async {
+            let mut requests = world.store.requests_during(wait(4.0)).await;
+            seals.release();
+            requests.retain(|request| request.is_from("ingest-0") && request.reads(Object::Manifest));
+            BTreeSet::from_iter(requests.into_iter().map(|request| request.key)).len()
+        };
+        assert_eq!(tokio::join!(biased; watch, write_all(&mut pens)).0, 256);
     });
 }
 
