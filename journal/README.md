@@ -201,6 +201,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Only a partition's owner vouches for its parents](only-owners-vouch.md)
 - [The waits of an append](waits-of-an-append.md)
 - [Aimed faults at vouching, the placement and the cache of paths](testing-owners-placement-and-cache.md)
+- [Aimed faults at the checkpoints, the search for orphans and the agent](testing-checkpoints-and-the-agent.md)
 - [Judging an owner by its real work](judging-by-real-work.md)
 - [Telling twins apart in an import or a copy](telling-twins-apart.md)
 - [A node is known by its birth](births.md)

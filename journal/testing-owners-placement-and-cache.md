@@ -56,4 +56,4 @@ A reply now keeps its coder, with a window of 64 KiB. A path of 14 MB took 4.08 
 - Two clusters, and pruned or recreated trees, beyond the cache's own tests, which passed.
 - An older roster that is put back, and a real store's limit on versions.
 - The two bugs of parents were not run on the code from before the change. That it had neither is from reading.
-- A doubt with no test: a search for orphans notes `searched_ends` after the owners have answered. A piece that its node learns of in between counts as seen.
+- A doubt with no test: a search for orphans notes `searched_ends` after the owners have answered. A piece that its node learns of in between counts as seen. [A story and a patch](testing-checkpoints-and-the-agent.md#the-search-for-orphans) exist.
