@@ -2,6 +2,8 @@
 //!
 //! It counts the time that the work, its child tasks and its compute jobs spend on threads. Alone, the work would
 //! have needed less of the deadline as far as it waited, as other programs took its cores, and as the node did other work.
+//!
+//! Work can also be long for its reads. A second counts for those if the work was alone, and the store kept answering promptly.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -19,6 +21,10 @@ const QUICK: Duration = Duration::from_secs(1);
 const OWN_PART: f64 = 2.0 / 3.0;
 /// Jobs that were abandoned say what they used when they end, which is mostly within a tenth of this.
 const LAST_JOBS: Duration = Duration::from_secs(1);
+/// Work that reads less in a second may be waiting for something else. One read after another gives about 30.
+const BUSY_READS: u64 = 20;
+/// A healthy store fails or stalls fewer than one read in so many.
+const READS_FOR_A_MISHAP: u64 = 20;
 
 #[derive(Debug, PartialEq)]
 pub enum Overdue {
@@ -69,7 +75,12 @@ pub(super) fn inherited_by<T>(job: impl FnOnce() -> T) -> impl FnOnce() -> T {
 }
 
 impl Runtime {
-    pub async fn within<F: Future>(&self, deadline: Duration, work: F) -> Result<F::Output, Overdue> {
+    pub async fn within<F: Future>(
+        &self,
+        deadline: Duration,
+        is_alone: impl Fn() -> bool,
+        work: F,
+    ) -> Result<F::Output, Overdue> {
         let began = Instant::now();
         let effort = Arc::new(Effort { host: self.host.clone(), began, spent: Mutex::default() });
         let mut work = Box::pin(effort.clone().follow(work));
@@ -77,9 +88,19 @@ impl Runtime {
             return Ok(output);
         }
         let busy_before = self.busy_time();
-        if let Ok(output) = timeout_at(began + deadline, work).await {
-            return Ok(output);
+        let (mut reading, mut before) = (Duration::ZERO, self.reads_and_mishaps());
+        while began.elapsed() < deadline {
+            if let Ok(output) = timeout_at((Instant::now() + QUICK).min(began + deadline), &mut work).await {
+                return Ok(output);
+            }
+            let now = self.reads_and_mishaps();
+            let (reads, mishaps) = (now.0 - before.0, now.1 - before.1);
+            if is_alone() && reads >= BUSY_READS.max(mishaps * READS_FOR_A_MISHAP) {
+                reading += QUICK;
+            }
+            before = now;
         }
+        drop(work);
         let used_by_all = self.busy_time().saturating_sub(busy_before) * self.cores() as u32;
         while Arc::strong_count(&effort) > 1 && began.elapsed() < deadline + LAST_JOBS {
             sleep(LAST_JOBS / 100).await;
@@ -87,8 +108,14 @@ impl Runtime {
         let (on_threads, used) = *effort.spent.lock();
         let part =
             |part: Duration, whole| if part.is_zero() { 0.0 } else { part.div_duration_f64(whole).min(1.0) };
-        let own_part = part(on_threads, deadline) * part(used, on_threads) * part(used, used_by_all);
-        Err(if own_part >= OWN_PART { Overdue::ByItself } else { Overdue::HeldUp })
+        let computing = part(on_threads, deadline) * part(used, on_threads) * part(used, used_by_all);
+        let reading = part(reading.saturating_sub(on_threads.saturating_sub(used)), deadline);
+        Err(if computing.max(reading) >= OWN_PART { Overdue::ByItself } else { Overdue::HeldUp })
+    }
+
+    fn reads_and_mishaps(&self) -> (u64, u64) {
+        let metrics = &self.metrics;
+        (metrics.store_reads.get(), metrics.store_errors.get() + metrics.store_stalls.get())
     }
 }
 
@@ -165,7 +192,7 @@ mod tests {
                 yield_now().await;
             }
         };
-        tokio::join!(runtime.within(Duration::from_secs(120), work), pass_time).0.unwrap_err()
+        tokio::join!(runtime.within(Duration::from_secs(120), || true, work), pass_time).0.unwrap_err()
     }
 
     #[tokio::test(start_paused = true)]
@@ -174,5 +201,28 @@ mod tests {
         assert_eq!(overdue(115, [1.0, 2.0]).await, Overdue::HeldUp, "the node had other work");
         assert_eq!(overdue(115, [0.5, 0.5]).await, Overdue::HeldUp, "the machine had other work");
         assert_eq!(overdue(40, [1.0, 1.0]).await, Overdue::HeldUp, "it has mostly waited");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn work_that_a_healthy_store_has_served_all_along_is_overdue_by_itself() {
+        let overdue = async |is_alone, seconds, [reads, errors, stalls]: [u64; 3]| {
+            let environment = testing::environment(Arc::new(InMemory::new()), 0);
+            let runtime = Runtime::new(&Environment { host: Arc::new(Machine::default()), ..environment });
+            let work = async {
+                for _ in 0..seconds {
+                    runtime.metrics.store_reads.inc_by(reads);
+                    runtime.metrics.store_errors.inc_by(errors);
+                    runtime.metrics.store_stalls.inc_by(stalls);
+                    sleep(Duration::from_secs(1)).await;
+                }
+                std::future::pending::<()>().await
+            };
+            runtime.within(Duration::from_secs(120), || is_alone, work).await.unwrap_err()
+        };
+        assert_eq!(overdue(true, 120, [5000, 5, 50]).await, Overdue::ByItself);
+        assert_eq!(overdue(false, 120, [5000, 5, 50]).await, Overdue::HeldUp, "the node had other queries");
+        assert_eq!(overdue(true, 120, [5000, 500, 0]).await, Overdue::HeldUp, "the store throttled");
+        assert_eq!(overdue(true, 120, [5000, 0, 500]).await, Overdue::HeldUp, "the store was slow");
+        assert_eq!(overdue(true, 60, [5000, 0, 0]).await, Overdue::HeldUp, "the store fell silent");
     }
 }

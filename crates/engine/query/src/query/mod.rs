@@ -43,6 +43,8 @@ use crate::lsm::Storage;
 use crate::runs::read::Reader;
 use crate::store::Cache;
 
+const NARROWING: &str = "narrow it to fewer kinds, one subtree (`under`), a range of depths, a shorter `within` or a simpler regular expression";
+
 type Spans = crate::levels::Spans<PartKey>;
 
 /// What a node's queries share.
@@ -59,6 +61,8 @@ pub struct Queries {
     /// How much of one reply may be in segments, which it holds without a permit.
     segment_bytes: usize,
     deadline: Duration,
+    /// Each query holds a clone while it runs.
+    running: Arc<()>,
 }
 
 impl Queries {
@@ -75,16 +79,20 @@ impl Queries {
             limits: Limits::new(shares.queries, storage.runtime.cores()),
             segment_bytes: shares.queries as usize / 300,
             deadline: storage.settings.query_deadline,
+            running: Arc::default(),
         })
     }
 
     /// Every query runs through this, which refuses it if there is no room or no more time for it.
     pub async fn run<'a, T>(&self, query: impl Fn() -> BoxFuture<'a, Result<T>>) -> Result<T> {
-        let answer = in_time(query);
-        self.runtime.within(self.deadline, answer).await.map_err(|overdue| match overdue {
-            Overdue::HeldUp => Error::overloaded("the query is taking too long"),
+        let (answer, running) = (in_time(query), self.running.clone());
+        let is_alone = || Arc::strong_count(&running) == 2;
+        self.runtime.within(self.deadline, is_alone, answer).await.map_err(|overdue| match overdue {
+            Overdue::HeldUp => Error::overloaded(format!(
+                "the query is taking too long beside other work, or on a slow store. If that happens again, {NARROWING}"
+            )),
             Overdue::ByItself => Code::TooLarge.error(format!(
-                "the query has had this node to itself for {} s, and needs longer; narrow it, simplify its regular expression, or ask a node with more cores",
+                "the query has had this node to itself for {} s, and needs longer; {NARROWING}, or ask a node with more cores",
                 self.deadline.as_secs()
             )),
         })?
