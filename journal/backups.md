@@ -39,3 +39,24 @@ own may have merged slots that it leaves out.
 
 A backup took for granted all that its last record named. Keeping every name to compare with a listing would take a gigabyte for a year's tree. But the listing that finds replaced
 files passes every file anyway, and a manifest has the number and the bytes of its live ones. If the two differ, each file is looked for once.
+
+## Reading back in turn
+
+Each run read the whole backup again. That is 2.4 TB and, by estimate, two hours for 30 billion nodes, even with nothing new. The options were weighed, and only the chosen one was built.
+
+| how a run knows what to read | verdict |
+|---|---|
+| A share by a hash of the name and the run's number, with no record | It cannot see a changed version, or say how old a check is. Runs that die would skip their shares |
+| One sum of versions for each share, in the snapshot's record | A new or replaced file changes its share's sum, so a busy tree would read nearly all |
+| **A list for each partition, with a hash of each file's key, size, time and version** | Chosen. It takes about 20 bytes a file, and is true whichever snapshot is committed, so it needs no commit |
+
+The list is a queue, and is not sorted by time, so a wrong clock starves no file. A run that finds damage empties the list first. Otherwise a file that `--read-all` had found rotten, and could not mend, would pass the next run.
+
+A 32nd of 2.4 TB is 75 GB, or about 4 minutes at the old rate. Listing 150,000 files takes 150 requests. **Both are estimates**; the stories count the reads of a small tree.
+
+- A backup under 64 MiB is still read whole. Each partition reads at least one file.
+- The first run after a tree is closed reads all. A snapshot from before a pruning cannot be mended, so that is the last chance.
+- Such a snapshot is still read whole in every run. So a pruned tree's backup still takes as long as before.
+- After any damage, the run compares every file with the tree, as it did before. That takes hours at this size.
+
+My first story passed with an empty list of files, since it picked them by a word that `inspect` does not print. The other two failed and showed it.

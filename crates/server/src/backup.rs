@@ -7,7 +7,7 @@ use anyhow::ensure;
 use futures::FutureExt;
 use reqwest::Url;
 use rootline_engine::{
-    Copied, Records, RestoreOptions, back_up_project, back_up_with_records, list_backups,
+    Copied, Records, Rereading, RestoreOptions, back_up_project, back_up_with_records, list_backups,
     list_other_projects, list_trees, newest_first, restore_project, restore_with_records,
 };
 use rootline_macros::boxed;
@@ -20,6 +20,17 @@ use crate::transport::parse_http_url;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct BackupArgs {
+    /// Read every file of the backup back, and not only the new ones and a 32nd of the others
+    // Off, since it takes two hours for 2.4 TB. Use it before you rely on this backup alone. See journal/backups.md.
+    #[arg(long)]
+    read_all: bool,
+
+    #[command(flatten)]
+    places: Places,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+struct Places {
     #[arg(required_unless_present = "all")]
     tree: Option<String>,
     /// Every tree, one after another. One that fails does not stop the others
@@ -50,10 +61,10 @@ pub struct RestoreArgs {
     before_pruning: Option<NonZeroUsize>,
 
     #[command(flatten)]
-    places: BackupArgs,
+    places: Places,
 }
 
-impl BackupArgs {
+impl Places {
     fn backups(&self) -> StoreArgs {
         let shared =
             self.store.endpoints.first().filter(|_| self.backups.service == self.store.store.service);
@@ -68,11 +79,12 @@ impl BackupArgs {
 }
 
 #[boxed]
-pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
+pub async fn run_backup(BackupArgs { read_all, places: args }: BackupArgs) -> anyhow::Result<()> {
+    let rereading = if read_all { Rereading::ALL } else { Rereading::USUAL };
     // Older nodes' own release could not restore what this one saves.
     let environment = args.store.environment_for(true).await?;
     if let Some(tree) = &args.tree {
-        return back_up(&args, tree).await;
+        return back_up(&args, tree, rereading).await;
     }
     let trees = match list_trees(environment).await {
         Ok(trees) => trees,
@@ -80,13 +92,13 @@ pub async fn run_backup(args: BackupArgs) -> anyhow::Result<()> {
     };
     let of_trees = async {
         let trees = without_records(trees, "backed up")?;
-        with_each(&trees, 1, "backed up", |tree| back_up(&args, tree).map(unless_gone)).await
+        with_each(&trees, 1, "backed up", |tree| back_up(&args, tree, rereading).map(unless_gone)).await
     };
     of_trees.await.and(back_up_other_projects(&args).await)
 }
 
 /// Rules and marks outlive their trees. Those of a project with none go where a tree of its name would have them.
-async fn back_up_other_projects(args: &BackupArgs) -> anyhow::Result<()> {
+async fn back_up_other_projects(args: &Places) -> anyhow::Result<()> {
     let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
     let trees = list_trees(environment.clone()).await?;
     for project in list_other_projects(environment.clone(), &trees).await? {
@@ -113,16 +125,16 @@ pub async fn run_restore(RestoreArgs { before_pruning, places: args }: RestoreAr
     }
 }
 
-async fn back_up(args: &BackupArgs, tree: &str) -> anyhow::Result<()> {
+async fn back_up(args: &Places, tree: &str, rereading: Rereading) -> anyhow::Result<()> {
     let (environment, backups) = (args.store.environment().await?, args.backups().open().await?);
-    match back_up_with_records(environment, backups, tree).await {
+    match back_up_with_records(environment, backups, tree, rereading).await {
         Ok((copied, records)) => report_both("backed up", tree, Some(copied), records),
         Err(failure) => return Err(args.backups().explain(failure).await),
     }
     Ok(())
 }
 
-async fn restore(args: &BackupArgs, tree: &str, options: RestoreOptions) -> anyhow::Result<()> {
+async fn restore(args: &Places, tree: &str, options: RestoreOptions) -> anyhow::Result<()> {
     let backups = args.backups().open().await?;
     args.store.claim().await?;
     match restore_with_records(args.store.environment().await?, backups, tree, options).await {
@@ -133,7 +145,7 @@ async fn restore(args: &BackupArgs, tree: &str, options: RestoreOptions) -> anyh
 }
 
 /// A folder with no finished backup of a tree may still have a project's.
-async fn restore_listed(args: &BackupArgs, name: &str, options: RestoreOptions) -> anyhow::Result<()> {
+async fn restore_listed(args: &Places, name: &str, options: RestoreOptions) -> anyhow::Result<()> {
     match restore(args, name, options).await {
         Err(error) if code(&error) == Some(Code::UnknownTree) => {
             restore_project(args.store.environment().await?, args.backups().open().await?, name).await?;
@@ -161,8 +173,12 @@ fn report_both(done: &str, tree: &str, copied: Option<Copied>, records: Records)
     }
 }
 
-fn report(done: &str, tree: &str, Copied { nodes, unix_ms, files, bytes }: Copied) {
-    let taken = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
-    let age = taken.elapsed().unwrap_or_default().as_secs();
+fn report(done: &str, tree: &str, Copied { nodes, unix_ms, files, bytes, oldest_check_ms }: Copied) {
+    let age_of =
+        |ms| (SystemTime::UNIX_EPOCH + Duration::from_millis(ms)).elapsed().unwrap_or_default().as_secs();
+    let age = age_of(unix_ms);
     say(format!("{done} {tree}: {nodes} nodes as of {age} s ago; copied {files} files, {bytes} bytes"));
+    if let Some(age) = oldest_check_ms.map(age_of) {
+        say(format!("the oldest check of a file of {tree} is {age} s old"));
+    }
 }

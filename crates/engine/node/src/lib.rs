@@ -25,7 +25,7 @@ use rootline_engine_storage::{catalog, jobs, log, lsm, project};
 
 pub use admission::{PATIENCE, Permit, Queue};
 pub use backup::{
-    Copied, Records, RestoreOptions, back_up, back_up_with_records, restore, restore_with_records,
+    Copied, Records, Rereading, RestoreOptions, back_up, back_up_with_records, restore, restore_with_records,
 };
 pub use backup::{
     back_up_project, has_tree, list_backups, list_other_projects, list_trees, newest_first, restore_project,

@@ -2,7 +2,7 @@
 //!
 //! A backup is the tree's immutable files under their own names, and one record with its descriptor, its
 //! manifests, its fences and where each log ends. That is an `image`. `files` says what one needs, and the `copier`
-//! takes that to the backup's `shelf`. `inventory` sees that all is there, and `save` commits the record. `restore`
+//! takes that to the backup's `shelf`. `inventory` sees that all is there, reads back what its `checks` leave, and `save` commits the record. `restore`
 //! turns it into a tree again, in an incarnation that it has a `claim` on. The levels are left out. Files are kept
 //! under the tree's salt, which every restored copy shares, or in one of the later `generations` of that folder.
 //! A tree's `records` of copies are a second tree, which goes with it.
@@ -15,6 +15,7 @@
 //! - A snapshot of a pruned tree replaces none that has the removed nodes. That one stays in the record, with its folder.
 //! - A restored tree appears with its descriptor, which is written last.
 
+mod checks;
 mod claim;
 mod copier;
 mod files;
@@ -33,6 +34,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+pub use checks::Rereading;
 pub use copier::copy_fences;
 pub use files::data_files;
 use object_store::ObjectStore;
@@ -64,6 +66,8 @@ pub struct Copied {
     /// Only those that were not there yet.
     pub files: u64,
     pub bytes: u64,
+    /// Of a backup: every file of the snapshot has been read back since then.
+    pub oldest_check_ms: Option<u64>,
 }
 
 /// As a node would list them.

@@ -14,6 +14,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Code, Result, copies_target, copies_tree};
 use tokio::time::sleep;
 
+use super::checks::Rereading;
 use super::claim::free_name;
 use super::image::Image;
 use super::project::{back_up_project, restore_project};
@@ -45,13 +46,14 @@ pub async fn back_up_with_records(
     environment: Environment,
     backups: Arc<dyn ObjectStore>,
     tree: &str,
+    rereading: Rereading,
 ) -> Result<(Copied, Records)> {
     let ([_, backup], mut pauses) = (storages(&environment, backups.clone(), tree)?, PAUSES);
     let last_snapshot =
         async || Image::load(&backup).await.map(|(_, image)| image.map(|image| image.record(0)));
     let at_first = last_snapshot().await?;
     for tries in 1..=MOST_TRIES {
-        match back_up_both(&environment, backups.clone(), tree).await {
+        match back_up_both(&environment, backups.clone(), tree, rereading).await {
             Err(error) if error.message.ends_with(&overtaken().message) => {}
             // The other run has committed the records of its own history.
             Err(error) if error.code == Code::Conflict && tries > 1 => break,
@@ -69,11 +71,13 @@ async fn back_up_both(
     environment: &Environment,
     backups: Arc<dyn ObjectStore>,
     tree: &str,
+    rereading: Rereading,
 ) -> Result<(Copied, Records)> {
-    let (mut staged, mut records) = (stage(environment, backups.clone(), tree).await?, Records::None);
+    let (mut staged, mut records) =
+        (stage(environment, backups.clone(), tree, rereading).await?, Records::None);
     if let Some(name) = copies_tree(tree) {
         let back_up = async {
-            let records = stage(environment, backups.clone(), &name).await?;
+            let records = stage(environment, backups.clone(), &name, rereading).await?;
             staged.shut_others_out().await?;
             records.commit().await
         };

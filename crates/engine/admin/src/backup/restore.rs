@@ -172,7 +172,8 @@ impl Restore {
         let outcome = self.copy(&copier, &image, &tree).await;
         let Copied { files, bytes, .. } = copier.copied();
         let (files, bytes) = (self.copied.files + files, self.copied.bytes + bytes);
-        self.copied = Copied { nodes: image.nodes, unix_ms: image.unix_ms, files, bytes };
+        self.copied =
+            Copied { nodes: image.nodes, unix_ms: image.unix_ms, files, bytes, oldest_check_ms: None };
         outcome?;
         // The name may have been taken during the copy.
         let found: Descriptor = self.target.store.load(&names::descriptor(name), &Trace::default()).await?;

@@ -9,11 +9,12 @@ use object_store::ObjectStore;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result};
 
+use super::checks::{Checks, Rereading};
 use super::copier::{Copier, Destination, Origin};
 use super::files::{self, COPIES_IN_FLIGHT, Listed, PARTITIONS_IN_FLIGHT};
 use super::generations::{can_share_folder, delete_left_folders, folder};
 use super::image::{Image, PartitionImage};
-use super::inventory::replaced_files;
+use super::inventory::Inventory;
 use super::shelf::Shelf;
 use super::{Copied, MOST_SNAPSHOTS, another_history, outrun, storages, unfinished, unpruned};
 use crate::base::fault::{Fault, Outcome};
@@ -21,7 +22,7 @@ use crate::base::{Environment, Trace};
 use crate::catalog::{Catalog, Tree, unknown_tree};
 use crate::format::backup::BackupRecord;
 use crate::format::file::Prelude;
-use crate::format::life::Pruned;
+use crate::format::life::{Appends, Pruned};
 use crate::format::manifest::Manifest;
 use crate::format::names::{self, FileKey, PartitionKey};
 use crate::format::soundness::if_sound;
@@ -31,16 +32,21 @@ use crate::verify::fences::{epoch_of, newest_lost};
 /// The backup then holds every append that was acknowledged before the call.
 #[boxed]
 pub async fn back_up(environment: Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Copied> {
-    stage(&environment, backups, tree).await?.commit().await
+    stage(&environment, backups, tree, Rereading::USUAL).await?.commit().await
 }
 
-pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tree: &str) -> Result<Staged> {
+pub async fn stage(
+    environment: &Environment,
+    backups: Arc<dyn ObjectStore>,
+    tree: &str,
+    rereading: Rereading,
+) -> Result<Staged> {
     let [source, backup] = storages(environment, backups, tree)?;
     source.logs.keys.omit_unsaved_slots();
     let (catalog, trace) = (Catalog::new(source), &Trace::default());
     let mut tree = catalog.open(tree, trace).await?;
     loop {
-        match stage_incarnation(tree.clone(), backup.clone()).await {
+        match stage_incarnation(tree.clone(), backup.clone(), rereading).await {
             Err(error) if error.code == Code::UnknownTree => {
                 // It may have been pruned meanwhile.
                 let newest = catalog.reopen(&tree.name, trace).await?;
@@ -53,13 +59,13 @@ pub async fn stage(environment: &Environment, backups: Arc<dyn ObjectStore>, tre
     }
 }
 
-async fn stage_incarnation(tree: Arc<Tree>, backup: Arc<Storage>) -> Result<Staged> {
+async fn stage_incarnation(tree: Arc<Tree>, backup: Arc<Storage>, rereading: Rereading) -> Result<Staged> {
     backup.store.check_fitness().await?;
     let (version, previous) = unfinished::load_unless_lost(&backup, &tree.name).await?;
     if previous.is_none() {
         unfinished::mark(&backup).await?;
     }
-    let run = Run { tree, backup, version, previous };
+    let run = Run { tree, backup, version, previous, rereading };
     if let Some(place) = run.usual_place().await? {
         if let Ok(staged) = run.copy_to(place).await? {
             return Ok(staged);
@@ -78,6 +84,7 @@ struct Run {
     backup: Arc<Storage>,
     version: u64,
     previous: Option<Image>,
+    rereading: Rereading,
 }
 
 /// A folder to copy to, and what the last snapshot has there.
@@ -115,14 +122,14 @@ impl Run {
         let copier =
             Copier::new(from, (Destination::Backup(shelf.clone()), folder(tree.salt, generation)), recent);
         let copy = async {
-            let whole = match copy_all(&tree, &shelf, &copier, previous.as_ref(), archived_to).await? {
+            let whole = match self.copy_all(&shelf, &copier, archived_to).await? {
                 Some(whole) => whole,
                 None => {
                     tracing::warn!(
                         "files of the backup are lost or damaged; comparing each, and copying those again"
                     );
                     copier.doubt_what_is_there();
-                    let whole = copy_all(&tree, &shelf, &copier, previous.as_ref(), Vec::new()).await?;
+                    let whole = self.copy_all(&shelf, &copier, Vec::new()).await?;
                     whole.ok_or_else(|| {
                         Error::unavailable(
                             "something deletes or damages the backup's files as they are copied",
@@ -139,13 +146,29 @@ impl Run {
         if !copied.as_ref().is_err_and(Error::is_retryable) && !tree.is_still_live().await? {
             return Err(unknown_tree(&tree.name));
         }
-        let (mut image, replaced) = match copied {
+        let (mut image, Inventory { replaced, oldest_check_ms }) = match copied {
             Err(clash) if shelf.has_clash() => return Ok(Err(clash)),
             copied => copied?,
         };
         (image.displaced, image.generation) = (shelf.displaced(), generation);
         image.before_prunings = previous.as_ref().map_or(Vec::new(), |previous| previous.kept_beside(&image));
-        Ok(Ok(Staged { tree, shelf, version, image, replaced, copied: copier.copied() }))
+        let copied = Copied { oldest_check_ms: Some(oldest_check_ms), ..copier.copied() };
+        Ok(Ok(Staged { tree, shelf, version, image, replaced, copied }))
+    }
+
+    /// An image that the backup has every file of. `None` if it lacks some.
+    async fn copy_all(
+        &self,
+        shelf: &Shelf,
+        copier: &Arc<Copier>,
+        archived_to: Vec<u64>,
+    ) -> Result<Option<(Image, Inventory)>> {
+        let mut image = copy_a_snapshot(&self.tree, copier, archived_to).await?;
+        let rereading = self.rereading.for_one_of(image.partitions.len());
+        let parts = image.partitions.iter_mut().map(|part| complete(self, shelf, copier, rereading, part));
+        let parts: Vec<_> =
+            stream::iter(parts.collect_vec()).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
+        Ok(Option::from_iter(parts).map(|parts| (image, Inventory::join(parts))))
     }
 }
 
@@ -273,30 +296,16 @@ fn unless_damaged<T>(outcome: Outcome<T>) -> Result<Option<T>> {
     }
 }
 
-/// An image that the backup has every file of, and the files that it replaces. `None` if it lacks some.
-async fn copy_all(
-    tree: &Tree,
-    shelf: &Shelf,
-    copier: &Arc<Copier>,
-    previous: Option<&Image>,
-    archived_to: Vec<u64>,
-) -> Result<Option<(Image, Vec<FileKey>)>> {
-    let mut image = copy_a_snapshot(tree, copier, archived_to).await?;
-    let parts = image.partitions.iter_mut().map(|part| complete(tree, shelf, copier, previous, part));
-    let replaced: Vec<_> =
-        stream::iter(parts.collect_vec()).buffered(PARTITIONS_IN_FLIGHT).try_collect().await?;
-    Ok(Option::<Vec<_>>::from_iter(replaced).map(|replaced| (image, replaced.concat())))
-}
-
 /// Adds a partition's fences, and reads it back.
 #[boxed]
 async fn complete(
-    tree: &Tree,
+    run: &Run,
     shelf: &Shelf,
     copier: &Arc<Copier>,
-    previous: Option<&Image>,
+    rereading: Rereading,
     part: &mut PartitionImage,
-) -> Result<Option<Vec<FileKey>>> {
+) -> Result<Option<Inventory>> {
+    let (tree, previous) = (&run.tree, run.previous.as_ref());
     // guard backups-keep-fences: drop
     part.fences = files::fences(&tree.storage, part).await?;
     copier.copy_fences(part.key, &part.merged_fences()).await?;
@@ -308,7 +317,9 @@ async fn complete(
     if !has_every_fence(shelf, part, copier.to_tree).await? {
         return Ok(None);
     }
-    replaced_files(shelf, &part.under(copier.to_tree)).await
+    let is_closed = tree.life().appends != Appends::Open;
+    let checks = Checks::load(&run.backup, part.key.number, rereading, is_closed).await?;
+    Inventory::take(shelf, &part.under(copier.to_tree), checks).await
 }
 
 /// False if the backup has lost one that was copied. If the tree has, that is an error: a copy would be damaged too.

@@ -57,6 +57,28 @@ impl Versioned for BackupRecord {
     }
 }
 
+/// The data files of one partition of a backup that were read back sound.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FileChecks {
+    /// All were read after the tree was closed.
+    pub is_closed: bool,
+    /// The one that was read the longest ago is first.
+    pub files: Vec<FileCheck>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FileCheck {
+    /// A hash of the object's key, size, time and version, as a listing gave them.
+    pub print: u64,
+    pub bytes: u64,
+    pub unix_ms: u64,
+}
+
+impl Record for FileChecks {
+    const MAGIC: [u8; 4] = *b"RLFC";
+    const VERSION: u16 = 11;
+}
+
 /// Gives an incarnation to the restores of one history, which write the same bytes under the same keys.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RestoreClaim {

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use rootline_protocol::{Code, Result};
 
 use super::acks::Acks;
-use super::backup::{BackupRecord, RestoreClaim};
+use super::backup::{BackupRecord, FileChecks, RestoreClaim};
 use super::block::Block;
 use super::bug_table::BugTable;
 use super::cell_runs::RunsManifest;
@@ -39,6 +39,9 @@ pub fn inspect(object: Bytes) -> Result<String> {
                     unix_ms / 1000
                 )
             })
+        })
+        .or_else(|| {
+            FileChecks::decode(&object).map(|checks| format!("checks of {} files\n", checks.files.len()))
         })
         .or_else(|| RestoreClaim::decode(&object).map(|claim| format!("{claim:?}\n")))
         .or_else(|| Run::decode(&object).map(|run| format!("{run:#?}\n")))

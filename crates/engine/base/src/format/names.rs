@@ -269,6 +269,11 @@ pub fn displaced(version: u64, hash: u128) -> Path {
     format!("{DISPLACED}/{version:016x}-{hash:032x}").into()
 }
 
+/// In a backup's folder.
+pub fn file_checks(partition: u16) -> Path {
+    format!("checks/{partition}").into()
+}
+
 /// One partition of one incarnation of a tree.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PartitionKey {

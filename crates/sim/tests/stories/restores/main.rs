@@ -3,6 +3,7 @@
 #[path = "../kit/mod.rs"]
 mod kit;
 
+mod backup_checks;
 mod backup_mishaps;
 mod backups;
 mod ended_streams;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use rootline_engine::{Copied, RestoreOptions, back_up_with_records, restore_with_records};
+use rootline_engine::{Copied, Rereading, RestoreOptions, back_up_with_records, restore_with_records};
 use rootline_protocol::{Code, Result, TreeState};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
@@ -116,7 +116,7 @@ fn a_pruning_that_ends_just_before_a_backups_commit_is_no_drop() {
         with_dead_ends(&tree).await;
         let held = hold(&world, "nightly", |request| request.key.as_ref().ends_with("--rootline-copies"));
         let back_up = cluster.command("nightly", |environment| {
-            back_up_with_records(environment.clone(), environment.store, "main")
+            back_up_with_records(environment.clone(), environment.store, "main", Rereading::USUAL)
         });
         let release = async {
             while !world.inspect("catalog/main").contains("replaced:") {
