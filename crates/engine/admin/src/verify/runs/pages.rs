@@ -99,7 +99,8 @@ async fn read_trunk(tree: &Tree, exit: &Exit) -> Outcome<Summary> {
     let (exit, work) = (exit.clone(), 4 * bytes.len());
     let summarise = move || {
         let (mut summary, mut last) = (Summary::default(), None);
-        let index_at = exit.trunk.iter().map(|own| own.copy.map_or(own.extent, |[.., body]| body)).last()?;
+        let index_at =
+            exit.trunk.iter().map(|own| own.copy.map_or(own.extent, |[.., body]| body)).next_back()?;
         let index = Index::decode(bytes.get((index_at.start + index_at.len) as usize..)?)?;
         (index.pages.len() == exit.trunk.len()).then_some(())?;
         for (fence, own) in index.pages.iter().zip(&exit.trunk) {
