@@ -148,6 +148,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The Python client as a guest in a simulation](python-as-a-guest.md)
 - [64-bit numbers in pandas](exact-numbers-in-pandas.md)
 - [Importing an edge list](import.md)
+- [An import on many cores](import-on-many-cores.md)
 - [Importing only what is new](importing-what-is-new.md)
 - [Refusing the doubt in `import`, and exact text](refusing-the-doubt.md)
 - [Copying paths into a tree that has some of them](copying-twice.md)

@@ -48,8 +48,28 @@ A new client still decodes the whole path, which takes about 50 ms of CPU. So 20
 
 The first path costs more than before. In Python, encoding 41 MB took 200 ms on one thread, where the fetch on loopback took 40. Five threads take 50 to 130 ms. ZSTD's level -1 was a third quicker, and made 25 MB of 14. The process's other threads no longer wait for the write. A related path in memory takes 0.9 ms of CPU, against 0.8 before.
 
+## Plain files, and waiting while a path arrives
+
+**The herd came back under load.** Waiters gave up after 2 s. At a load of about 100 the first path took longer, and 200 clients fetched it too: 4.0, 4.0 and 8.2 MB a query in three runs, and a p99 of 20 to 26 s. A slow link does the same.
+The process that fetches now touches its lock file as the path arrives, and the others wait while that moves, for up to 15 s. Tests of both clients cover that. The 200 clients have not been run with it.
+
+**Files are no longer compressed.** Each batch is read, summed and decoded in one go, and Python uses the bytes in place. Nothing is mapped. These are medians of 21 alternating runs of `rootline path` with its path held, on loopback, with a load of about 120. They include printing.
+
+| | ms | user CPU, ms | kernel, ms | peak MB |
+|---|---|---|---|---|
+| logs, ZSTD | 105 | 68 | 22 | 132 |
+| logs, plain | 81 | 32 | 35 | 108 |
+| every node with its key, ZSTD | 129 | 103 | 29 | 121 |
+| the same, plain | 121 | 80 | 40 | 103 |
+
+So it saves a quarter and a tenth of the CPU, which is less than I expected, since the kernel copies three times the bytes. The two files take 43 MB, against 15. An earlier set of seven runs each, not alternated, had the plain files worse: 280 and 193 ms of CPU, against 100 and 162.
+Python's side was not timed.
+
+A new client needs two round trips, one to connect and one for the path. At 30 ms that is 60 ms, and with 81 ms on loopback it comes to 0.14 s. Three paths took 0.18, 0.20 and 0.27 s, at a load of about 100.
+For 200 clients on 32 cores, a p99 of 0.3 s leaves each under 48 ms of CPU, with the check of its answer. `time-new-clients` runs both.
+
 ## What is left
 
-- Others wait for a first path for 2 s at most. On a link where it takes longer, they all fetch it.
+- Neither target has been timed on a quiet machine since.
 - A query with `from_depth`, `to_depth` or `last` uses no held path.
 - One Python process was not timed against ClickHouse and LMDB again. The cache does nothing for its unrelated paths, where it trails.
