@@ -28,8 +28,8 @@ pub const COMPILED_REGEX_BYTES: usize = 1 << 20;
 /// The ids or keys of a union of paths, and the nodes that the keys name.
 pub const UNION_PATHS: usize = 10_000;
 pub const UNION_REQUEST_BYTES: usize = 4 << 20;
-/// The events, of the kinds that it names, that one call for counts or outcomes goes through.
-pub const COUNTED_EVENTS: u64 = 500_000_000;
+/// The crashes that one call for bugs goes through, where the table of bugs does not have them yet.
+pub const UNTABLED_CRASHES: u64 = 500_000_000;
 /// The kinds whose outcomes one call counts.
 pub const OUTCOME_KINDS: usize = 64;
 /// The keys or ids of one lookup. Its body may be as large as a union's.

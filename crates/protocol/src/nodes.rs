@@ -32,7 +32,7 @@ impl Batch {
 }
 
 /// Nodes of a reply. The columns have one entry a node.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Rows {
     pub depths: Vec<u32>,
     pub ids: Vec<NodeId>,

@@ -9,7 +9,8 @@ use crate::error::bad_request;
 use crate::{Code, Error, Result, limits, rules};
 
 /// Two are equal if their text is.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+#[serde(into = "String", try_from = "String")]
 pub struct Pattern(Regex);
 
 impl Pattern {
@@ -44,6 +45,20 @@ impl FromStr for Pattern {
 
     fn from_str(text: &str) -> Result<Self> {
         Pattern::new(text)
+    }
+}
+
+impl TryFrom<String> for Pattern {
+    type Error = Error;
+
+    fn try_from(text: String) -> Result<Self> {
+        Pattern::new(&text)
+    }
+}
+
+impl From<Pattern> for String {
+    fn from(pattern: Pattern) -> String {
+        pattern.as_str().to_owned()
     }
 }
 

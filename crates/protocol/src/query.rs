@@ -16,7 +16,7 @@ pub enum Format {
 }
 
 /// Which events a reply keeps. The default keeps all.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct EventFilter {
     /// `None` keeps every kind, an empty set none.
     pub kinds: Option<BTreeSet<String>>,
@@ -49,7 +49,7 @@ impl EventFilter {
 }
 
 /// Keeps a matching event by where it is in the tree. The default keeps all.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Selection {
     /// In this node's subtree, the node included.
     pub under: Option<NodeId>,
@@ -80,7 +80,7 @@ impl Selection {
 }
 
 /// An event of one of these kinds, whose body holds these bytes, must come earlier on the path, or must not.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Precedence {
     pub kinds: BTreeSet<String>,
     pub contains: Option<Vec<u8>>,
@@ -197,7 +197,7 @@ pub struct CountsQuery {
     pub limit: Option<usize>,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub enum GroupBy {
     #[default]
     Kind,

@@ -17,6 +17,7 @@ use crate::store::Striped;
 /// Only this runtime's blocking pool is used: one queue, at most a thread a core, and none while idle.
 pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute", 4));
 static MATCHING: LazyLock<Runtime> = LazyLock::new(|| pool("matching", 4));
+static SCANNING: LazyLock<Runtime> = LazyLock::new(|| pool("scanning", 14));
 static MERGES: LazyLock<Runtime> = LazyLock::new(|| pool("merges", 6));
 static UPKEEP: LazyLock<Runtime> = LazyLock::new(|| pool("upkeep", 8));
 static DERIVED: LazyLock<Runtime> = LazyLock::new(|| pool("derived", 11));
@@ -97,6 +98,7 @@ impl Host for Machine {
         let pool = match rank {
             Rank::Serving => &COMPUTE,
             Rank::Matching => &MATCHING,
+            Rank::Scanning => &SCANNING,
             Rank::LogMerge => &MERGES,
             Rank::Upkeep => &UPKEEP,
             Rank::Derived => &DERIVED,

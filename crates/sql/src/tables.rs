@@ -164,8 +164,10 @@ impl TableProvider for Rows {
                     .filter_map(hints::text)
                     .max_by_key(|text| text.len())
                     .map(String::from),
+                times: None,
                 seq_only_orders: self.seq_only_orders.load(Relaxed),
             },
+            steps: None,
         });
         let (parts, schema) = (self.snapshot.parts(&scan).await.map_err(Error::Snapshot)?, scan.schema());
         let readers = parts.len().clamp(1, session.config().target_partitions());

@@ -39,7 +39,7 @@ pub use format::names::{BIRTHS, WITNESSES, fits_stripe, is_in_one_stripe, stripe
 pub use ingest::Routed;
 pub use node::Node;
 pub use project::Author;
-pub use query::across::{Chunks, Evaluate, Evaluator, Tables};
+pub use query::across::{Chunks, Evaluate, Evaluator, Outputs, Reduce, StartReducing, Tables};
 pub use query::{Fold, PathReply};
 pub use repair::{
     GivenUp, RECOVERIES_AT_ONCE, Recovered, VerifyOptions, are_nodes_running, check_files, end_streams,

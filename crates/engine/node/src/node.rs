@@ -428,13 +428,13 @@ impl Node {
 
     #[boxed]
     pub async fn counts(&self, tree: &str, query: CountsQuery) -> Result<Counts> {
-        let ask = |tree| across::counts(&self.0.queries, tree, &query);
+        let ask = |tree| self.0.queries.scanning(across::counts(&self.0.queries, tree, &query));
         self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
     #[boxed]
     pub async fn outcomes(&self, tree: &str, leaf: NodeId, query: OutcomesQuery) -> Result<Outcomes> {
-        let ask = |tree| across::outcomes(&self.0.queries, tree, leaf, &query);
+        let ask = |tree| self.0.queries.scanning(across::outcomes(&self.0.queries, tree, leaf, &query));
         self.query(tree, Freshness::All, &Trace::default(), ask).await
     }
 
@@ -470,8 +470,13 @@ impl Node {
     /// Lets `evaluate` answer an SQL query from the tables of one snapshot.
     #[boxed]
     pub async fn sql(&self, tree: &str, evaluate: across::Evaluate<'_>) -> Result<Vec<Bytes>> {
-        let ask = |tree| across::sql(&self.0.queries, tree, evaluate);
+        let ask = |tree| self.0.queries.scanning(across::sql(&self.0.queries, tree, evaluate));
         self.query(tree, Freshness::All, &Trace::default(), ask).await
+    }
+
+    /// Lets this node take the first steps of other nodes' SQL queries. The first call stands.
+    pub fn reduce_with(&self, start: across::StartReducing) {
+        self.0.queries.spreading.reducing.get_or_init(|| start);
     }
 
     /// Each of `kinds` that the tree has never seen, with the nearest ones that it has.
@@ -625,6 +630,10 @@ impl Node {
             }
             Request::RecentBatches { after } => {
                 Ok(Reply::RecentBatches(self.0.retention.batches.report(after)))
+            }
+            Request::Scan(message) => {
+                let Parts { queries, catalog, membership, .. } = &*self.0;
+                across::answer(queries, catalog, membership, address.from, message).await.map(Reply::Scan)
             }
             Request::Liveness(message) => self.0.membership.answer(message),
             Request::Reach(member) => self.0.membership.reach(&member).await,

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Caveats, Scan};
+use super::{Caveats, Finding, Scan};
 use crate::{Error, Format, NodeId};
 
 /// The program's only argument when it is such a child.
@@ -32,8 +32,7 @@ pub struct Start {
 pub enum Reply {
     /// The first reply to a scan.
     Caveats(Caveats),
-    /// An encoded [`super::Found`].
-    Found(Bytes),
+    Found(Finding),
     EndOfScan,
     Ancestors(Vec<Option<u32>>),
 }

@@ -5,7 +5,7 @@ pub mod messages;
 mod scan;
 
 pub use answer::{CAVEATS_KEY, JsonAnswer, JsonColumn};
-pub use scan::{Caveats, Column, Found, Hints, Scan, Table, Within, schema_of};
+pub use scan::{Caveats, Column, Finding, Found, Hints, Scan, Table, Within, schema_of};
 
 /// How every refusal for want of time or memory ends.
 pub const NARROW_IT: &str = "Narrow it with WHERE kind IN (…) or under(ID), or ask for fewer rows";

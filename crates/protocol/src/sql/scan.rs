@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow_schema::{DataType, Field, Schema, SchemaRef, TimeUnit};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeId, Payloads};
@@ -16,6 +17,9 @@ pub struct Scan {
     pub kinds: Option<BTreeSet<String>>,
     pub columns: Vec<Column>,
     pub hints: Hints,
+    /// What the query does to the rows before it needs them all: its filters, projections and partial aggregates. Only a
+    /// process that evaluates SQL can read this. Other nodes have one of their own take these steps, and send the result.
+    pub steps: Option<Bytes>,
 }
 
 /// What the query does with the rows. A scan may ignore any of it.
@@ -25,6 +29,8 @@ pub struct Hints {
     pub ids: Option<BTreeSet<NodeId>>,
     /// It drops the events whose body lacks this text.
     pub contains: Option<String>,
+    /// It drops the events without a time, or with one outside these bounds, which are included.
+    pub times: Option<(i64, i64)>,
     /// `seq` only orders a node's rows, so it need not count the events that the scan leaves out.
     pub seq_only_orders: bool,
 }
@@ -59,6 +65,15 @@ pub enum Column {
     Body,
     /// The body as it was written.
     Bytes,
+}
+
+/// Some of what a scan gives.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Finding {
+    /// An encoded [`Found`].
+    Nodes(Bytes),
+    /// What the scan's steps have made of some rows.
+    Reduced(Bytes),
 }
 
 /// Some nodes that a scan has found. A list that none of its columns needs is empty.

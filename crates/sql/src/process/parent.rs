@@ -13,7 +13,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use rootline_protocol::NodeId;
 use rootline_protocol::sql::messages::{self, Reply, Request};
-use rootline_protocol::sql::{Caveats, Scan};
+use rootline_protocol::sql::{Caveats, Finding, Scan};
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
@@ -124,7 +124,7 @@ impl Call {
     async fn next_found(mut self) -> Option<(Result<Bytes, SnapshotError>, Call)> {
         match self.replies.recv().await {
             Some(Reply::EndOfScan) => None,
-            Some(Reply::Found(found)) => {
+            Some(Reply::Found(Finding::Nodes(found))) => {
                 self.parent.send(&Request::More { call: self.number });
                 Some((Ok(found), self))
             }

@@ -69,7 +69,8 @@ async fn a_scan_reads_only_the_kinds_and_columns_that_are_needed() {
         rows(&tree, text).await;
         let kinds = kinds.map(|kinds| kinds.iter().map(|kind| kind.to_string()).collect());
         let hints = Hints { seq_only_orders: true, ..Hints::default() };
-        let expected = Scan { table: Table::Events, within, kinds, columns: columns.to_vec(), hints };
+        let expected =
+            Scan { table: Table::Events, within, kinds, columns: columns.to_vec(), hints, steps: None };
         assert_eq!(*tree.scans.lock().unwrap(), [expected], "{text}");
     }
 }

@@ -57,6 +57,7 @@ metrics! {
     merged_bytes: Counter = "Bytes written by merges",
     packed_bytes: Counter = "Bytes of spans written to the levels",
     unusable_packs: Counter = "Reads of levels that met a missing or damaged file, and were made up for from blocks",
+    scan_parts: By<&'static str, Counter> = "Parts of the scans that this node has spread: done by the leader, by a helper, or by nobody since they were taken back",
     job_failures: Counter = "Compaction jobs that failed",
     collected_objects: Counter = "Objects deleted by collection",
     stalled_listings: Counter = "Searches for orphans whose listing did not end, although the store answers",

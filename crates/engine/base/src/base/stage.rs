@@ -11,6 +11,8 @@ pub enum Stage {
     Serving,
     /// A query's regular expression.
     Matching,
+    /// A question that may read all of a tree.
+    Scanning,
     LogMerge,
     RunMerge,
     Archiving,
@@ -31,6 +33,8 @@ pub enum Rank {
     Serving,
     /// Beside serving, in a queue of its own, since a job may take minutes.
     Matching,
+    /// It shares the network with serving, and gets the CPU that paths leave.
+    Scanning,
     LogMerge,
     /// What keeps a partition's manifest small.
     Upkeep,
@@ -50,6 +54,7 @@ impl Stage {
         match self {
             Stage::Serving => Rank::Serving,
             Stage::Matching => Rank::Matching,
+            Stage::Scanning => Rank::Scanning,
             Stage::LogMerge => Rank::LogMerge,
             Stage::RunMerge | Stage::Archiving | Stage::TableMerge | Stage::Collection => Rank::Upkeep,
             Stage::LowLevel | Stage::HighLevel | Stage::LevelMerge | Stage::Triage | Stage::Pruning => {
@@ -62,6 +67,7 @@ impl Stage {
         let name = match self {
             Stage::Serving => "serving",
             Stage::Matching => "matching",
+            Stage::Scanning => "scanning",
             Stage::LogMerge => "log_merge",
             Stage::RunMerge => "run_merge",
             Stage::Archiving => "archiving",

@@ -115,6 +115,8 @@ pub enum Request {
     },
     /// To a suspended owner: are you collecting this log of yours?
     CollectsLog(LogId),
+    /// Between a node that leads a scan and a query node that helps with it.
+    Scan(Bytes),
 }
 
 /// How far a node goes to find parents for another.
@@ -377,6 +379,7 @@ pub enum Reply {
     /// A stream's partition.
     Placed(u16),
     RecentBatches(RecentBatches),
+    Scan(Bytes),
 }
 
 impl Record for Call {

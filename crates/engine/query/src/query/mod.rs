@@ -36,7 +36,7 @@ use self::path::homes;
 use self::path::light_trees::LightTrees;
 use self::path::part::{Encoded, PartKey};
 use crate::admission::{Admission, Class, Limits, in_time};
-use crate::base::{Flights, Overdue, Runtime, Shares, Trace};
+use crate::base::{Flights, Overdue, Runtime, Shares, Stage, Trace};
 use crate::catalog::Tree;
 use crate::levels;
 use crate::lsm::Storage;
@@ -58,6 +58,7 @@ pub struct Queries {
     limits: Limits,
     pub homes: homes::Homes,
     pub light_trees: LightTrees,
+    pub spreading: across::Spreading,
     /// How much of one reply may be in segments, which it holds without a permit.
     segment_bytes: usize,
     deadline: Duration,
@@ -76,6 +77,7 @@ impl Queries {
             encodings: Flights::default(),
             homes: homes::Homes::default(),
             light_trees: LightTrees::default(),
+            spreading: across::Spreading::default(),
             limits: Limits::new(shares.queries, storage.runtime.cores()),
             segment_bytes: shares.queries as usize / 300,
             deadline: storage.settings.query_deadline,
@@ -96,6 +98,11 @@ impl Queries {
                 self.deadline.as_secs()
             )),
         })?
+    }
+
+    /// Runs a question that may read all of a tree, on the CPU that paths leave.
+    pub fn scanning<F: Future>(&self, question: F) -> impl Future<Output = F::Output> + use<F> {
+        self.runtime.in_stage(Stage::Scanning, question)
     }
 
     /// On a node that has just met the tree, reads beside the leaf's head what its path will need next.

@@ -139,8 +139,8 @@ impl Triage {
         if !turn.has_come(tree, weight, earlier.weight) {
             return Ok(Arc::new(earlier));
         }
-        if weight - earlier.weight > CRASH_NODES * limits::COUNTED_EVENTS {
-            let most = limits::COUNTED_EVENTS;
+        if weight - earlier.weight > CRASH_NODES * limits::UNTABLED_CRASHES {
+            let most = limits::UNTABLED_CRASHES;
             return Err(Code::TooLarge
                 .error(format!("one call goes through {most} events at most; name rarer kinds")));
         }

@@ -24,5 +24,6 @@ mod path_costs;
 mod properties;
 mod reads;
 mod repairs;
+mod spread;
 mod sql;
 mod streaming;

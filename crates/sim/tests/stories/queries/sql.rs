@@ -8,7 +8,7 @@ use futures::future::{join_all, pending, try_join_all};
 use futures::{FutureExt, TryStreamExt};
 use parking_lot::Mutex;
 use rootline_engine::{Evaluator, Node, Settings, Tables};
-use rootline_protocol::sql::{Column, Found, Hints, Scan, Table, Within, messages};
+use rootline_protocol::sql::{Column, Finding, Found, Hints, Scan, Table, Within, messages};
 use rootline_protocol::{Code, Event, NodeId, Payloads, Result};
 use rootline_sim::layout::Object;
 use rootline_sim::model::Model;
@@ -21,7 +21,7 @@ use crate::kit::*;
 const KINDS: [&str; 4] = ["log", "fault", "crash", "absent"];
 
 /// Adds batches of chains and forks, whose parents are in any partition. Crashes are rare enough for excerpts.
-async fn grow(tree: &Tree, pens: &mut [Pen], batches: usize) {
+pub async fn grow(tree: &Tree, pens: &mut [Pen], batches: usize) {
     let dice = tree.dice();
     for _ in 0..batches {
         let pen = &mut pens[dice.roll(0..pens.len())];
@@ -51,7 +51,7 @@ async fn grow(tree: &Tree, pens: &mut [Pen], batches: usize) {
     }
 }
 
-async fn forest(world: &Arc<World>) -> (Arc<Tree>, Vec<Pen>) {
+pub async fn forest(world: &Arc<World>) -> (Arc<Tree>, Vec<Pen>) {
     let (_, tree) = scene(world, [2, 1, 1]).await;
     tree.grow_to(3).await;
     let mut pens = Vec::new();
@@ -62,7 +62,7 @@ async fn forest(world: &Arc<World>) -> (Arc<Tree>, Vec<Pen>) {
 }
 
 /// Has `ask` stand in for the process that evaluates a query.
-async fn evaluate<T, F>(tree: &Tree, ask: impl Fn(Evaluator) -> F + Send + Sync + 'static) -> Result<T>
+pub async fn evaluate<T, F>(tree: &Tree, ask: impl Fn(Evaluator) -> F + Send + Sync + 'static) -> Result<T>
 where
     T: Send + 'static,
     F: Future<Output = Result<Option<T>>> + Send + 'static,
@@ -101,8 +101,10 @@ fn random_scan(dice: &Dice, ids: &[NodeId]) -> Scan {
         hints: Hints {
             ids: chance(6).then(|| [node(), node(), node() + 1, 1 << 62].into()),
             contains: of_events(4).then(|| "needle".into()),
+            times: of_events(4).then(|| (dice.roll(0..2) as i64, dice.roll(0..3) as i64)),
             seq_only_orders: chance(2),
         },
+        steps: None,
     }
 }
 
@@ -118,15 +120,21 @@ fn rows(scan: &Scan, id: NodeId, place: String, payloads: &Payloads, node: usize
     let events = payload.events().enumerate().filter(|(_, event)| {
         scan.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
             && scan.hints.contains.iter().all(|text| String::from_utf8_lossy(event.body).contains(text))
+            && scan
+                .hints
+                .times
+                .iter()
+                .all(|&(from, to)| event.time.is_some_and(|time| (from..=to).contains(&time)))
     });
     let is_exact = scan.has(Column::Seq) && !scan.hints.seq_only_orders;
     let row = |(order, (seq, event))| format!("{start} {} {event:?}", if is_exact { seq } else { order });
     events.enumerate().map(row).collect()
 }
 
-async fn scanned(tables: &Tables, scan: &Scan) -> Result<Vec<String>> {
+pub async fn scanned(tables: &Tables, scan: &Scan) -> Result<Vec<String>> {
     let (mut findings, mut all) = (tables.scan(scan.clone()).await?.1, Vec::new());
-    while let Some(found) = findings.try_next().await? {
+    while let Some(finding) = findings.try_next().await? {
+        let Finding::Nodes(found) = finding else { panic!("the scan has no steps") };
         let found: Found = messages::decode(&found).unwrap();
         assert_eq!(found.committed.len(), if scan.has(Column::Committed) { found.ids.len() } else { 0 });
         assert!(!found.committed.contains(&0), "{scan:?}");
@@ -158,8 +166,9 @@ fn walked(model: &Model, ids: &[NodeId], scan: &Scan) -> Vec<String> {
     BTreeSet::from_iter(within.flat_map(of_node)).into_iter().collect()
 }
 
-/// Asks random scans and ancestors of a snapshot that is taken now, and is read after `delay` seconds.
-async fn assert_agrees(tree: &Tree, delay: f64) {
+/// Asks random scans and ancestors of a snapshot that is taken now, and is read after `delay` seconds. Any error
+/// fails the story, unless there `are_faults`.
+pub async fn assert_agrees(tree: &Tree, delay: f64, are_faults: bool) {
     let (dice, model) = (tree.dice(), tree.model.lock().clone());
     let ids = BTreeSet::from_iter(model.saved().iter().copied().filter(|id| !model.removed.contains(id)));
     let ids = Vec::from_iter(ids);
@@ -180,7 +189,8 @@ async fn assert_agrees(tree: &Tree, delay: f64) {
                 Ok(Some((rows?, ancestors?)))
             }
         };
-        let (rows, ancestors) = persist(|| evaluate(tree, ask.clone())).await.unwrap();
+        let attempt = || evaluate(tree, ask.clone());
+        let (rows, ancestors) = if are_faults { persist(attempt).await } else { attempt().await }.unwrap();
         for (scan, rows) in scans.iter().zip(rows) {
             assert_eq!(rows, walked(&model, &ids, scan), "{scan:?}");
         }
@@ -198,9 +208,9 @@ fn tables_and_ancestors_agree_with_a_walk_in_logs_in_runs_in_the_archive_and_aft
     story(|world| async move {
         let (tree, mut pens) = forest(&world).await;
         grow(&tree, &mut pens, 3).await;
-        assert_agrees(&tree, 0.0).await;
+        assert_agrees(&tree, 0.0, false).await;
         grow(&tree, &mut pens, 90).await;
-        assert_agrees(&tree, 0.0).await;
+        assert_agrees(&tree, 0.0, false).await;
 
         fall_silent(&tree.cluster).await;
         assert!(!world.stored(Object::Spans).is_empty());
@@ -209,11 +219,11 @@ fn tables_and_ancestors_agree_with_a_walk_in_logs_in_runs_in_the_archive_and_aft
             "some runs are archived"
         );
         tree.cluster.restart("query-0").await;
-        assert_agrees(&tree, 0.0).await;
+        assert_agrees(&tree, 0.0, false).await;
 
         tree.close().await;
         tree.prune("crash").await;
-        assert_agrees(&tree, 0.0).await;
+        assert_agrees(&tree, 0.0, false).await;
         let model = tree.model.lock().clone();
         let (kept, removed) = (
             *model.saved().iter().find(|id| !model.removed.contains(id)).unwrap(),
@@ -243,12 +253,19 @@ fn a_store_that_fails_or_is_slow_costs_time_and_never_a_row() {
         grow(&tree, &mut pens, 40).await;
         tree.cluster.restart("query-0").await;
         world.store.faults.lock().rates = vec![(Mishap::Error, 0.03), (Mishap::SlowRequest, 0.01)];
-        assert_agrees(&tree, 0.0).await;
+        assert_agrees(&tree, 0.0, true).await;
     });
 }
 
-fn events(within: Within) -> Scan {
-    Scan { table: Table::Events, within, kinds: None, columns: vec![Column::Id], hints: Hints::default() }
+pub fn events(within: Within) -> Scan {
+    Scan {
+        table: Table::Events,
+        within,
+        kinds: None,
+        columns: vec![Column::Id],
+        hints: Hints::default(),
+        steps: None,
+    }
 }
 
 #[test]
@@ -261,7 +278,7 @@ fn a_query_sees_nothing_that_came_after_it_began_although_merges_have_mixed_that
                 wait(1.0).await;
                 grow(&tree, &mut pens, 10).await;
             };
-            tokio::join!(biased; assert_agrees(&tree, 6.0), later);
+            tokio::join!(biased; assert_agrees(&tree, 6.0, false), later);
         }
 
         let (later, all) = (pens[0].leaf() + 1, Vec::from_iter(tree.model.lock().nodes().map(|(id, _)| id)));

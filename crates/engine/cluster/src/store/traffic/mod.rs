@@ -79,7 +79,7 @@ impl Class {
     /// This one, unless the task works for a job.
     pub fn outside_jobs(self) -> Class {
         match Stage::current().rank() {
-            Rank::Serving | Rank::Matching => self,
+            Rank::Serving | Rank::Matching | Rank::Scanning => self,
             Rank::LogMerge => Class::LogMerge,
             Rank::Upkeep => Class::Bulk,
             Rank::Derived => Class::Derived,
@@ -94,7 +94,7 @@ impl Class {
     fn deadlines(self) -> u32 {
         match (self.can_wait(), Stage::current()) {
             (false, _) => 1,
-            (true, Stage::Serving) => 4,
+            (true, Stage::Serving | Stage::Scanning) => 4,
             (true, _) => 16,
         }
     }

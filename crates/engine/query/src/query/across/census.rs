@@ -7,13 +7,15 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rootline_protocol::{EventFilter, Keys, NodeId, Result};
+use serde::{Deserialize, Serialize};
 
 use super::hits::Hits;
 use super::scan::{Scan, Wanted};
-use super::sources::blocks_with;
+use super::spread::{Job, Work, decode, encode, spread};
 use super::survey::Survey;
 use crate::admission::{Need, Permit};
 use crate::catalog::Snapshot;
@@ -23,6 +25,7 @@ use crate::skiptree::{Link, StoredLevels};
 pub const MOST_NODES: usize = 100_000;
 /// Finding a node's tower takes about as long as decoding this much.
 const NODE_WORK_BYTES: usize = 1024;
+const READS_IN_FLIGHT: usize = 128;
 /// Stand in for a link: every node is listed under the first, and those whose tower is not known under the second.
 const ANY: NodeId = NodeId::MAX;
 const UNKNOWN: NodeId = NodeId::MAX - 1;
@@ -36,13 +39,17 @@ pub fn shared_links(tower: &[Link], stored: StoredLevels) -> impl Iterator<Item 
         .copied()
 }
 
-#[derive(Default)]
 pub struct Census {
-    /// Both in order.
+    pub listed: Arc<Listed>,
+    _memory: Vec<Permit>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Listed {
+    /// In a census, both are in order.
     pub ids: Vec<NodeId>,
     /// Each node's depth, under each of its shared links.
     below: Vec<(NodeId, u32)>,
-    memory: Vec<Permit>,
 }
 
 impl Census {
@@ -52,35 +59,59 @@ impl Census {
         snapshot: &Snapshot,
         filter: &EventFilter,
     ) -> Result<Option<Census>> {
-        let scan = Scan::new(survey, Selector::new(filter.clone(), true).with_keys(Keys::None), Wanted::All);
-        let (sources, stored) =
-            (blocks_with(survey, snapshot, filter.kinds.as_ref(), None), survey.tree.stored_levels());
-        let (runtime, found) = (survey.queries.runtime.clone(), Arc::new(AtomicUsize::new(0)));
-        let list_if_few = move |hits: Vec<Hits>| {
-            let nodes: usize = hits.iter().map(|hits| hits.rows.len()).sum();
-            let are_few = found.fetch_add(nodes, Relaxed) + nodes <= MOST_NODES;
-            let list = move || are_few.then(|| Census::of(&hits, stored)).transpose();
-            runtime.start_computing(if are_few { nodes * NODE_WORK_BYTES } else { 0 }, list)
-        };
-        let (mut parts, mut all) = (scan.run(sources, 128, list_if_few), Census::default());
+        let (blocks, job) = ((filter.kinds.as_ref(), None), || Job::Census(filter.clone()));
+        let mut parts =
+            spread(survey, snapshot, blocks, job, listing(survey, filter), |sent| decode(&sent)).await?;
+        let (mut all, mut memory) = (Listed::default(), Vec::new());
         while let Some(part) = parts.try_next().await? {
-            let Some(part) = part else { return Ok(None) };
-            let bytes = size_of_val(&part.ids[..]) + size_of_val(&part.below[..]);
-            let Some(more) = survey.admission.try_take(Need::Spare, bytes) else { return Ok(None) };
-            all.memory.push(more);
+            let Some(part) = part.filter(|part| all.ids.len() + part.ids.len() <= MOST_NODES) else {
+                return Ok(None);
+            };
+            let Some(more) = survey.admission.try_take(Need::Spare, part.bytes()) else { return Ok(None) };
+            memory.push(more);
             all.ids.extend(part.ids);
             all.below.extend(part.below);
         }
-        let sort = survey.queries.runtime.compute(size_of_val(&all.below[..]), move || {
+        let sort = survey.queries.runtime.compute(all.bytes(), move || {
             all.ids.sort_unstable();
             all.below.sort_unstable();
             all
         });
-        Ok(Some(sort.await))
+        Ok(Some(Census { listed: Arc::new(sort.await), _memory: memory }))
     }
 
-    fn of(found: &[Hits], stored: StoredLevels) -> Result<Census> {
-        let mut census = Census::default();
+    /// From another node's.
+    pub fn of(survey: &Survey, listed: Arc<Listed>) -> Option<Census> {
+        Some(Census { _memory: vec![survey.admission.try_take(Need::Spare, listed.bytes())?], listed })
+    }
+}
+
+/// It gives `None` once the nodes are too many.
+fn listing(survey: &Arc<Survey>, filter: &EventFilter) -> Work<Option<Listed>> {
+    let scan = Scan::new(survey, Selector::new(filter.clone(), true).with_keys(Keys::None), Wanted::All);
+    let (runtime, stored) = (survey.queries.runtime.clone(), survey.tree.stored_levels());
+    let found = Arc::new(AtomicUsize::new(0));
+    let list_if_few = move |hits: Vec<Hits>| {
+        let nodes: usize = hits.iter().map(|hits| hits.rows.len()).sum();
+        let are_few = found.fetch_add(nodes, Relaxed) + nodes <= MOST_NODES;
+        let list = move || are_few.then(|| Listed::of(&hits, stored)).transpose();
+        runtime.start_computing(if are_few { nodes * NODE_WORK_BYTES } else { 0 }, list)
+    };
+    Arc::new(move |sources, scans| scan.run(sources, READS_IN_FLIGHT / scans, list_if_few.clone()))
+}
+
+pub fn for_leader(survey: &Arc<Survey>, filter: &EventFilter) -> Work<Bytes> {
+    let work = listing(survey, filter);
+    Arc::new(move |sources, scans| work(sources, scans).map_ok(|listed| encode(&listed)).boxed())
+}
+
+impl Listed {
+    pub fn bytes(&self) -> usize {
+        size_of_val(&self.ids[..]) + size_of_val(&self.below[..])
+    }
+
+    fn of(found: &[Hits], stored: StoredLevels) -> Result<Listed> {
+        let mut census = Listed::default();
         for (hits, row) in found.iter().flat_map(|hits| (0..hits.rows.len()).map(move |row| (hits, row))) {
             let (node, (mut ancestry, ids)) = (hits.link(row), hits.stay(row)?);
             ids.0

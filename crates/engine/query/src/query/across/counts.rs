@@ -6,14 +6,18 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parking_lot::Mutex;
-use rootline_protocol::{Counts, CountsQuery, EventFilter, Group, GroupBy, NodeId, Result, Selection};
+use rootline_protocol::{Counts, CountsQuery, EventFilter, Group, GroupBy, Keys, NodeId, Result, Selection};
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::hits::Hits;
+use super::scan::Wanted;
 use super::sieve::Sieve;
+use super::spread::{Job, Work, decode, encode, spread};
 use super::survey::Survey;
 use crate::catalog::Tree;
 use crate::format::bug_table::Commit;
@@ -30,7 +34,7 @@ const UNCOUNTED_GROUPS: usize = 1024;
 /// A kind and a body.
 type Key = (Box<[u8]>, Box<[u8]>);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Members {
     count: u64,
     shallowest: Link,
@@ -52,23 +56,44 @@ impl Members {
 pub async fn counts(queries: &Arc<Queries>, tree: Arc<Tree>, query: &CountsQuery) -> Result<Counts> {
     tree.refuse_if_thinned(query.filter.kinds.as_ref()).await?;
     let survey = Survey::new(queries, tree, &query.filter);
-    let (snapshot, mut sieve) = Sieve::with_snapshot(&survey, &query.filter, &query.selection).await?;
+    let (snapshot, sieve) = Sieve::with_snapshot(&survey, &query.filter, &query.selection).await?;
     let unknown_kinds = survey.unknown_kinds(&snapshot.views, &query.filter, &query.selection).await?;
 
-    let (group_by, kinds) = (query.group_by, query.filter.kinds.clone());
-    let only_kinds_matter = group_by == GroupBy::Kind
-        && query.selection == Selection::default()
-        && query.filter == EventFilter { kinds: kinds.clone(), ..EventFilter::default() };
-    let counter = Arc::new(Counter { survey, group_by, kinds, groups: Mutex::default() });
-    sieve.counter = only_kinds_matter.then(|| counter.clone());
-    let for_hits = counter.clone();
-    sieve.run(&snapshot, move |found| for_hits.clone().count(found)).await?.try_collect::<()>().await?;
+    let ((sieve, named), group_by) = (sieve.ready_for(&snapshot).await?, query.group_by);
+    let (counter, work) = Counter::behind(&sieve, group_by);
+    let for_helpers = counter.clone();
+    let receive = move |sent: Bytes| {
+        let groups: Vec<(Key, Members)> = decode(&sent)?;
+        for_helpers.add_groups(groups.iter().map(|((kind, body), members)| ((&**kind, &**body), *members)))
+    };
+    let (blocks, job) = ((query.filter.kinds.as_ref(), named), || Job::Counts(sieve.sifting(), group_by));
+    spread(&survey, &snapshot, blocks, job, work, receive).await?.try_collect::<()>().await?;
 
     let (groups, limit) = (std::mem::take(&mut *counter.groups.lock()), query.limit.unwrap_or(usize::MAX));
     let (total, total_groups) = (groups.values().map(|members| members.count).sum(), groups.len() as u64);
     let groups =
         queries.runtime.compute(GROUP_BYTES * groups.len(), move || largest(groups, limit, group_by)).await;
     Ok(Counts { total, total_groups, groups, unknown_kinds })
+}
+
+/// Gives a part's groups.
+pub fn for_leader(sieve: Arc<Sieve>, group_by: GroupBy) -> Work<Bytes> {
+    Arc::new(move |sources, scans| {
+        let (counter, work) = Counter::behind(&sieve, group_by);
+        let result = async move {
+            work(sources, scans).try_collect::<()>().await?;
+            let groups = Vec::from_iter(std::mem::take(&mut *counter.groups.lock()));
+            let bytes = groups.iter().map(|((kind, body), _)| group_bytes(kind, body)).sum();
+            let encoded = counter.survey.queries.runtime.compute(bytes, move || encode(&groups)).await;
+            counter.survey.release(bytes);
+            Ok(encoded)
+        };
+        stream::once(result).boxed()
+    })
+}
+
+fn group_bytes(kind: &[u8], body: &[u8]) -> usize {
+    GROUP_BYTES + kind.len() + body.len()
 }
 
 pub struct Counter {
@@ -79,6 +104,20 @@ pub struct Counter {
 }
 
 impl Counter {
+    /// With the work that adds to it.
+    fn behind(sieve: &Arc<Sieve>, group_by: GroupBy) -> (Arc<Counter>, Work<()>) {
+        let (survey, kinds) = (sieve.survey.clone(), sieve.filter.kinds.clone());
+        let only_kinds_matter = group_by == GroupBy::Kind
+            && sieve.selection == Selection::default()
+            && sieve.filter == EventFilter { kinds: kinds.clone(), ..EventFilter::default() };
+        let counter = Arc::new(Counter { survey, group_by, kinds, groups: Mutex::default() });
+        let wanted = if only_kinds_matter { Wanted::NotCountedBy(counter.clone()) } else { Wanted::All };
+        (
+            counter.clone(),
+            sieve.work(sieve.scan(Keys::None, wanted), move |found| counter.clone().count(found)),
+        )
+    }
+
     pub async fn count(self: Arc<Self>, found: Vec<Hits>) -> Result<()> {
         let bytes = found.iter().map(|hits| hits.rows.memory_bytes()).sum();
         self.survey.queries.runtime.clone().compute(bytes, move || self.add_hits(&found)).await
@@ -165,7 +204,7 @@ impl Counter {
             let group =
                 all.entry((kind.into(), body.into())).and_modify(|group| *group = group.join(members));
             group.or_insert_with(|| {
-                bytes += GROUP_BYTES + kind.len() + body.len();
+                bytes += group_bytes(kind, body);
                 members
             });
         }

@@ -1,9 +1,7 @@
 //! Streams every node of a snapshot, or of one part of it. A part is a region, so it never changes.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use futures::future::ready;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::{Code, EventFilter, ExportPlan, ExportQuery, Format, NodeId, Result};
@@ -15,11 +13,12 @@ use super::reply::{self, Chunks, chunks};
 use super::scan::{Group, Scan, Wanted};
 use super::sieve::subtree;
 use super::sources::{Candidates, Sources, all_blocks};
+use super::spread::parts::{Part, divide};
 use super::survey::Survey;
 use super::token::{PART, SINCE, Token};
 use crate::base::{Trace, id};
 use crate::catalog::{Cut, Snapshot, Tree};
-use crate::lsm::{Region, RegionFile, View};
+use crate::lsm::View;
 use crate::query::Queries;
 use crate::query::resolve::find;
 use crate::query::select::Selector;
@@ -27,45 +26,23 @@ use crate::query::select::Selector;
 /// A part is about this many full files, which is a million nodes, unless that would make too many parts.
 const PART_FILES: u64 = 2;
 const MOST_PARTS: u64 = 20_000;
-const PARTITIONS_IN_FLIGHT: usize = 16;
 const HEADS_IN_FLIGHT: usize = 256;
 
 #[derive(Serialize, Deserialize)]
 enum Parcel {
-    /// With the end of the partition in the plan's snapshot, whose epoch takes no listing to find.
-    Region(Part, u64),
+    /// With the node that it is under, and the end of the partition in the plan's snapshot, whose epoch takes no listing
+    /// to find.
+    Region(Part, Option<NodeId>, u64),
     /// A subtree that is small enough to be walked, and so has one part.
     Subtree(Cut, NodeId),
-}
-
-#[derive(Serialize, Deserialize)]
-struct Part {
-    partition: u16,
-    slots: Range<u64>,
-    ids: Range<NodeId>,
-    under: Option<NodeId>,
 }
 
 impl Token for Parcel {
     fn ends(&self) -> Vec<(u16, u64)> {
         match self {
-            Parcel::Region(part, end) => vec![(part.partition, part.slots.end.max(*end))],
+            Parcel::Region(part, _, end) => vec![(part.partition, part.slots.end.max(*end))],
             Parcel::Subtree(cut, _) => cut.ends(),
         }
-    }
-}
-
-impl Part {
-    /// Takes in the part that follows it, if together they are a region.
-    fn absorb(&mut self, next: &Part) -> bool {
-        if self.slots == next.slots && self.ids.end == next.ids.start {
-            self.ids.end = next.ids.end;
-        } else if self.ids == Region::ALL_IDS && next.ids == Region::ALL_IDS {
-            self.slots.end = next.slots.end;
-        } else {
-            return false;
-        }
-        true
     }
 }
 
@@ -99,26 +76,10 @@ pub async fn export_plan(
     }
     let bytes: u64 = snapshot.views.iter().map(|view| view.manifest.stored().1).sum();
     let part_bytes = (PART_FILES * tree.storage.settings.file_bytes as u64).max(bytes / MOST_PARTS);
-    let add = move |mut parts: Vec<(Part, u64)>, RegionFile { region, bytes, .. }: RegionFile| {
-        parts.push((
-            Part { partition: region.partition.key.number, slots: region.slots, ids: region.ids, under },
-            bytes,
-        ));
-        while let [.., before, last] = &mut parts[..]
-            && before.1 < part_bytes
-            && before.0.absorb(&last.0)
-        {
-            before.1 += last.1;
-            parts.pop();
-        }
-        ready(Ok(parts))
-    };
-    let regions = stream::iter(snapshot.cut.regions_since(&after.unwrap_or_default(), &tree));
-    let parts = regions.map(|region| region.files().try_fold(Vec::new(), add)).buffered(PARTITIONS_IN_FLIGHT);
     let mut tokens = Vec::new();
-    for (part, _) in parts.try_concat().await? {
+    for part in divide(snapshot.cut.regions_since(&after.unwrap_or_default(), &tree), part_bytes).await? {
         let end = snapshot.cut.end(part.partition);
-        tokens.push(PART.write(&tree, &Parcel::Region(part, end)).await?);
+        tokens.push(PART.write(&tree, &Parcel::Region(part, under, end)).await?);
     }
     Ok(ExportPlan { parts: tokens, nodes, since, thinned })
 }
@@ -158,10 +119,7 @@ pub async fn export(
             Parcel::Subtree(cut, top) => {
                 (whole(cut, tree.prove_all(trace).await?, Some(top), u64::MAX).await?, Some(top))
             }
-            Parcel::Region(Part { partition, slots, ids, under }, _) => {
-                let region = Region { partition: tree.partition(partition), slots, ids };
-                (all_blocks(vec![region], None, ahead), under)
-            }
+            Parcel::Region(part, under, _) => (all_blocks(vec![part.region(&tree)], None, ahead), under),
         },
     };
     let wanted = subtree(&survey, under).await?.map_or(Wanted::All, Wanted::Under);

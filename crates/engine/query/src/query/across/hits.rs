@@ -62,6 +62,11 @@ impl Hits {
         Some(hits)
     }
 
+    /// Of a page that another node has gathered. It knows neither their stamps nor their ancestors.
+    pub fn of_rows(rows: Rows) -> Hits {
+        Hits { stamps: vec![Stamp::default(); rows.len()], rows, head: None, ancestries: Vec::new() }
+    }
+
     fn new(head: Option<Arc<Head>>) -> Hits {
         Hits { rows: Rows::default(), stamps: Vec::new(), head, ancestries: Vec::new() }
     }

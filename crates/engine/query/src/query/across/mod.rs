@@ -12,6 +12,8 @@
 //! that are in the right place: `line` finds where a hit's path leaves a given one, and `precursors` what comes
 //! earlier on it. Both remember what they learn about ancestors, which most hits share.
 //!
+//! A large scan is `spread` over all query nodes, each of which runs these same steps on some parts of the snapshot.
+//!
 //! `sql` lets another process scan the `tables` of one snapshot, and ask for the `nearest` ancestors among some nodes.
 //!
 //! `children` and `union` start from given nodes, and need no snapshot.
@@ -40,8 +42,10 @@ mod scan;
 mod search;
 mod sieve;
 mod sources;
+mod spread;
 mod sql;
 mod survey;
+mod sweep;
 mod tables;
 mod token;
 mod turning_point;
@@ -59,7 +63,8 @@ pub use reply::Chunks;
 pub use scan::{Scan, Wanted};
 pub use search::search;
 pub use sources::{all_blocks, events_of};
+pub use spread::{Outputs, Spreading, answer};
 pub use sql::{Evaluate, Evaluator, sql};
 pub use survey::Survey;
-pub use tables::Tables;
+pub use tables::{Reduce, StartReducing, Tables};
 pub use union::union;

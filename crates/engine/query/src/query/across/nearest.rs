@@ -9,14 +9,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::sql::NARROW_IT;
-use rootline_protocol::{Code, EventFilter, Format, Keys, NodeId, Result};
+use rootline_protocol::{Code, EventFilter, Keys, NodeId, Result};
+use serde::{Deserialize, Serialize};
 
 use super::export::refuse_unknown;
 use super::scan::{Group, Scan, Wanted};
 use super::sources::blocks_with;
+use super::spread::{Job, Work, decode, encode, spread};
 use super::survey::Survey;
 use crate::admission::Need;
 use crate::base::Trace;
@@ -30,10 +33,12 @@ use crate::query::select::Selector;
 const BLOCKS_PER_EXIT: u64 = 16;
 /// A path is climbed in steps that begin at a block's worth of depths, and grow by this factor.
 const CLIMB_GROWTH: u32 = 8;
+/// With more chosen nodes than this, the invitation to a helper would be too large.
+const MOST_SENT_IDS: usize = 4 << 20;
 /// Its id, its answer, its exit, and a leap for the nodes after it.
 const CHOSEN_BYTES: usize = 32 + size_of::<Leap>();
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Leap {
     first: NodeId,
     nodes: u32,
@@ -41,7 +46,7 @@ struct Leap {
 }
 
 /// What lies above a node.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 enum Above {
     Nothing,
     /// By its index.
@@ -109,17 +114,12 @@ async fn leaps(
     named: Option<Vec<NodeId>>,
     most: usize,
 ) -> Result<Option<Vec<Leap>>> {
-    let heads_alone = Selector::new(EventFilter::of_kinds([""; 0]), false).with_keys(Keys::None);
-    let (scan, ahead) = (Scan::new(survey, heads_alone, Wanted::All), survey.parts_ahead(Format::Arrow));
-    let reduce_all = |group: Group| {
-        let (ids, bytes) = (ids.clone(), scan.bytes_of(&group));
-        survey.queries.runtime.start_computing(bytes, move || {
-            let mut leaps = Vec::new();
-            group.heads().iter().try_for_each(|block| reduce(block, &ids, &mut leaps)).map(|()| leaps)
-        })
+    let (work, job) = (reducing(survey, ids), || Job::Leaps(ids.clone()));
+    let mut reduced = match ids.len() <= MOST_SENT_IDS {
+        true => spread(survey, snapshot, (None, named), job, work, |sent| decode(&sent)).await?,
+        false => work(blocks_with(survey, snapshot, None, named), 1),
     };
-    let groups = scan.groups(blocks_with(survey, snapshot, None, named), ahead);
-    let (mut reduced, mut all) = (groups.map_ok(reduce_all).try_buffer_unordered(ahead).boxed(), Vec::new());
+    let mut all = Vec::new();
     while let Some(leaps) = reduced.try_next().await? {
         if all.len() + leaps.len() > most {
             return Ok(None);
@@ -127,6 +127,28 @@ async fn leaps(
         all.extend(leaps);
     }
     Ok(Some(all))
+}
+
+fn reducing(survey: &Arc<Survey>, ids: &Arc<[NodeId]>) -> Work<Vec<Leap>> {
+    let heads_alone = Selector::new(EventFilter::of_kinds([""; 0]), false).with_keys(Keys::None);
+    let (scan, ids) = (Scan::new(survey, heads_alone, Wanted::All), ids.clone());
+    Arc::new(move |sources, scans| {
+        let (scan, ids, ahead) = (scan.clone(), ids.clone(), scan.survey.reads_ahead(scans));
+        let groups = scan.groups(sources, ahead);
+        let reduce_all = move |group: Group| {
+            let ids = ids.clone();
+            scan.survey.queries.runtime.start_computing(scan.bytes_of(&group), move || {
+                let mut leaps = Vec::new();
+                group.heads().iter().try_for_each(|block| reduce(block, &ids, &mut leaps)).map(|()| leaps)
+            })
+        };
+        groups.map_ok(reduce_all).try_buffer_unordered(ahead).boxed()
+    })
+}
+
+pub fn for_leader(survey: &Arc<Survey>, ids: &Arc<[NodeId]>) -> Work<Bytes> {
+    let work = reducing(survey, ids);
+    Arc::new(move |sources, scans| work(sources, scans).map_ok(|leaps| encode(&leaps)).boxed())
 }
 
 /// Adds the leaps of the block's nodes that are in the snapshot.

@@ -3,13 +3,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use rootline_protocol::{EventFilter, Fork, NodeId, Outcomes, OutcomesQuery, Result, Selection};
+use rootline_protocol::{EventFilter, Fork, Keys, NodeId, Outcomes, OutcomesQuery, Result, Selection};
+use serde::{Deserialize, Serialize};
 
 use super::hits::Hits;
 use super::line::Line;
+use super::scan::Wanted;
 use super::sieve::Sieve;
+use super::spread::{Job, Work, decode, encode, spread};
 use super::survey::Survey;
 use super::turning_point::turning_points;
 use crate::base::Trace;
@@ -25,11 +29,17 @@ const KIND_BYTES: usize = 32;
 /// The events that fork at each depth, by depth and by the position of their kind.
 type Tally = BTreeMap<(u32, usize), Events>;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Events {
     all: u64,
     /// Those in the path's own node.
     on_path: u64,
+}
+
+impl Events {
+    fn add(&mut self, more: Events) {
+        (self.all, self.on_path) = (self.all + more.all, self.on_path + more.on_path);
+    }
 }
 
 pub async fn outcomes(
@@ -56,14 +66,16 @@ pub async fn outcomes(
     let fork_bytes = FORK_BYTES + kinds.iter().map(|kind| KIND_BYTES + kind.len()).sum::<usize>();
     let mut by_depth = BTreeMap::<u32, Vec<Events>>::new();
     for sieve in sieves {
-        let (line, names) = (line.clone(), kinds.clone());
-        let mut parts = sieve.run(&snapshot, move |found| tally(line.clone(), names.clone(), found)).await?;
+        let (sieve, named) = sieve.ready_for(&snapshot).await?;
+        let (blocks, work) =
+            ((sieve.filter.kinds.as_ref(), named), tallying(&sieve, line.clone(), kinds.clone()));
+        let job = || Job::Outcomes(sieve.sifting(), leaf.link.id, kinds.clone());
+        let mut parts = spread(&survey, &snapshot, blocks, job, work, |sent| decode(&sent)).await?;
         while let Some(part) = parts.try_next().await? {
             let before = by_depth.len();
             for ((depth, kind), events) in part {
-                let sum =
-                    &mut by_depth.entry(depth).or_insert_with(|| vec![Events::default(); kinds.len()])[kind];
-                (sum.all, sum.on_path) = (sum.all + events.all, sum.on_path + events.on_path);
+                by_depth.entry(depth).or_insert_with(|| vec![Events::default(); kinds.len()])[kind]
+                    .add(events);
             }
             survey.keep(
                 (by_depth.len() - before) * fork_bytes,
@@ -98,6 +110,23 @@ fn filters(OutcomesQuery { filter, of, selection }: &OutcomesQuery) -> (EventFil
     }
 }
 
+fn tallying(sieve: &Arc<Sieve>, line: Arc<Line>, kinds: Arc<[String]>) -> Work<Tally> {
+    sieve.work(sieve.scan(Keys::None, Wanted::All), move |found| tally(line.clone(), kinds.clone(), found))
+}
+
+/// Gives a part's tally.
+pub async fn for_leader(sieve: Arc<Sieve>, leaf: NodeId, kinds: Arc<[String]>) -> Result<Work<Bytes>> {
+    let leaf = find(&sieve.survey.tree, leaf, &Trace::default()).await?;
+    let work = tallying(&sieve, Line::to(&sieve.survey, &leaf, false).await?, kinds);
+    let add = async |mut all: Tally, more: Tally| {
+        more.into_iter().for_each(|(key, events)| all.entry(key).or_default().add(events));
+        Ok(all)
+    };
+    Ok(Arc::new(move |sources, scans| {
+        stream::once(work(sources, scans).try_fold(Tally::new(), add)).map_ok(|all| encode(&all)).boxed()
+    }))
+}
+
 async fn tally(line: Arc<Line>, kinds: Arc<[String]>, found: Vec<Hits>) -> Result<Tally> {
     let line = &line;
     let with_forks = |hits: Hits| async move { line.forks(&hits).await.map(|forks| (hits, forks)) };
@@ -109,8 +138,7 @@ async fn tally(line: Arc<Line>, kinds: Arc<[String]>, found: Vec<Hits>) -> Resul
                 .raw_events()
                 .map(|event| kinds.binary_search_by(|kind| kind.as_bytes().cmp(event.kind)));
             for key in fork.into_iter().cartesian_product(positions.flatten()) {
-                let sum = tally.entry(key).or_default();
-                (sum.all, sum.on_path) = (sum.all + 1, sum.on_path + u64::from(fork == Some(depth)));
+                tally.entry(key).or_default().add(Events { all: 1, on_path: u64::from(fork == Some(depth)) });
             }
         }
     }

@@ -12,6 +12,7 @@ use rootline_protocol::{NodeId, Result, Rows};
 use super::hits::Hits;
 use super::scan::Scan;
 use super::sources::Sources;
+use super::spread::Outputs;
 use super::survey::Survey;
 
 const READS_IN_FLIGHT: usize = 128;
@@ -42,8 +43,12 @@ impl Least {
 
     pub async fn read(self: &Arc<Self>, sources: Sources) -> Result<()> {
         let least = self.clone();
-        let mut reads = self.scan.run(sources, READS_IN_FLIGHT, move |hits| ready(Ok(least.add(hits))));
-        while let Some(bytes) = reads.try_next().await? {
+        self.hold(self.scan.run(sources, READS_IN_FLIGHT, move |hits| ready(Ok(least.add(hits))))).await
+    }
+
+    /// Follows a scan that adds to it.
+    pub async fn hold(&self, mut additions: Outputs<usize>) -> Result<()> {
+        while let Some(bytes) = additions.try_next().await? {
             self.scan.survey.admission.hold(bytes).await;
         }
         Ok(())
@@ -61,8 +66,14 @@ impl Least {
     }
 
     /// Returns the memory that it now holds.
-    fn add(&self, found: Vec<Hits>) -> usize {
+    pub fn add(&self, found: Vec<Hits>) -> usize {
+        self.add_before(found, NodeId::MAX)
+    }
+
+    /// The same, where hits from `end` on have been dropped.
+    pub fn add_before(&self, found: Vec<Hits>, end: NodeId) -> usize {
         let mut state = self.state.lock();
+        self.scan.end.fetch_min(end, Relaxed);
         for hits in found {
             (state.1, state.2) = (state.1 + hits.rows.len(), state.2 + hits.memory_bytes());
             state.0.push(hits);

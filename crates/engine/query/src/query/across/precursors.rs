@@ -137,7 +137,7 @@ impl Precursors {
     /// Whether there is one among the ancestors of `entry` from the depth `first` on. `node` is below them.
     async fn is_above(&self, node: Link, entry: Ancestry, first: u32) -> Result<bool> {
         let is_listed = |census: &Census| {
-            entry.links().any(|link| link.depth >= first && census.ids.binary_search(&link.id).is_ok())
+            entry.links().any(|link| link.depth >= first && census.listed.ids.binary_search(&link.id).is_ok())
         };
         if self.census.as_ref().is_some_and(is_listed) {
             return Ok(true);
@@ -150,7 +150,8 @@ impl Precursors {
         let (mut above, mut ranges) = (None::<Link>, Vec::new());
         for end in ends {
             let start = above.map_or(0, |above| above.depth + 1);
-            let may_have = |census: &Census| census.may_be_at(above, &(start.max(first)..end.depth + 1));
+            let may_have =
+                |census: &Census| census.listed.may_be_at(above, &(start.max(first)..end.depth + 1));
             if end.depth >= first && self.census.as_ref().is_none_or(may_have) {
                 ranges.push((above.is_some(), stored.highest(end.id), end, start.max(top)));
             }
@@ -214,7 +215,7 @@ impl Precursors {
             while !ids.is_empty() {
                 let block;
                 let (listed, end) = match &census {
-                    Some(census) => (&census.ids, ids.end),
+                    Some(census) => (&census.listed.ids, ids.end),
                     None => {
                         block = self.block_around(ids.start, last_block).await?;
                         (&block.found, ids.end.min(block.ids.end))

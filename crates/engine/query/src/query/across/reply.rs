@@ -18,6 +18,7 @@ pub type Chunks = BoxStream<'static, Result<Bytes>>;
 /// About what a part takes while it waits for its client.
 const PART_BYTES: usize = 1 << 20;
 const MOST_PARTS_AHEAD: usize = 16;
+const MOST_READS_AHEAD: usize = 128;
 /// A part is large if its nodes take more than this, or it comes to twice as much.
 const LARGE_BYTES: usize = OWN_BYTES / 2;
 
@@ -51,6 +52,13 @@ impl Survey {
         let in_spare =
             self.spare_up_to(MOST_PARTS_AHEAD * (part_bytes + PART_BYTES)) / (part_bytes + PART_BYTES);
         in_spare.max(self.admission.most_bytes() / part_bytes).clamp(2, MOST_PARTS_AHEAD)
+    }
+
+    /// The same for one of so many `scans` whose consumer is on this node, and takes their groups as fast as the store
+    /// gives them.
+    pub fn reads_ahead(&self, scans: usize) -> usize {
+        let in_spare = self.spare_up_to(MOST_READS_AHEAD * 2 * PART_BYTES) / (2 * PART_BYTES);
+        (in_spare.max(self.admission.most_bytes() / PART_BYTES).min(MOST_READS_AHEAD) / scans).max(2)
     }
 
     /// Empty if there are no rows.

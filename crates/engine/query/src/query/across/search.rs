@@ -16,6 +16,7 @@ use super::scan::{Scan, Wanted};
 use super::sieve::Sieve;
 use super::sources::{BANKS_IN_FLIGHT, Candidates};
 use super::survey::Survey;
+use super::sweep::Sweep;
 use super::token::{CURSOR, SINCE, Token, UNTIL};
 use crate::base::Trace;
 use crate::catalog::{Cut, Snapshot, Tree};
@@ -59,7 +60,10 @@ pub async fn search(
         Candidates::new(&survey, cursor.up_to.regions_since(&cursor.after, &tree), kinds.as_ref());
     // What is new since an earlier search is little anyway.
     let named = if cursor.after == Cut::default() { sieve.blocks_under(&views).await? } else { None };
-    let candidates = candidates.with(named);
+    let (sieve, cut) = (Arc::new(sieve), cursor.up_to.clone());
+    let may_sweep = cursor.after == Cut::default() && named.is_none();
+    let sweep = may_sweep.then_some(Sweep { sieve: &sieve, cut: &cut, views: &views, kinds: kinds.as_ref() });
+    let (candidates, mut candidates_seen) = (candidates.with(named), 0);
     let scan = Scan::new(&survey, Selector::new(query.filter.clone(), true), Wanted::All);
 
     let thinned = tree.is_thinned(query.filter.kinds.as_ref()).await?;
@@ -76,8 +80,23 @@ pub async fn search(
         {
             break;
         }
+        let (found, missing) = (page.rows.len(), query.limit + 1 - page.rows.len());
+        // At the pace so far. A first few candidates say little about that.
+        let needed = (missing * candidates_seen / (found + 1)) as u64;
+        if let Some(sweep) = sweep.as_ref().filter(|_| candidates_seen >= BATCH_CANDIDATES.start)
+            && let Some(step) = sweep.step(cursor.next_id, needed)
+        {
+            let (end, least) = (step.0.end, queries.scanning(sweep.run(step, missing)).await?);
+            cursor.next_id = end.min(least.end());
+            if let Some(left_out) = fill(&mut page.rows, query.limit, &least.take()) {
+                cursor.next_id = left_out;
+                break;
+            }
+            continue;
+        }
         survey.admission.hold(batch * candidate_bytes).await;
         let ids = candidates.first(cursor.next_id, batch).await?;
+        candidates_seen += ids.len();
         began.get_or_insert_with(Instant::now);
         let (blocks, end) = candidates.blocks(&ids, cursor.next_id).await?;
         let least = Least::new(&scan, rows);

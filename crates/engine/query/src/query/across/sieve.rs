@@ -1,26 +1,24 @@
-//! Applies a selection to hits, and runs a scan of a whole snapshot through it.
+//! Applies a selection to hits, and runs scans through it.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rangemap::RangeSet;
-use rootline_protocol::{
-    Code, EventFilter, Keys, NodeId, RawEvent, Result, Rules, Selection, Signature, limits,
-};
+use rootline_protocol::{EventFilter, Keys, Naming, NodeId, RawEvent, Result, Rules, Selection, Signature};
+use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 
-use super::census::{self, Census};
-use super::counts::Counter;
+use super::census::{self, Census, Listed};
 use super::descendants::{Walked, walk};
 use super::hits::Hits;
 use super::line::Line;
 use super::precursors::Precursors;
 use super::scan::{Scan, Wanted};
-use super::sources::{blocks_with, events_of};
+use super::sources::events_of;
+use super::spread::Work;
 use super::survey::Survey;
 use crate::base::Trace;
 use crate::catalog::Snapshot;
@@ -38,15 +36,31 @@ const CACHED_FILES: usize = 32;
 const CENSUS_EVENTS_PER_HIT: u64 = 256;
 
 pub struct Sieve {
-    survey: Arc<Survey>,
-    filter: EventFilter,
+    pub survey: Arc<Survey>,
+    pub filter: EventFilter,
+    pub selection: Selection,
     under: Option<Found>,
     bug: Option<(Signature, Rules)>,
     subtree: OnceCell<Subtree>,
     /// With whether an event must be preceded by them, or must not.
     precursors: Vec<(Precursors, bool)>,
-    /// Takes the blocks that it can count by their heads.
-    pub counter: Option<Arc<Counter>>,
+}
+
+/// What another node needs to sift alike.
+#[derive(Serialize, Deserialize)]
+pub struct Sifting {
+    pub filter: EventFilter,
+    selection: Selection,
+    /// The project's may change while the question runs.
+    naming: Option<Naming>,
+    /// For each condition.
+    censuses: Vec<Option<Arc<Listed>>>,
+}
+
+impl Sifting {
+    pub fn bytes(&self) -> usize {
+        self.censuses.iter().flatten().map(|listed| listed.bytes()).sum()
+    }
 }
 
 /// What tells the nodes under the selection's from the others.
@@ -81,7 +95,7 @@ impl Sieve {
             under,
             subtree: OnceCell::new(),
             precursors,
-            counter: None,
+            selection: selection.clone(),
         })
     }
 
@@ -95,45 +109,81 @@ impl Sieve {
         Ok((survey.tree.snapshot(&Trace::default()).await?, sieve))
     }
 
-    /// Hands all the selected events of a snapshot to `take`, in no order.
-    pub async fn run<T, F>(
-        mut self,
-        snapshot: &Snapshot,
-        take: impl Fn(Vec<Hits>) -> F + Clone + Send + Sync + 'static,
-    ) -> Result<BoxStream<'static, Result<T>>>
-    where
-        T: Send + 'static,
-        F: Future<Output = Result<T>> + Send + 'static,
-    {
-        let (survey, kinds) = (self.survey.clone(), self.filter.kinds.clone());
-        let events = events_of(&snapshot.views, kinds.as_ref());
-        let named = self.blocks_under(&snapshot.views).await?;
-        if named.is_none() && events > limits::COUNTED_EVENTS {
-            let most = limits::COUNTED_EVENTS;
-            let message = format!(
-                "the tree has {events} events of these kinds, and one call goes through {most} at most; name rarer kinds, or export the tree"
-            );
-            return Err(Code::TooLarge.error(message));
+    /// One that is ready, and keeps what another node's does.
+    pub async fn like(survey: &Arc<Survey>, sifting: &Sifting) -> Result<Arc<Sieve>> {
+        let mut sieve = Sieve::new(survey, &sifting.filter, &sifting.selection).await?;
+        if let Some(((_, rules), naming)) = sieve.bug.as_mut().zip(sifting.naming.as_ref())
+            && rules.naming() != naming
+        {
+            *rules = project::compile(&survey.queries.runtime, naming.clone()).await?;
         }
+        for ((precursors, _), listed) in sieve.precursors.iter_mut().zip(&sifting.censuses) {
+            precursors.census = listed.clone().and_then(|listed| Census::of(survey, listed));
+        }
+        sieve.prepare().await?;
+        Ok(Arc::new(sieve))
+    }
+
+    pub fn sifting(&self) -> Sifting {
+        let listed = |(precursors, _): &(Precursors, _)| Some(precursors.census.as_ref()?.listed.clone());
+        Sifting {
+            filter: self.filter.clone(),
+            selection: self.selection.clone(),
+            naming: self.bug.as_ref().map(|(_, rules)| rules.naming().clone()),
+            censuses: self.precursors.iter().map(listed).collect(),
+        }
+    }
+
+    /// Gets ready for all of a snapshot. Gives [`Self::blocks_under`] too.
+    pub async fn ready_for(mut self, snapshot: &Snapshot) -> Result<(Arc<Sieve>, Option<Vec<NodeId>>)> {
+        let events = events_of(&snapshot.views, self.filter.kinds.as_ref());
+        let named = self.blocks_under(&snapshot.views).await?;
         self.prepare().await?;
         for (precursors, _) in &mut self.precursors {
             let filter = precursors.selector.filter.clone();
             let theirs = events_of(&snapshot.views, filter.kinds.as_ref());
             let may_be_few = filter.contains.is_some() || theirs <= census::MOST_NODES as u64;
             if named.is_none() && may_be_few && theirs <= events.saturating_mul(CENSUS_EVENTS_PER_HIT) {
-                precursors.census = Census::take(&survey, snapshot, &filter).await?;
+                precursors.census = Census::take(&self.survey, snapshot, &filter).await?;
             }
         }
-        let wanted = self.counter.take().map_or(Wanted::All, Wanted::NotCountedBy);
-        let scan = Scan::new(&survey, Selector::new(self.filter.clone(), true).with_keys(Keys::None), wanted);
-        let (sources, sieve) = (blocks_with(&survey, snapshot, kinds.as_ref(), named), Arc::new(self));
-        // What lies far above a hit is shared with others, but a near precursor must be sought for each.
-        let looks_near = sieve.precursors.iter().any(|(precursors, _)| precursors.within.is_some());
-        scan.caches_heads.store(looks_near, Relaxed);
-        Ok(scan.run(sources, if looks_near { CACHED_FILES } else { READS_IN_FLIGHT }, move |hits| {
+        Ok((Arc::new(self), named))
+    }
+
+    /// Whether a hit may cost it reads.
+    pub fn looks_at_paths(&self) -> bool {
+        self.under.is_some() || !self.precursors.is_empty()
+    }
+
+    /// What lies far above a hit is shared with others, but a near precursor must be sought for each.
+    fn looks_near(&self) -> bool {
+        self.precursors.iter().any(|(precursors, _)| precursors.within.is_some())
+    }
+
+    /// For the events that pass the filter.
+    pub fn scan(&self, keys: Keys, wanted: Wanted) -> Arc<Scan> {
+        let scan = Scan::new(&self.survey, Selector::new(self.filter.clone(), true).with_keys(keys), wanted);
+        scan.caches_heads.store(self.looks_near(), Relaxed);
+        scan
+    }
+
+    /// Hands the selected events of such a scan to `take`, in no order.
+    pub fn work<T, F>(
+        self: &Arc<Self>,
+        scan: Arc<Scan>,
+        take: impl Fn(Vec<Hits>) -> F + Clone + Send + Sync + 'static,
+    ) -> Work<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let (sieve, in_flight) =
+            (self.clone(), if self.looks_near() { CACHED_FILES } else { READS_IN_FLIGHT });
+        let sift = move |hits| {
             let (sieve, take) = (sieve.clone(), take.clone());
             async move { take(sieve.keep(hits).await?).await }
-        }))
+        };
+        Arc::new(move |sources, scans| scan.run(sources, in_flight / scans, sift.clone()))
     }
 
     /// Names the blocks of the selection's subtree, if it has one and that is the shorter way.

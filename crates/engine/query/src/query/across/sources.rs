@@ -14,16 +14,17 @@ use tokio::sync::Semaphore;
 
 use super::survey::Survey;
 use crate::admission::Admission;
-use crate::base::Trace;
+use crate::base::{Settings, Trace};
 use crate::catalog::{Cut, Snapshot, Tree};
 use crate::format::rows::Term;
+use crate::format::tally::Tally;
 use crate::lsm::{FileBlocks, Region, View};
 
 pub type Sources = BoxStream<'static, Result<FileBlocks>>;
 
 pub const BANKS_IN_FLIGHT: usize = 8;
 const REGIONS_IN_FLIGHT: usize = 64;
-const FILES_IN_FLIGHT: usize = 256;
+pub const FILES_IN_FLIGHT: usize = 256;
 const CANDIDATES_AT_ONCE: usize = 4096;
 /// So many terms of a bank may have all their rows in memory. Among more, each is first asked for a few.
 const FEW_TERMS: usize = 4;
@@ -49,8 +50,7 @@ pub fn blocks_with(
     named: Option<Vec<NodeId>>,
 ) -> Sources {
     let mut regions = snapshot.cut.regions_since(&Cut::default(), &survey.tree);
-    let files: u64 = snapshot.views.iter().map(|view| view.manifest.stored().0).sum();
-    if named.is_none() && (kinds.is_none() || events_of(&snapshot.views, kinds) >= files / 2) {
+    if named.is_none() && !is_by_index(&snapshot.views, kinds) {
         return all_blocks(regions, kinds.cloned(), FILES_IN_FLIGHT);
     }
     // Only a listed slot is known with its time.
@@ -62,6 +62,18 @@ pub fn blocks_with(
     }
     let merged = Candidates::new(survey, regions, kinds).with(named);
     stream::select(merged.all(), all_blocks(tails, kinds.cloned(), FILES_IN_FLIGHT)).boxed()
+}
+
+/// Whether most files have none of these kinds, so that index rows are the shorter way to them.
+pub fn is_by_index(views: &[Arc<View>], kinds: Option<&BTreeSet<String>>) -> bool {
+    let files: u64 = views.iter().map(|view| view.manifest.stored().0).sum();
+    kinds.is_some() && events_of(views, kinds) < files / 2
+}
+
+/// Whether most files probably have excerpts of these kinds.
+pub fn are_rare(views: &[Arc<View>], kinds: Option<&BTreeSet<String>>, settings: &Settings) -> bool {
+    let nodes: u64 = views.iter().flat_map(|view| view.tallies()).map(Tally::nodes).sum();
+    kinds.is_some() && events_of(views, kinds) <= nodes / settings.rare_kinds_share as u64
 }
 
 /// About how many events have these kinds, or any. It is too few in a tree of very many kinds.

@@ -7,20 +7,21 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
+use futures::stream;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::sql::{self, Caveats, Column, Found, Table, Within, messages};
-use rootline_protocol::{Code, EventFilter, Format, Keys, NodeId, Result, Rows, Selection};
+use rootline_protocol::sql::{self, Caveats, Column, Finding, Found, Table, Within, messages};
+use rootline_protocol::{Code, Error, EventFilter, Format, Keys, NodeId, Result, Rows, Selection};
 
 use super::hits::Hits;
 use super::nearest::nearest_ancestors;
 use super::scan::{Scan, Wanted};
 use super::sieve::Sieve;
 use super::sources::{Candidates, blocks_with};
+use super::spread::{Job, Outputs, Work, spread};
 use super::survey::Survey;
-use crate::admission::Admission;
+use crate::admission::{Admission, Need};
 use crate::base::Trace;
 use crate::catalog::{Cut, Snapshot, Tree};
 use crate::format::stamps::Stamp;
@@ -31,7 +32,13 @@ use crate::query::{Queries, kinds};
 const HEADS_IN_FLIGHT: usize = 256;
 
 /// Each item is an encoded [`Found`].
-type Findings = BoxStream<'static, Result<Bytes>>;
+type Findings = Outputs<Bytes>;
+
+/// Takes a scan's steps on the findings of one part. All its work stops when it is dropped.
+pub type Reduce = Box<dyn Fn(Findings) -> Outputs<Bytes> + Send + Sync>;
+
+/// For a scan that has steps, with so many bytes of memory.
+pub type StartReducing = Box<dyn Fn(&sql::Scan, u64) -> Result<Reduce> + Send + Sync>;
 
 pub struct Tables {
     queries: Arc<Queries>,
@@ -59,17 +66,20 @@ impl Tables {
         Tables { queries: queries.clone(), tree, snapshot, admission: admission.clone() }
     }
 
-    /// Each node that has rows comes once, in no order. Each item is an encoded [`Found`].
+    /// Each node that has rows comes once, in no order.
     #[boxed]
-    pub async fn scan(&self, scan: sql::Scan) -> Result<(Caveats, Findings)> {
+    pub async fn scan(&self, scan: sql::Scan) -> Result<(Caveats, Outputs<Finding>)> {
         let (survey, caveats) = (self.survey().await, self.caveats(&scan).await?);
         let reading = Arc::new(Reading::of(scan));
         let findings = match reading.scan.within {
-            Within::Tree => self.in_blocks(survey, reading, None).await?,
+            Within::Tree => self.in_blocks(survey, reading).await?,
             Within::Under(top) => {
-                self.in_blocks(survey, reading, Some(self.node(top).await?.link.id)).await?
+                self.node(top).await?;
+                self.in_blocks(survey, reading).await?
             }
-            Within::PathTo(leaf) => self.on_path(survey, reading, self.node(leaf).await?).await?,
+            Within::PathTo(leaf) => {
+                self.on_path(survey, reading, self.node(leaf).await?).await?.map_ok(Finding::Nodes).boxed()
+            }
         };
         Ok((caveats, findings))
     }
@@ -119,45 +129,18 @@ impl Tables {
         stream::iter(ids).map(look_up).buffered(HEADS_IN_FLIGHT).boxed().try_concat().await
     }
 
-    async fn in_blocks(
-        &self,
-        survey: Arc<Survey>,
-        reading: Arc<Reading>,
-        under: Option<NodeId>,
-    ) -> Result<Findings> {
-        // A table of nodes has no kinds, but is as large as one of all events.
-        let filter = EventFilter { kinds: reading.scan.kinds.clone(), ..EventFilter::default() };
-        let sieve = Sieve::new(&survey, &filter, &Selection { under, ..Selection::default() }).await?;
+    async fn in_blocks(&self, survey: Arc<Survey>, reading: Arc<Reading>) -> Result<Outputs<Finding>> {
+        let sieve = reading.sieve(&survey).await?;
         let named = match &reading.scan.hints.ids {
             Some(ids) => Some(self.existing(ids.iter().copied().collect()).await?),
             None => sieve.blocks_under(&self.snapshot.views).await?,
         };
-        sieve.prepare().await?;
-        let sieve = Arc::new(sieve);
-        Ok(self.run(survey, reading, named, move |hits| {
-            let sieve = sieve.clone();
-            async move { sieve.keep(hits).await }
-        }))
-    }
-
-    /// Scans the blocks that are `named`, or all that may have rows.
-    fn run<F: Future<Output = Result<Vec<Hits>>> + Send + 'static>(
-        &self,
-        survey: Arc<Survey>,
-        reading: Arc<Reading>,
-        named: Option<Vec<NodeId>>,
-        sift: impl Fn(Vec<Hits>) -> F + Clone + Send + Sync + 'static,
-    ) -> Findings {
-        let kinds = reading.scan.kinds.clone();
-        let sources = blocks_with(&survey, &self.snapshot, kinds.as_ref(), named);
-        let scan = Scan::new(&survey, reading.selector(), kinds.map_or(Wanted::All, Wanted::Near));
-        scan.run(sources, survey.parts_ahead(Format::Arrow), move |hits| {
-            let (hits, survey, reading) = (sift(hits), survey.clone(), reading.clone());
-            async move {
-                let lists = hits.await?.into_iter().map(|hits| (hits.rows, hits.stamps)).collect();
-                Ok(reading.encode(&survey, lists).await)
-            }
-        })
+        let (scan, work) = (&reading.scan, reading.clone().sifted_work(sieve).await?);
+        let work: Work<_> =
+            Arc::new(move |sources, scans| work(sources, scans).map_ok(Finding::Nodes).boxed());
+        let of_helper = if scan.steps.is_some() { Finding::Reduced } else { Finding::Nodes };
+        let (blocks, job) = ((scan.kinds.as_ref(), named), || Job::Table(scan.clone()));
+        spread(&survey, &self.snapshot, blocks, job, work, move |sent| Ok(of_helper(sent))).await
     }
 
     async fn on_path(
@@ -191,13 +174,16 @@ impl Tables {
             }
             let sort = move || Arc::<[_]>::from_iter(ids.into_iter().sorted_unstable());
             let ids = survey.queries.runtime.compute(usize::MAX, sort).await;
-            return Ok(self.run(survey, reading, Some(ids.to_vec()), move |mut found| {
+            let sources =
+                blocks_with(&survey, &self.snapshot, reading.scan.kinds.as_ref(), Some(ids.to_vec()));
+            let work = reading.work(survey, move |mut found| {
                 for hits in &mut found {
                     let is_on = hits.rows.ids.iter().map(|id| ids.binary_search(id).is_ok()).collect_vec();
                     hits.retain(|row| is_on[row]);
                 }
                 async { Ok(found) }
-            }));
+            });
+            return Ok(work(sources, 1));
         }
         let selector = Arc::new(reading.selector());
         let read = move |piece| {
@@ -212,16 +198,70 @@ impl Tables {
     }
 }
 
+/// Gives a part's findings, after the scan's steps if it has any.
+pub async fn for_leader(survey: &Arc<Survey>, scan: &sql::Scan) -> Result<Work<Bytes>> {
+    let reducing = scan.steps.as_ref().map(|_| {
+        let [bytes, _] = survey.queries.limits.process_bytes;
+        let memory = survey.admission.try_take(Need::Process, bytes as usize);
+        let both = survey.queries.spreading.reducing.get().zip(memory);
+        let (start, memory) =
+            both.ok_or_else(|| Error::overloaded("this node has no process for another's SQL"))?;
+        start(scan, bytes).map(|reduce| (reduce, memory))
+    });
+    let (reducing, reading) = (reducing.transpose()?, Arc::new(Reading::of(scan.clone())));
+    let work = reading.clone().sifted_work(reading.sieve(survey).await?).await?;
+    Ok(Arc::new(move |sources, scans| match &reducing {
+        Some((reduce, _)) => reduce(work(sources, scans)),
+        None => work(sources, scans),
+    }))
+}
+
 impl Reading {
     fn of(scan: sql::Scan) -> Reading {
         let contains = scan.hints.contains.clone().map(String::into_bytes);
         let filter = match scan.table {
             Table::Nodes => EventFilter::of_kinds([""; 0]),
-            Table::Events => EventFilter { kinds: scan.kinds.clone(), contains, ..EventFilter::default() },
+            Table::Events => {
+                let (kinds, (from_time, to_time)) = (scan.kinds.clone(), scan.hints.times.unzip());
+                EventFilter { kinds, contains, from_time, to_time, ..EventFilter::default() }
+            }
         };
         let counts_events = scan.has(Column::Seq) && !scan.hints.seq_only_orders;
         let of_whole_nodes = counts_events.then(|| Selector::new(filter.clone(), true));
         Reading { scan, filter, of_whole_nodes }
+    }
+
+    async fn sieve(&self, survey: &Arc<Survey>) -> Result<Sieve> {
+        // A table of nodes has no kinds, but is as large as one of all events.
+        let filter = EventFilter { kinds: self.scan.kinds.clone(), ..EventFilter::default() };
+        let under = if let Within::Under(top) = self.scan.within { Some(top) } else { None };
+        Sieve::new(survey, &filter, &Selection { under, ..Selection::default() }).await
+    }
+
+    async fn sifted_work(self: Arc<Self>, sieve: Sieve) -> Result<Work<Bytes>> {
+        sieve.prepare().await?;
+        let sieve = Arc::new(sieve);
+        Ok(self.work(sieve.survey.clone(), move |hits| {
+            let sieve = sieve.clone();
+            async move { sieve.keep(hits).await }
+        }))
+    }
+
+    fn work<F: Future<Output = Result<Vec<Hits>>> + Send + 'static>(
+        self: Arc<Self>,
+        survey: Arc<Survey>,
+        sift: impl Fn(Vec<Hits>) -> F + Clone + Send + Sync + 'static,
+    ) -> Work<Bytes> {
+        let scan =
+            Scan::new(&survey, self.selector(), self.scan.kinds.clone().map_or(Wanted::All, Wanted::Near));
+        let take = move |hits| {
+            let (hits, survey, reading) = (sift(hits), survey.clone(), self.clone());
+            async move {
+                let lists = hits.await?.into_iter().map(|hits| (hits.rows, hits.stamps)).collect();
+                Ok(reading.encode(&survey, lists).await)
+            }
+        };
+        Arc::new(move |sources, scans| scan.run(sources, scan.survey.reads_ahead(scans), take.clone()))
     }
 
     fn selector(&self) -> Selector {
