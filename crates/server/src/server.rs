@@ -218,6 +218,7 @@ impl Server {
             }
         };
         let node = wait_for_store(attempt).await?;
+        node.reduce_with(Box::new(crate::sql_process::start_reducing));
         node.register_metrics(&mut self.app.registry.write());
         ensure!(self.app.node.set(node.clone()).is_ok(), "the server was started twice");
         if node.until_seated().now_or_never().is_some() {

@@ -53,6 +53,25 @@ pub fn text(filter: &Expr) -> Option<&str> {
     (is_column(body, "body") && !text.is_empty()).then_some(text)
 }
 
+/// The least and the greatest time of the rows that a filter passes. `BETWEEN` has become two such filters.
+pub fn times(filter: &Expr) -> Option<(i64, i64)> {
+    let Expr::BinaryExpr(BinaryExpr { left, op, right }) = filter else { return None };
+    let (op, bound) = if is_column(left, "time") {
+        (*op, right)
+    } else {
+        (op.swap().filter(|_| is_column(right, "time"))?, left)
+    };
+    let &ScalarValue::Int64(Some(bound)) = bound.as_literal()? else { return None };
+    match op {
+        Operator::Eq => Some((bound, bound)),
+        Operator::GtEq => Some((bound, i64::MAX)),
+        Operator::Gt => Some((bound.saturating_add(1), i64::MAX)),
+        Operator::LtEq => Some((i64::MIN, bound)),
+        Operator::Lt => Some((i64::MIN, bound.saturating_sub(1))),
+        _ => None,
+    }
+}
+
 /// Whether no answer depends on the values of `seq`, but only on their order within a node. That is so if the column is
 /// merely handed up, to where a tree window may find it.
 pub fn seq_only_orders(plan: &LogicalPlan) -> Result<bool> {

@@ -6,7 +6,7 @@
 //! ```text
 //! text ──► statement ──► logical plan ──► window ──► DataFusion's operators ──► answer
 //!                                           │                 │
-//!                                Snapshot::ancestors       tables ──► Snapshot::parts, Snapshot::read
+//!                                Snapshot::ancestors       tables ──► scan ──► Snapshot::read
 //! ```
 //!
 //! A node runs each query in a child `process`, whose snapshot is the node itself.
@@ -19,6 +19,7 @@ mod json;
 mod process;
 mod query;
 mod render;
+mod scan;
 mod snapshot;
 mod statement;
 mod tables;
@@ -27,8 +28,9 @@ mod window;
 pub use datafusion::arrow;
 pub use error::{Error, Place};
 pub use process::serve_parent;
-pub use query::{Answer, Limits, query};
+pub use query::{Answer, Limits, query, steps_of};
 pub use render::render;
 pub use rootline_protocol::NodeId;
 pub use rootline_protocol::sql::{Column, Hints, Scan, Table, Within};
-pub use snapshot::{Part, Snapshot, SnapshotError};
+pub use scan::Steps;
+pub use snapshot::{Findings, Snapshot, SnapshotError};

@@ -5,21 +5,24 @@ use std::num::NonZeroUsize;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::temporal_conversions::timestamp_ns_to_datetime;
 use datafusion::common::Result;
 use datafusion::common::utils::memory::RecordBatchMemoryCounter;
 use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
 use datafusion::execution::memory_pool::{GreedyMemoryPool, MemoryConsumer};
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
-use datafusion::execution::{SessionStateBuilder, SessionStateDefaults};
+use datafusion::execution::{SessionStateBuilder, SessionStateDefaults, TaskContext};
+use datafusion::physical_plan::{ExecutionPlan, execute_stream};
 use datafusion::prelude::{SQLOptions, SessionConfig, SessionContext};
 use datafusion::sql::parser::Statement;
 use futures::{FutureExt, TryStreamExt};
 
-use crate::{Error, Snapshot, hints, json, statement, tables, window};
+use crate::scan::{Origin, Steps, TakeSteps};
+use crate::{Error, Scan, Snapshot, hints, json, statement, tables, window};
 
 /// These make a value of any size from a number, and DataFusion does not count that memory.
 const UNBOUNDED_FUNCTIONS: [&str; 9] = [
@@ -44,7 +47,7 @@ pub struct Limits {
     pub memory: usize,
     /// It ends a cross join or a recursion that needs little memory.
     pub time: Duration,
-    /// The parts that one scan reads at once.
+    /// The threads that share one scan, or one join.
     pub parallelism: NonZeroUsize,
 }
 
@@ -56,24 +59,50 @@ pub struct Answer {
 
 /// Gives the whole answer or an error. The work runs on the current runtime, and stops when the future is dropped.
 pub async fn query(snapshot: Arc<dyn Snapshot>, text: &str, limits: Limits) -> Result<Answer, Error> {
-    let mut answer = Box::pin(answer(snapshot, text, &limits));
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as i64;
+    // With one partition, an aggregate would have no partial step.
+    let origin = Origin { text: text.into(), now, partitions: limits.parallelism.get().max(2) };
+    guarded(text, &limits, answer(snapshot, origin, &limits)).await
+}
+
+/// Those of a scan of another node's query. The snapshot is not read.
+pub async fn steps_of(snapshot: Arc<dyn Snapshot>, scan: &Scan, limits: Limits) -> Result<Steps, Error> {
+    let steps = async {
+        let (plan, context) = plan(snapshot, Origin::of(scan)?, &limits).await?;
+        Steps::in_plan(&plan, scan, context)
+    };
+    guarded("", &limits, steps).await
+}
+
+async fn guarded<T>(
+    text: &str,
+    limits: &Limits,
+    answer: impl Future<Output = Result<T>>,
+) -> Result<T, Error> {
+    let mut answer = Box::pin(answer);
     let answer =
         poll_fn(|context| stacker::maybe_grow(STACK_BYTES, STACK_BYTES, || answer.poll_unpin(context)));
     let answer = AssertUnwindSafe(answer).catch_unwind();
     match tokio::time::timeout(limits.time, answer).await {
-        Ok(Ok(answer)) => answer.map_err(|error| Error::of_datafusion(&error, text, &limits)),
+        Ok(Ok(answer)) => answer.map_err(|error| Error::of_datafusion(&error, text, limits)),
         Ok(Err(_)) => Err(Error::Internal("it panicked".into())),
         Err(_) => Err(Error::Time { limit: limits.time }),
     }
 }
 
-async fn answer(snapshot: Arc<dyn Snapshot>, text: &str, limits: &Limits) -> Result<Answer> {
-    let mut statement = statement::parse(text)?;
+async fn plan(
+    snapshot: Arc<dyn Snapshot>,
+    origin: Origin,
+    limits: &Limits,
+) -> Result<(Arc<dyn ExecutionPlan>, Arc<TaskContext>)> {
+    let (mut statement, now) = (statement::parse(&origin.text)?, timestamp_ns_to_datetime(origin.now));
     let calls = window::mark(&mut statement)?;
-    let session = session(snapshot.clone(), calls.clone(), limits)?;
+    let session = session(snapshot.clone(), calls.clone(), origin, limits)?;
     let seq_only_orders = Arc::default();
     tables::bind(&mut statement, &session, &snapshot, &seq_only_orders)?;
-    let plan = session.state().statement_to_plan(Statement::Statement(Box::new(statement))).await;
+    let mut state = session.state();
+    state.execution_props_mut().query_execution_start_time = now.map(|now| now.and_utc());
+    let plan = state.statement_to_plan(Statement::Statement(Box::new(statement))).await;
     let plan = plan.map_err(|error| window::explain(error, &calls))?;
     SQLOptions::new()
         .with_allow_ddl(false)
@@ -81,9 +110,13 @@ async fn answer(snapshot: Arc<dyn Snapshot>, text: &str, limits: &Limits) -> Res
         .with_allow_statements(false)
         .verify_plan(&plan)?;
     seq_only_orders.store(hints::seq_only_orders(&plan)?, Relaxed);
+    Ok((state.create_physical_plan(&plan).await?, state.task_ctx()))
+}
 
-    let mut stream = session.execute_logical_plan(plan).await?.execute_stream().await?;
-    let memory = MemoryConsumer::new("answer").register(&session.runtime_env().memory_pool);
+async fn answer(snapshot: Arc<dyn Snapshot>, origin: Origin, limits: &Limits) -> Result<Answer> {
+    let (plan, context) = plan(snapshot, origin, limits).await?;
+    let memory = MemoryConsumer::new("answer").register(context.memory_pool());
+    let mut stream = execute_stream(plan, context)?;
     let (mut batches, mut counter) = (Vec::new(), RecordBatchMemoryCounter::new());
     while let Some(batch) = stream.try_next().await? {
         memory.try_grow(counter.count_batch_with_array_overhead(&batch))?;
@@ -92,13 +125,20 @@ async fn answer(snapshot: Arc<dyn Snapshot>, text: &str, limits: &Limits) -> Res
     Ok(Answer { schema: stream.schema(), batches })
 }
 
-fn session(snapshot: Arc<dyn Snapshot>, calls: Vec<window::Call>, limits: &Limits) -> Result<SessionContext> {
-    let mut config = SessionConfig::new().with_target_partitions(limits.parallelism.get());
+fn session(
+    snapshot: Arc<dyn Snapshot>,
+    calls: Vec<window::Call>,
+    origin: Origin,
+    limits: &Limits,
+) -> Result<SessionContext> {
+    let mut config = SessionConfig::new().with_target_partitions(origin.partitions);
     let options = config.options_mut();
     options.sql_parser.collect_spans = true;
     options.sql_parser.map_string_types_to_utf8view = false;
     // It is set aside for merging files, and a sort here writes none.
     options.execution.sort_spill_reservation_bytes = 0;
+    // They change while a query runs, which another node's steps would not see.
+    options.set("datafusion.optimizer.enable_dynamic_filter_pushdown", "false")?;
     let runtime = RuntimeEnvBuilder::new()
         .with_memory_pool(Arc::new(GreedyMemoryPool::new(limits.memory)))
         .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(DiskManagerMode::Disabled));
@@ -116,6 +156,7 @@ fn session(snapshot: Arc<dyn Snapshot>, calls: Vec<window::Call>, limits: &Limit
         .with_aggregate_functions(SessionStateDefaults::default_aggregate_functions())
         .with_window_functions(SessionStateDefaults::default_window_functions())
         .with_analyzer_rule(Arc::new(window::Rewrite(calls)))
+        .with_physical_optimizer_rule(Arc::new(TakeSteps(origin)))
         .with_query_planner(Arc::new(window::Planner(snapshot)));
     Ok(SessionContext::new_with_state(state.build()))
 }

@@ -9,21 +9,18 @@ use async_trait::async_trait;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::catalog::{Session, TableProvider};
 use datafusion::common::{Result, TableReference};
-use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::logical_expr::{BinaryExpr, Expr, Operator, TableProviderFilterPushDown, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::streaming::{PartitionStream, StreamingTableExec};
 use datafusion::prelude::SessionContext;
 use datafusion::sql::sqlparser::ast::{
     self, FunctionArg, FunctionArgExpr, Ident, ObjectNamePart, Query, Spanned, Statement, TableFactor, Value,
     VisitMut, VisitorMut,
 };
-use futures::{StreamExt, TryStreamExt, stream};
 use rootline_protocol::sql::schema_of;
 
+use crate::scan::ScanExec;
 use crate::statement::normalized;
-use crate::{Error, Hints, NodeId, Part, Place, Scan, Snapshot, Table, Within, hints};
+use crate::{Error, Hints, NodeId, Place, Scan, Snapshot, Table, Within, hints};
 
 /// Registers the tables that the statement reads, and refuses others while their place is known.
 ///
@@ -136,7 +133,10 @@ impl TableProvider for Rows {
         let support = |filter: &&Expr| match Kinds::of(filter) {
             Some(Kinds { is_exact: true, .. }) => TableProviderFilterPushDown::Exact,
             Some(_) => TableProviderFilterPushDown::Inexact,
-            None if hints::ids(filter).is_some() || hints::text(filter).is_some() => {
+            None if hints::ids(filter).is_some()
+                || hints::text(filter).is_some()
+                || hints::times(filter).is_some() =>
+            {
                 TableProviderFilterPushDown::Inexact
             }
             None => TableProviderFilterPushDown::Unsupported,
@@ -152,7 +152,7 @@ impl TableProvider for Rows {
         _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
         let all = self.table.columns();
-        let scan = Arc::new(Scan {
+        let scan = Scan {
             table: self.table,
             within: self.within,
             kinds: filters.iter().filter_map(Kinds::of).map(|kinds| kinds.names).reduce(|a, b| &a & &b),
@@ -164,47 +164,13 @@ impl TableProvider for Rows {
                     .filter_map(hints::text)
                     .max_by_key(|text| text.len())
                     .map(String::from),
-                times: None,
+                times: filters.iter().filter_map(hints::times).reduce(|a, b| (a.0.max(b.0), a.1.min(b.1))),
+                only_counts: false,
                 seq_only_orders: self.seq_only_orders.load(Relaxed),
             },
             steps: None,
-        });
-        let (parts, schema) = (self.snapshot.parts(&scan).await.map_err(Error::Snapshot)?, scan.schema());
-        let readers = parts.len().clamp(1, session.config().target_partitions());
-        let reader = |first| -> Arc<dyn PartitionStream> {
-            let parts = parts.iter().skip(first).step_by(readers).cloned().collect();
-            Arc::new(Reader {
-                snapshot: self.snapshot.clone(),
-                scan: scan.clone(),
-                schema: schema.clone(),
-                parts,
-            })
         };
-        let readers = (0..readers).map(reader).collect();
-        Ok(Arc::new(StreamingTableExec::try_new(schema, readers, None, [], false, None)?))
-    }
-}
-
-/// Reads its share of a scan's parts, one after another.
-#[derive(Debug)]
-struct Reader {
-    snapshot: Arc<dyn Snapshot>,
-    scan: Arc<Scan>,
-    schema: SchemaRef,
-    parts: Vec<Part>,
-}
-
-impl PartitionStream for Reader {
-    fn schema(&self) -> &SchemaRef {
-        &self.schema
-    }
-
-    fn execute(&self, _: Arc<TaskContext>) -> SendableRecordBatchStream {
-        let (snapshot, scan) = (self.snapshot.clone(), self.scan.clone());
-        let batches =
-            stream::iter(self.parts.clone()).flat_map(move |part| snapshot.clone().read(scan.clone(), part));
-        let batches = batches.map_err(|error| Error::Snapshot(error).into());
-        Box::pin(RecordBatchStreamAdapter::new(self.schema.clone(), batches))
+        Ok(Arc::new(ScanExec::new(self.snapshot.clone(), scan, session.config().target_partitions())))
     }
 }
 

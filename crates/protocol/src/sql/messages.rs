@@ -20,11 +20,20 @@ pub const ARGUMENT: &str = "sql-process";
 /// The node's first message.
 #[derive(Serialize, Deserialize)]
 pub struct Start {
-    pub text: String,
-    pub format: Format,
+    pub task: Task,
     /// In bytes.
     pub memory: u64,
     pub threads: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Task {
+    Query {
+        text: String,
+        format: Format,
+    },
+    /// Of a scan of another node's query. Here the node numbers the calls: each is one part's rows.
+    Steps(Scan),
 }
 
 /// The node's later messages, each with the number of its call.
@@ -39,14 +48,20 @@ pub enum Reply {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// The node sends so many replies `ahead`, and then one for each `More`.
+    /// The node sends findings while those that are not taken weigh at most [`Finding::AHEAD`].
     Scan {
         call: u32,
         scan: Scan,
-        ahead: usize,
     },
+    /// A finding of this weight was taken.
     More {
         call: u32,
+        weight: u32,
+    },
+    /// What the steps have made of a part.
+    Reduced {
+        call: u32,
+        bytes: Bytes,
     },
     /// For each id, the index of its nearest ancestor among them.
     Ancestors {

@@ -1,4 +1,4 @@
-//! The tables of SQL, and what one scan of them asks and finds.
+//! The tables of SQL, and what one scan of them asks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use arrow_schema::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Payloads};
+use crate::NodeId;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Scan {
@@ -31,6 +31,8 @@ pub struct Hints {
     pub contains: Option<String>,
     /// It drops the events without a time, or with one outside these bounds, which are included.
     pub times: Option<(i64, i64)>,
+    /// It only counts the rows, or those of each kind.
+    pub only_counts: bool,
     /// `seq` only orders a node's rows, so it need not count the events that the scan leaves out.
     pub seq_only_orders: bool,
 }
@@ -65,27 +67,6 @@ pub enum Column {
     Body,
     /// The body as it was written.
     Bytes,
-}
-
-/// Some of what a scan gives.
-#[derive(Debug, Serialize, Deserialize)]
-pub enum Finding {
-    /// An encoded [`Found`].
-    Nodes(Bytes),
-    /// What the scan's steps have made of some rows.
-    Reduced(Bytes),
-}
-
-/// Some nodes that a scan has found. A list that none of its columns needs is empty.
-#[derive(Debug, Default, Serialize, Deserialize)]
-pub struct Found {
-    pub ids: Vec<NodeId>,
-    pub parents: Vec<Option<NodeId>>,
-    pub depths: Vec<u32>,
-    /// In milliseconds since 1970, or 0 if that is not known.
-    pub committed: Vec<u64>,
-    /// One for each node. They may hold events of other kinds too, which count for `seq`.
-    pub payloads: Payloads,
 }
 
 /// What a reader should know about an answer.

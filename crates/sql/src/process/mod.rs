@@ -1,9 +1,9 @@
-//! The child process in which a node has one query evaluated.
+//! The child process in which a node has one query evaluated, or the first steps of another node's.
 //!
 //! It confines itself before it looks at the query. From then on it can open no file and no socket, and the kernel
 //! refuses it memory past its share. Its parent kills it when its time is up or its caller has left.
 
-mod batches;
+mod helping;
 mod parent;
 
 use std::io::{self, stdin};
@@ -14,9 +14,10 @@ use std::{fs, thread};
 
 use rlimit::Resource;
 use rootline_protocol::Code;
-use rootline_protocol::sql::messages::{Ending, Request, Start};
+use rootline_protocol::sql::messages::{Ending, Request, Start, Task};
 use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 use tokio::runtime::Builder;
+use tokio::sync::mpsc::unbounded_channel;
 
 use self::parent::{Parent, receive};
 use crate::query::STACK_BYTES;
@@ -25,8 +26,8 @@ use crate::{Error, Limits, query, render};
 /// The rest is for what DataFusion does not count, such as batches that are passing through.
 const COUNTED_PERCENT: u64 = 85;
 
-/// A thread gets a sixth as much of a busy core as one that serves paths.
-const NICENESS: i32 = 8;
+/// A thread gets a tenth as much of a busy core as one that computes paths, as the node's own scans do.
+const NICENESS: i32 = 14;
 
 /// Answers the query that comes on standard input.
 pub fn serve_parent() -> io::Result<()> {
@@ -38,11 +39,12 @@ pub fn serve_parent() -> io::Result<()> {
     evaluation.join().map_err(|_| io::Error::other("it panicked"))?
 }
 
-fn evaluate(Start { text, format, memory, threads }: Start) -> io::Result<()> {
+fn evaluate(Start { task, memory, threads }: Start) -> io::Result<()> {
     // The threads that it starts inherit this.
     rustix::process::nice(NICENESS)?;
     let runtime = Builder::new_multi_thread().worker_threads(threads).enable_time().build()?;
-    let parent = Parent::listen(threads)?;
+    let (to_helper, parts) = unbounded_channel();
+    let parent = Parent::listen(matches!(task, Task::Steps(_)).then_some(to_helper))?;
     confine(memory)?;
 
     let limits = Limits {
@@ -50,9 +52,14 @@ fn evaluate(Start { text, format, memory, threads }: Start) -> io::Result<()> {
         time: Duration::MAX,
         parallelism: NonZeroUsize::new(threads).unwrap_or(NonZeroUsize::MIN),
     };
-    let answer = runtime.block_on(query(parent.clone(), &text, limits));
     let send = |bytes: Vec<u8>| parent.send(&Request::Answer(bytes.into()));
-    let ending = match answer.and_then(|answer| render(answer, parent.caveats(), format, send)) {
+    let outcome = match task {
+        Task::Query { text, format } => runtime
+            .block_on(query(parent.clone(), &text, limits))
+            .and_then(|answer| render(answer, parent.caveats(), format, send)),
+        Task::Steps(scan) => runtime.block_on(helping::help(parent.clone(), &scan, parts, limits)),
+    };
+    let ending = match outcome {
         Ok(()) => Ending::Whole,
         Err(Error::Memory { .. }) => Ending::OutOfMemory,
         Err(error) => Ending::Failed(Code::BadRequest.error(error.to_string())),

@@ -7,9 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::{process, thread};
 
 use async_trait::async_trait;
-use bytes::Bytes;
-use datafusion::arrow::array::RecordBatch;
-use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use futures::stream::{self, StreamExt};
 use parking_lot::Mutex;
 use rootline_protocol::NodeId;
 use rootline_protocol::sql::messages::{self, Reply, Request};
@@ -17,12 +15,10 @@ use rootline_protocol::sql::{Caveats, Finding, Scan};
 use serde::de::DeserializeOwned;
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 
-use super::batches::batches;
-use crate::{Part, Snapshot, SnapshotError};
+use crate::{Findings, Snapshot, SnapshotError};
 
 #[derive(Debug, Default)]
 pub struct Parent {
-    threads: usize,
     next_call: AtomicU32,
     /// The parent sends only what a call has room for.
     calls: Mutex<HashMap<u32, UnboundedSender<Reply>>>,
@@ -30,19 +26,27 @@ pub struct Parent {
 }
 
 /// Dropping it cancels the call.
-struct Call {
+pub struct Call {
     parent: Arc<Parent>,
-    number: u32,
+    pub number: u32,
     replies: UnboundedReceiver<Reply>,
+    /// The parent has begun it.
+    is_a_part: bool,
 }
 
 impl Parent {
-    /// The process ends when its parent does.
-    pub fn listen(threads: usize) -> io::Result<Arc<Parent>> {
-        let parent = Arc::new(Parent { threads, ..Parent::default() });
+    /// The process ends when its parent does. If it takes a scan's steps, each call that the parent begins goes to `parts`.
+    pub fn listen(parts: Option<UnboundedSender<Call>>) -> io::Result<Arc<Parent>> {
+        let parent = Arc::new(Parent::default());
         let listener = parent.clone();
         thread::Builder::new().spawn(move || {
             while let Ok((call, reply)) = receive::<(u32, Reply)>(&mut stdin().lock()) {
+                if let Some(parts) = parts.as_ref().filter(|_| !listener.calls.lock().contains_key(&call)) {
+                    let (sender, replies) = unbounded_channel();
+                    listener.calls.lock().insert(call, sender);
+                    let _or_it_is_ending =
+                        parts.send(Call { parent: listener.clone(), number: call, replies, is_a_part: true });
+                }
                 listener.deliver(call, reply);
             }
             process::exit(1)
@@ -82,31 +86,14 @@ impl Parent {
 
 #[async_trait]
 impl Snapshot for Parent {
-    /// The node itself reads side by side.
-    async fn parts(&self, _: &Scan) -> Result<Vec<Part>, SnapshotError> {
-        Ok(vec![Part(Vec::new())])
-    }
-
-    fn read(
-        self: Arc<Self>,
-        scan: Arc<Scan>,
-        _: Part,
-    ) -> BoxStream<'static, Result<RecordBatch, SnapshotError>> {
-        let (threads, asked) = (self.threads, Scan::clone(&scan));
+    fn read(self: Arc<Self>, scan: &Scan) -> Findings {
+        let scan = scan.clone();
         // It begins when it is first polled, so that a join's second scan does not wait with its replies in memory.
         let begin = async move {
-            let (number, replies) = self.call(|call| Request::Scan { call, scan: asked, ahead: 2 });
-            stream::unfold(Call { parent: self, number, replies }, Call::next_found)
+            let (number, replies) = self.call(|call| Request::Scan { call, scan });
+            Call { parent: self, number, replies, is_a_part: false }.findings()
         };
-        let convert = move |found: Result<_, SnapshotError>| {
-            let scan = scan.clone();
-            let converted = tokio::spawn(async move {
-                found.and_then(|found: Bytes| batches(&scan, &found).map_err(failure))
-            });
-            async { converted.await.map_err(failure)? }
-        };
-        let converted = stream::once(begin).flatten().map(convert).buffer_unordered(threads);
-        converted.map_ok(|batches| stream::iter(batches).map(Ok)).try_flatten().boxed()
+        stream::once(begin).flatten().boxed()
     }
 
     async fn ancestors(&self, ids: &[NodeId]) -> Result<Vec<Option<u32>>, SnapshotError> {
@@ -121,12 +108,16 @@ impl Snapshot for Parent {
 }
 
 impl Call {
-    async fn next_found(mut self) -> Option<(Result<Bytes, SnapshotError>, Call)> {
+    pub fn findings(self) -> Findings {
+        stream::unfold(self, Call::next_finding).boxed()
+    }
+
+    async fn next_finding(mut self) -> Option<(Result<Finding, SnapshotError>, Call)> {
         match self.replies.recv().await {
             Some(Reply::EndOfScan) => None,
-            Some(Reply::Found(Finding::Nodes(found))) => {
-                self.parent.send(&Request::More { call: self.number });
-                Some((Ok(found), self))
+            Some(Reply::Found(finding)) => {
+                self.parent.send(&Request::More { call: self.number, weight: finding.weight() });
+                Some((Ok(finding), self))
             }
             _ => Some((Err(failure("the node sent something other than rows")), self)),
         }
@@ -135,8 +126,11 @@ impl Call {
 
 impl Drop for Call {
     fn drop(&mut self) {
-        self.parent.calls.lock().remove(&self.number);
-        self.parent.send(&Request::Cancel { call: self.number });
+        // A part stays known, so that its late rows do not begin it again.
+        if !self.is_a_part {
+            self.parent.calls.lock().remove(&self.number);
+            self.parent.send(&Request::Cancel { call: self.number });
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! The tables, what is pushed into their scans, and JSON.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rootline_sql::{Column, Error, Hints, Scan, Table, Within, query};
 
@@ -9,11 +10,11 @@ use crate::kit::{LIMITS, chain, check, rows, small};
 #[tokio::test]
 async fn the_tables_have_their_columns() {
     check(&[
-        ("SELECT * FROM nodes WHERE id <= 2 ORDER BY id", "1 null 0 root 1970-01-01T00:00:00Z; 2 1 1 null 1970-01-01T00:00:01Z"),
-        ("SELECT * FROM events WHERE time = 8", "3 2 2 null 1970-01-01T00:00:02Z 1 crash 8 null ff"),
+        ("SELECT * FROM nodes WHERE id <= 2 ORDER BY id", "1 null 0 root 1970-01-01T00:00:01Z; 2 1 1 null 1970-01-01T00:00:02Z"),
+        ("SELECT * FROM events WHERE time = 8", "3 2 2 null 1970-01-01T00:00:03Z 1 crash 8 null ff"),
         ("SELECT count(*) FROM nodes", "5"),
         ("SELECT count(*) FROM events WHERE kind = 'none'", "0"),
-        ("SELECT count(*) FROM nodes WHERE committed > '1970-01-01T00:00:01Z'", "2"),
+        ("SELECT count(*) FROM nodes WHERE committed > '1970-01-01T00:00:02Z'", "2"),
         ("SELECT kind FROM path_to(3) ORDER BY depth, seq", "fault; step; fault; crash"),
         ("SELECT kind FROM UNDER('2') ORDER BY id, seq", "fault; crash; pass"),
         ("SELECT count(*) FROM under(2), under(4)", "3"),
@@ -68,10 +69,12 @@ async fn a_scan_reads_only_the_kinds_and_columns_that_are_needed() {
         let tree = small();
         rows(&tree, text).await;
         let kinds = kinds.map(|kinds| kinds.iter().map(|kind| kind.to_string()).collect());
-        let hints = Hints { seq_only_orders: true, ..Hints::default() };
+        let hints = Hints { seq_only_orders: true, only_counts: columns.is_empty(), ..Hints::default() };
         let expected =
             Scan { table: Table::Events, within, kinds, columns: columns.to_vec(), hints, steps: None };
-        assert_eq!(*tree.scans.lock().unwrap(), [expected], "{text}");
+        let scans =
+            Vec::from_iter(tree.scans.lock().unwrap().drain(..).map(|scan| Scan { steps: None, ..scan }));
+        assert_eq!(scans, [expected], "{text}");
     }
 }
 
@@ -97,6 +100,85 @@ async fn a_scan_is_told_the_ids_and_the_text_that_every_row_must_have() {
         let hints = hints_of(&format!("SELECT depth FROM events WHERE {filter}")).await;
         let found = (hints.ids.map(Vec::from_iter), hints.contains);
         assert_eq!((found.0.as_deref(), found.1.as_deref()), (ids, text), "{filter}");
+    }
+}
+
+#[tokio::test]
+async fn a_scan_is_told_the_times_that_every_row_has() {
+    for (filter, times, ids) in [
+        ("time = 4", Some((4, 4)), "3"),
+        ("time BETWEEN 2 AND 4", Some((2, 4)), "1 3"),
+        ("2 < time AND time < 16 AND time <> 4", Some((3, 15)), "3"),
+        ("time < 2 OR time IS NULL", None, "1 4"),
+        ("depth <= time AND time < 1.5", None, "1"),
+    ] {
+        let text = format!("SELECT id FROM events WHERE {filter} ORDER BY id");
+        assert_eq!(
+            (hints_of(&text).await.times, rows(&small(), &text).await.join(" ")),
+            (times, ids.into()),
+            "{filter}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn only_plain_counts_come_from_totals() {
+    for (text, only_counts, expected) in [
+        ("SELECT count(*) FROM nodes", true, "5"),
+        ("SELECT count(*), count(1) FROM events WHERE kind IN ('fault', 'pass')", true, "3 3"),
+        (
+            "SELECT kind, count(*) FROM events GROUP BY kind ORDER BY 1",
+            true,
+            "crash 2; fault 2; pass 1; step 1",
+        ),
+        ("SELECT DISTINCT kind FROM events ORDER BY 1", true, "crash; fault; pass; step"),
+        ("SELECT count(time) FROM events", false, "5"),
+        ("SELECT count(*) FILTER (WHERE kind < 'd') FROM events", false, "2"),
+        ("SELECT count(*) FROM events WHERE kind <> 'pass'", false, "5"),
+        ("SELECT count(*), min(kind) FROM events", false, "6 crash"),
+        ("SELECT count(*) FROM events GROUP BY ROLLUP (kind) ORDER BY 1", false, "1; 1; 2; 2; 6"),
+        (
+            "SELECT count(*) FROM (SELECT body AS kind FROM events) GROUP BY kind ORDER BY 1 DESC LIMIT 1",
+            false,
+            "1",
+        ),
+    ] {
+        let found = (hints_of(text).await.only_counts, rows(&small(), text).await.join("; "));
+        assert_eq!(found, (only_counts, expected.into()), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn other_nodes_filter_project_and_add_up_unless_a_subquery_decides() {
+    for (text, is_reduced, expected) in [
+        (
+            "SELECT time % 2, count(*), avg(depth) FROM events GROUP BY 1 ORDER BY 1",
+            true,
+            "0 15000 14999.0; 1 15000 15000.0",
+        ),
+        (
+            "SELECT count(DISTINCT time % 7), median(time) FROM events WHERE time % 1000 = 1",
+            true,
+            "7 14501.0",
+        ),
+        ("SELECT first_value(depth ORDER BY id), last_value(depth ORDER BY id) FROM nodes", true, "29999 0"),
+        (
+            "SELECT array_agg(time ORDER BY id) FROM events WHERE time % 9000 = 0",
+            true,
+            "[27000, 18000, 9000, 0]",
+        ),
+        ("SELECT depth FROM nodes ORDER BY abs(depth - 9000), depth LIMIT 2 OFFSET 1", true, "8999; 9001"),
+        ("SELECT depth FROM nodes WHERE depth % 20000 = 10000 LIMIT 1", true, "10000"),
+        ("SELECT max(depth) FROM nodes WHERE committed < now()", true, "29999"),
+        (
+            "SELECT depth FROM nodes WHERE depth * 9000 = (SELECT 9000 * 9000 + count(*) FROM events WHERE kind = '')",
+            false,
+            "9000",
+        ),
+    ] {
+        let tree = chain(30_000);
+        let found = (rows(&tree, text).await.join("; "), tree.reduced.load(Relaxed) > 0);
+        assert_eq!(found, (expected.into(), is_reduced), "{text}");
     }
 }
 

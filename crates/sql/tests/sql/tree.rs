@@ -1,4 +1,4 @@
-//! A snapshot in memory.
+//! A snapshot in memory. Every other part of a scan is reduced as another node would, if the scan has steps.
 
 use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -6,12 +6,13 @@ use std::sync::{Arc, Mutex};
 use std::{fmt, io, iter};
 
 use async_trait::async_trait;
-use futures::stream::{self, BoxStream, StreamExt};
-use rootline_sql::arrow::array::{
-    ArrayRef, BinaryArray, Int64Array, RecordBatch, RecordBatchOptions, StringArray,
-    TimestampMillisecondArray, UInt64Array,
-};
-use rootline_sql::{Column, NodeId, Part, Scan, Snapshot, SnapshotError, Table, Within};
+use bytes::Bytes;
+use futures::stream::{self, StreamExt, TryStreamExt};
+use rootline_protocol::sql::{Finding, FoundNode, FoundWriter};
+use rootline_sql::{Findings, NodeId, Scan, Snapshot, SnapshotError, Table, Within, steps_of};
+use tokio::sync::OnceCell;
+
+use crate::kit::LIMITS;
 
 /// A parent comes before its children in `nodes`, whatever their ids.
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub struct Tree {
     pub nodes_per_part: usize,
     pub scans: Mutex<Vec<Scan>>,
     pub reads: AtomicUsize,
+    /// The parts that were reduced.
+    pub reduced: AtomicUsize,
     /// The part that holds this node cannot be read.
     pub lost: Option<usize>,
 }
@@ -63,66 +66,8 @@ impl Tree {
         self.by_id.get(&id).copied().ok_or_else(|| failure(format!("there is no node {id}")))
     }
 
-    fn batch(&self, scan: &Scan, part: &Part) -> Result<RecordBatch, SnapshotError> {
-        self.reads.fetch_add(1, Relaxed);
-        let mut rows: Vec<(&Node, usize)> = Vec::new();
-        for at in part.0.as_chunks().0.iter().map(|bytes| u32::from_le_bytes(*bytes) as usize) {
-            if self.lost == Some(at) {
-                return Err(failure("a part is lost".into()));
-            }
-            let node = &self.nodes[at];
-            let is_wanted =
-                |&seq: &usize| scan.kinds.as_ref().is_none_or(|kinds| kinds.contains(node.events[seq].kind));
-            match scan.table {
-                Table::Nodes => rows.push((node, 0)),
-                // Backwards, since a snapshot promises no order.
-                Table::Events => {
-                    rows.extend((0..node.events.len()).rev().filter(is_wanted).map(|seq| (node, seq)))
-                }
-            }
-        }
-        let nodes = || rows.iter().map(|(node, _)| node);
-        let events = || rows.iter().map(|(node, seq)| &node.events[*seq]);
-        let column = |column: &Column| -> ArrayRef {
-            match column {
-                Column::Id => Arc::new(UInt64Array::from_iter_values(nodes().map(|node| node.id))),
-                Column::Parent => {
-                    Arc::new(UInt64Array::from_iter(nodes().map(|node| Some(self.nodes[node.parent?].id))))
-                }
-                Column::Depth => Arc::new(Int64Array::from_iter_values(nodes().map(|node| node.depth))),
-                Column::Key => Arc::new(StringArray::from_iter(
-                    nodes().map(|node| node.parent.is_none().then_some("root")),
-                )),
-                Column::Committed => Arc::new(
-                    TimestampMillisecondArray::from_iter_values(nodes().map(|node| node.depth * 1000))
-                        .with_timezone("UTC"),
-                ),
-                Column::Seq => {
-                    Arc::new(Int64Array::from_iter_values(rows.iter().map(|&(_, seq)| seq as i64)))
-                }
-                Column::Kind => Arc::new(StringArray::from_iter_values(events().map(|event| event.kind))),
-                Column::Time => Arc::new(Int64Array::from_iter(events().map(|event| event.time))),
-                Column::Body => {
-                    Arc::new(StringArray::from_iter(events().map(|event| str::from_utf8(&event.body).ok())))
-                }
-                Column::Bytes => Arc::new(BinaryArray::from_iter_values(events().map(|event| &event.body))),
-            }
-        };
-        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
-        Ok(RecordBatch::try_new_with_options(
-            scan.schema(),
-            scan.columns.iter().map(column).collect(),
-            &options,
-        )
-        .unwrap())
-    }
-}
-
-#[async_trait]
-impl Snapshot for Tree {
-    async fn parts(&self, scan: &Scan) -> Result<Vec<Part>, SnapshotError> {
-        self.scans.lock().unwrap().push(scan.clone());
-        let nodes: Vec<usize> = match scan.within {
+    fn within(&self, scan: &Scan) -> Result<Vec<usize>, SnapshotError> {
+        Ok(match scan.within {
             Within::Tree => (0..self.nodes.len()).collect(),
             Within::PathTo(id) => self.upwards(self.find(id)?).collect(),
             Within::Under(id) => {
@@ -132,17 +77,92 @@ impl Snapshot for Tree {
                 }
                 (0..self.nodes.len()).filter(|&at| is_under[at]).collect()
             }
-        };
-        let part = |nodes: &[usize]| Part(nodes.iter().flat_map(|&at| (at as u32).to_le_bytes()).collect());
-        Ok(nodes.chunks(self.nodes_per_part).map(part).collect())
+        })
     }
 
-    fn read(
-        self: Arc<Self>,
-        scan: Arc<Scan>,
-        part: Part,
-    ) -> BoxStream<'static, Result<RecordBatch, SnapshotError>> {
-        stream::once(async move { self.batch(&scan, &part) }).boxed()
+    /// It leaves out all that the hints allow.
+    fn rows(&self, scan: &Scan, part: &[usize]) -> Result<Bytes, SnapshotError> {
+        self.reads.fetch_add(1, Relaxed);
+        let mut found = FoundWriter::new(scan);
+        for &at in part {
+            if self.lost == Some(at) {
+                return Err(failure("a part is lost".into()));
+            }
+            let node = &self.nodes[at];
+            let is_wanted = |(_, event): &(usize, &Event)| {
+                scan.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
+                    && scan
+                        .hints
+                        .times
+                        .is_none_or(|(from, to)| event.time.is_some_and(|time| from <= time && time <= to))
+            };
+            match scan.table {
+                Table::Nodes => found.add_row(0, &[], None, &[]),
+                // Backwards, since a snapshot promises no order.
+                Table::Events => {
+                    node.events.iter().enumerate().rev().filter(is_wanted).for_each(|(seq, event)| {
+                        found.add_row(seq as u32, event.kind.as_bytes(), event.time, &event.body)
+                    })
+                }
+            }
+            found.end_node(|| FoundNode {
+                id: node.id,
+                parent: node.parent.map(|parent| self.nodes[parent].id),
+                depth: node.depth as u32,
+                key: node.parent.is_none().then_some(b"root"),
+                committed: (node.depth as u64 + 1) * 1000,
+            });
+        }
+        Ok(found.encode())
+    }
+
+    fn totals(&self, scan: &Scan) -> Finding {
+        let mut totals = HashMap::<String, u64>::new();
+        let kinds: Vec<_> = match scan.table {
+            Table::Nodes => self.nodes.iter().map(|_| "").collect(),
+            Table::Events => {
+                self.nodes.iter().flat_map(|node| &node.events).map(|event| event.kind).collect()
+            }
+        };
+        for kind in
+            kinds.into_iter().filter(|kind| scan.kinds.as_ref().is_none_or(|kinds| kinds.contains(*kind)))
+        {
+            *totals.entry(kind.into()).or_default() += 1;
+        }
+        Finding::Totals(totals.into_iter().collect())
+    }
+}
+
+#[async_trait]
+impl Snapshot for Tree {
+    fn read(self: Arc<Self>, scan: &Scan) -> Findings {
+        self.scans.lock().unwrap().push(scan.clone());
+        if scan.hints.only_counts && scan.within == Within::Tree {
+            return stream::iter([Ok(self.totals(scan))]).boxed();
+        }
+        let parts = match self.within(scan) {
+            Ok(nodes) => Vec::from_iter(nodes.chunks(self.nodes_per_part).map(<[_]>::to_vec)),
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
+        let (scan, steps) = (Arc::new(scan.clone()), Arc::new(OnceCell::new()));
+        let read = move |(number, part): (usize, Vec<usize>)| {
+            let (tree, scan, steps) = (self.clone(), scan.clone(), steps.clone());
+            async move {
+                let rows = Some(tree.rows(&scan, &part)?).filter(|rows| !rows.is_empty());
+                if number % 2 == 0 || scan.steps.is_none() {
+                    return Ok(rows.map(Finding::Rows));
+                }
+                let steps =
+                    steps.get_or_init(async || steps_of(tree.clone(), &scan, LIMITS).await.unwrap()).await;
+                tree.reduced.fetch_add(1, Relaxed);
+                Ok(match steps.take(stream::iter(rows.clone()).boxed()).await {
+                    Ok(reduced) => (!reduced.is_empty()).then_some(Finding::Reduced(reduced)),
+                    // The part goes back to the node that was asked.
+                    Err(_) => rows.map(Finding::Rows),
+                })
+            }
+        };
+        stream::iter(parts).enumerate().then(read).try_filter_map(async |finding| Ok(finding)).boxed()
     }
 
     async fn ancestors(&self, ids: &[NodeId]) -> Result<Vec<Option<u32>>, SnapshotError> {

@@ -235,7 +235,8 @@ fn helpers_send_what_the_steps_of_a_scan_leave() {
                 let scan = scan.clone();
                 async move {
                     let ids = tables.scan(scan).await?.1.map_ok(|finding| match finding {
-                        Finding::Nodes(found) => ids_in(&found),
+                        Finding::Rows(found) => ids_in(&found),
+                        Finding::Totals(_) => panic!("it does not count"),
                         Finding::Reduced(sum) => vec![messages::decode(&sum).unwrap()],
                     });
                     Ok(Some(ids.try_concat().await?.into_iter().fold(0, NodeId::wrapping_add)))

@@ -102,68 +102,116 @@ fn random_scan(dice: &Dice, ids: &[NodeId]) -> Scan {
             ids: chance(6).then(|| [node(), node(), node() + 1, 1 << 62].into()),
             contains: of_events(4).then(|| "needle".into()),
             times: of_events(4).then(|| (dice.roll(0..2) as i64, dice.roll(0..3) as i64)),
+            only_counts: false,
             seq_only_orders: chance(2),
         },
         steps: None,
     }
 }
 
-/// A node's rows as text, after the filters that a scan is only told of.
-fn rows(scan: &Scan, id: NodeId, place: String, payloads: &Payloads, node: usize) -> Vec<String> {
-    let payload = payloads.get(node);
-    let start = format!("{id} {place} {:?}", payload.key().filter(|_| scan.has(Column::Key)));
-    if scan.hints.ids.as_ref().is_some_and(|ids| !ids.contains(&id)) {
-        return Vec::new();
-    } else if scan.table == Table::Nodes {
-        return vec![start];
-    }
-    let events = payload.events().enumerate().filter(|(_, event)| {
-        scan.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
-            && scan.hints.contains.iter().all(|text| String::from_utf8_lossy(event.body).contains(text))
-            && scan
-                .hints
-                .times
-                .iter()
-                .all(|&(from, to)| event.time.is_some_and(|time| (from..=to).contains(&time)))
-    });
-    let is_exact = scan.has(Column::Seq) && !scan.hints.seq_only_orders;
-    let row = |(order, (seq, event))| format!("{start} {} {event:?}", if is_exact { seq } else { order });
-    events.enumerate().map(row).collect()
+/// `None` for a column that the scan lacks.
+#[derive(Debug)]
+struct Row<'a> {
+    id: NodeId,
+    parent: Option<Option<NodeId>>,
+    depth: Option<u32>,
+    key: Option<&'a [u8]>,
+    seq: Option<u32>,
+    kind: Option<&'a [u8]>,
+    time: Option<Option<i64>>,
+    body: Option<&'a [u8]>,
 }
 
+/// As text, without the rows of the nodes that a scan is only told to drop.
 pub async fn scanned(tables: &Tables, scan: &Scan) -> Result<Vec<String>> {
     let (mut findings, mut all) = (tables.scan(scan.clone()).await?.1, Vec::new());
     while let Some(finding) = findings.try_next().await? {
-        let Finding::Nodes(found) = finding else { panic!("the scan has no steps") };
+        let Finding::Rows(found) = finding else { panic!("the scan has no steps") };
         let found: Found = messages::decode(&found).unwrap();
         assert_eq!(found.committed.len(), if scan.has(Column::Committed) { found.ids.len() } else { 0 });
         assert!(!found.committed.contains(&0), "{scan:?}");
-        for (node, &id) in found.ids.iter().enumerate() {
-            let place = format!("{:?} {:?}", found.parents.get(node), found.depths.get(node));
-            all.extend(rows(scan, id, place, &found.payloads, node));
-        }
+        let [keys, kinds, bodies] =
+            [&found.keys, &found.kinds, &found.bodies].map(|texts| Vec::from_iter(texts.iter()));
+        let nodes =
+            found.rows_of_nodes.iter().enumerate().flat_map(|(node, &rows)| vec![node; rows as usize]);
+        assert_eq!(nodes.clone().count(), found.rows);
+        let rows = nodes.enumerate().map(|(row, node)| Row {
+            id: found.ids[node],
+            parent: found.parents.get(node).copied(),
+            depth: found.depths.get(node).copied(),
+            key: keys.get(node).copied().filter(|_| found.has_keys[node]),
+            seq: found.seqs.get(row).copied(),
+            kind: kinds.get(row).copied(),
+            time: found.times.get(row).copied(),
+            body: bodies.get(row).copied(),
+        });
+        all.extend(shown(scan, rows));
     }
     all.sort();
     Ok(all)
+}
+
+fn shown<'a>(scan: &Scan, rows: impl Iterator<Item = Row<'a>>) -> impl Iterator<Item = String> {
+    let is_wanted = |row: &Row| scan.hints.ids.as_ref().is_none_or(|ids| ids.contains(&row.id));
+    rows.filter(is_wanted).map(|Row { id, parent, depth, key, seq, kind, time, body }| {
+        format!("{id} {parent:?} {depth:?} {key:?} {seq:?} {kind:?} {time:?} {body:?}")
+    })
 }
 
 fn upwards(model: &Model, id: NodeId) -> impl Iterator<Item = NodeId> {
     std::iter::successors(Some(id), |&id| model[id].parent)
 }
 
-fn walked(model: &Model, ids: &[NodeId], scan: &Scan) -> Vec<String> {
+fn walked<'a>(model: &'a Model, ids: &[NodeId], scan: &Scan) -> Vec<String> {
     let within = ids.iter().copied().filter(|&id| match scan.within {
         Within::Tree => true,
         Within::PathTo(leaf) => upwards(model, leaf).any(|above| above == id),
         Within::Under(top) => upwards(model, id).any(|above| above == top),
     });
     let of_node = |id: NodeId| {
-        let node = &model[id];
-        let (parent, depth) =
-            (scan.has(Column::Parent).then_some(node.parent), scan.has(Column::Depth).then_some(node.depth));
-        rows(scan, id, format!("{parent:?} {depth:?}"), &node.payload, 0)
+        let (node, payload) = (&model[id], model[id].payload.get(0));
+        let row = |seq, event: Option<Event<'a>>| Row {
+            id,
+            parent: scan.has(Column::Parent).then_some(node.parent),
+            depth: scan.has(Column::Depth).then_some(node.depth),
+            key: payload.raw_key().filter(|_| scan.has(Column::Key)),
+            seq: scan.has(Column::Seq).then_some(seq as u32),
+            kind: event.filter(|_| scan.has(Column::Kind)).map(|event| event.kind.as_bytes()),
+            time: event.filter(|_| scan.has(Column::Time)).map(|event| event.time),
+            body: event.filter(|_| scan.has(Column::Body) || scan.has(Column::Bytes)).map(|event| event.body),
+        };
+        if scan.table == Table::Nodes {
+            return vec![row(0, None)];
+        }
+        let Hints { contains, times, seq_only_orders, .. } = &scan.hints;
+        let events = payload.events().enumerate().filter(|(_, event)| {
+            scan.kinds.as_ref().is_none_or(|kinds| kinds.contains(event.kind))
+                && contains.iter().all(|text| String::from_utf8_lossy(event.body).contains(text))
+                && times.iter().all(|&(from, to)| event.time.is_some_and(|time| (from..=to).contains(&time)))
+        });
+        let numbered = |(order, (seq, event))| row(if *seq_only_orders { order } else { seq }, Some(event));
+        events.enumerate().map(numbered).collect()
     };
-    BTreeSet::from_iter(within.flat_map(of_node)).into_iter().collect()
+    let mut rows = Vec::from_iter(shown(scan, within.flat_map(of_node)));
+    rows.sort();
+    rows
+}
+
+/// The rows of each kind, and then the nodes, from the stored totals.
+async fn totals(tables: &Tables) -> Result<Vec<(String, u64)>> {
+    let mut all = Vec::new();
+    for table in [Table::Events, Table::Nodes] {
+        let hints = Hints { only_counts: true, ..Hints::default() };
+        let findings = tables
+            .scan(Scan { table, hints, ..events(Within::Tree) })
+            .await?
+            .1
+            .try_collect::<Vec<_>>()
+            .await?;
+        let [Finding::Totals(totals)] = &findings[..] else { panic!("it has read rows") };
+        all.extend_from_slice(totals);
+    }
+    Ok(all)
 }
 
 /// Asks random scans and ancestors of a snapshot that is taken now, and is read after `delay` seconds. Any error
@@ -186,11 +234,22 @@ pub async fn assert_agrees(tree: &Tree, delay: f64, are_faults: bool) {
                 wait(delay).await;
                 let rows = try_join_all(asked.0.iter().map(|scan| scanned(&tables, scan))).await;
                 let ancestors = try_join_all(asked.1.iter().map(|ids| tables.ancestors(ids.clone()))).await;
-                Ok(Some((rows?, ancestors?)))
+                Ok(Some((rows?, ancestors?, totals(&tables).await?)))
             }
         };
         let attempt = || evaluate(tree, ask.clone());
-        let (rows, ancestors) = if are_faults { persist(attempt).await } else { attempt().await }.unwrap();
+        let (rows, ancestors, totals) =
+            if are_faults { persist(attempt).await } else { attempt().await }.unwrap();
+        let of_kind = |kind| {
+            ids.iter()
+                .flat_map(|&id| model[id].payload.get(0).events())
+                .filter(|event| event.kind == kind)
+                .count()
+        };
+        let counts =
+            ["crash", "fault", "log"].map(|kind| (kind, of_kind(kind))).into_iter().chain([("", ids.len())]);
+        let counts = counts.filter(|count| count.1 > 0).map(|(kind, rows)| (kind.to_owned(), rows as u64));
+        assert_eq!(totals, Vec::from_iter(counts));
         for (scan, rows) in scans.iter().zip(rows) {
             assert_eq!(rows, walked(&model, &ids, scan), "{scan:?}");
         }

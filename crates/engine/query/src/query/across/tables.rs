@@ -1,17 +1,19 @@
 //! The tables that SQL reads, as scans of one snapshot.
 //!
-//! A scan is one stream, which reads side by side and only a little ahead of its consumer. It gives whole nodes, and
-//! leaves it to the consumer to make a row of each event.
+//! A scan is one stream, which reads side by side and only a little ahead of its consumer. A large one is spread
+//! over the query nodes.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::{Ready, ready};
 use futures::stream;
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::sql::{self, Caveats, Column, Finding, Found, Table, Within, messages};
+use rootline_protocol::sql::{self, Caveats, Column, Finding, FoundNode, FoundWriter, Table, Within};
 use rootline_protocol::{Code, Error, EventFilter, Format, Keys, NodeId, Result, Rows, Selection};
 
 use super::hits::Hits;
@@ -31,7 +33,7 @@ use crate::query::{Queries, kinds};
 
 const HEADS_IN_FLIGHT: usize = 256;
 
-/// Each item is an encoded [`Found`].
+/// Each item is an encoded [`sql::Found`].
 type Findings = Outputs<Bytes>;
 
 /// Takes a scan's steps on the findings of one part. All its work stops when it is dropped.
@@ -70,6 +72,9 @@ impl Tables {
     #[boxed]
     pub async fn scan(&self, scan: sql::Scan) -> Result<(Caveats, Outputs<Finding>)> {
         let (survey, caveats) = (self.survey().await, self.caveats(&scan).await?);
+        if let Some(totals) = self.totals(&scan) {
+            return Ok((caveats, stream::iter([Ok(Finding::Totals(totals))]).boxed()));
+        }
         let reading = Arc::new(Reading::of(scan));
         let findings = match reading.scan.within {
             Within::Tree => self.in_blocks(survey, reading).await?,
@@ -78,7 +83,7 @@ impl Tables {
                 self.in_blocks(survey, reading).await?
             }
             Within::PathTo(leaf) => {
-                self.on_path(survey, reading, self.node(leaf).await?).await?.map_ok(Finding::Nodes).boxed()
+                self.on_path(survey, reading, self.node(leaf).await?).await?.map_ok(Finding::Rows).boxed()
             }
         };
         Ok((caveats, findings))
@@ -105,6 +110,31 @@ impl Tables {
             unknown_kinds: kinds::unknown_in(queries, admission, tree, &snapshot.views, &kinds, trace)
                 .await?,
         })
+    }
+
+    /// For a scan that only counts all nodes, or all events of some kinds, unless the tree has very many kinds.
+    fn totals(&self, scan: &sql::Scan) -> Option<Vec<(String, u64)>> {
+        let sql::Hints { only_counts: true, ids: None, contains: None, times: None, .. } = scan.hints else {
+            return None;
+        };
+        (scan.within == Within::Tree).then_some(())?;
+        if scan.table == Table::Nodes {
+            return Some(vec![(String::new(), self.snapshot.nodes)]);
+        }
+        let mut totals = BTreeMap::<_, u64>::new();
+        for view in &self.snapshot.views {
+            let end = self.snapshot.cut.end(view.key.number);
+            (view.tallies_have_all_kinds() && view.manifest.floor <= end).then_some(())?;
+            let slots =
+                view.tail.iter().filter(|slot| slot.header.number < end).map(|slot| &slot.header.tally);
+            for (kind, events) in slots.chain([&view.manifest.tally]).flat_map(|tally| &tally.kinds) {
+                *totals.entry(kind).or_default() += events;
+            }
+        }
+        totals.retain(|kind, events| {
+            *events > 0 && scan.kinds.as_ref().is_none_or(|kinds| kinds.contains(*kind))
+        });
+        Some(totals.into_iter().map(|(kind, events)| (kind.clone(), events)).collect())
     }
 
     /// Refuses one that was committed after the snapshot too.
@@ -137,8 +167,8 @@ impl Tables {
         };
         let (scan, work) = (&reading.scan, reading.clone().sifted_work(sieve).await?);
         let work: Work<_> =
-            Arc::new(move |sources, scans| work(sources, scans).map_ok(Finding::Nodes).boxed());
-        let of_helper = if scan.steps.is_some() { Finding::Reduced } else { Finding::Nodes };
+            Arc::new(move |sources, scans| work(sources, scans).map_ok(Finding::Rows).boxed());
+        let of_helper = if scan.steps.is_some() { Finding::Reduced } else { Finding::Rows };
         let (blocks, job) = ((scan.kinds.as_ref(), named), || Job::Table(scan.clone()));
         spread(&survey, &self.snapshot, blocks, job, work, move |sent| Ok(of_helper(sent))).await
     }
@@ -194,7 +224,7 @@ impl Tables {
                 Ok(reading.encode(&survey, vec![(rows, Vec::new())]).await)
             })
         };
-        Ok(pieces.map_ok(read).try_buffer_unordered(ahead).boxed())
+        Ok(pieces.map_ok(read).try_buffer_unordered(ahead).try_filter(is_not_empty).boxed())
     }
 }
 
@@ -211,9 +241,13 @@ pub async fn for_leader(survey: &Arc<Survey>, scan: &sql::Scan) -> Result<Work<B
     let (reducing, reading) = (reducing.transpose()?, Arc::new(Reading::of(scan.clone())));
     let work = reading.clone().sifted_work(reading.sieve(survey).await?).await?;
     Ok(Arc::new(move |sources, scans| match &reducing {
-        Some((reduce, _)) => reduce(work(sources, scans)),
+        Some((reduce, _)) => reduce(work(sources, scans)).try_filter(is_not_empty).boxed(),
         None => work(sources, scans),
     }))
+}
+
+fn is_not_empty(found: &Bytes) -> Ready<bool> {
+    ready(!found.is_empty())
 }
 
 impl Reading {
@@ -261,7 +295,9 @@ impl Reading {
                 Ok(reading.encode(&survey, lists).await)
             }
         };
-        Arc::new(move |sources, scans| scan.run(sources, scan.survey.reads_ahead(scans), take.clone()))
+        Arc::new(move |sources, scans| {
+            scan.run(sources, scan.survey.reads_ahead(scans), take.clone()).try_filter(is_not_empty).boxed()
+        })
     }
 
     fn selector(&self) -> Selector {
@@ -273,24 +309,31 @@ impl Reading {
     async fn encode(self: Arc<Self>, survey: &Survey, lists: Vec<(Rows, Vec<Stamp>)>) -> Bytes {
         let bytes = lists.iter().map(|(rows, _)| rows.memory_bytes()).sum();
         let encode = move || {
-            let mut found = Found::default();
+            let mut found = FoundWriter::new(&self.scan);
             lists.iter().for_each(|(rows, stamps)| self.add(&mut found, rows, stamps));
-            messages::encode(&found).into()
+            found.encode()
         };
         survey.queries.runtime.compute(bytes, encode).await
     }
 
-    fn add(&self, found: &mut Found, rows: &Rows, stamps: &[Stamp]) {
-        let is_kept =
-            |&row: &usize| self.of_whole_nodes.as_ref().is_none_or(|fine| fine.keeps(rows.payloads.get(row)));
-        let kept = (0..rows.len()).filter(is_kept).collect_vec();
-        let of = |column| if self.scan.has(column) { &kept[..] } else { &[] }.iter();
-        found.ids.extend(of(Column::Id).map(|&row| rows.ids[row]));
-        found.parents.extend(of(Column::Parent).map(|&row| rows.parents[row]));
-        found.depths.extend(of(Column::Depth).map(|&row| rows.depths[row]));
-        found.committed.extend(of(Column::Committed).map(|&row| stamps[row].ms));
-        for run in kept.chunk_by(|a, b| a + 1 == *b) {
-            found.payloads.extend_from(&rows.payloads, run[0]..run[0] + run.len());
+    fn add(&self, found: &mut FoundWriter, rows: &Rows, stamps: &[Stamp]) {
+        for (row, payload) in rows.payloads.iter().enumerate() {
+            if self.scan.table == Table::Nodes {
+                found.add_row(0, &[], None, &[]);
+            }
+            for (seq, event) in (0..).zip(payload.raw_events()) {
+                if self.of_whole_nodes.as_ref().is_none_or(|fine| fine.matches(&event)) {
+                    found.add_row(seq, event.kind, event.time, event.body);
+                }
+            }
+            // A path's rows have stamps only if the scan needs them.
+            found.end_node(|| FoundNode {
+                id: rows.ids[row],
+                parent: rows.parents[row],
+                depth: rows.depths[row],
+                key: payload.raw_key(),
+                committed: stamps.get(row).map_or(0, |stamp| stamp.ms),
+            });
         }
     }
 }

@@ -4,6 +4,8 @@
 //! interrupted. A process can be bounded and killed. It is this same program, started with no environment, so it has no
 //! credentials and reaches nothing but its tables.
 
+mod steps;
+
 use std::collections::HashMap;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
@@ -13,14 +15,15 @@ use bytes::Bytes;
 use futures::stream::{self, AbortHandle, BoxStream, SelectAll};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use rootline_engine::{Evaluator, Tables};
-use rootline_protocol::sql::messages::{self, ARGUMENT, Ending, Reply, Request, Start};
-use rootline_protocol::sql::{NARROW_IT, Scan};
+use rootline_protocol::sql::messages::{self, ARGUMENT, Ending, Reply, Request, Start, Task};
+use rootline_protocol::sql::{Finding, NARROW_IT, Scan};
 use rootline_protocol::{Code, Error, Format, Result};
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::process::{Child, ChildStdout, Command};
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use tokio::sync::Semaphore;
 
+pub use self::steps::start_reducing;
 use crate::host;
 
 /// Unlike the program's path, it still is this program after an upgrade has replaced the file.
@@ -41,7 +44,7 @@ enum Event {
 type Events = BoxStream<'static, Result<Event>>;
 
 struct OpenScan {
-    /// One for each reply that the child has room for.
+    /// The weight of the findings that the child has room for.
     credit: Arc<Semaphore>,
     cancel: AbortHandle,
 }
@@ -54,14 +57,18 @@ pub async fn evaluate(
     format: Format,
     hold: impl Fn(usize) -> Result<()>,
 ) -> Result<Option<Vec<Bytes>>> {
-    let mut child =
-        start().map_err(|error| Error::unavailable(format!("cannot start a process for SQL: {error}")))?;
-    let (mut input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
-    let threads = host::cores().min((memory / MEMORY_PER_THREAD).max(1) as usize);
+    let (child, mut input, output) = start()?;
     // A write fails only if the child has ended, which its silence shows.
-    let _ = input.write_all(&messages::frame(&Start { text, format, memory, threads })).await;
+    let _ = input
+        .write_all(&messages::frame(&Start {
+            task: Task::Query { text, format },
+            memory,
+            threads: threads_for(memory),
+        }))
+        .await;
 
-    let mut events = SelectAll::from_iter([requests(output)]);
+    let requests = requests(output).map(Event::Request).chain(stream::iter([Event::Silence]));
+    let mut events = SelectAll::<Events>::from_iter([requests.map(Ok).boxed()]);
     let (mut scans, mut answer, mut answer_bytes) = (HashMap::<u32, OpenScan>::new(), Vec::new(), 0);
     loop {
         let request = match events.try_next().await?.unwrap_or(Event::Silence) {
@@ -77,15 +84,15 @@ pub async fn evaluate(
         };
         match request {
             Request::Scan { .. } if scans.len() as u64 >= memory / MEMORY_PER_SCAN => return Ok(None),
-            Request::Scan { call, scan, ahead } => {
-                let credit = Arc::new(Semaphore::new(ahead));
+            Request::Scan { call, scan } => {
+                let credit = Arc::new(Semaphore::new(Finding::AHEAD as usize));
                 let (replies, cancel) =
                     stream::abortable(replies_to_scan(tables.clone(), scan, credit.clone()));
                 events.push(replies.map_ok(move |reply| Event::Reply(call, reply)).boxed());
                 scans.insert(call, OpenScan { credit, cancel });
             }
-            Request::More { call } => {
-                scans.get(&call).into_iter().for_each(|scan| scan.credit.add_permits(1))
+            Request::More { call, weight } => {
+                scans.get(&call).into_iter().for_each(|scan| scan.credit.add_permits(weight as usize))
             }
             Request::Cancel { call } => scans.remove(&call).into_iter().for_each(|scan| scan.cancel.abort()),
             Request::Ancestors { call, ids } => {
@@ -104,6 +111,9 @@ pub async fn evaluate(
                 hold(answer_bytes)?;
                 answer.push(bytes);
             }
+            Request::Reduced { .. } => {
+                return Err(Error::unavailable("the query's process has mistaken its task"));
+            }
             Request::End(Ending::Whole) => return Ok(Some(answer)),
             Request::End(Ending::OutOfMemory) => return Ok(None),
             Request::End(Ending::Failed(error)) => return Err(error),
@@ -111,8 +121,12 @@ pub async fn evaluate(
     }
 }
 
-fn start() -> std::io::Result<Child> {
-    Command::new(OWN_PROGRAM)
+fn threads_for(memory: u64) -> usize {
+    host::cores().min((memory / MEMORY_PER_THREAD).max(1) as usize)
+}
+
+fn start() -> Result<(Child, ChildStdin, ChildStdout)> {
+    let mut child = Command::new(OWN_PROGRAM)
         .arg0("rootline")
         .arg(ARGUMENT)
         .env_clear()
@@ -124,15 +138,18 @@ fn start() -> std::io::Result<Child> {
         .stderr(Stdio::piped())
         .kill_on_drop(true)
         .spawn()
+        .map_err(|error| Error::unavailable(format!("cannot start a process for SQL: {error}")))?;
+    let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
+    Ok((child, input, output))
 }
 
-fn requests(output: ChildStdout) -> Events {
+fn requests(output: ChildStdout) -> BoxStream<'static, Request> {
     let next = async |mut output: BufReader<ChildStdout>| {
         let (length, mut message) = (output.read_u32_le().await.ok()?, Vec::new());
         (&mut output).take(length.into()).read_to_end(&mut message).await.ok()?;
-        Some((Event::Request(messages::decode(&message)?), output))
+        Some((messages::decode(&message)?, output))
     };
-    stream::unfold(BufReader::new(output), next).chain(stream::iter([Event::Silence])).map(Ok).boxed()
+    stream::unfold(BufReader::new(output), next).boxed()
 }
 
 fn replies_to_scan(
@@ -145,7 +162,7 @@ fn replies_to_scan(
         let found = findings.and_then(move |found| {
             let credit = credit.clone();
             async move {
-                credit.acquire().await.expect("it is never closed").forget();
+                credit.acquire_many(found.weight()).await.expect("it is never closed").forget();
                 Ok(Reply::Found(found))
             }
         });
