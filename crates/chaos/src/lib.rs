@@ -46,8 +46,9 @@ enum Command {
     Check { file: PathBuf },
 }
 
-/// Fails if any promise is broken.
-pub fn run(args: Args) -> LocalBoxFuture<'static, anyhow::Result<()>> {
+/// Fails if any promise is broken. The nodes that it starts are this program, which may lack SQL.
+pub fn run(mut args: Args, has_sql: bool) -> LocalBoxFuture<'static, anyhow::Result<()>> {
+    args.run.load.no_sql |= !has_sql && args.run.url.is_empty();
     Box::pin(async move {
         let run = match args.command {
             Some(Command::Check { file }) => return check_file(&file),

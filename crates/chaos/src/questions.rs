@@ -28,6 +28,11 @@ pub enum Question {
         by_body: bool,
         limit: Option<usize>,
     },
+    /// The same by kind, in SQL. It has conditions or a node that it is under, and not both.
+    Sql {
+        filter: Filter,
+        selection: Selection,
+    },
     /// Its bugs are added up, and checked as the count of that kind.
     Bugs {
         kind: String,
@@ -73,6 +78,7 @@ impl Question {
             Self::Children { .. } => "children",
             Self::Search { .. } => "select",
             Self::Counts { .. } => "counts",
+            Self::Sql { .. } => "sql",
             Self::Bugs { .. } | Self::Signatures => "bugs",
             Self::Causes { .. } => "causes",
             Self::Outcomes { .. } => "outcomes",
@@ -87,7 +93,7 @@ impl Question {
     pub fn subjects(&self) -> Vec<Id> {
         match self {
             Self::Children { parent, .. } => vec![*parent],
-            Self::Search { selection, .. } | Self::Counts { selection, .. } => {
+            Self::Search { selection, .. } | Self::Counts { selection, .. } | Self::Sql { selection, .. } => {
                 Vec::from_iter(selection.under)
             }
             Self::Outcomes { leaf, selection, .. } => selection.under.into_iter().chain([*leaf]).collect(),
@@ -124,6 +130,12 @@ pub struct Selection {
     pub within: Option<u32>,
 }
 
+impl Selection {
+    pub fn has_conditions(&self) -> bool {
+        self.preceded_by.is_some() || self.not_preceded_by.is_some()
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Paging {
     pub limit: Option<usize>,
@@ -144,6 +156,8 @@ pub enum Answer {
         counts: Counts,
         names: Vec<(String, String)>,
     },
+    /// Of SQL, which says that a pruning may have removed some of its rows.
+    Thinned,
     Causes(Causes),
     Forks(Vec<Fork>),
     Plan {

@@ -36,7 +36,7 @@ pub struct RunArgs {
     #[arg(long, default_value = "chaos-history.jsonl", value_name = "FILE")]
     pub history: PathBuf,
     #[command(flatten)]
-    load: Load,
+    pub load: Load,
     /// An ingest or query node of a running cluster, whose faults are up to you. Give several
     #[arg(long, value_delimiter = ',', conflicts_with = "LocalArgs")]
     pub url: Vec<String>,

@@ -153,7 +153,7 @@ impl Command {
             Command::Inspect(args) => inspect::run(args),
             Command::Store(args) => rootline_standin::run(args).await,
             Command::Bench(args) => rootline_bench::run(*args).await,
-            Command::Chaos(args) => rootline_chaos::run(args).await,
+            Command::Chaos(args) => rootline_chaos::run(args, cfg!(feature = "sql")).await,
         }
     }
 }

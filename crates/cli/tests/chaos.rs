@@ -20,6 +20,7 @@ fn the_promises_hold_through_faults_and_a_doctored_record_fails() {
     // These two time the nodes, and so need a quiet machine.
     let untried =
         report.lines().filter(|line| line.contains("untried")).filter_map(|line| line.split(' ').next());
+    let untried = untried.filter(|&promise| cfg!(feature = "sql") || promise != "sql");
     assert_eq!(Vec::from_iter(untried), ["refusals", "takeovers"], "{report}");
 
     // Adds a last reply that denies the last path that was read.

@@ -33,6 +33,8 @@ pub enum By {
     Kind,
     Body,
     Bug,
+    /// By kind, and without the newest member.
+    Sql,
 }
 
 fn allows(hits: &[&Hit], count: u64) -> bool {
@@ -100,9 +102,13 @@ impl<'a> Judge<'a> {
         got: &Counts,
     ) {
         let forest = self.forest();
-        let promise = if by == By::Bug { Promise::Bugs } else { Promise::Counts };
+        let promise = match by {
+            By::Kind | By::Body => Promise::Counts,
+            By::Bug => Promise::Bugs,
+            By::Sql => Promise::Sql,
+        };
         let body = |event: &Event| match by {
-            By::Kind => None,
+            By::Kind | By::Sql => None,
             By::Body => Some(xxh3_64(&event.body)),
             By::Bug => Some(xxh3_64(text_of(&event.body).as_bytes())),
         };
@@ -148,7 +154,7 @@ impl<'a> Judge<'a> {
                     && left()
                         .filter(|hit| hit.is_certain)
                         .all(|hit| group.shallowest.is_some_and(|it| it <= link(hit)))
-                    && members.iter().filter(may_be_last).map(link).any(is_newest)
+                    && (by == By::Sql || members.iter().filter(may_be_last).map(link).any(is_newest))
             };
             let pruning = self.tree.pruning_by(line.end);
             let fits = allows(&members, group.count)

@@ -15,7 +15,7 @@ pub fn check(line: Line, faults: &[&Fault], findings: &mut Findings) {
     findings.require(Promise::Errors, right, line, || format!("{:?}", line.outcome));
 }
 
-/// The workload has a good token, and keeps every limit but that on the size of counts and outcomes.
+/// The workload has a good token, and keeps every limit but that on the size of counts, outcomes and windows.
 fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
     let append = matches!(line.call, Call::Append(_));
     let (retryable, fits) = match (refusal.status, refusal.code.as_str()) {
@@ -42,7 +42,7 @@ fn is_in_contract(line: Line, refusal: &Refusal, faults: &[&Fault]) -> bool {
             matches!(
                 line.call,
                 Call::Ask { question: Question::Counts { .. } | Question::Outcomes { .. }, .. }
-            ),
+            ) || matches!(&line.call, Call::Ask { question: Question::Sql { selection, .. }, .. } if selection.has_conditions()),
         ),
         (500, "corrupt") => (false, faults.iter().any(|fault| corrupts(fault, line))),
         (429, "overloaded") | (503, "unavailable") => {

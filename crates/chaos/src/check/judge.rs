@@ -135,6 +135,9 @@ impl<'a> Judge<'a> {
                     counts,
                 );
             }
+            (Question::Sql { filter, selection }, Answer::Counts(counts)) => {
+                self.counts(line, (filter, selection), By::Sql, None, counts);
+            }
             (Question::Bugs { kind }, Answer::Counts(counts)) => {
                 self.counts(line, (&Filter::of_kind(kind), &Default::default()), By::Kind, None, counts);
             }

@@ -55,6 +55,7 @@ fn scope<'a>(forest: &Forest<'a>, question: &Question, got: &Nodes) -> (Promise,
             with_events(&mut ids.iter().filter_map(|&id| forest.position(id)), &Filter::default()),
         ),
         Question::Counts { .. }
+        | Question::Sql { .. }
         | Question::Bugs { .. }
         | Question::Signatures
         | Question::Causes { .. }

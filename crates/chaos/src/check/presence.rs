@@ -48,7 +48,7 @@ pub fn shown(line: Line) -> Vec<Id> {
                     .flat_map(|group| [group.shallowest.map(|it| it.1), group.newest])
                     .flatten()
                     .collect(),
-                Answer::Forks(_) | Answer::Plan { .. } => Vec::new(),
+                Answer::Forks(_) | Answer::Plan { .. } | Answer::Thinned => Vec::new(),
             };
             [named, question.subjects()].concat()
         }

@@ -51,6 +51,7 @@ promises! {
     Follows        "follows"         "a follower gets each match once, and no earlier than its parent"
     Children       "children"        "pages hold a node's children once each, in id order"
     Counts         "counts"          "groups count what is saved, and name their shallowest member"
+    Sql            "sql"             "SQL counts what a walk finds, with windows along the paths too"
     Bugs           "bugs"            "each bug counts the saved crashes that have its text"
     Causes         "causes"          "a planted cause is found, and every example is true"
     Marks          "marks"           "a mark and the rules are those last set, and group every crash"

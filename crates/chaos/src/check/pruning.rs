@@ -46,7 +46,8 @@ impl Pruning {
 
 impl Judge<'_> {
     pub fn pruning(&mut self, line: Line) {
-        let (tree, is_removal) = (self.tree, line.outcome.is_refused_as("removed"));
+        let is_thinned = matches!(line.outcome, Outcome::Ok(Reply::Across(Answer::Thinned)));
+        let (tree, is_removal) = (self.tree, is_thinned || line.outcome.is_refused_as("removed"));
         let Some(pruning) = tree.pruning_by(line.end) else {
             if is_removal {
                 self.findings.require(Promise::Prunes, false, line, || "nothing has been pruned".into());
@@ -80,6 +81,7 @@ impl Judge<'_> {
             (Call::Seal { .. }, _) => return,
             (Call::OpenNamed { .. }, _) if is_removal => true,
             (Call::Ask { question, .. }, _) if is_removal && would_be_biased(question) => true,
+            _ if is_thinned => false,
             (_, Outcome::Ok(_)) => !is_done || !shown(line).iter().any(is_removed),
             _ if is_removal => subjects.iter().any(is_removed),
             // A removed node's key is no longer found.
@@ -106,6 +108,9 @@ fn would_be_biased(question: &Question) -> bool {
     match question {
         Question::Counts { filter, .. } | Question::Outcomes { filter, .. } => {
             filter.kinds.as_ref().is_none_or(|kinds| *kinds != [KEPT_KIND])
+        }
+        Question::Sql { filter, selection } => {
+            crate::http::sql::kinds(filter, selection).any(|kind| kind != KEPT_KIND)
         }
         Question::Bugs { kind } => kind != "crash" && kind != KEPT_KIND,
         Question::Causes { .. } => true,

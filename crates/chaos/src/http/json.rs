@@ -250,6 +250,7 @@ fn decode_answer(question: &Question, body: &[u8]) -> anyhow::Result<Answer> {
                 Counts { total: field(body, "total")?, total_groups: field(body, "total_bugs")?, groups };
             Answer::Bugs { counts, names: bugs.into_iter().map(|bug| (bug.signature, bug.text)).collect() }
         }
+        Question::Sql { .. } => super::sql::decode(body)?,
         Question::Causes { .. } => Answer::Causes(decode_causes(body)?),
         Question::Outcomes { .. } => {
             let fork = |JsonFork { depth, id, counts }| Fork { depth, id: id.0, counts };

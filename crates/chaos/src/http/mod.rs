@@ -5,6 +5,7 @@ mod command;
 mod drain;
 mod json;
 mod request;
+pub mod sql;
 
 use std::collections::HashMap;
 use std::ops::Range;

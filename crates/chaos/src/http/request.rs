@@ -4,7 +4,7 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_encode};
 use reqwest::header::{ACCEPT, CONTENT_TYPE};
 use reqwest::{Client, Method, RequestBuilder};
 
-use super::{arrow, json, media_type};
+use super::{arrow, json, media_type, sql};
 use crate::campaign::MASKED_WORD;
 use crate::content::{Content, KEPT_KIND};
 use crate::history::{Call, Filter, Format, Keys, PathQuery, Setting};
@@ -93,6 +93,9 @@ pub fn build(client: &Client, url: &str, tree: &str, call: &Call, format: Format
                 Question::Counts { filter, selection, by_body, limit } => {
                     let query = query.text("group_by", by_body.then_some("body")).text("limit", *limit);
                     get("/counts", query.filter(filter).selection(selection))
+                }
+                Question::Sql { filter, selection } => {
+                    at(Method::POST, "/sql".into()).body(sql::text(filter, selection))
                 }
                 Question::Bugs { kind } => get("/bugs", query.text("kinds", Some(kind))),
                 Question::Signatures => get("/bugs", query),

@@ -55,6 +55,9 @@ pub struct Load {
     /// Gives one node in a thousand an event of up to 4 MiB, which compresses well
     #[arg(long)]
     pub large_events: bool,
+    /// Asks no SQL, for nodes that were built without it
+    #[arg(long)]
+    pub no_sql: bool,
     /// Clients that ask the questions across the main tree
     #[arg(long, default_value_t = 2)]
     surveyors: usize,
@@ -112,6 +115,7 @@ impl Workload {
             stop: CancellationToken::new(),
             pause_ms: load.pause_ms,
             dawdling: Duration::ZERO,
+            asks_sql: !load.no_sql,
         };
         let create = main.api.insist(main.request(Call::Create { partitions: lifecycle::FIRST_PARTITIONS }));
         match main.api.recorder.deadlines.timeout(crate::http::TIMEOUT, create).await {
@@ -205,6 +209,7 @@ struct Client {
     pause_ms: u64,
     /// How long it keeps an answer's first cursor, or a plan, before it goes on.
     dawdling: Duration,
+    asks_sql: bool,
 }
 
 impl Client {
@@ -219,6 +224,7 @@ impl Client {
             stop: self.stop.clone(),
             pause_ms: self.pause_ms,
             dawdling: self.dawdling,
+            asks_sql: self.asks_sql,
         }
     }
 

@@ -57,6 +57,7 @@ impl Client {
                 );
             }
             COUNTS => {
+                self.count_in_sql(&rare, &selection, is_last).await;
                 let by_body = self.rng.random();
                 let limit = if by_body { Some(40) } else { self.rng.random_ratio(1, 4).then_some(1) };
                 Question::Counts { filter: rare, selection, by_body, limit }
@@ -86,6 +87,17 @@ impl Client {
         };
         let request = self.ask(question, Paging::default());
         self.ask_once(request, is_last).await;
+    }
+
+    /// Asks as much of a count as SQL can word.
+    async fn count_in_sql(&mut self, filter: &Filter, selection: &Selection, is_last: bool) {
+        let filter = Filter { contains: None, not_contains: None, ..filter.clone() };
+        let under = selection.under.filter(|_| !selection.has_conditions());
+        let selection = Selection { under, preceded_by_contains: None, ..selection.clone() };
+        if self.asks_sql {
+            let request = self.ask(Question::Sql { filter, selection }, Paging::default());
+            self.ask_once(request, is_last).await;
+        }
     }
 
     pub fn ask(&mut self, question: Question, paging: Paging) -> Request {

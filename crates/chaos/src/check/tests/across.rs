@@ -131,6 +131,18 @@ pub fn an_old_log() -> Id {
 }
 
 pub fn counts(s: &mut Story, change: fn(&mut Counts)) -> &mut Story {
+    let question =
+        Question::Counts { filter: logs(), selection: Selection::default(), by_body: false, limit: None };
+    s.call(ask(question), ok(Answer::Counts(logs_counted(change))))
+}
+
+/// Without a `change`, the answer says that it is thinned.
+pub fn sql(s: &mut Story, change: Option<fn(&mut Counts)>) -> &mut Story {
+    let answer = change.map_or(Answer::Thinned, |change| Answer::Counts(logs_counted(change)));
+    s.call(ask(Question::Sql { filter: logs(), selection: Selection::default() }), ok(answer))
+}
+
+fn logs_counted(change: fn(&mut Counts)) -> Counts {
     let (total, first) = (opening_ids().map(logs_of).sum(), an_old_log());
     let group = Group {
         kind: "log".into(),
@@ -141,9 +153,7 @@ pub fn counts(s: &mut Story, change: fn(&mut Counts)) -> &mut Story {
     };
     let mut counts = Counts { total, total_groups: 1, groups: vec![group] };
     change(&mut counts);
-    let question =
-        Question::Counts { filter: logs(), selection: Selection::default(), by_body: false, limit: None };
-    s.call(ask(question), ok(Answer::Counts(counts)))
+    counts
 }
 
 /// Counts all logs while the tree is being pruned.

@@ -177,6 +177,10 @@ const LIES: &[(Promise, &str, Plot)] = &[
     (Counts, "not the newest", |s| {
         across::counts(s, |all| all.groups[0].newest = Some(across::an_old_log()))
     }),
+    (Sql, "one row twice", |s| {
+        across::sql(s, Some(|all| (all.total, all.groups[0].count) = (all.total + 1, all.total + 1)))
+    }),
+    (Prunes, "thinned without a pruning", |s| across::sql(s, None)),
     (Outcomes, "a fork is skipped", |s| across::outcomes(s, |forks| drop(forks.remove(1)))),
     (Outcomes, "one too many", |s| {
         across::outcomes(s, |forks| forks[0].counts.values_mut().for_each(|n| *n += 1))

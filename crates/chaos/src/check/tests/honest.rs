@@ -36,6 +36,7 @@ fn right_answers_across_the_tree() {
     allowed(|s| across::first_log(s, 0));
     allowed(|s| across::follow(s, |_| {}));
     allowed(|s| across::counts(s, |_| {}));
+    allowed(|s| across::sql(s, Some(|all| all.groups[0].newest = None)));
     allowed(|s| across::outcomes(s, |_| {}));
     // A batch in doubt may be left out.
     allowed(|s| {

@@ -33,6 +33,9 @@ impl Scene {
     async fn new(world: &Arc<World>) -> Scene {
         let (tree, mut pens) = forest(world).await;
         grow(&tree, &mut pens, 150).await;
+        for _ in 0..4 {
+            pens[3].write_alike(20, None, b"late").await;
+        }
         fall_silent(&tree.cluster).await;
         let mut scene = Scene { tree, pens, answers: Vec::new() };
         for question in 0..QUESTIONS {
@@ -69,11 +72,10 @@ impl Scene {
                 Ok(format!("{:?}", tree.cluster.call("query-0", ask).await?))
             }
             5 => {
-                // Its hits are sparse enough for a sweep, and fill several pages.
-                let filter =
-                    EventFilter { contains: Some("needle".into()), from_time: Some(2), ..kinds(&["log"]) };
+                // Only the last ids match, so it comes to a sweep, which finds more than a page.
+                let filter = EventFilter { contains: Some("late".into()), ..EventFilter::default() };
                 let (mut query, mut ids) =
-                    (SearchQuery { filter, limit: 100, ..SearchQuery::default() }, Vec::new());
+                    (SearchQuery { filter, limit: 25, ..SearchQuery::default() }, Vec::new());
                 loop {
                     let sent = query.clone();
                     let ask = |node: Node| async move { node.search("main", sent).await };
@@ -81,6 +83,7 @@ impl Scene {
                     ids.extend(page.rows.ids);
                     query.cursor = page.cursor;
                     if query.cursor.is_none() {
+                        assert_eq!(ids.len(), 80);
                         return Ok(format!("{ids:?}"));
                     }
                 }

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::future::{Ready, ready};
 use futures::stream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use rootline_macros::boxed;
 use rootline_protocol::sql::{self, Caveats, Column, Finding, FoundNode, FoundWriter, Table, Within};
 use rootline_protocol::{Code, Error, EventFilter, Format, Keys, NodeId, Result, Rows, Selection};
+use tokio::task::unconstrained;
 
 use super::hits::Hits;
 use super::nearest::nearest_ancestors;
@@ -232,7 +233,7 @@ impl Tables {
 pub async fn for_leader(survey: &Arc<Survey>, scan: &sql::Scan) -> Result<Work<Bytes>> {
     let reducing = scan.steps.as_ref().map(|_| {
         let [bytes, _] = survey.queries.limits.process_bytes;
-        let memory = survey.admission.try_take(Need::Process, bytes as usize);
+        let memory = unconstrained(survey.admission.take(Need::Process, bytes as usize)).now_or_never();
         let both = survey.queries.spreading.reducing.get().zip(memory);
         let (start, memory) =
             both.ok_or_else(|| Error::overloaded("this node has no process for another's SQL"))?;

@@ -56,7 +56,7 @@ pub type Work<T> = Arc<dyn Fn(Sources, usize) -> Outputs<T> + Send + Sync>;
 #[derive(Default)]
 pub struct Spreading {
     /// The scans that it leads, by their numbers.
-    led: Mutex<FxHashMap<u64, mpsc::UnboundedSender<(Report, oneshot::Sender<Given>)>>>,
+    led: Mutex<FxHashMap<u64, ToLeader>>,
     /// Without it, the node does not help with SQL that has steps of its own.
     pub reducing: OnceLock<StartReducing>,
 }
@@ -88,6 +88,8 @@ struct Report {
     finished: Vec<(usize, Vec<Bytes>)>,
     wants_more: bool,
 }
+
+type ToLeader = mpsc::UnboundedSender<(Report, oneshot::Sender<Given>)>;
 
 /// Parts with their numbers.
 type Given = Vec<(usize, Part)>;
