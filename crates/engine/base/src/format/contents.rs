@@ -323,6 +323,28 @@ pub fn decode_body(body: &[u8]) -> Option<Payloads> {
     Some(KeyList::decode(keys, payloads.len())?.add_to(&payloads, 0..))
 }
 
+/// A frame of events, in which the nodes in whose bytes `find` finds nothing come empty. One search passes over many of them, and none
+/// is parsed.
+pub fn decode_where(events: &[u8], find: impl Fn(&[u8]) -> Option<usize>) -> Option<Payloads> {
+    let (mut kept_ends, mut kept) = (Vec::new(), Vec::new());
+    for (_, packed) in parts::split((0, unframe(events).filter(|_| keys_len(events) == 0)?))? {
+        let ((ends, bytes), first, mut from) = (Payloads::expand(packed, usize::MAX)?, kept_ends.len(), 0);
+        (ends.last().map_or(0, |&end| end as usize) == bytes.len()).then_some(())?;
+        while let Some(at) = find(&bytes[from..]).map(|at| from + at).filter(|&at| at < bytes.len()) {
+            let next = kept_ends.len() - first;
+            let node = next + ends[next..].iter().position(|&end| at < end as usize)?;
+            kept_ends.resize(first + node, u32::try_from(kept.len()).ok()?);
+            from = ends[node] as usize;
+            kept.extend_from_slice(
+                &bytes[node.checked_sub(1).map_or(0, |before| ends[before] as usize)..from],
+            );
+            kept_ends.push(u32::try_from(kept.len()).ok()?);
+        }
+        kept_ends.resize(first + ends.len(), u32::try_from(kept.len()).ok()?);
+    }
+    Payloads::from_encoded(kept_ends, kept)
+}
+
 /// Only the `wanted` nodes of a body that holds `nodes`, which saves checking the others' events, and
 /// decompressing the parts that have none of them.
 pub fn decode_some(

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use memchr::memmem::Finder;
 use rootline_protocol::{Event, Keys, NodeId, Payloads, Result};
 
 use crate::base::Trace;
@@ -153,6 +154,19 @@ impl StoredBlock {
         let keys = KeyList::decode(frame, (keyed.end - keyed.start) as usize).ok_or_else(broken)?;
         // guard keys-of-a-joined-block: `as usize` -> `$ * 0`
         Ok(keys.add_to(&events, wanted.flatten().map(|node| node + (held.start - keyed.start) as usize)))
+    }
+
+    /// A payload for each of its ids, which may be empty if it lacks this `text`.
+    pub fn decode_with(&self, text: Option<&Finder>) -> Result<Payloads> {
+        if let (StoredBlock::Body(Body { ids, keys, events: Some(events), .. }), Some(text)) = (self, text)
+            && let Some(found) = contents::decode_where(events, |bytes| text.find(bytes))
+            && found.len() as u64 == ids.end - ids.start
+        {
+            let Some(keys) = keys.as_ref().filter(|_| found.byte_len() > 0) else { return Ok(found) };
+            let keys = KeyList::decode(keys, found.len()).ok_or_else(|| broken_links(ids.start))?;
+            return Ok(keys.add_to(&found, 0..));
+        }
+        self.decode()
     }
 
     /// A payload for each of its ids.

@@ -160,6 +160,36 @@ impl Selector {
         }
     }
 
+    /// The same, unless the node is left out. It passes over the events once.
+    pub fn push_unless_left_out(&self, payloads: &mut Payloads, payload: Payload) -> bool {
+        if !self.matching_only {
+            self.push_events(payloads, payload);
+            return true;
+        } else if payload.as_bytes().is_empty() {
+            return false;
+        }
+        let (before, mut is_kept) = (payloads.len(), false);
+        payloads.push_narrowed(payload, self.keys, |event| {
+            let matches = self.matches(event);
+            is_kept |= matches;
+            matches
+        });
+        if !is_kept {
+            payloads.truncate(before);
+        }
+        is_kept
+    }
+
+    /// A text without which a node is left out.
+    pub fn needed_text(&self) -> Option<&Finder<'static>> {
+        self.text.as_ref().filter(|_| self.matching_only)
+    }
+
+    /// Whether it wants neither events nor keys.
+    pub fn wants_no_payloads(&self) -> bool {
+        !self.matching_only && self.keys == Keys::None && self.kinds.as_ref().is_some_and(FxHashSet::is_empty)
+    }
+
     /// Whether the node has a matching event.
     pub fn keeps(&self, payload: Payload) -> bool {
         payload.raw_events().any(|event| self.matches(&event))

@@ -184,7 +184,8 @@ impl Counter {
                 let (node, commit) = (hits.link(row), self.commit(hits.rows.ids[row], hits.stamps[row]));
                 let one = Members { count: 1, shallowest: node, first: commit, newest: commit };
                 for event in payload.raw_events() {
-                    let body = if self.group_by == GroupBy::Body { event.body } else { &[] };
+                    // Comparing `&[]`, whose address is not mapped, is very slow with AVX-512.
+                    let body = if self.group_by == GroupBy::Body { event.body } else { &event.kind[..0] };
                     groups
                         .entry((event.kind, body))
                         .and_modify(|group| *group = group.join(one))

@@ -22,25 +22,44 @@ pub struct Hits {
 }
 
 impl Hits {
-    /// `payloads` start at the node `first_id`. Without them the rows have neither keys nor events.
+    /// `payloads` start at the node `first_id`. Without them the rows have neither keys nor events. If the selector
+    /// keeps all, they are copied in one piece, with any keys that they have.
     pub fn of_block(
         block: &StampedHead,
         payloads: Option<(NodeId, &Payloads)>,
         selector: &Selector,
     ) -> Result<Hits> {
         let (first_id, mut hits) = (block.head.ids().start, Hits::new(Some(block.head.clone())));
+        if selector.matching_only && payloads.is_some_and(|(_, payloads)| payloads.byte_len() == 0) {
+            return Ok(hits);
+        }
         let mut places = Vec::new();
         for (nodes, stamp) in &block.nodes {
-            for (node, id) in nodes.clone().map(|node| (node, first_id + node as u64)) {
-                let payload = payloads.map(|(first, payloads)| payloads.get((id - first) as usize));
-                if selector.matching_only && payload.is_some_and(|payload| !selector.keeps(payload)) {
-                    continue;
+            let (ids, rows) = (first_id + nodes.start as u64..first_id + nodes.end as u64, &mut hits.rows);
+            match payloads {
+                Some((first, payloads)) if !selector.keeps_all() => {
+                    let is_kept = |id: &NodeId| {
+                        selector.push_unless_left_out(&mut rows.payloads, payloads.get((id - first) as usize))
+                    };
+                    rows.ids.extend(ids.filter(is_kept));
                 }
-                if places.is_empty() {
-                    places = block.head.topology.places().ok_or_else(|| broken_links(id))?;
+                Some((first, payloads)) => {
+                    rows.payloads
+                        .extend_from(payloads, (ids.start - first) as usize..(ids.end - first) as usize);
+                    rows.ids.extend(ids);
                 }
-                hits.push(id, places[node], *stamp, payload.unwrap_or_default(), selector);
+                None => {
+                    rows.payloads.push_empty(nodes.len());
+                    rows.ids.extend(ids);
+                }
             }
+            let new = &rows.ids[rows.depths.len()..];
+            if places.is_empty() && !new.is_empty() {
+                places = block.head.topology.places().ok_or_else(|| broken_links(new[0]))?;
+            }
+            rows.depths.extend(new.iter().map(|id| places[(id - first_id) as usize].0));
+            rows.parents.extend(new.iter().map(|id| places[(id - first_id) as usize].1));
+            hits.stamps.resize(rows.ids.len(), *stamp);
         }
         Ok(hits)
     }
@@ -55,7 +74,12 @@ impl Hits {
         for (node, payload) in excerpt.payloads.iter().enumerate() {
             if selector.keeps(payload) && is_wanted(node) {
                 let (id, ancestry) = (excerpt.ids[node], excerpt.ancestry(node)?);
-                hits.push(id, Ancestry::decode_place(id, ancestry)?, excerpt.stamps[node], payload, selector);
+                let (depth, parent) = Ancestry::decode_place(id, ancestry)?;
+                hits.rows.depths.push(depth);
+                hits.rows.ids.push(id);
+                hits.rows.parents.push(parent);
+                selector.push_events(&mut hits.rows.payloads, payload);
+                hits.stamps.push(excerpt.stamps[node]);
                 hits.ancestries.push(ancestry.into());
             }
         }
@@ -69,21 +93,6 @@ impl Hits {
 
     fn new(head: Option<Arc<Head>>) -> Hits {
         Hits { rows: Rows::default(), stamps: Vec::new(), head, ancestries: Vec::new() }
-    }
-
-    fn push(
-        &mut self,
-        id: NodeId,
-        place: (u32, Option<NodeId>),
-        stamp: Stamp,
-        payload: Payload,
-        selector: &Selector,
-    ) {
-        self.rows.depths.push(place.0);
-        self.rows.ids.push(id);
-        self.rows.parents.push(place.1);
-        self.stamps.push(stamp);
-        selector.push_events(&mut self.rows.payloads, payload);
     }
 
     /// `None` for those of an excerpt.

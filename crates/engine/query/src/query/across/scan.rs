@@ -347,7 +347,11 @@ impl Scan {
         if stored.ids().end < block.head.ids().end {
             return Err(broken_links(block.head.ids().start));
         }
-        Hits::of_block(block, Some((stored.ids().start, &stored.decode()?)), &self.selector)
+        if self.selector.wants_no_payloads() {
+            return Hits::of_block(block, None, &self.selector);
+        }
+        let payloads = stored.decode_with(self.selector.needed_text())?;
+        Hits::of_block(block, Some((stored.ids().start, &payloads)), &self.selector)
     }
 
     /// A node with several of the kinds is taken from the first one's excerpt.

@@ -304,7 +304,9 @@ impl Reading {
     fn selector(&self) -> Selector {
         let filter = if self.of_whole_nodes.is_some() { EventFilter::default() } else { self.filter.clone() };
         let keys = if self.scan.has(Column::Key) { Keys::All } else { Keys::None };
-        Selector::new(filter, self.scan.table == Table::Events).with_keys(keys)
+        // Where all events are wanted, copying all nodes is quicker than picking those that have some.
+        let matching_only = self.scan.table == Table::Events && filter != EventFilter::default();
+        Selector::new(filter, matching_only).with_keys(keys)
     }
 
     async fn encode(self: Arc<Self>, survey: &Survey, lists: Vec<(Rows, Vec<Stamp>)>) -> Bytes {
