@@ -40,7 +40,6 @@ def questions(tree: rootline.Tree) -> dict[str, Callable[[], object]]:
         ),
         "search of the crashes for a text": lambda: len(tree.search("crash", contains=ABSENT)),
         "counts by kind": tree.counts,
-        "counts of logs with a text": lambda: tree.counts("log", contains="77"),
         "crashes after a given fault": lambda: tree.counts(
             "crash", preceded_by="fault", preceded_by_contains=GIVEN_FAULT
         ),

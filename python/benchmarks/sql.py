@@ -6,6 +6,7 @@ It starts a cluster with one query node, on a stand-in store without delays. Bot
 """
 
 import argparse
+import random
 import re
 import runpy
 import statistics
@@ -64,10 +65,22 @@ def timed(ask: Callable[[], object]) -> str:
     return f"{statistics.median(times[1:]):.0f} ms ({min(times[1:]):.0f} to {max(times[1:]):.0f})"
 
 
-def measure(tree: rootline.Tree, runs: int, file: Path) -> None:
-    runpy.run_path(str(REPOSITORY / "python/examples/sql_campaign.py"))["write"](
-        tree, runs, forks_among=10**9
-    )
+def write(tree: rootline.Tree, runs: int, is_varied: bool) -> None:
+    campaign = runpy.run_path(str(REPOSITORY / "python/examples/sql_campaign.py"))
+    plain = campaign["step"]
+
+    def varied(dice: random.Random) -> tuple[str, str]:
+        kind, body = plain(dice)
+        if kind == "fault":
+            return kind, f'{{"at": {dice.getrandbits(40)}, "seed": "{dice.getrandbits(64):x}", {body[1:]}'
+        request, time_us, term = dice.getrandbits(32), dice.randrange(9000), dice.randrange(99)
+        return kind, f"request {request} {body} took {time_us} us in term {term}"
+
+    campaign["write"].__globals__["step"] = varied if is_varied else plain
+    campaign["write"](tree, runs, forks_among=10**9)
+
+
+def measure(tree: rootline.Tree, file: Path, with_recipes: bool) -> None:
     while (description := tree.describe()).merge_lag_s or description.pack_lag_s:
         time.sleep(1)
     print(f"{description.nodes:,} nodes, {description.max_depth} deep")
@@ -86,7 +99,7 @@ def measure(tree: rootline.Tree, runs: int, file: Path) -> None:
         assert sorted(tuple(row.values()) for row in tree.sql(ours).to_pylist()) == sorted(in_duckdb(theirs))
         print(f"{name}: {timed(partial(tree.sql, ours))}; DuckDB {timed(partial(in_duckdb, theirs))}")
     node = tree.sql("SELECT min(id) FROM nodes WHERE depth = 200")[0][0]
-    for name, query in (OTHERS | RECIPES).items():
+    for name, query in (OTHERS | RECIPES if with_recipes else {"SELECT 1": "SELECT 1"}).items():
         print(f"{name:.44}:", timed(partial(tree.sql, re.sub(r"\d{19}", str(node), query))), flush=True)
 
 
@@ -94,6 +107,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program")
     parser.add_argument("--runs", type=int, default=50_000, help="each has about 40 nodes")
+    parser.add_argument("--varied", action="store_true", help="hardly any two bodies are equal")
+    parser.add_argument("--no-recipes", action="store_true")
     parser.add_argument("--memory", default="4GiB")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder:
@@ -103,7 +118,8 @@ def main() -> None:
             try:
                 url = next(line for line in cluster.stdout or [] if line.startswith("Ready at")).split()[2]
                 tree = rootline.Client(url.rstrip(".")).create_tree("campaign")
-                measure(tree, args.runs, Path(folder, "events.parquet"))
+                write(tree, args.runs, args.varied)
+                measure(tree, Path(folder, "events.parquet"), not args.no_recipes)
             finally:
                 cluster.terminate()
 

@@ -77,7 +77,8 @@ async fn help(
     // The descriptor is as new as the cut, so the tree knows all its banks.
     let survey = job.survey(queries, catalog.reopen(tree, &Trace::default()).await?);
     // This node's own callers come first: it waits for no place, and takes no more parts while one of them does.
-    let places = survey.admission.queue(Need::Place);
+    let is_in_the_way =
+        || [Need::Place, Need::Process].iter().any(|&need| survey.admission.queue(need).has_waiters());
     unconstrained(survey.admission.enter()).now_or_never().ok_or_else(|| no_room("place"))?;
     let (_, work) = tokio::try_join!(biased; SINCE.read::<Cut>(&survey.tree, cut), job.prepare(&survey))?;
 
@@ -86,7 +87,7 @@ async fn help(
         let bytes = finished.iter().map(|(_, result)| result.bytes).sum();
         let (outputs, _memory): (_, Vec<_>) =
             finished.drain(..).map(|(part, result)| ((part, result.outputs), result.memory)).unzip();
-        let (helper, wants_more) = (membership.me.id, !places.has_waiters());
+        let (helper, wants_more) = (membership.me.id, !is_in_the_way());
         let report = Message::Report(Report { scan: *scan, helper, finished: outputs, wants_more });
         let report = Request::Scan(pack(runtime, bytes, report).await);
         runtime.unless_stopped()?;
