@@ -684,3 +684,11 @@ No second reader has checked these yet.
 - `a_logs_collector_leaves_many_partitions_that_have_just_moved_to_their_successor` demanded the collector's wait of 28 s after any move, for trees that had been silent for 35 s. Its trees now have an append every 15 s until the move. Its periods and assertions are the same.
 - `slow_owners_release_their_partitions_one_after_another` allows a wait of 3 s and not 5, and no fence. The other stories in `fleets.rs` also allow no merge by a compact node.
 - Those stories measure their calm, which is 848 requests a second, where they took 1,090. So their bounds for each takeover are restated. In brackets is what the old bound came to on the true calm: a lost third 40 (88), its return 60 (87), a rolling restart 50 (73), and a cold start 70 (171). The set-up is 22 s longer, and `age` shorter by about as much.
+
+## With spread scans
+
+No second reader has checked these yet.
+
+- `queries/sql.rs` retried every error. It now retries only in the story whose store fails. A scan's findings are columns, so the story reads those, and compares `seq` as it is sent. It also checks bounds on time, and the stored totals.
+- The snapshot in `crates/sql/tests` gives findings and not Arrow batches, and reduces every other part as a helper would. A commit time of 0 means unknown there, so its times are a second later, in three expected values. The test of a scan's columns no longer compares its steps, which are opaque.
+- `the_promises_hold_through_faults_…` allows the new promise `sql` to be untried, only in a build without SQL.

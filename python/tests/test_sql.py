@@ -2,9 +2,11 @@
 
 import json
 import os
+import random
 import re
 import subprocess
 import sys
+import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, replace
@@ -13,8 +15,9 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import urllib3
 from browsing import Visit
-from cluster import REPOSITORY, Cluster, program
+from cluster import REPOSITORY, Cluster, cluster_up, program
 from playwright.sync_api import expect
 from proxy import Answer, Call, Proxy
 from test_examples import blocks, run
@@ -211,3 +214,44 @@ def test_the_page_runs_a_query_and_links_its_ids(visit: Visit, tree: rootline.Tr
     page.wait_for_url(f"**/path/{crash}*")
     page.go_back()
     expect(page.locator("td")).to_have_text(cells)
+
+
+def test_another_node_takes_the_steps_of_a_large_scan(tmp_path: Path) -> None:
+    dice = random.Random(1)
+    bodies = [
+        json.dumps({"n": dice.randrange(7), "noise": dice.randbytes(4000).hex()}) for _ in range(30_000)
+    ]
+    with cluster_up(tmp_path) as cluster:
+        tree, parent = rootline.Client(cluster.url).create_tree("large", partitions=8), None
+        for first in range(0, len(bodies), 3000):
+            with tree.writer() as w:
+                for body in bodies[first : first + 3000]:
+                    parent = w.append(parent, [("fault", body)])
+        while tree.describe().merge_lag_s:
+            time.sleep(0.2)
+
+        def parts_of_helpers() -> int:
+            metrics = urllib3.request("GET", f"{cluster.url}/metrics").data.decode()
+            return sum(map(int, re.findall(r'scan_parts_total\{by="helper"\} (\d+)', metrics)))
+
+        fields = [str(json.loads(body)["n"]) for body in bodies]
+        depths = {
+            field: [depth for depth, its in enumerate(fields) if its == field]
+            for field in sorted(set(fields))
+        }
+        for query, expected in {
+            "SELECT body->>'n', count(*), sum(depth) FROM events GROUP BY 1 ORDER BY 1": [
+                (field, len(some), sum(some)) for field, some in depths.items()
+            ],
+            "SELECT depth FROM events WHERE body->>'n' = '3' ORDER BY depth DESC LIMIT 2": [
+                (depth,) for depth in depths["3"][:-3:-1]
+            ],
+            "SELECT max(n) FROM (SELECT count(*) OVER path AS n FROM events WHERE body->>'n' = '3')": [
+                (len(depths["3"]),)
+            ],
+        }.items():
+            # The node that is asked may be done before the other is ready.
+            before, deadline = parts_of_helpers(), time.monotonic() + 60
+            while parts_of_helpers() == before:
+                assert time.monotonic() < deadline, f"no node helps with {query}"
+                assert [tuple(row.values()) for row in tree.sql(query).to_pylist()] == expected
