@@ -227,6 +227,8 @@ Nothing has been profiled.
 
 ## What remains
 
+This list is from before [the scans were spread](spread-scans.md), which did 1, the times and totals of 2, and chaos.
+
 1. **Spread the scan** over the query nodes, inside the engine's shared scan, and move search, counts, outcomes and
    `preceded_by` onto it. `Found` is plain bytes, and a scan is a `Scan` and a cut, so both can travel. To send a filter and
    a partial aggregate too, use `Snapshot::parts`, of which the child now has one, and `datafusion-proto` or the query's text.
