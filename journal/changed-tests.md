@@ -690,5 +690,5 @@ No second reader has checked these yet.
 No second reader has checked these yet.
 
 - `queries/sql.rs` retried every error. It now retries only in the story whose store fails. A scan's findings are columns, so the story reads those, and compares `seq` as it is sent. It also checks bounds on time, and the stored totals.
-- The snapshot in `crates/sql/tests` gives findings and not Arrow batches, and reduces every other part as a helper would. A commit time of 0 means unknown there, so its times are a second later, in three expected values. The test of a scan's columns no longer compares its steps, which are opaque.
+- The snapshot in `crates/sql/tests` gives findings and not Arrow batches, and reduces every other part as a helper would. A commit time of 0 means unknown there, so its times are a second later, in four expected values. The test of a lost part counts `parent`, since `count(*)` now reads no part. The test of a scan's columns no longer compares its steps, which are opaque.
 - `the_promises_hold_through_faults_…` allows the new promise `sql` to be untried, only in a build without SQL.

@@ -81,7 +81,7 @@ def time_questions(tree: rootline.Tree, pids: list[int], answers: dict[str, obje
                 assert answers.setdefault(name, answer) == answer, name
         except rootline.TooLarge:
             times.append("too large")
-        time.sleep(0.1)
+        time.sleep(1.5)  # until the helpers have ended their processes
         rate = nodes * runs / max(cpu_seconds(pids) - cpu, 0.01) / 1e6
         print(f"{len(pids)} | {name} | {' '.join(times)} s | {rate:.1f}M nodes/CPU s", flush=True)
 

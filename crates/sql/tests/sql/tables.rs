@@ -217,7 +217,7 @@ async fn a_part_that_cannot_be_read_fails_the_query_with_its_own_error() {
     tree.lost = Some(20_000);
     let tree = Arc::new(tree);
     for text in [
-        "SELECT count(*) FROM nodes",
+        "SELECT count(parent) FROM nodes",
         "SELECT depth % 5, max(n) FROM (SELECT depth, count(*) OVER path AS n FROM events) GROUP BY 1",
     ] {
         let error = query(tree.clone(), text, LIMITS).await.unwrap_err();

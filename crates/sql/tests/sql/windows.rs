@@ -34,7 +34,7 @@ async fn values_keep_their_types() {
     check(&[
         ("SELECT sum(time::decimal(9, 2)) OVER path, sum(time / 2.0) OVER path FROM path_to(1) ORDER BY seq", "1.00 0.5; 3.00 1.5"),
         ("SELECT avg(time::decimal(9, 2)) OVER subtree FROM path_to(1)", "1.500000; 1.500000"),
-        ("SELECT max(committed) OVER subtree, max(id) OVER subtree FROM nodes ORDER BY id LIMIT 1", "1970-01-01T00:00:02Z 18446744073709551615"),
+        ("SELECT max(committed) OVER subtree, max(id) OVER subtree FROM nodes ORDER BY id LIMIT 1", "1970-01-01T00:00:03Z 18446744073709551615"),
         ("SELECT array_agg(body->>'type') FILTER (WHERE kind = 'fault') OVER path FROM path_to(3) ORDER BY time DESC LIMIT 1", "[pause, cut]"),
         ("SELECT lag(kind, 1, 'none') OVER path, lag(time, 1, -time) OVER path FROM path_to(1) ORDER BY seq", "none -1; fault 1"),
         ("SELECT last_value(named_struct('k', [kind])) OVER path FROM under(4)", "{k: [pass]}"),

@@ -155,7 +155,13 @@ fn a_helper_that_dies_pauses_or_is_cut_off_costs_time_and_never_a_row() {
                     _ => world.network.cut("query-0", helper),
                 }
             };
-            tokio::join!(biased; scene.assert_answers(question), strike);
+            // A helper that has just started may come too late for a small sweep.
+            let ask = async {
+                while at_work.catches() == 0 {
+                    scene.assert_answers(question).await;
+                }
+            };
+            tokio::join!(biased; ask, strike);
             match fault {
                 1 => cluster.resume(helper),
                 2 => world.network.mend(helper, "query-0"),
