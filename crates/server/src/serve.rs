@@ -74,8 +74,8 @@ pub struct Args {
     #[arg(long, env = "ROOTLINE_AUTO_RECOVER", value_parser = clap::builder::BoolishValueParser::new())]
     auto_recover: bool,
 
-    /// How the trees that this node creates store their levels. `cells` is on trial
-    #[arg(long, env = "ROOTLINE_LEVELS", default_value = "spans", value_name = "DESIGN", hide = true)]
+    /// How the trees that this node creates store their levels
+    #[arg(long, env = "ROOTLINE_LEVELS", default_value = "cells", value_name = "DESIGN", hide = true)]
     #[arg(value_parser = PossibleValuesParser::new(["spans", "cells"]).map(|name| {
         if name == "cells" { LevelDesign::Cells } else { LevelDesign::Spans }
     }))]

@@ -42,12 +42,7 @@ pub struct Cluster {
 
 impl Cluster {
     /// Starts this many ingest, query and compact nodes.
-    ///
-    /// With [`crate::HAS_CELLS`], or `ROOTLINE_LEVELS=cells` in the environment, every tree's levels are sorted by cell.
-    pub async fn start(world: &Arc<World>, mut settings: Settings, counts: [usize; 3]) -> Arc<Self> {
-        if crate::HAS_CELLS.get() || std::env::var("ROOTLINE_LEVELS").is_ok_and(|design| design == "cells") {
-            settings.level_design = rootline_engine::LevelDesign::Cells;
-        }
+    pub async fn start(world: &Arc<World>, settings: Settings, counts: [usize; 3]) -> Arc<Self> {
         let cluster = Arc::new(Cluster {
             world: world.clone(),
             settings: Mutex::new(settings),

@@ -17,8 +17,3 @@ pub mod world;
 
 pub use client::{Follower, RESUMES_WITHIN, Tree, persist};
 pub use cluster::Cluster;
-
-thread_local! {
-    /// Whether the trees of the simulation on this thread have levels that are sorted by cell.
-    pub static HAS_CELLS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
-}

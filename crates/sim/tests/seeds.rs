@@ -3,7 +3,7 @@
 
 use rootline_sim::workload::{
     FIRST_SEED_THAT_GOES_BACK, FIRST_SEED_WITH_BAD_READS, FIRST_SEED_WITH_LOSSES, SEEDS_WITH_BUGS,
-    SEEDS_WITH_CELLS, SEEDS_WITH_PRUNING,
+    SEEDS_WITH_PRUNING,
 };
 use rootline_sim::workload::{
     FIRST_SEED_WITH_LARGE_EVENTS, FIRST_SEED_WITH_STRANGERS, Tally, retell_seed, run_seed,
@@ -37,6 +37,7 @@ fn run(seeds: impl IntoIterator<Item = u64>) -> Tally {
 fn run_hundred_from(first: u64) {
     let total = run(first..first + 100);
     assert!(total.saved_nodes > 2000 && total.answered_reads > 1000 && total.incidents > 300, "{total:?}");
+    assert!(total.span_files > 300 && total.span_reads > 300, "{total:?}");
 }
 
 #[test]
@@ -98,17 +99,8 @@ fn seeds_that_prune_a_tree_while_the_store_loses_objects_or_goes_back_keep_its_k
 }
 
 #[test]
-fn seeds_of_every_sort_keep_every_promise_with_levels_that_are_sorted_by_cell() {
-    let firsts = [
-        0,
-        FIRST_SEED_WITH_LARGE_EVENTS,
-        FIRST_SEED_WITH_LOSSES,
-        FIRST_SEED_THAT_GOES_BACK,
-        FIRST_SEED_WITH_BAD_READS,
-    ];
-    let firsts = firsts.into_iter().flat_map(|first| [first, first + SEEDS_WITH_PRUNING]);
-    let total = run(firsts.flat_map(|first| (first + SEEDS_WITH_CELLS..).take(7)));
-    assert!(total.span_files > 300 && total.span_reads > 300, "{total:?}");
+fn seeds_that_prune_a_tree_while_the_store_denies_and_garbles_objects_keep_its_kept_paths() {
+    run((FIRST_SEED_WITH_BAD_READS + SEEDS_WITH_PRUNING..).take(7));
 }
 
 #[test]

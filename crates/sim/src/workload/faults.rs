@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use rootline_engine::LevelDesign;
 use rootline_protocol::Role;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -266,19 +265,13 @@ async fn befall(stage: &Stage, incident: Incident, victim: &str) {
 
 fn damage_levels(stage: &Stage) {
     let (world, dice) = (&stage.cluster.world, &stage.cluster.world.dice);
-    let sort = dice.pick(&[Object::Spans, Object::Spans, Object::Rows, Object::Rows, Object::LevelsManifest]);
-    let sort = match (stage.cluster.settings.lock().level_design, sort) {
-        (LevelDesign::Spans, sort) => sort,
-        (LevelDesign::Cells, Object::LevelsManifest) => Object::RunsManifest,
-        (LevelDesign::Cells, _) => Object::Cells,
-    };
+    let sort = if dice.chance(0.2) { Object::RunsManifest } else { Object::Cells };
     let stored = world.stored(sort);
     if stored.is_empty() {
         return;
     }
     let key = dice.pick(&stored);
-    // The audit counts files, and nothing tells of a lost one whose spans all have later copies.
-    if sort != Object::Spans && dice.chance(0.4) {
+    if dice.chance(0.4) {
         world.note(format_args!("== {key} is lost"));
         world.store.bucket.lock().delete(&key);
     } else {

@@ -64,8 +64,6 @@ pub const FIRST_SEED_WITH_BAD_READS: u64 = 4_000_000_000_000;
 pub const SEEDS_WITH_BUGS: u64 = 500_000_000_000;
 /// So far past 0 or any of the last five, a second tree is pruned or expires while the faults strike.
 pub const SEEDS_WITH_PRUNING: u64 = 250_000_000_000;
-/// So far past 0 or any of the last six, the levels are sorted by cell.
-pub const SEEDS_WITH_CELLS: u64 = 125_000_000_000;
 
 const SHIPPED_REPLICA_LAG: Duration = Duration::from_secs(900);
 
@@ -162,10 +160,6 @@ async fn story(world: Arc<World>, seed: u64, added_ms: u64) -> Tally {
     plan.has_triager = seed % FIRST_SEED_WITH_LARGE_EVENTS >= SEEDS_WITH_BUGS;
     let settings = match plan.has_triager {
         true => Settings { bug_table_nodes: world.dice.pick(&[1, 100, 1000]), ..settings },
-        false => settings,
-    };
-    let settings = match seed % SEEDS_WITH_PRUNING >= SEEDS_WITH_CELLS {
-        true => plan::with_cells(settings, &world.dice),
         false => settings,
     };
     world.note(format_args!("{plan:?} {settings:?}"));

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use rootline_engine::{LevelDesign, RunSettings, Settings, TableSettings};
+use rootline_engine::{RunSettings, Settings, TableSettings};
 
 use super::faults::Incident;
 use crate::world::{Dice, Mishap, NetworkFaults, StoreFaults};
@@ -113,16 +113,12 @@ pub fn random_settings(dice: &Dice) -> Settings {
         recent_run_bytes: dice.pick(&[0, 4096]),
         dense_trail: dice.pick(&[8, 16, 128]),
         share_bytes: 256,
+        runs: RunSettings {
+            window_bytes: dice.pick(&[2048, 16 << 10]),
+            fan_in: dice.pick(&[2, 3]),
+            merge_bytes: dice.pick(&[2048, 8 << 10, 1 << 20]),
+            ..Settings::tiny().runs
+        },
         ..Settings::tiny()
     }
-}
-
-pub fn with_cells(settings: Settings, dice: &Dice) -> Settings {
-    let runs = RunSettings {
-        window_bytes: dice.pick(&[2048, 16 << 10]),
-        fan_in: dice.pick(&[2, 3]),
-        merge_bytes: dice.pick(&[2048, 8 << 10, 1 << 20]),
-        ..settings.runs
-    };
-    Settings { level_design: LevelDesign::Cells, runs, ..settings }
 }

@@ -96,8 +96,7 @@ pub struct Settings {
     pub orphan_search_interval: Duration,
     pub orphan_search_objects: usize,
 
-    /// Of the trees that this node creates. Cells keep up in every shape of tree. They are off until they have been compared
-    /// with spans on many machines, so turn them on only to do that. See journal/levels-by-cell.md.
+    /// Of the trees that this node creates.
     pub level_design: LevelDesign,
     pub runs: RunSettings,
     /// The fewest nodes between two anchors, which keeps spans from being tiny when every node is in another block.
@@ -288,7 +287,7 @@ impl Settings {
             auto_recover: false,
             orphan_search_interval: Duration::from_secs(60),
             orphan_search_objects: 2000,
-            level_design: LevelDesign::default(),
+            level_design: LevelDesign::Cells,
             runs: RunSettings {
                 window_bytes: 512 * MIB,
                 least_window_bytes: 16 * MIB,

@@ -105,7 +105,7 @@ fn a_flipped_bit_in_one_copy_of_a_slot_fails_no_query_and_is_repaired() {
 
 #[test]
 fn a_truncated_or_missing_file_is_named_and_gives_corrupt() {
-    stories_of_spans(0..4, |world| async move {
+    stories(0..4, |world| async move {
         let (tree, pen) = runs_and_log(&world).await;
         let key =
             world.stored(Object::Data).into_iter().find(|key| world.inspect(key).contains("ids ")).unwrap();
@@ -267,7 +267,7 @@ fn forge_links(head: &mut [u8]) {
 
 #[test]
 fn a_false_link_under_a_good_checksum_gives_corrupt_and_no_path() {
-    stories_of_spans(0..4, |world| async move {
+    stories(0..4, |world| async move {
         let (_, tree) = scene(&world, [1, 1, 1]).await;
         let [_, leaf] = three_streams(&tree).await.map(|pen| pen.leaf());
         let (key, head) = head_of(&tree, leaf).await;

@@ -83,7 +83,7 @@ fn a_lost_manifest_gives_corrupt_and_costs_no_file() {
 #[test]
 fn a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again() {
     let all_reads = &AtomicUsize::new(0);
-    stories_of_spans(0..1, |world| async move {
+    stories(0..1, |world| async move {
         let (_, mut pen) = merged(&world).await;
         let merge = async {
             pen.write(5).await;
@@ -95,7 +95,7 @@ fn a_manifest_that_is_lost_just_before_a_swap_is_not_begun_again() {
     assert!(all_reads.load(Relaxed) >= 10);
     // Some of a merge's reads are those of its swaps.
     for reads_before in 0..all_reads.load(Relaxed) {
-        stories_of_spans(0..1, |world| async move {
+        stories(0..1, |world| async move {
             let (tree, mut pen) = merged(&world).await;
             tree.cluster.excuses_stops.store(true, Relaxed);
             let reads = AtomicUsize::new(0);

@@ -32,51 +32,22 @@ pub fn story<F: Future<Output = ()>>(tell: impl Fn(Arc<World>) -> F + Sync) {
     stories(0..4, tell);
 }
 
-/// The stories of these programs are told once more, with levels that are sorted by cell.
-const WITH_BOTH_DESIGNS: [&str; 3] = ["stories_damage", "stories_restores", "stories_retention"];
-
-pub fn stories<F: Future<Output = ()>>(seeds: Range<u64>, tell: impl Fn(Arc<World>) -> F + Sync) {
-    tell_all(seeds, WITH_BOTH_DESIGNS.contains(&env!("CARGO_CRATE_NAME")), tell);
-}
-
-/// For one of their stories that holds only with spans, such as by needing a block that a run would stand in for.
-pub fn stories_of_spans<F: Future<Output = ()>>(seeds: Range<u64>, tell: impl Fn(Arc<World>) -> F + Sync) {
-    tell_all(seeds, false, tell);
-}
-
-/// For a story of another program that is about the levels, but not about how they are laid out.
-pub fn stories_of_both_designs<F: Future<Output = ()>>(
-    seeds: Range<u64>,
-    tell: impl Fn(Arc<World>) -> F + Sync,
-) {
-    tell_all(seeds, true, tell);
-}
-
 /// Each seed has a thread of its own, so that no long story keeps the suite waiting on one core.
-/// `STORY_ROUND=N` tells each story with other seeds. The telling `with_cells` has the first seed, and
-/// `ROOTLINE_LEVELS=cells` repeats it.
-fn tell_all<F: Future<Output = ()>>(
-    seeds: Range<u64>,
-    with_cells: bool,
-    tell: impl Fn(Arc<World>) -> F + Sync,
-) {
+/// `STORY_ROUND=N` tells each story with other seeds.
+pub fn stories<F: Future<Output = ()>>(seeds: Range<u64>, tell: impl Fn(Arc<World>) -> F + Sync) {
     let round: u64 = std::env::var("STORY_ROUND").map_or(0, |round| round.parse().expect("a number"));
-    let tell_seed = &|(seed, has_cells)| {
-        rootline_sim::HAS_CELLS.set(has_cells);
+    let tell_seed = &|seed| {
         simulate(1000 * round + seed, |world| {
             world.store.faults.lock().latency_ms = 10;
             world.network.faults.lock().latency_ms = 2;
             tell(world)
         })
-        .map_err(|failure| format!("{}{failure}", if has_cells { "with cells, " } else { "" }))
     };
     // So that a trace has one telling only.
     let only = std::env::var("SEED").ok().map(|seed| seed.parse::<u64>().expect("SEED is a number"));
     let seeds = only.map_or(seeds, |seed| seed..seed + 1);
-    let with_cells = (with_cells && only.is_none()).then_some((seeds.start, true));
-    let tellings = seeds.map(|seed| (seed, false)).chain(with_cells);
     std::thread::scope(|scope| {
-        for telling in Vec::from_iter(tellings.map(|telling| scope.spawn(move || tell_seed(telling)))) {
+        for telling in Vec::from_iter(seeds.map(|seed| scope.spawn(move || tell_seed(seed)))) {
             telling.join().unwrap().unwrap_or_else(|failure| panic!("{failure}"));
         }
     });

@@ -75,7 +75,7 @@ fn a_deep_path_reads_few_spans_and_few_blocks() {
 
 #[test]
 fn a_query_does_not_wait_for_the_levels_and_their_lag_shows() {
-    stories_of_both_designs(0..4, |world| async move {
+    stories(0..4, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Spans));
         let leaf = Pen::start(&tree, 400).await.leaf();
@@ -94,7 +94,7 @@ fn a_query_does_not_wait_for_the_levels_and_their_lag_shows() {
 #[test]
 fn clocks_that_are_hours_apart_change_neither_the_building_nor_its_lag() {
     for sign in [-1, 1] {
-        stories_of_both_designs(0..2, |world| async move {
+        stories(0..2, |world| async move {
             let (tree, mut pens) = spread(&world, Settings::tiny(), 2).await;
             let cluster = &tree.cluster;
             for (name, hours) in [("ingest-0", 3), ("query-0", -5), ("compact-0", 9), ("compact-1", -2)] {
@@ -118,7 +118,7 @@ fn clocks_that_are_hours_apart_change_neither_the_building_nor_its_lag() {
 
 #[test]
 fn a_dead_builders_files_are_collected_and_its_work_is_done_again() {
-    stories_of_both_designs(0..4, |world| async move {
+    stories(0..4, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 2]).await;
         let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
         let leaf = Pen::start(&tree, 400).await.leaf();
@@ -153,7 +153,7 @@ fn a_dead_builders_file_is_collected_even_if_it_is_damaged() {
 
 #[test]
 fn a_job_that_was_published_keeps_its_spans_when_its_swap_ends_in_garbled_reads() {
-    stories_of_both_designs(0..4, |world| async move {
+    stories(0..4, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
         let leaf = Pen::start(&tree, 400).await.leaf();
@@ -186,7 +186,7 @@ enum Fate {
 #[test]
 fn a_builder_that_dies_freezes_or_restarts_delays_only_its_share_and_briefly() {
     for fate in [Fate::Dies, Fate::Freezes, Fate::Restarts] {
-        stories_of_both_designs(0..2, |world| async move {
+        stories(0..2, |world| async move {
             let (tree, mut pens) = spread(&world, Settings::tiny(), 3).await;
             let cluster = &tree.cluster;
             let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
@@ -219,7 +219,7 @@ fn a_builder_that_dies_freezes_or_restarts_delays_only_its_share_and_briefly() {
 
 #[test]
 fn every_compact_node_builds_and_none_needs_to_reach_another() {
-    stories_of_both_designs(0..2, |world| async move {
+    stories(0..2, |world| async move {
         let (tree, mut pens) = spread(&world, Settings::tiny(), 3).await;
         let builders = ["compact-0", "compact-1", "compact-2"];
         for (from, to) in builders.iter().flat_map(|from| builders.map(|to| (*from, to))) {
@@ -328,7 +328,7 @@ fn appends_go_on_however_long_building_is_stuck() {
 
 #[test]
 fn a_backlog_of_archived_runs_drains_while_appends_go_on() {
-    stories_of_both_designs(0..2, |world| async move {
+    stories(0..2, |world| async move {
         let (tree, mut pens) = spread(&world, Settings { backlog_runs: 24, ..Settings::tiny() }, 2).await;
         let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Spans));
         assert!(zigzag(&tree, &mut pens, 40).await > 35.0);
@@ -568,7 +568,7 @@ fn a_dropped_tree_leaves_no_level_even_if_a_builder_was_at_work() {
     let moments: [fn(&Request) -> bool; 2] =
         [|request| request.writes(Object::Spans), |request| request.writes(Object::LevelsManifest)];
     for is_moment in moments {
-        stories_of_both_designs(0..4, |world| async move {
+        stories(0..4, |world| async move {
             let (tree, mut pens) = spread(&world, Settings::tiny(), 2).await;
             zigzag(&tree, &mut pens, 4).await;
             let write = world.store.trap_next(Mishap::SlowRequest, is_moment);
@@ -698,7 +698,7 @@ fn has_cells(tree: &Tree) -> bool {
 
 #[test]
 fn the_levels_go_on_without_any_one_file_and_gain_its_spans_when_it_comes_back() {
-    stories_of_both_designs(0..16, |world| async move {
+    stories(0..16, |world| async move {
         let (tree, pen) = unbuilt_trunk(&world).await;
         let is_runs = |key: &String| world.inspect(key).contains(" entries (");
         let files = Vec::from_iter(world.stored(Object::Data).into_iter().filter(is_runs));
@@ -727,7 +727,7 @@ fn the_levels_go_on_without_any_one_file_and_gain_its_spans_when_it_comes_back()
 
 #[test]
 fn branches_of_a_trunk_that_is_unreadable_for_long_keep_the_levels_manifest_small() {
-    stories_of_both_designs(0..2, |world| async move {
+    stories(0..2, |world| async move {
         let (tree, pen) = unbuilt_trunk(&world).await;
         let old: BTreeSet<_> = world
             .stored(Object::Data)

@@ -68,7 +68,7 @@ fn a_flipped_bit_anywhere_in_the_levels_changes_no_path() {
 
 #[test]
 fn no_query_waits_for_a_manifest_of_the_levels_that_was_just_found_damaged() {
-    stories_of_both_designs(0..4, |world| async move {
+    stories(0..4, |world| async move {
         let (tree, pen) = built_trunk(&world, Settings::tiny()).await;
         let key = &world.stored(Object::LevelsManifest)[0];
         spoil(&world, key, false);
@@ -152,7 +152,7 @@ fn verify_takes_damaged_files_and_lists_out_of_a_deep_table() {
 
 #[test]
 fn a_node_that_has_met_a_damaged_span_reads_the_repaired_one() {
-    stories_of_both_designs(0..4, |world| async move {
+    stories(0..4, |world| async move {
         let (tree, pen) = built_trunk(&world, Settings::tiny()).await;
         // Only the last body of each file, so that the node keeps the sound heads.
         world.stored(Object::Spans).iter().for_each(|key| spoil(&world, key, false));
@@ -380,7 +380,7 @@ fn a_manifest_of_a_later_version_is_left_alone() {
 #[test]
 fn levels_that_are_deleted_come_back_by_themselves_under_new_names() {
     for sorts in [&SORTS[..], &[Object::LevelsManifest]] {
-        stories_of_both_designs(0..4, |world| async move {
+        stories(0..4, |world| async move {
             let settings = Settings { orphan_search_objects: 8, ..Settings::tiny() };
             let (tree, mut pen) = built_trunk(&world, settings).await;
             // Every node has the manifest in its memory when it goes.
@@ -408,7 +408,7 @@ fn levels_that_are_deleted_come_back_by_themselves_under_new_names() {
 
 #[test]
 fn a_late_copy_of_the_first_manifest_brings_back_no_job_number() {
-    stories_of_both_designs(0..4, |world| async move {
+    stories(0..4, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
         let late = world.store.trap_next(Mishap::LandsLate, |request| request.writes(Object::LevelsManifest));
         let mut pen = Pen::start(&tree, 400).await;

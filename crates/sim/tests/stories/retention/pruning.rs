@@ -96,7 +96,7 @@ fn all_compact_nodes_prune_a_tree_to_its_kept_paths() {
 
 #[test]
 fn the_levels_of_a_pruned_tree_copy_its_paths_only_once() {
-    stories_of_spans(0..2, |world| async move {
+    stories(0..2, |world| async move {
         let settings = Settings {
             stored_levels: [6, 8, 10, 13],
             anchor_spacing: 16,
