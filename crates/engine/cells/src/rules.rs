@@ -24,6 +24,8 @@ pub struct Rules {
     /// So many of those are only for crowds.
     pub reserved_promotions: u32,
 
+    /// A node with more bytes is left in its block. It is worth a read of its own, and too much to move in every merge.
+    pub huge_node_bytes: usize,
     /// Short chains share a page, up to so many nodes.
     pub shared_page_nodes: usize,
     /// A chain of so many nodes gets pages of its own, which later merges move without decoding them.
@@ -57,6 +59,7 @@ impl Rules {
             promotion_nodes: 4096,
             saved_promotions: 40,
             reserved_promotions: 8,
+            huge_node_bytes: 1 << 20,
             shared_page_nodes: 512,
             long_chain: 192,
             copied_chain: 2048,

@@ -620,6 +620,10 @@ impl Node {
                 self.0.compactor.note_work(address.from, trees);
                 Ok(Reply::Done)
             }
+            Request::Unreadable { tree, incarnation, file } => {
+                self.0.compactor.accept_doubt(tree, incarnation, file);
+                Ok(Reply::Done)
+            }
             Request::Runs { tree, partition } => {
                 self.0.compactor.accept_runs(tree, partition);
                 Ok(Reply::Done)

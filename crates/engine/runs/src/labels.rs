@@ -29,6 +29,7 @@ pub fn rules_for(settings: &Settings, levels: Levels) -> Rules {
         promotion_nodes: 64,
         saved_promotions: 4,
         reserved_promotions: 1,
+        huge_node_bytes: 16 << 10,
         shared_page_nodes: 16,
         long_chain: 8,
         copied_chain: 16,

@@ -11,6 +11,7 @@ use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::base::wire::{detached, unframe};
 use crate::catalog::Tree;
+use crate::cluster::Request;
 use crate::format::file::Extent;
 use crate::format::names::Folder;
 use crate::format::span::{KeyFrames, SpanHead};
@@ -122,10 +123,24 @@ pub fn usable<T>(tree: &Tree, read: Outcome<T>) -> Outcome<Option<T>> {
         Err(fault) if fault.is_unreadable() => {
             tracing::debug!(tree = tree.name, %fault, "reading blocks instead of a span");
             tree.storage.metrics.unusable_packs.inc();
+            report(tree, &fault);
             Ok(None)
         }
         read => read.map(Some),
     }
+}
+
+/// Tells a compact node of a run's file that is lost or damaged. If that is not heard, the next query tells again.
+fn report(tree: &Tree, fault: &Fault) -> Option<()> {
+    let (Fault::Missing(path) | Fault::Damaged(path)) = fault else { return None };
+    let file = Folder::Runs(tree.id).file_at(&path.as_str().into())?.name.data()?;
+    tree.runs_manifest.known().files().find(|own| own.number == file)?;
+    let membership = tree.storage.membership.get()?.upgrade()?;
+    let keeper = membership.roster().tree_keeper(&tree.name)?.clone();
+    let request = Request::Unreadable { tree: tree.name.clone(), incarnation: tree.id, file };
+    let patience = tree.storage.settings.route_deadline;
+    tree.storage.runtime.spawn(async move { membership.messenger.ask(&keeper, request, patience).await });
+    Some(())
 }
 
 impl Cached for Frame {

@@ -17,7 +17,7 @@ use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::names::Folder;
 use crate::jobs::nudge_from_outside;
-use crate::runs::write::repair::{add_rows, forget_runs, forget_spine, retake_left_out};
+use crate::runs::write::repair::{add_rows, forget_runs, forget_spine, retake};
 use crate::verify::runs::{Checked, Flaws, check, check_spine};
 use crate::verify::{Verification, as_problem};
 
@@ -64,7 +64,7 @@ async fn check_and_mend(tree: &Arc<Tree>, may_mend: bool, found: &mut Verificati
         let forget = |root: &mut RunsManifest| {
             if root.first_job == first_job {
                 forget_runs(root, of_runs.keys().copied());
-                left_out.iter().for_each(|_| retake_left_out(root));
+                left_out.iter().for_each(|_| retake(root, &root.left_out.clone()));
                 if !spine.damage.is_empty() {
                     forget_spine(root, spine.files.iter().copied());
                 }

@@ -55,7 +55,7 @@ metrics! {
     backlog_refusals: Counter = "Appends refused because compaction is behind",
     merges: Counter = "Merges finished",
     merged_bytes: Counter = "Bytes written by merges",
-    packed_bytes: Counter = "Bytes of spans written to the levels",
+    packed_bytes: Counter = "Bytes of nodes written to the levels",
     unusable_packs: Counter = "Reads of levels that met a missing or damaged file, and were made up for from blocks",
     scan_parts: By<&'static str, Counter> = "Parts of the scans that this node has spread: done by the leader, by a helper, or by nobody since they were taken back",
     job_failures: Counter = "Compaction jobs that failed",

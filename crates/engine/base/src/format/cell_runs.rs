@@ -26,6 +26,7 @@ pub struct RunsManifest {
     pub taken: Slots,
     /// Those of them whose blocks a window found damaged, and went on without.
     pub left_out: Slots,
+    pub put_off: PutOff,
     /// When the newest window began, or 0 if it has left some of its slots to the next.
     pub last_window_ms: u64,
     pub merges: Vec<Merging>,
@@ -45,6 +46,18 @@ pub struct Trunks {
     pub first_job: u64,
     pub files: u64,
     pub bytes: u64,
+}
+
+/// What could not be read, and is tried again with the slots that were left out.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PutOff {
+    /// They have no row, since a block above them is damaged.
+    pub tops: Vec<Link>,
+    /// Files of runs that a query could not read.
+    pub files: Vec<u64>,
+    /// How many tries in a row have gained nothing, and when the last one ended.
+    pub tries: u32,
+    pub tried_ms: u64,
 }
 
 /// Some slots of each partition.
@@ -100,6 +113,8 @@ pub enum Work {
     Spine(Merge),
     /// Adds the rows of the waiting tops with their trunks, or in a repair those that the spine has lost.
     Rows,
+    /// Tries again what is left out or put off.
+    Retry,
 }
 
 impl RunsManifest {

@@ -1,4 +1,4 @@
-//! Sorts the blocks of a few seconds by cell. It holds their decoded nodes, and keeps all that are not loose.
+//! Sorts the blocks of a few seconds by cell. It holds their decoded nodes, and keeps all that are neither loose nor huge.
 
 use std::ops::{Range, RangeInclusive};
 
@@ -61,14 +61,14 @@ impl Window {
         for at in held() {
             let (id, (depth, parent), label) = (first_id + at as u64, places[at], labels[at]);
             let bucket = &mut self.buckets[label.cell.0 as usize >> (32 - BUCKET_BITS)];
-            if let Some(loose) = label.loose {
+            if label.loose.is_some() || payloads.get(at).as_bytes().len() > rules.huge_node_bytes {
                 // A merge sees one cell at a time, and would take the branch that ends above this stay for dead.
                 let is_in_run = |parent: &NodeId| {
                     let own = parent.checked_sub(first_id).and_then(|at| labels.get(at as usize));
                     Cell::under(*parent) != label.cell && own.is_none_or(|own| own.loose.is_none())
                 };
                 let pin = parent
-                    .filter(|_| loose == Loose::UnderRecent)
+                    .filter(|_| label.loose.is_none_or(|loose| loose == Loose::UnderRecent))
                     .filter(is_in_run)
                     .map(|id| (label.cell, id));
                 bucket.pins.extend(pin.filter(|pin| bucket.pins.last() != Some(pin)));

@@ -117,6 +117,12 @@ pub enum Request {
     CollectsLog(LogId),
     /// Between a node that leads a scan and a query node that helps with it.
     Scan(Bytes),
+    /// To a compact node: I cannot read this file of the tree's levels.
+    Unreadable {
+        tree: String,
+        incarnation: u64,
+        file: u64,
+    },
 }
 
 /// How far a node goes to find parents for another.

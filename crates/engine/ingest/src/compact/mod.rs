@@ -220,6 +220,13 @@ impl Compactor {
         self.start(Chore::Partition { tree, id: key.tree, number: key.number });
     }
 
+    /// Has a file of the levels checked, which another node could not read.
+    pub fn accept_doubt(self: &Arc<Self>, tree: String, id: u64, file: u64) {
+        if self.runs.doubt(id, file) {
+            self.request(Chore::Levels { tree, id });
+        }
+    }
+
     /// Looks for the job that a busier compact node has offered.
     pub fn accept_offer(
         self: &Arc<Self>,

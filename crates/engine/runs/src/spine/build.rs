@@ -23,17 +23,35 @@ const TOPS_IN_FLIGHT: usize = 64;
 /// A path that has left so many cells with no end for a row in sight gets none.
 const MOST_EXITS: usize = 2048;
 
-/// The rows that these tops and those above them still lack, in the order of their keys. One whose blocks are damaged gets none.
+pub struct Made {
+    /// In the order of their keys.
+    pub rows: Vec<SpineRow>,
+    /// The tops that got no row, since blocks of their paths are damaged.
+    pub put_off: Vec<Link>,
+}
+
+/// The rows that these tops and those above them still lack.
 #[boxed]
-pub async fn rows_for(tree: &Tree, manifest: &RunsManifest, tops: &[Link]) -> Result<Vec<SpineRow>> {
+pub async fn rows_for(tree: &Tree, manifest: &RunsManifest, tops: &[Link]) -> Result<Made> {
     let cells = tops.iter().map(|top| Cell::under(top.id)).collect_vec();
     let stored = rows(tree, manifest, &cells, &Trace::default()).await?;
     let lacking = tops.iter().zip(stored).filter(|(_, row)| row.is_none()).map(|(top, _)| *top).sorted();
     let job =
         &Job { tree, manifest, rules: labels::rules(tree), hops: Mutex::default(), made: Mutex::default() };
-    let build = |top| async move { Result::<_>::Ok(usable(tree, job.rows(top).await.map_err(Fault::from))?) };
+    let build = |top: Link| async move {
+        // A store that has gone back may have lost the top for good.
+        let rows = async {
+            if tree.head(top.id, &Trace::default()).await?.is_some() {
+                job.rows(top).await
+            } else {
+                Ok(Vec::new())
+            }
+        };
+        Result::<_>::Ok(usable(tree, rows.await.map_err(Fault::from))?.ok_or(top))
+    };
     let built: Vec<_> = stream::iter(lacking).map(build).buffered(TOPS_IN_FLIGHT).try_collect().await?;
-    Ok(built.into_iter().flatten().flatten().sorted_by_key(|row| row.cell).collect())
+    let (rows, put_off): (Vec<_>, _) = built.into_iter().partition_result();
+    Ok(Made { rows: rows.into_iter().flatten().sorted_by_key(|row| row.cell).collect(), put_off })
 }
 
 struct Job<'a> {

@@ -10,7 +10,7 @@ mod build;
 mod gather;
 mod trunks;
 
-pub use build::rows_for;
+pub use build::{Made, rows_for};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;

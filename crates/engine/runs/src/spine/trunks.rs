@@ -16,7 +16,7 @@ use rootline_macros::boxed;
 use rootline_protocol::Result;
 
 use super::gather::{Gatherer, MOST_BYTES};
-use super::{rows, rows_for};
+use super::{Made, rows, rows_for};
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::cells::Rules;
@@ -48,10 +48,11 @@ pub async fn rows_with_trunks(
     manifest: &RunsManifest,
     tops: &[Link],
     writer: &Writer,
-) -> Result<(Vec<SpineRow>, Vec<u64>)> {
+) -> Result<(Made, Vec<u64>)> {
     let rules = &labels::rules(tree);
     let mut drafts = BTreeMap::new();
-    for row in rows_for(tree, manifest, tops).await? {
+    let Made { rows, put_off } = rows_for(tree, manifest, tops).await?;
+    for row in rows {
         drafts.insert(row.cell, Draft { row, is_new: true });
     }
     add_stored(tree, manifest, tops.to_vec(), &mut drafts).await?;
@@ -107,7 +108,8 @@ pub async fn rows_with_trunks(
             }
         }
     }
-    Ok((drafts.into_values().filter(|draft| draft.is_new).map(|draft| draft.row).collect(), sizes))
+    let rows = drafts.into_values().filter(|draft| draft.is_new).map(|draft| draft.row).collect();
+    Ok((Made { rows, put_off }, sizes))
 }
 
 async fn add_stored(

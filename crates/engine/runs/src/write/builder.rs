@@ -1,6 +1,6 @@
 //! Claims a tree's jobs, and starts them. Any number of compact nodes do this side by side.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use tokio::time::Instant;
 
 use super::root::{Output, Rows, RunJobs};
 use super::schedule::{Schedule, free_slots};
-use super::{behind_since_ms, merge, most_job_bytes, window};
+use super::{behind_since_ms, merge, most_job_bytes, repair, retry, window};
 use crate::base::{Budget, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
@@ -32,13 +32,25 @@ const FIRST_RUNS: usize = 16;
 /// sorts two of them a second.
 const WAIT_FOR_A_TREE: Duration = Duration::from_millis(500);
 const MOST_MERGES_AT_ONCE: usize = 8;
+/// So many members take a tree's jobs over from one that serves but does not finish them. With more, a job that is slow for
+/// all would pass through them all.
+const STAND_INS: usize = 2;
 
 pub struct Builder {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     memory: Arc<Budget>,
-    /// By the id of each tree in work whose runs lag, its name and since when.
-    behind: Mutex<BTreeMap<u64, (String, u64)>>,
+    /// By the id of each tree in work whose runs lag.
+    behind: Mutex<BTreeMap<u64, Lag>>,
+    /// Each is a tree's id and a file that a query could not read, until the manifest has it.
+    doubts: Mutex<BTreeSet<(u64, u64)>>,
+}
+
+struct Lag {
+    tree: String,
+    since_ms: u64,
+    /// A light tree waits so much longer than another on purpose.
+    excused: Duration,
 }
 
 /// One member's work on one tree.
@@ -56,12 +68,37 @@ struct Survey {
 
 impl Builder {
     pub fn new(membership: Arc<Membership>, outbox: Arc<Outbox>, memory: Arc<Budget>) -> Self {
-        Builder { membership, outbox, memory, behind: Mutex::default() }
+        Builder { membership, outbox, memory, behind: Mutex::default(), doubts: Mutex::default() }
     }
 
-    /// For each tree that this node works on and whose runs lag, its name and since when.
+    /// For each tree that this node works on and whose runs lag, its name and since when. A wait on purpose is no lag.
     pub fn behind_since_ms(&self) -> Vec<(String, u64)> {
-        self.behind.lock().values().cloned().collect()
+        let since = |lag: &Lag| (lag.tree.clone(), lag.since_ms + lag.excused.as_millis() as u64);
+        self.behind.lock().values().map(since).collect()
+    }
+
+    /// Says whether that is news, for which the caller must have the tree [built](Self::build).
+    pub fn doubt(&self, tree: u64, file: u64) -> bool {
+        self.doubts.lock().insert((tree, file))
+    }
+
+    /// Moves a tree's doubts into its manifest, and says whether it had to write.
+    async fn record_doubts(&self, tree: &Tree, known: &RunsManifest) -> Result<bool> {
+        let own = (tree.id, 0)..=(tree.id, u64::MAX);
+        let files = self.doubts.lock().extract_if(own, |_| true).map(|(_, file)| file).collect_vec();
+        if files.is_empty() {
+            return Ok(false);
+        }
+        let mut rehearsal = known.clone();
+        retry::doubt(&mut rehearsal, &files);
+        if rehearsal != *known {
+            let doubt = |manifest: &mut RunsManifest| {
+                retry::doubt(manifest, &files);
+                Ok(())
+            };
+            tree.storage.store.swap(&Folder::Runs(tree.id).manifest(), doubt).await?;
+        }
+        Ok(rehearsal != *known)
     }
 
     /// Takes jobs until the runs hold all that the partitions have merged, or the tree is dropped.
@@ -97,7 +134,10 @@ impl Builder {
         let (are_cut, runs): (Vec<_>, _) =
             try_join_all(views.iter().map(runs).collect_vec()).await?.into_iter().unzip();
         match behind_since_ms(tree, &manifest, &views, trace).await? {
-            Some(ms) => self.behind.lock().insert(tree.id, (tree.name.clone(), ms)),
+            Some(since_ms) => self
+                .behind
+                .lock()
+                .insert(tree.id, Lag { tree: tree.name.clone(), since_ms, excused: Duration::ZERO }),
             None => self.behind.lock().remove(&tree.id),
         };
         Ok(Survey { manifest, runs, is_far_behind: are_cut.contains(&true) })
@@ -121,10 +161,16 @@ impl Builder {
                 }
                 Work::Rows => {
                     let _memory = memory.reserve(spine::TRUNK_JOB_BYTES.min(memory.bytes() / 4)).await;
-                    let (rows, trunk_bytes) =
+                    let (spine::Made { rows, put_off }, trunk_bytes) =
                         spine::rows_with_trunks(&tree, &manifest, &manifest.tops, &writer).await?;
-                    Ok(Output::Rows(Rows { run: writer.run(rows).await?, tops: manifest.tops, trunk_bytes }))
+                    Ok(Output::Rows(Rows {
+                        run: writer.run(rows).await?,
+                        tops: manifest.tops,
+                        put_off,
+                        trunk_bytes,
+                    }))
                 }
+                Work::Retry => retry::run(&tree, &manifest, &memory, &writer).await.map(Output::Tried),
                 Work::Spine(merge) => {
                     let (spine, settings) = (&manifest.spine, &tree.storage.settings.table);
                     let _memory = memory.reserve(spine.merge_memory_bytes(&merge, settings)).await;
@@ -150,6 +196,10 @@ impl Planner<RunJobs> for Shift<'_> {
             return Ok(Some(Pause::of(Duration::ZERO)));
         }
 
+        if builder.record_doubts(tree, &manifest).await? {
+            return Ok(Some(Pause::of(Duration::ZERO)));
+        }
+
         let (roster, me) = (builder.membership.roster(), builder.membership.me.id);
         let light_interval = WAIT_FOR_A_TREE * builder.behind.lock().len() as u32;
         let schedule = Schedule {
@@ -162,19 +212,34 @@ impl Planner<RunJobs> for Shift<'_> {
             light_interval: light_interval.min(settings.runs.longest_wait).max(settings.window_interval),
             now_ms: storage.runtime.unix_ms(),
         };
+        let lag = builder.behind.lock().get_mut(&tree.id).map(|lag| {
+            lag.excused = schedule.interval(&manifest).saturating_sub(settings.window_interval);
+            storage.runtime.age(lag.since_ms).saturating_sub(lag.excused)
+        });
         let has_no_jobs = |manifest: &RunsManifest| {
             manifest.jobs.claims.is_empty()
                 && manifest.merges.is_empty()
                 && manifest.tops.is_empty()
                 && schedule.spine_merge(manifest).is_none()
         };
-        if driver.settle(&manifest, has_no_jobs(&manifest) && schedule.until_window(&manifest).is_none()) {
+        if driver.settle(&manifest, has_no_jobs(&manifest) && schedule.until_due(&manifest).is_none()) {
             return Ok(None);
         }
         let next = |manifest: &RunsManifest| manifest.has_begun().then(|| schedule.next(manifest))?;
         let start = |manifest: &RunsManifest, claim| builder.start(tree, manifest, claim);
-        // No append waits for these jobs.
-        if let Some(swapped) = driver.update(&manifest, |_| false, next, start).await? {
+        let compact = roster.serving().iter().filter(|member| member.role == Role::Compact);
+        let stand_ins =
+            compact.map(|member| member.id).k_smallest_by_key(STAND_INS, |id| id.wrapping_sub(tree.id));
+        let (others, own): (Vec<_>, Vec<_>) = stand_ins.partition(|&id| id != me);
+        if lag > Some(settings.store_deadline) && !driver.is_idle() {
+            builder.outbox.remind(tree, None, others);
+        }
+        driver.standing.note(&manifest);
+        // Only with empty hands, so that a backlog has nothing done twice.
+        let stands_in = !own.is_empty() && driver.is_idle();
+        let is_awaited =
+            |claim: &Claim<Work>| stands_in && claim.holder != repair::HOLDER && claim.work != Work::Retry;
+        if let Some(swapped) = driver.update(&manifest, is_awaited, next, start).await? {
             if schedule.has_work(&swapped) {
                 let others =
                     roster.serving().iter().filter(|other| other.role == Role::Compact && other.id != me);
@@ -188,9 +253,9 @@ impl Planner<RunJobs> for Shift<'_> {
         let known = tree.runs_manifest.known();
         let turn =
             storage.runtime.jitter(settings.window_interval / 7 * roster.count(Role::Compact).max(1) as u32);
-        let until_window = schedule.until_window(&known);
-        let length = until_window.filter(|wait| !wait.is_zero()).map_or(turn, |wait| wait.min(turn));
-        let wake_at = until_window.map(|wait| Instant::now() + wait);
+        let until_due = schedule.until_due(&known);
+        let length = until_due.filter(|wait| !wait.is_zero()).map_or(turn, |wait| wait.min(turn));
+        let wake_at = until_due.map(|wait| Instant::now() + wait);
         Ok(Some(Pause { length, may_rest: has_no_jobs(&known), wake_at }))
     }
 }

@@ -58,9 +58,12 @@ pub async fn run(
         let mut written = take_steps(tree, merge).await?;
         let tops = std::mem::take(&mut written.tops);
         let stored = Stored::upload(writer, cells.clone(), written).map(|stored| (stored, memory).0);
-        let rows = async { writer.run(spine::rows_for(tree, manifest, &tops).await?).await };
-        let (stored, rows) = try_join(stored, rows).await.map_err(Failure::Other)?;
-        Ok(Merged { stored, rows })
+        let rows = async {
+            let made = spine::rows_for(tree, manifest, &tops).await?;
+            Ok((writer.run(made.rows).await?, made.put_off))
+        };
+        let (stored, (rows, put_off)) = try_join(stored, rows).await.map_err(Failure::Other)?;
+        Ok(Merged { stored, rows, put_off })
     };
     match merged.await {
         Ok(merged) => Ok(Output::Merged(merged)),

@@ -6,7 +6,7 @@
 //!
 //! A `window` sorts some slots of every partition into a run. Once a tier has enough runs, the manifest lists their `merge`
 //! as ranges of cells, each of which is a job. `schedule` says what is due, `builder` claims and starts it, and `root` takes
-//! its output into the manifest. `repair` has the changes that `rootline verify --repair` makes.
+//! its output into the manifest. `retry` comes back to what could not be read, and `repair` has the changes that `rootline verify --repair` makes.
 //!
 //! What always holds:
 //! - A node is in at most one run, and only if its slot is taken.
@@ -18,6 +18,7 @@ mod builder;
 mod merge;
 mod progress;
 pub mod repair;
+mod retry;
 mod root;
 mod schedule;
 mod window;
@@ -51,6 +52,7 @@ impl Stored {
         if index.pages.is_empty() {
             return Ok(Stored::default());
         }
+        writer.files.storage.metrics.packed_bytes.inc_by(bytes.len() as u64);
         let (number, (cell, nodes)) = (writer.file(0, |number| (number, bytes)).await?, index.largest_cell());
         let file =
             CellFile { number, cells: cells.start().0..=cells.end().0, index_at, nodes: index.nodes() };

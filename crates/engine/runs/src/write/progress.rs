@@ -12,21 +12,24 @@ use crate::format::cell_runs::RunsManifest;
 use crate::format::manifest::Run;
 use crate::lsm::View;
 
-/// When the oldest append was written that no window has taken. If there is none but other work is left, when the newest was.
+/// When the oldest append was written that no window has sorted. If there is none but other work is left, when the newest was.
 pub async fn behind_since_ms(
     tree: &Tree,
     manifest: &RunsManifest,
     views: &[Arc<View>],
     trace: &Trace,
 ) -> Result<Option<u64>> {
+    let mut sorted = manifest.taken.clone();
+    sorted.remove(&manifest.left_out);
     let oldest = async |view: &Arc<View>| {
-        let (number, cursor) = (view.key.number, manifest.taken.cursor(view.key.number));
+        let (number, cursor) = (view.key.number, sorted.cursor(view.key.number));
         let runs = tree.partition(number).runs_from(cursor, 1, &trace.fork()).await?;
         Result::<_>::Ok(runs.first().map(|run| written_ms(run, cursor)).or(view.unmerged_since_ms()))
     };
     let oldest = try_join_all(views.iter().map(oldest).collect_vec()).await?.into_iter().flatten().min();
     let newest = views.iter().map(|view| view.manifest.floor_ms()).max();
-    Ok(oldest.or(newest.filter(|_| !manifest.merges.is_empty() || !manifest.tops.is_empty())))
+    let is_done = manifest.merges.is_empty() && manifest.tops.is_empty() && manifest.put_off.tops.is_empty();
+    Ok(oldest.or(newest.filter(|_| !is_done)))
 }
 
 /// About when a slot was written. A run may have been merged from some that are taken and some that are not.

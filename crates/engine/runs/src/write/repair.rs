@@ -9,7 +9,7 @@ use rootline_protocol::Result;
 use super::root::{Output, Rows, RunJobs, forget_run};
 use crate::base::Trace;
 use crate::catalog::Tree;
-use crate::format::cell_runs::{RunsManifest, Trunks, Work};
+use crate::format::cell_runs::{RunsManifest, Slots, Trunks, Work};
 use crate::format::jobs::Claim;
 use crate::format::names::Folder;
 use crate::jobs::Worker;
@@ -27,13 +27,15 @@ pub fn forget_runs(root: &mut RunsManifest, files: impl IntoIterator<Item = u64>
     files.into_iter().for_each(|file| forget_run(root, file));
 }
 
-/// Has the slots taken again that windows have left out. The runs around them go too, since their merges have taken the
-/// branches that lead into those slots for dead ends.
-pub fn retake_left_out(root: &mut RunsManifest) {
-    let around = root.runs.iter().filter(|run| run.slots.overlaps(&root.left_out));
+/// Has these slots taken again, as far as windows have left them out. The runs around them go too, since their merges have
+/// taken the branches that lead into those slots for dead ends.
+pub fn retake(root: &mut RunsManifest, slots: &Slots) {
+    let slots = Slots(root.left_out.0.iter().zip(&slots.0).map(|(own, slots)| own & slots).collect());
+    let around = root.runs.iter().filter(|run| run.slots.overlaps(&slots));
     let around = around.map(|run| run.id()).collect_vec();
     forget_runs(root, around);
-    root.taken.remove(&std::mem::take(&mut root.left_out));
+    root.taken.remove(&slots);
+    root.left_out.remove(&slots);
 }
 
 /// `files` are those that the spine is known to have had, with its trunks. The search for orphans finds any others.
@@ -48,7 +50,7 @@ pub fn forget_spine(root: &mut RunsManifest, files: impl IntoIterator<Item = u64
 /// Adds the rows that these tops lack. The job may fail or lose its claim, so the caller looks afterwards.
 pub async fn add_rows(tree: &Arc<Tree>, tops: &[Link]) -> Result<()> {
     let read = tree.runs_manifest.reload(&Trace::default()).await?;
-    let rows = spine::rows_for(tree, &read, tops).await?;
+    let rows = spine::rows_for(tree, &read, tops).await?.rows;
     let mut worker = Worker::<RunJobs>::sharing(tree.storage.clone(), Folder::Runs(tree.id), HOLDER);
     let start = |_: &RunsManifest, claim: Claim<Work>| {
         let (writer, rows) = (Writer::new(spine::files(tree), claim.job), rows.clone());

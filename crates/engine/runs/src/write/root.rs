@@ -6,7 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::window::MOST_TOPS;
-use super::{Stored, repair, schedule};
+use super::{Stored, repair, retry, schedule};
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Stage};
 use crate::format::cell_runs::{CellFile, CellRun, Merging, RunsManifest, Slots, Work};
@@ -23,6 +23,7 @@ pub enum Output {
     Unreadable(u64),
     Spine(table::Merged<SpineRow>),
     Rows(Rows),
+    Tried(retry::Tried),
 }
 
 #[derive(Default)]
@@ -30,6 +31,8 @@ pub struct Rows {
     pub(super) run: table::Run<u32>,
     /// The waiting tops that they are for.
     pub(super) tops: Vec<Link>,
+    /// Those of them that got none.
+    pub(super) put_off: Vec<Link>,
     /// Of each trunk that the job has written.
     pub(super) trunk_bytes: Vec<u64>,
 }
@@ -50,6 +53,8 @@ pub struct Merged {
     pub(super) stored: Stored,
     /// The spine's rows for the cells that begin in it.
     pub(super) rows: table::Run<u32>,
+    /// The tops that got none.
+    pub(super) put_off: Vec<Link>,
 }
 
 /// The jobs that make a tree's runs.
@@ -64,7 +69,7 @@ impl Root for RunJobs {
         match work {
             Work::Window(_) => Stage::LowLevel,
             Work::Merge { .. } => Stage::HighLevel,
-            Work::Spine(_) | Work::Rows => Stage::LevelMerge,
+            Work::Spine(_) | Work::Rows | Work::Retry => Stage::LevelMerge,
         }
     }
 
@@ -73,6 +78,7 @@ impl Root for RunJobs {
             (Work::Window(claimed), Output::Window(sorted)) => add_window(root, claimed, sorted),
             (Work::Merge { inputs, cells }, Output::Merged(merged)) => {
                 root.spine.add_run(merged.rows.clone());
+                retry::put_off_tops(root, &merged.put_off);
                 add_merged(root, inputs, cells, &merged.stored)
             }
             (Work::Merge { .. }, Output::Unreadable(file)) => forget_run(root, *file),
@@ -80,16 +86,26 @@ impl Root for RunJobs {
                 root.spine.publish(merge, merged);
                 root.jobs.discard_files(merged.replaced.iter().copied());
             }
-            (Work::Rows, Output::Rows(Rows { run, tops, trunk_bytes })) => {
+            (Work::Rows, Output::Rows(Rows { run, tops, put_off, trunk_bytes })) => {
+                retry::put_off_tops(root, put_off);
                 root.spine.add_run(run.clone());
                 root.trunks.files += trunk_bytes.len() as u64;
                 root.trunks.bytes += trunk_bytes.iter().sum::<u64>();
                 root.tops.retain(|top| !tops.contains(top));
             }
+            (Work::Retry, Output::Tried(tried)) => retry::publish(root, tried),
             _ => unreachable!("a job's output is of its work's kind"),
         }
         while let Some(merging) = schedule::due_merge(root, settings) {
             root.merges.push(merging);
+        }
+    }
+
+    /// A window that is claimed anew takes in the slots that have come since.
+    fn is_same_job(_: &RunsManifest, one: &Work, other: &Work) -> bool {
+        match (one, other) {
+            (Work::Window(one), Work::Window(other)) => Slots::of(one).overlaps(&Slots::of(other)),
+            _ => one == other,
         }
     }
 

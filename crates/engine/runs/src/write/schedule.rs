@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
+use super::retry;
 use crate::base::Settings;
 use crate::format::cell_runs::{CellRun, Merging, RunsManifest, Work};
 use crate::format::jobs::Claim;
@@ -55,6 +56,7 @@ impl Schedule<'_> {
         let window = (windows < WINDOWS_AT_ONCE).then(|| self.window(manifest)).flatten();
         let merges = mine.filter(|claim| matches!(claim.work, Work::Merge { .. })).count();
         let window = window.or_else(|| rows(manifest)).or_else(|| self.spine_merge(manifest));
+        let window = window.or_else(|| self.retry(manifest));
         window.or_else(|| (merges < self.merges_at_once).then(|| merge(manifest))?)
     }
 
@@ -71,23 +73,39 @@ impl Schedule<'_> {
         manifest.spine.next_merge(claimed, &self.settings.table).map(Work::Spine)
     }
 
-    /// `None` if there is nothing to sort.
-    pub fn until_window(&self, manifest: &RunsManifest) -> Option<Duration> {
+    /// `None` if there is nothing to sort or to try again.
+    pub fn until_due(&self, manifest: &RunsManifest) -> Option<Duration> {
+        self.until_window(manifest)
+            .into_iter()
+            .chain(retry::until_due(manifest, self.now_ms, self.settings))
+            .min()
+    }
+
+    fn retry(&self, manifest: &RunsManifest) -> Option<Work> {
+        let is_free = manifest.jobs.claims.iter().all(|claim| claim.work != Work::Retry);
+        (is_free && retry::until_due(manifest, self.now_ms, self.settings)?.is_zero()).then_some(Work::Retry)
+    }
+
+    /// From the last window to the next.
+    pub fn interval(&self, manifest: &RunsManifest) -> Duration {
         let free = self.free(manifest);
         let bytes = free.iter().map(|free| free.bytes).sum::<u64>();
-        let interval =
-            if bytes >= self.window_bytes || self.is_far_behind || free.iter().any(|free| free.is_hole) {
-                Duration::ZERO
-            } else if bytes >= self.settings.runs.least_window_bytes {
-                self.settings.window_interval
-            } else {
-                self.light_interval
-            };
+        if bytes >= self.window_bytes || self.is_far_behind || free.iter().any(|free| free.is_hole) {
+            Duration::ZERO
+        } else if bytes >= self.settings.runs.least_window_bytes {
+            self.settings.window_interval
+        } else {
+            self.light_interval
+        }
+    }
+
+    /// `None` if there is nothing to sort.
+    fn until_window(&self, manifest: &RunsManifest) -> Option<Duration> {
         // A job's number is the time of its claim.
         let claimed = manifest.jobs.claims.iter().filter(|claim| window_of(claim).is_some());
         let last_ms = claimed.map(|claim| claim.job).fold(manifest.last_window_ms, u64::max);
         let waited = Duration::from_millis(self.now_ms.abs_diff(last_ms));
-        (!free.is_empty()).then(|| interval.saturating_sub(waited))
+        (!self.free(manifest).is_empty()).then(|| self.interval(manifest).saturating_sub(waited))
     }
 
     fn window(&self, manifest: &RunsManifest) -> Option<Work> {

@@ -131,6 +131,18 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
     })
 }
 
+/// Does all that a window does with one portion, and keeps nothing.
+pub async fn read_again(tree: &Tree, mut region: Region, memory: &Budget) -> Outcome<()> {
+    while !region.slots.is_empty() {
+        let mut portion = Portion::read(tree, region.clone()).await?;
+        portion.keep_first_slots(most_job_bytes(memory));
+        region.slots.start = portion.region.slots.end;
+        let _room = Room::reserve(memory, portion.memory_bytes()).await;
+        portion.sort(tree).await?;
+    }
+    Ok(())
+}
+
 /// The portions, and the bytes of their files. The partitions take turns, so that any first few are about the oldest.
 async fn list(tree: &Tree, slots: &[Range<u64>]) -> Result<(Vec<Region>, u64)> {
     let files = |(number, slots): (u16, &Range<u64>)| {
@@ -307,7 +319,7 @@ impl Portion {
     }
 }
 
-/// The runs go on without the nodes of a damaged portion, until a repair. A query then reads their blocks, and finds out for itself.
+/// The runs go on without the nodes of a damaged portion, until it can be read. A query then reads their blocks, and finds out for itself.
 fn unless_damaged<T>(tree: &Tree, region: &Region, read: Result<T>) -> Result<Option<T>> {
     match read {
         Err(error) if error.code == Code::Corrupt => {
