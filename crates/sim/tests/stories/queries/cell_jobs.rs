@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
-use rootline_engine::{LevelDesign, RunSettings, Settings};
+use rootline_engine::{RunSettings, Settings};
 use rootline_engine_base::format::cell_runs::{RunsManifest, Work};
 use rootline_engine_base::format::descriptor::Descriptor;
 use rootline_engine_base::format::names::Folder;
@@ -21,10 +21,6 @@ use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
 
-pub fn by_cell() -> Settings {
-    Settings { level_design: LevelDesign::Cells, ..Settings::tiny() }
-}
-
 fn record<T: Record>(world: &World, key: &str) -> T {
     T::decode(&world.store.bucket.lock().get(key).unwrap().1).unwrap()
 }
@@ -35,6 +31,10 @@ fn descriptor(tree: &Tree) -> Descriptor {
 
 pub fn folder(tree: &Tree) -> Folder {
     Folder::Runs(descriptor(tree).current.id)
+}
+
+pub fn key_of(tree: &Tree, file: u64) -> String {
+    folder(tree).data(file).path().to_string()
 }
 
 pub fn manifest(tree: &Tree) -> RunsManifest {
@@ -104,7 +104,7 @@ pub async fn zigzag(tree: &Tree, pens: &mut [Pen; 2], batches: usize) -> f64 {
 #[test]
 fn a_path_ends_up_whole_in_merged_runs_and_no_spans_are_built() {
     stories(0..4, |world| async move {
-        let (tree, mut pens) = spread(&world, by_cell(), [2, 1, 2]).await;
+        let (tree, mut pens) = spread(&world, Settings::tiny(), [2, 1, 2]).await;
         assert!(zigzag(&tree, &mut pens, 80).await < 8.0);
         fall_silent(&tree.cluster).await;
         assert_sorted(&tree, pens[0].leaf());
@@ -124,8 +124,8 @@ fn appends_go_on_while_the_jobs_are_stuck_and_the_backlog_makes_more_windows_on_
     ];
     for is_stuck in ways {
         stories(0..2, |world| async move {
-            let runs = RunSettings { window_bytes: 4096, ..by_cell().runs };
-            let settings = Settings { backlog_runs: 24, backlog_slots: 24, runs, ..by_cell() };
+            let runs = RunSettings { window_bytes: 4096, ..Settings::tiny().runs };
+            let settings = Settings { backlog_runs: 24, backlog_slots: 24, runs, ..Settings::tiny() };
             let (cluster, tree) = scene_with(&world, [1, 1, 3], settings).await;
             let stuck = world.store.trap_all(Mishap::Error, is_stuck);
             let mut pen = Pen::start(&tree, 20).await;
@@ -168,7 +168,7 @@ fn appends_go_on_while_the_jobs_are_stuck_and_the_backlog_makes_more_windows_on_
 fn a_run_that_a_merge_finds_lost_or_damaged_is_made_again() {
     for is_lost in [true, false] {
         stories(0..3, |world| async move {
-            let (tree, mut pens) = spread(&world, by_cell(), [1, 1, 2]).await;
+            let (tree, mut pens) = spread(&world, Settings::tiny(), [1, 1, 2]).await;
             zigzag(&tree, &mut pens, 12).await;
             while lag(&tree).await > 0.0 {
                 wait(0.1).await;
@@ -198,7 +198,7 @@ fn a_run_that_a_merge_finds_lost_or_damaged_is_made_again() {
 #[test]
 fn jobs_outlive_their_nodes_and_a_lost_manifest() {
     stories(0..4, |world| async move {
-        let (tree, mut pens) = spread(&world, by_cell(), [1, 1, 2]).await;
+        let (tree, mut pens) = spread(&world, Settings::tiny(), [1, 1, 2]).await;
         for round in 0..4 {
             let held = hold(&world, "compact-0", |request| request.writes(Object::Cells));
             zigzag(&tree, &mut pens, 15).await;
@@ -219,8 +219,8 @@ fn jobs_outlive_their_nodes_and_a_lost_manifest() {
 #[test]
 fn a_window_takes_only_the_slots_that_fit_its_memory() {
     stories(0..2, |world| async move {
-        let runs = RunSettings { fan_in: 1000, ..by_cell().runs };
-        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings { runs, ..by_cell() }).await;
+        let runs = RunSettings { fan_in: 1000, ..Settings::tiny().runs };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings { runs, ..Settings::tiny() }).await;
         cluster.kill("compact-0");
         let mut pen = Pen::open(&tree, "query-0").await;
         for _ in 0..60 {
@@ -245,7 +245,7 @@ fn many_light_trees_make_no_more_windows_than_a_few() {
             window_bytes: 1 << 20,
             ..Settings::for_memory(0).runs
         };
-        let cluster = Cluster::start(&world, Settings { runs, ..by_cell() }, [1, 1, 1]).await;
+        let cluster = Cluster::start(&world, Settings { runs, ..Settings::tiny() }, [1, 1, 1]).await;
         wait(2.0).await;
         let mut pens = Vec::new();
         for number in 0..20 {
@@ -271,7 +271,7 @@ fn many_light_trees_make_no_more_windows_than_a_few() {
 #[test]
 fn a_fork_from_an_old_node_is_left_out_and_what_goes_on_from_it_keeps_a_cell_of_its_own() {
     stories(0..3, |world| async move {
-        let settings = Settings { stored_levels: [2, 4, 30, 31], ..by_cell() };
+        let settings = Settings { stored_levels: [2, 4, 30, 31], ..Settings::tiny() };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
         let trunk = Pen::start(&tree, 40).await;
         wait(20.0).await;
@@ -298,7 +298,7 @@ fn a_fork_from_an_old_node_is_left_out_and_what_goes_on_from_it_keeps_a_cell_of_
 #[test]
 fn no_run_keeps_a_node_that_a_recovery_has_given_up() {
     stories(0..3, |world| async move {
-        let (tree, [mut lost, mut orphan]) = spread(&world, by_cell(), [1, 1, 1]).await;
+        let (tree, [mut lost, mut orphan]) = spread(&world, Settings::tiny(), [1, 1, 1]).await;
         let kept = orphan.write(10).await;
         fall_silent(&tree.cluster).await;
         let unmerged = world.store.trap_all(Mishap::Error, |request| {

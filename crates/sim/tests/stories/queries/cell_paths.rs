@@ -1,10 +1,10 @@
-//! Paths from levels that are sorted by cell: the same answers as from spans, in few rounds, whatever is missing.
+//! Paths from levels that are sorted by cell: the right answers, in few rounds, whatever is missing.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use rootline_engine::{LevelDesign, Settings};
+use rootline_engine::Settings;
 use rootline_engine_base::format::cell_runs::RunsManifest;
 use rootline_engine_base::format::names::is_value_file;
 use rootline_engine_base::format::record::Record;
@@ -18,13 +18,13 @@ use rootline_sim::world::{Request, World};
 
 use crate::kit::*;
 
-fn settings(level_design: LevelDesign) -> Settings {
-    Settings { level_design, stored_levels: [2, 4, 7, 9], ..Settings::tiny() }
+fn settings() -> Settings {
+    Settings { stored_levels: [2, 4, 7, 9], ..Settings::tiny() }
 }
 
 /// A head takes two rounds, and the spine has no lists.
 fn with_usual_tables() -> Settings {
-    Settings { table: Settings::for_memory(0).table, full_run_bytes: 1 << 30, ..settings(LevelDesign::Cells) }
+    Settings { table: Settings::for_memory(0).table, full_run_bytes: 1 << 30, ..settings() }
 }
 
 /// With its key.
@@ -97,20 +97,17 @@ async fn ask_at_random(tree: &Tree, questions: usize) {
 }
 
 #[test]
-fn every_question_has_the_same_answer_in_both_designs() {
-    for design in [LevelDesign::Spans, LevelDesign::Cells] {
-        stories(0..3, |world| async move {
-            let (tree, _) = bush(&world, settings(design), 50, 12).await;
-            let ask = async {
-                ask_at_random(&tree, 60).await;
-                for _ in 0..3 {
-                    ask_every_question(&tree).await;
-                }
-            };
-            let requests = world.store.requests_during(ask).await;
-            assert_eq!(requests.iter().any(reads_runs), design == LevelDesign::Cells);
-        });
-    }
+fn every_question_has_its_answer_from_the_runs() {
+    stories(0..3, |world| async move {
+        let (tree, _) = bush(&world, settings(), 50, 12).await;
+        let ask = async {
+            ask_at_random(&tree, 60).await;
+            for _ in 0..3 {
+                ask_every_question(&tree).await;
+            }
+        };
+        assert!(world.store.requests_during(ask).await.iter().any(reads_runs));
+    });
 }
 
 #[test]
@@ -158,7 +155,7 @@ fn a_path_that_was_promoted_often_comes_from_trunks_and_does_without_them() {
 #[test]
 fn the_last_nodes_of_a_path_cost_a_small_part_of_the_whole() {
     stories(0..2, |world| async move {
-        let (tree, trunk) = bush(&world, settings(LevelDesign::Cells), 80, 1000).await;
+        let (tree, trunk) = bush(&world, settings(), 80, 1000).await;
         let whole = cold_cost(&tree, trunk[70]).await.0.bytes;
         let depth = tree.model.lock().node(trunk[70]).unwrap().depth;
         for depths in [depth - 100..depth, 500..600] {
@@ -182,7 +179,7 @@ fn the_last_nodes_of_a_path_cost_a_small_part_of_the_whole() {
 #[test]
 fn two_hundred_cold_queries_read_each_page_once() {
     stories(0..2, |world| async move {
-        let settings = Settings { memory_bytes: 2 << 30, ..settings(LevelDesign::Cells) };
+        let settings = Settings { memory_bytes: 2 << 30, ..settings() };
         let (tree, trunk) = bush(&world, settings, 30, 1000).await;
         let alone = cold_cost(&tree, trunk[25]).await.1.iter().filter(|request| reads_runs(request)).count();
         tree.cluster.restart("query-0").await;
@@ -201,7 +198,7 @@ fn two_hundred_cold_queries_read_each_page_once() {
 #[test]
 fn no_lost_file_and_no_flipped_bit_in_the_runs_changes_a_path() {
     stories(0..2, |world| async move {
-        let (tree, trunk) = bush(&world, settings(LevelDesign::Cells), 16, 7).await;
+        let (tree, trunk) = bush(&world, settings(), 16, 7).await;
         tree.cluster.kill("compact-0");
         for key in [Object::Cells, Object::RunsManifest].map(|sort| world.stored(sort)).concat() {
             let size = world.store.bucket.lock().get(&key).unwrap().1.len();

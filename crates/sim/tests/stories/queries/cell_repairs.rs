@@ -16,21 +16,17 @@ use rootline_sim::layout::{Object, partition_at};
 use rootline_sim::workload::{fall_silent, read_back};
 use rootline_sim::world::{Mishap, Verb, World};
 
-use crate::cell_jobs::{assert_sorted, by_cell, folder, manifest, spread, stored_nodes, zigzag};
+use crate::cell_jobs::{assert_sorted, folder, key_of, manifest, spread, stored_nodes, zigzag};
 use crate::kit::*;
 use crate::repairs::{assert_found_and_repaired, mend_checksum, spoil};
 
 /// A path through two partitions, with runs of every tier. The spine's files are named by the manifest itself.
 async fn built(world: &Arc<World>) -> (Arc<Tree>, NodeId) {
-    let settings = Settings { table: Settings::for_memory(0).table, ..by_cell() };
+    let settings = Settings { table: Settings::for_memory(0).table, ..Settings::tiny() };
     let (tree, mut pens) = spread(world, settings, [1, 1, 1]).await;
     zigzag(&tree, &mut pens, 60).await;
     fall_silent(&tree.cluster).await;
     (tree, pens[0].leaf())
-}
-
-fn key_of(tree: &Tree, file: u64) -> String {
-    folder(tree).data(file).path().to_string()
 }
 
 fn bytes_of(world: &World, key: &str) -> bytes::Bytes {
@@ -152,7 +148,7 @@ fn verify_finds_a_row_that_names_a_node_off_its_path() {
 #[test]
 fn verify_finds_a_page_whose_checksum_fits_but_whose_events_are_not_the_blocks() {
     stories(0..2, |world| async move {
-        let (cluster, tree) = scene_with(&world, [1, 1, 1], by_cell()).await;
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::tiny()).await;
         let mut pen = Pen::open(&tree, "query-0").await;
         // Too random to be compressed.
         let body: Vec<u8> = (0..300).map(|_| world.dice.roll(0..=255)).collect();
@@ -181,21 +177,6 @@ fn verify_finds_a_page_whose_checksum_fits_but_whose_events_are_not_the_blocks()
 }
 
 #[test]
-fn a_damaged_manifest_stops_no_append_and_is_begun_again_by_a_repair() {
-    stories(0..2, |world| async move {
-        let (tree, leaf) = built(&world).await;
-        let key = folder(&tree).manifest().to_string();
-        spoil(&world, &key, false);
-        let mut pen = Pen { tip: Some(leaf), ..Pen::open(&tree, "query-0").await };
-        pen.write_slowly(20).await;
-        cold_path(&tree, pen.leaf()).await;
-        assert_found_and_repaired(&tree, &key).await;
-        assert_built_again(&tree, leaf).await;
-        assert!(stored_nodes(&tree).contains_key(&pen.leaf()));
-    });
-}
-
-#[test]
 fn a_manifest_of_a_later_version_is_left_alone() {
     stories(0..1, |world| async move {
         let (tree, _) = built(&world).await;
@@ -210,34 +191,84 @@ fn a_manifest_of_a_later_version_is_left_alone() {
 }
 
 #[test]
-fn blocks_that_a_window_found_damaged_are_sorted_once_they_are_put_back_and_the_tree_is_repaired() {
-    stories(0..3, |world| async move {
-        let settings = Settings { merge_fan_in: 1000, full_run_files: usize::MAX, ..by_cell() };
-        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
-        let begin = hold(&world, "compact-0", |request| request.writes(Object::RunsManifest));
-        let mut pen = Pen::start(&tree, 100).await;
-        begin.sprung().await;
-        let has_blocks = |key: &String| world.inspect(key).contains(": head ");
-        let key = world.stored(Object::Data).into_iter().find(has_blocks).unwrap();
-        let sound = bytes_of(&world, &key);
-        overwrite(&tree, &key, &vec![0; sound.len()]);
-        begin.release();
-        wait(60.0).await;
-        overwrite(&tree, &key, &sound);
-        let leaf = pen.leaf();
-        pen.write_slowly(20).await;
-        fall_silent(&cluster).await;
-        assert!(stored_nodes(&tree).range(..=leaf).count() < 100);
+fn blocks_that_a_window_found_damaged_are_sorted_once_they_are_put_back_with_or_without_a_repair() {
+    for is_repaired in [true, false] {
+        stories(0..3, |world| async move {
+            let settings = Settings { merge_fan_in: 1000, full_run_files: usize::MAX, ..Settings::tiny() };
+            let (_, tree) = scene_with(&world, [1, 1, 1], settings).await;
+            let begin = hold(&world, "compact-0", |request| request.writes(Object::RunsManifest));
+            let mut pen = Pen::start(&tree, 100).await;
+            begin.sprung().await;
+            let has_blocks = |key: &String| world.inspect(key).contains(": head ");
+            let key = world.stored(Object::Data).into_iter().find(has_blocks).unwrap();
+            let sound = bytes_of(&world, &key);
+            overwrite(&tree, &key, &vec![0; sound.len()]);
+            begin.release();
+            wait(60.0).await;
+            let leaf = pen.leaf();
+            pen.tip = None;
+            pen.write_slowly(20).await;
+            wait(10.0).await;
+            let runs = manifest(&tree).runs;
+            wait(60.0).await;
+            assert_eq!(manifest(&tree).runs, runs, "a try that fails forgets no run");
+            assert!(stored_nodes(&tree).range(..=leaf).count() < 100);
 
-        assert_found_and_repaired(&tree, "whose blocks were damaged").await;
-        assert_built_again(&tree, leaf).await;
+            let tries = hold(&world, "compact-0", |request| request.writes(Object::RunsManifest));
+            overwrite(&tree, &key, &sound);
+            if is_repaired {
+                assert_found_and_repaired(&tree, "whose blocks were damaged").await;
+            }
+            tries.release();
+            assert_built_again(&tree, leaf).await;
+        });
+    }
+}
+
+#[test]
+fn a_run_that_a_query_finds_lost_or_damaged_is_made_again() {
+    for is_lost in [true, false] {
+        stories(0..2, |world| async move {
+            let (tree, leaf) = built(&world).await;
+            let runs = manifest(&tree).runs;
+            assert!(runs[0].tier >= 2);
+            runs[0].files.iter().for_each(|file| spoil(&world, &key_of(&tree, file.number), is_lost));
+            cold_path(&tree, leaf).await;
+            fall_silent(&tree.cluster).await;
+            assert!(manifest(&tree).run(runs[0].id()).is_none());
+            assert_built_again(&tree, leaf).await;
+        });
+    }
+}
+
+#[test]
+fn no_run_is_forgotten_for_reads_that_only_a_query_node_or_a_short_spell_has_garbled() {
+    stories(0..2, |world| async move {
+        let (tree, leaf) = built(&world).await;
+        let runs = manifest(&tree).runs;
+        let garble = |node: &'static str| {
+            world
+                .store
+                .trap_all(Mishap::CorruptRead, move |read| read.is_from(node) && read.reads(Object::Cells))
+        };
+        let (_for_good, spell) = (garble("query-0"), garble("compact-0"));
+        tree.cluster.restart("query-0").await;
+        let end_spell = async {
+            spell.sprung().await;
+            tokio::time::sleep(Settings::tiny().damage_patience / 2).await;
+            spell.release();
+        };
+        let (path, ()) = futures::join!(tree.path("query-0", leaf), end_spell);
+        path.unwrap();
+        fall_silent(&tree.cluster).await;
+        assert_eq!(manifest(&tree).runs, runs);
     });
 }
 
 #[test]
 fn verify_beside_busy_builders_finds_nothing() {
     stories(0..3, |world| async move {
-        let (tree, mut pens) = spread(&world, by_cell(), [1, 1, 2]).await;
+        let (tree, mut pens) = spread(&world, Settings::tiny(), [1, 1, 2]).await;
         zigzag(&tree, &mut pens, 10).await;
         let look = async {
             loop {
@@ -252,10 +283,10 @@ fn verify_beside_busy_builders_finds_nothing() {
 /// Its blocks have been joined and archived by then. The second time, no job may hold a whole run of a partition.
 #[test]
 fn a_restored_tree_gets_its_runs_again() {
-    for memory_bytes in [by_cell().memory_bytes, 400 << 10] {
+    for memory_bytes in [Settings::tiny().memory_bytes, 400 << 10] {
         stories(0..2, |world| async move {
-            let runs = RunSettings { fan_in: 1000, ..by_cell().runs };
-            let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings { runs, ..by_cell() }).await;
+            let runs = RunSettings { fan_in: 1000, ..Settings::tiny().runs };
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings { runs, ..Settings::tiny() }).await;
             let mut pen = Pen::open(&tree, "query-0").await;
             for _ in 0..60 {
                 pen.write_alike(4, None, &[b'a'; 4000]).await;
@@ -284,7 +315,7 @@ fn a_restored_tree_gets_its_runs_again() {
 #[test]
 fn a_pruned_tree_has_runs_with_its_kept_paths_and_no_other_node() {
     stories(0..3, |world| async move {
-        let (tree, mut pens) = spread(&world, by_cell(), [1, 1, 2]).await;
+        let (tree, mut pens) = spread(&world, Settings::tiny(), [1, 1, 2]).await;
         let mut trunk = None;
         for step in 0..40 {
             let pen = &mut pens[step % 2];
@@ -312,7 +343,7 @@ fn a_pruned_tree_has_runs_with_its_kept_paths_and_no_other_node() {
 #[test]
 fn a_run_with_nodes_that_the_store_has_lost_changes_no_answer_and_is_found() {
     stories(0..3, |world| async move {
-        let (cluster, tree) = scene_with(&world, [1, 1, 1], by_cell()).await;
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::tiny()).await;
         let mut pen = Pen::start(&tree, 100).await;
         fall_silent(&cluster).await;
         let (mut copy, then, kept) = (world.store.bucket.lock().clone(), tree.model.lock().now(), pen.leaf());
@@ -346,7 +377,7 @@ fn a_run_with_nodes_that_the_store_has_lost_changes_no_answer_and_is_found() {
 #[test]
 fn no_run_stands_at_a_thinning_and_a_late_window_brings_back_no_node_that_was_given_up() {
     stories(0..3, |world| async move {
-        let (tree, [mut lost, mut orphan]) = spread(&world, by_cell(), [1, 1, 1]).await;
+        let (tree, [mut lost, mut orphan]) = spread(&world, Settings::tiny(), [1, 1, 1]).await;
         let kept = orphan.write(10).await;
         fall_silent(&tree.cluster).await;
         let unmerged = world.store.trap_all(Mishap::Error, |request| {

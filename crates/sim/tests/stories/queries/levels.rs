@@ -1,19 +1,19 @@
 //! Building the levels: on any node, in any shape, however late, and never in the way of appends.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 
-use rootline_engine::{LevelDesign, Settings, TableSettings};
+use rootline_engine::{RunSettings, Settings, TableSettings};
 use rootline_protocol::{Format, NodeId, PathQuery};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent};
 use rootline_sim::world::{Mishap, Request, World};
 use rootline_sim::{Cluster, Tree};
 
+use crate::cell_jobs::{assert_sorted, key_of, manifest, stored_nodes};
 use crate::kit::*;
-use crate::repairs::assert_found_and_repaired;
 
 const HOUR_MS: i64 = 3_600_000;
 
@@ -51,7 +51,7 @@ async fn zigzag(tree: &Tree, pens: &mut [Pen], seconds: usize) -> f64 {
 }
 
 #[test]
-fn a_deep_path_reads_few_spans_and_few_blocks() {
+fn a_deep_path_reads_few_pages_and_few_blocks() {
     stories(0..2, |world| async move {
         let settings =
             Settings { stored_levels: [3, 6, 9, 12], largest_span_bytes: 1 << 20, ..Settings::tiny() };
@@ -62,14 +62,10 @@ fn a_deep_path_reads_few_spans_and_few_blocks() {
             wait(0.5).await;
         }
         fall_silent(&cluster).await;
-        // The path has 750 blocks, and as many spans in the lowest level. About 12 + 8 + 8 spans make it up.
+        // The path has 750 blocks.
         let requests = cold_path(&tree, pen.leaf()).await;
-        let [spans, rows, blocks] =
-            [Object::Spans, Object::Rows, Object::Data].map(|sort| reads_of(&requests, sort));
-        assert!(
-            (3..100).contains(&spans) && (1..150).contains(&rows) && blocks <= 64,
-            "{spans} {rows} {blocks}"
-        );
+        let [levels, blocks] = [Object::Cells, Object::Data].map(|sort| reads_of(&requests, sort));
+        assert!((4..100).contains(&levels) && blocks <= 64, "{levels} {blocks}");
     });
 }
 
@@ -77,11 +73,11 @@ fn a_deep_path_reads_few_spans_and_few_blocks() {
 fn a_query_does_not_wait_for_the_levels_and_their_lag_shows() {
     stories(0..4, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
-        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Spans));
+        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Cells));
         let leaf = Pen::start(&tree, 400).await.leaf();
         stuck.sprung().await;
         wait(20.0).await;
-        assert_eq!(reads_of(&cold_path(&tree, leaf).await, Object::Spans), 0);
+        assert_eq!(reads_of(&cold_path(&tree, leaf).await, Object::Cells), 0);
         assert!(lag(&tree).await > 20.0);
 
         stuck.release();
@@ -104,7 +100,7 @@ fn clocks_that_are_hours_apart_change_neither_the_building_nor_its_lag() {
             fall_silent(cluster).await;
             assert_served_by_levels(&tree, pens[0].leaf()).await;
 
-            let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Spans));
+            let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Cells));
             pens[0].write(200).await;
             // A clock that jumps later counts no more than one that was wrong from the start.
             cluster.process("query-0").set_clock_error(sign * 20 * HOUR_MS);
@@ -120,7 +116,7 @@ fn clocks_that_are_hours_apart_change_neither_the_building_nor_its_lag() {
 fn a_dead_builders_files_are_collected_and_its_work_is_done_again() {
     stories(0..4, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 2]).await;
-        let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
+        let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Cells));
         let leaf = Pen::start(&tree, 400).await.leaf();
         let orphan = upload.sprung().await;
         cluster.kill(&orphan.caller);
@@ -137,7 +133,7 @@ fn a_dead_builders_files_are_collected_and_its_work_is_done_again() {
 fn a_dead_builders_file_is_collected_even_if_it_is_damaged() {
     story(|world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 2]).await;
-        let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Rows));
+        let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Cells));
         Pen::start(&tree, 400).await;
         let orphan = upload.sprung().await;
         cluster.kill(&orphan.caller);
@@ -152,21 +148,21 @@ fn a_dead_builders_file_is_collected_even_if_it_is_damaged() {
 }
 
 #[test]
-fn a_job_that_was_published_keeps_its_spans_when_its_swap_ends_in_garbled_reads() {
+fn a_job_that_was_published_keeps_its_files_when_its_swap_ends_in_garbled_reads() {
     stories(0..4, |world| async move {
         let (cluster, tree) = scene(&world, [1, 1, 1]).await;
-        let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
+        let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Cells));
         let leaf = Pen::start(&tree, 400).await.leaf();
         upload.sprung().await;
         upload.release();
         let publish =
-            world.store.trap_next(Mishap::LostReply, |request| request.writes(Object::LevelsManifest));
+            world.store.trap_next(Mishap::LostReply, |request| request.writes(Object::RunsManifest));
         publish.sprung().await;
         // Just enough to make the manifest seem damaged to that swap.
         let reads = AtomicUsize::new(0);
         let garbling = world.store.trap_all(Mishap::CorruptRead, move |request| {
             request.is_from("compact-0")
-                && request.reads(Object::LevelsManifest)
+                && request.reads(Object::RunsManifest)
                 && reads.fetch_add(1, Relaxed) < 10
         });
         fall_silent(&cluster).await;
@@ -189,7 +185,7 @@ fn a_builder_that_dies_freezes_or_restarts_delays_only_its_share_and_briefly() {
         stories(0..2, |world| async move {
             let (tree, mut pens) = spread(&world, Settings::tiny(), 3).await;
             let cluster = &tree.cluster;
-            let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Spans));
+            let upload = world.store.trap_next(Mishap::SlowReply, |request| request.writes(Object::Cells));
             let strike = async {
                 let Request { caller: victim, key: unpublished, .. } = upload.sprung().await;
                 match fate {
@@ -202,7 +198,7 @@ fn a_builder_that_dies_freezes_or_restarts_delays_only_its_share_and_briefly() {
                 // One that has restarted is a new member, and may take the lost job as well as any other.
                 let is_another =
                     |request: &Request| request.caller != victim || matches!(fate, Fate::Restarts);
-                assert!(requests.iter().any(|request| request.writes(Object::Spans) && is_another(request)));
+                assert!(requests.iter().any(|request| request.writes(Object::Cells) && is_another(request)));
                 assert!(!exists(&world, unpublished), "{fate:?}: the lost job is still claimed");
                 victim
             };
@@ -230,81 +226,42 @@ fn every_compact_node_builds_and_none_needs_to_reach_another() {
         let write = async { assert!(zigzag(&tree, &mut pens, 20).await < 10.0) };
         let requests = world.store.requests_during(write).await;
         let writers =
-            requests.iter().filter(|request| request.writes(Object::Spans)).map(|request| &*request.caller);
+            requests.iter().filter(|request| request.writes(Object::Cells)).map(|request| &*request.caller);
         assert_eq!(writers.collect::<BTreeSet<_>>(), builders.into());
         fall_silent(&tree.cluster).await;
         assert_served_by_levels(&tree, pens[0].leaf()).await;
     });
 }
 
-/// The nodes that each of four builders copies into the lowest level, when one window holds all that `write` appends
-/// to one partition. The first builder has a slow link. It is not the keeper, which reads all the window's heads first.
-async fn copied_of_one_window(world: &Arc<World>, write: impl AsyncFn(&mut [Pen])) -> Vec<usize> {
-    let settings = Settings { share_bytes: 2 << 10, file_bytes: 64 << 10, ..Settings::tiny() };
-    let (cluster, tree) = scene_with(world, [1, 1, 4], settings).await;
-    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
-    let mut pens = Vec::new();
-    for _ in 0..16 {
-        pens.push(Pen::open(&tree, "query-0").await);
-    }
-    write(&mut pens).await;
-    wait(3.0).await;
-    let mut builders = cluster.named(|role| role == rootline_protocol::Role::Compact);
-    let keeper =
-        world.store.history.lock().iter().rfind(|request| request.writes(Object::LevelsManifest)).cloned();
-    builders.sort_by_key(|builder| keeper.as_ref().unwrap().is_from(builder));
-    world.network.links.limit(&builders[0], Some(30_000));
-    stuck.release();
-    // The file of a share that was done twice is soon deleted.
-    let mut contents = BTreeMap::new();
-    let watch = async {
-        for _ in 0..6000 {
-            wait(0.005).await;
-            for key in world.stored(Object::Spans) {
-                contents.entry(key).or_insert_with_key(|key| world.inspect(key));
-            }
-        }
-    };
-    let requests = world.store.requests_during(watch).await;
-    world.network.links.limit(&builders[0], None);
-    fall_silent(&cluster).await;
-    assert_served_by_levels(&tree, pens[0].leaf()).await;
-    assert_intact(&tree).await;
-
-    contents.retain(|_, file| file.contains("spans of level 2,"));
-    let copied_in = |counts: &dyn Fn(&str) -> bool| -> usize {
-        let files = contents.iter().filter(|(key, _)| counts(key));
-        files.flat_map(|(_, file)| file.lines().filter_map(copied_nodes)).sum()
-    };
-    let (all, kept) = (copied_in(&|_| true), copied_in(&|key| exists(world, key)));
-    assert!(all <= kept + kept / 4, "{all} nodes were copied, and {kept} copies are kept");
-    let uploads =
-        requests.iter().filter(|request| request.writes(Object::Spans) && request.uploaded_bytes > 0);
-    let writers: BTreeMap<&str, &str> = uploads.map(|file| (file.key.as_ref(), &*file.caller)).collect();
-    let copied_by = |builder: &String| copied_in(&|key| writers.get(key) == Some(&builder.as_str()));
-    builders.iter().map(copied_by).collect()
-}
-
 #[test]
-fn one_window_is_shared_among_the_builders_and_a_slow_one_does_less() {
-    stories(0..2, |world| async move {
-        let chains = async |pens: &mut [Pen]| {
-            for pen in pens {
-                pen.write_alike(1600, None, b"step").await;
-            }
-        };
-        let copied = copied_of_one_window(&world, chains).await;
-        let all: usize = copied.iter().sum();
-        assert!(copied[1..].iter().all(|&own| own > copied[0] && own < all / 2), "{copied:?}");
+fn a_builder_whose_uploads_hang_holds_up_no_job_for_long() {
+    stories(0..6, |world| async move {
+        let cluster = Cluster::start(&world, Settings::tiny(), [1, 1, 3]).await;
+        wait(2.0).await;
+        let tree = Tree::create(&cluster, "main", 1).await;
+        let first = std::sync::OnceLock::new();
+        let hanging = world.store.trap_all(Mishap::SlowRequest, move |request| {
+            request.writes(Object::Cells) && *first.get_or_init(|| request.caller.clone()) == request.caller
+        });
+        let mut pens = [Pen::open(&tree, "query-0").await];
+        let worst = zigzag(&tree, &mut pens, 60).await;
+        assert!(worst < 30.0, "the levels lagged {worst} s");
+        while lag(&tree).await > 0.0 {
+            assert!(world.now().as_secs() < 300, "the levels never catch up");
+            wait(1.0).await;
+        }
+        hanging.release();
+        assert_intact(&tree).await;
+        assert_served_by_levels(&tree, pens[0].leaf()).await;
     });
 }
 
 #[test]
 fn appends_go_on_however_long_building_is_stuck() {
     let ways: [fn(&Request) -> bool; 3] = [
-        |request| request.writes(Object::Spans),
-        |request| request.writes(Object::LevelsManifest),
-        |request| request.reads(Object::LevelsManifest),
+        |request| request.writes(Object::Cells),
+        |request| request.writes(Object::RunsManifest),
+        |request| request.reads(Object::RunsManifest),
     ];
     for is_stuck in ways {
         stories(0..2, |world| async move {
@@ -330,7 +287,7 @@ fn appends_go_on_however_long_building_is_stuck() {
 fn a_backlog_of_archived_runs_drains_while_appends_go_on() {
     stories(0..2, |world| async move {
         let (tree, mut pens) = spread(&world, Settings { backlog_runs: 24, ..Settings::tiny() }, 2).await;
-        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Spans));
+        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::Cells));
         assert!(zigzag(&tree, &mut pens, 40).await > 35.0);
         let is_archiving = |key: &String| !world.inspect(key).contains("end: 0,");
         assert!(world.stored(Object::Manifest).iter().all(is_archiving));
@@ -354,13 +311,12 @@ fn a_backlog_of_archived_runs_drains_while_appends_go_on() {
     });
 }
 
-/// So little memory that a window becomes a hundred lists, whose jobs fill the manifest at every level.
 #[test]
 fn a_builder_with_little_memory_gets_through_a_large_backlog() {
     stories(0..2, |world| async move {
         let settings = Settings { stored_levels: [1, 2, 3, 5], block_nodes: 2, ..Settings::tiny() };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
-        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
+        let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::RunsManifest));
         let mut pen = Pen::open(&tree, "query-0").await;
         for _ in 0..3 {
             pen.write_alike(1500, None, b"").await;
@@ -375,6 +331,7 @@ fn a_builder_with_little_memory_gets_through_a_large_backlog() {
             assert!(world.now().as_secs() < 900, "the levels never catch up");
             wait(10.0).await;
         }
+        assert_served_by_levels(&tree, pen.leaf()).await;
         assert_intact(&tree).await;
     });
 }
@@ -397,11 +354,10 @@ fn thin_branches_do_not_each_copy_the_trunk_above_their_forks() {
         }
         fall_silent(&cluster).await;
 
-        let (spans, runs) = (stored_bytes(&world, Object::Spans), stored_bytes(&world, Object::Data));
-        assert!(spans > runs / 8 && spans < 2 * runs, "{spans} bytes of spans for {runs} of runs");
+        let (levels, runs) = (stored_bytes(&world, Object::Cells), stored_bytes(&world, Object::Data));
+        assert!(levels > runs / 8 && levels < 2 * runs, "{levels} bytes of levels for {runs} of runs");
         // Bytes depend on the encoding, so the nodes are counted too: the trunk is copied, and not for each branch.
-        let copied = |key: &String| world.inspect(key).lines().filter_map(copied_nodes).sum::<usize>();
-        let nodes: usize = world.stored(Object::Spans).iter().map(copied).sum();
+        let nodes = copied_nodes(&world);
         assert!((1500..2 * (1600 + 40 * 18)).contains(&nodes), "{nodes} nodes were copied");
         assert_intact(&tree).await;
     });
@@ -413,7 +369,7 @@ fn lineages_from_one_hot_snapshot_share_its_trunk() {
         let (tree, mut pens) = spread(&world, Settings::tiny(), 2).await;
         let snapshot = pens[0].write(1000).await;
         fall_silent(&tree.cluster).await;
-        let (trunk, mut leaves) = (stored_bytes(&world, Object::Spans), Vec::<NodeId>::new());
+        let (trunk, mut leaves) = (stored_bytes(&world, Object::Cells), Vec::<NodeId>::new());
 
         // Each batch holds a step of every lineage, and goes to the other partition.
         for _campaign in 0..3 {
@@ -431,8 +387,8 @@ fn lineages_from_one_hot_snapshot_share_its_trunk() {
         }
         fall_silent(&tree.cluster).await;
         // They have added as many nodes as the trunk has. A copy of it for each would be 30 times as much.
-        let added = stored_bytes(&world, Object::Spans) - trunk;
-        assert!(added > 0 && added < 3 * trunk, "{added} bytes of spans were added to {trunk}");
+        let added = stored_bytes(&world, Object::Cells) - trunk;
+        assert!(added > 0 && added < 3 * trunk, "{added} bytes were added to {trunk}");
         for leaf in leaves.into_iter().step_by(7) {
             assert_served_by_levels(&tree, leaf).await;
         }
@@ -454,11 +410,9 @@ fn a_path_that_stays_long_in_its_blocks_is_copied_once_and_its_branches_use_that
             pen.write_alike(200, None, &body()).await;
         }
         fall_silent(&cluster).await;
-        let copied = |key: &String| world.inspect(key).lines().filter_map(copied_nodes).sum::<usize>();
-        let trunk: usize = world.stored(Object::Spans).iter().map(copied).sum();
+        let trunk = copied_nodes(&world);
         assert!((5000..=6000).contains(&trunk), "{trunk} nodes were copied");
-        // A head and a body for each of 12 anchors and as many nodes of the highest level.
-        assert!(reads_of(&cold_path(&tree, pen.leaf()).await, Object::Spans) <= 64);
+        assert!(reads_of(&cold_path(&tree, pen.leaf()).await, Object::Cells) <= 64);
 
         let (tip, mut branch) = (pen.leaf(), Pen::open(&tree, "query-0").await);
         for fork in [1000, 2345, 4321] {
@@ -469,22 +423,18 @@ fn a_path_that_stays_long_in_its_blocks_is_copied_once_and_its_branches_use_that
             fall_silent(&cluster).await;
             assert_served_by_levels(&tree, branch.leaf()).await;
         }
-        // By its id, a branch's node may belong to an upper level, which then copies the trunk above it.
-        let is_to_branch =
-            |line: &&str| (branch.stream..=branch.leaf()).any(|id| line.contains(&format!(" to node {id}:")));
-        let files = world.stored(Object::Spans).into_iter().map(|key| world.inspect(&key));
-        let upper = files.filter(|file| !file.contains(" of level 3,")).collect::<String>();
-        let all: usize = world.stored(Object::Spans).iter().map(copied).sum();
-        let copied = all - upper.lines().filter(is_to_branch).filter_map(copied_nodes).sum::<usize>();
+        let copied = copied_nodes(&world);
         assert!(copied < trunk + 200, "{copied} nodes were copied");
         assert_intact(&tree).await;
     });
 }
 
-/// Of a line that describes a span, such as `depths 8..40 to node 7`.
-fn copied_nodes(line: &str) -> Option<usize> {
-    let (start, end) = line.strip_prefix("depths ")?.split(' ').next()?.split_once("..")?;
-    Some(end.parse::<usize>().ok()? - start.parse::<usize>().ok()?)
+/// In all runs and trunks.
+fn copied_nodes(world: &World) -> usize {
+    let nodes = |key: &String| {
+        world.inspect(key).split_once("sorted by cell, with ")?.1.split(' ').next()?.parse::<usize>().ok()
+    };
+    world.stored(Object::Cells).iter().filter_map(nodes).sum()
 }
 
 #[test]
@@ -506,9 +456,9 @@ fn large_events_cost_a_query_for_rare_kinds_no_reads() {
                 drop(tree.narrowed_path("query-0", pen.leaf(), &query, Format::Arrow).await.unwrap())
             };
             let requests = world.store.requests_during(ask).await;
-            reads.push(reads_of(&requests, Object::Spans) + reads_of(&requests, Object::Data));
+            reads.push(reads_of(&requests, Object::Cells) + reads_of(&requests, Object::Data));
         }
-        // A copy holds three of the large nodes, so a read for each would make 333.
+        // A page holds only a few of the large nodes, so a read for each would make hundreds.
         assert!(reads[1] < 100, "{reads:?} reads");
         assert_intact(&tree).await;
     });
@@ -523,9 +473,13 @@ fn huge_events_are_not_copied_and_the_rest_of_their_path_is() {
         pen.write_alike(1, None, &huge).await;
         pen.write(300).await;
         fall_silent(&cluster).await;
-        assert!(stored_bytes(&world, Object::Spans) < huge.len());
+        let uploads =
+            world.store.history.lock().clone().into_iter().filter(|write| write.writes(Object::Cells));
+        assert!(uploads.map(|write| write.uploaded_bytes).max().unwrap() < huge.len() as _);
+        assert!(stored_bytes(&world, Object::Cells) < huge.len());
+        assert_eq!(stored_nodes(&tree).len(), 600);
         let requests = cold_path(&tree, pen.leaf()).await;
-        assert!(reads_of(&requests, Object::Spans) > 0 && reads_of(&requests, Object::Data) < 100);
+        assert!(reads_of(&requests, Object::Cells) > 0 && reads_of(&requests, Object::Data) < 100);
         assert_intact(&tree).await;
     });
 }
@@ -556,7 +510,7 @@ fn a_path_is_copied_through_a_log_whose_merge_is_not_published() {
         cluster.restart("compact-0").await;
         held.sprung().await;
         wait(5.0).await;
-        assert!(!world.stored(Object::Spans).is_empty());
+        assert!(!world.stored(Object::Cells).is_empty());
 
         held.release();
         assert_intact(&tree).await;
@@ -566,7 +520,7 @@ fn a_path_is_copied_through_a_log_whose_merge_is_not_published() {
 #[test]
 fn a_dropped_tree_leaves_no_level_even_if_a_builder_was_at_work() {
     let moments: [fn(&Request) -> bool; 2] =
-        [|request| request.writes(Object::Spans), |request| request.writes(Object::LevelsManifest)];
+        [|request| request.writes(Object::Cells), |request| request.writes(Object::RunsManifest)];
     for is_moment in moments {
         stories(0..4, |world| async move {
             let (tree, mut pens) = spread(&world, Settings::tiny(), 2).await;
@@ -581,7 +535,7 @@ fn a_dropped_tree_leaves_no_level_even_if_a_builder_was_at_work() {
             tree.cluster.resume(&builder);
             wait(20.0).await;
             fall_silent(&tree.cluster).await;
-            for sort in [Object::Spans, Object::Rows, Object::LevelsManifest] {
+            for sort in [Object::Cells, Object::RunsManifest] {
                 assert_eq!(world.stored(sort), [""; 0]);
             }
         });
@@ -599,17 +553,17 @@ async fn costs_at_age(tree: &Tree, pen: &mut Pen, leaves: &mut Vec<NodeId>, path
         pen.tip = None;
         leaves.push(pen.write_alike(200, None, b"").await);
         wait(0.5).await;
-        manifest_bytes = manifest_bytes.max(stored_bytes(world, Object::LevelsManifest));
+        manifest_bytes = manifest_bytes.max(stored_bytes(world, Object::RunsManifest));
     }
     let requests =
-        world.store.history.lock().iter().filter(|request| request.key.as_ref().contains("/levels")).count();
+        world.store.history.lock().iter().filter(|request| request.key.as_ref().contains("/runs")).count();
     fall_silent(&tree.cluster).await;
     let mut reads = [0; 2];
     for (reads, leaves) in reads.iter_mut().zip([&leaves[paths - 8..], &leaves[..8]]) {
         for &leaf in leaves {
             let requests = cold_path(tree, leaf).await;
-            assert!(reads_of(&requests, Object::Spans) > 0);
-            *reads += reads_of(&requests, Object::Spans) + reads_of(&requests, Object::Rows);
+            assert!(reads_of(&requests, Object::Cells) > 0);
+            *reads += reads_of(&requests, Object::Cells);
         }
     }
     [manifest_bytes, requests / MEASURED, reads[0] / 8, reads[1] / 8]
@@ -679,7 +633,7 @@ fn take_away(world: &Arc<World>, key: String) -> impl FnOnce() {
 async fn unbuilt_trunk(world: &Arc<World>) -> (Arc<Tree>, Pen) {
     let (cluster, tree) =
         scene_with(world, [1, 1, 1], Settings { full_run_bytes: 1, ..Settings::tiny() }).await;
-    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
+    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::RunsManifest));
     let mut pen = Pen::open(&tree, "query-0").await;
     for _ in 0..3 {
         pen.write_alike(200, None, b"step").await;
@@ -691,13 +645,8 @@ async fn unbuilt_trunk(world: &Arc<World>) -> (Arc<Tree>, Pen) {
     (tree, pen)
 }
 
-/// Such levels leave out what is damaged until a repair, where spans put it off and try it again.
-fn has_cells(tree: &Tree) -> bool {
-    tree.cluster.settings.lock().level_design == LevelDesign::Cells
-}
-
 #[test]
-fn the_levels_go_on_without_any_one_file_and_gain_its_spans_when_it_comes_back() {
+fn the_levels_go_on_without_any_one_file_and_gain_its_nodes_when_it_comes_back() {
     stories(0..16, |world| async move {
         let (tree, pen) = unbuilt_trunk(&world).await;
         let is_runs = |key: &String| world.inspect(key).contains(" entries (");
@@ -709,14 +658,11 @@ fn the_levels_go_on_without_any_one_file_and_gain_its_spans_when_it_comes_back()
         let mut other = Pen::open(&tree, "query-0").await;
         other.write_alike(400, None, b"step").await;
         wait(10.0).await;
-        assert!(reads_of(&cold_path(&tree, other.leaf()).await, Object::Spans) > 0);
+        assert!(reads_of(&cold_path(&tree, other.leaf()).await, Object::Cells) > 0);
         // What is put off outlives the node that has put it off.
         tree.cluster.restart("compact-0").await;
         wait(5.0).await;
         put_back();
-        if has_cells(&tree) {
-            assert_found_and_repaired(&tree, "whose blocks were damaged").await;
-        }
         fall_silent(&tree.cluster).await;
         assert_eq!(lag(&tree).await, 0.0);
         assert_verified(&tree).await;
@@ -750,23 +696,18 @@ fn branches_of_a_trunk_that_is_unreadable_for_long_keep_the_levels_manifest_smal
         }
         branch.write_alike(600, None, b"step").await;
         wait(10.0).await;
-        let manifest = world.inspect(&world.stored(Object::LevelsManifest)[0]);
+        let manifest = world.inspect(&world.stored(Object::RunsManifest)[0]);
         assert!(manifest.matches("holder").count() < 40, "{manifest}");
-        match has_cells(&tree) {
-            true => assert!(manifest.matches("CellRun {").count() < 40, "{manifest}"),
-            false => assert!(lag(&tree).await > 100.0, "{manifest}"),
-        }
-        assert!(reads_of(&cold_path(&tree, branch.leaf()).await, Object::Spans) > 0);
+        assert!(manifest.matches("CellRun {").count() < 40, "{manifest}");
+        assert!(lag(&tree).await > 100.0, "{manifest}");
+        assert!(reads_of(&cold_path(&tree, branch.leaf()).await, Object::Cells) > 0);
         garbling.release();
-        if has_cells(&tree) {
-            assert_found_and_repaired(&tree, "whose blocks were damaged").await;
-        }
         assert_intact(&tree).await;
     });
 }
 
 #[test]
-fn tries_of_what_is_put_off_do_not_keep_new_nodes_from_their_spans() {
+fn tries_of_what_is_put_off_do_not_keep_new_nodes_from_their_runs() {
     story(|world| async move {
         let (tree, pen) = unbuilt_trunk(&world).await;
         let is_runs = |key: &String| world.inspect(key).contains(" entries (");
@@ -786,7 +727,7 @@ fn tries_of_what_is_put_off_do_not_keep_new_nodes_from_their_spans() {
             branch.tip = None;
             branch.write_alike(600, None, b"step").await;
             wait(8.0).await;
-            assert!(reads_of(&cold_path(&tree, branch.leaf()).await, Object::Spans) > 0);
+            assert!(reads_of(&cold_path(&tree, branch.leaf()).await, Object::Cells) > 0);
         }
     });
 }
@@ -794,7 +735,7 @@ fn tries_of_what_is_put_off_do_not_keep_new_nodes_from_their_spans() {
 /// The levels are begun on a tree that lacks all of its first 600 runs, and then a sound path is written.
 async fn beside_many_missing_runs(world: &Arc<World>) -> (Arc<Tree>, [NodeId; 2], Vec<impl FnOnce()>) {
     let (_, tree) = scene_with(world, [1, 1, 1], Settings { full_run_bytes: 1, ..Settings::tiny() }).await;
-    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
+    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::RunsManifest));
     let (mut old, mut new) = (Pen::open(&tree, "query-0").await, Pen::open(&tree, "query-0").await);
     for _ in 0..600 {
         old.write_alike(8, None, b"step").await;
@@ -817,16 +758,15 @@ async fn beside_many_missing_runs(world: &Arc<World>) -> (Arc<Tree>, [NodeId; 2]
 fn the_levels_go_on_however_much_is_put_off() {
     stories(0..1, |world| async move {
         let (tree, [_, sound], _) = beside_many_missing_runs(&world).await;
-        assert!(reads_of(&cold_path(&tree, sound).await, Object::Spans) > 0, "the sound path has no spans");
+        assert!(reads_of(&cold_path(&tree, sound).await, Object::Cells) > 0, "the sound path is in no run");
     });
 }
 
 #[test]
-fn levels_that_have_put_off_all_they_can_go_on_when_the_files_come_back() {
+fn levels_that_have_put_off_hundreds_of_files_take_them_in_when_they_come_back() {
     stories(0..1, |world| async move {
         let (tree, leaves, put_back) = beside_many_missing_runs(&world).await;
-        let manifest = world.inspect(&world.stored(Object::LevelsManifest)[0]);
-        assert!((32..38).contains(&manifest.matches("holder").count()), "{manifest}");
+        assert_eq!(manifest(&tree).left_out.0[0].len(), 1);
         put_back.into_iter().for_each(|put_back| put_back());
         assert_intact(&tree).await;
         for leaf in leaves {
@@ -836,21 +776,46 @@ fn levels_that_have_put_off_all_they_can_go_on_when_the_files_come_back() {
 }
 
 #[test]
-fn a_list_of_nodes_that_is_missing_for_a_while_leaves_no_hole_in_the_levels() {
+fn runs_that_are_missing_while_they_are_merged_leave_no_hole_in_the_levels() {
     story(|world| async move {
         let (tree, pen) = unbuilt_trunk(&world).await;
-        let is_read = |request: &Request| request.is_from("compact-0") && request.reads(Object::Rows);
-        let reads = world.store.trap_all(Mishap::SlowRequest, is_read);
+        let reads = hold(&world, "compact-0", |request| request.reads(Object::Cells));
+        let runs = RunSettings { window_bytes: 1024, ..Settings::tiny().runs };
+        tree.cluster.settings.lock().runs = runs;
         tree.cluster.restart("compact-0").await;
-        reads.sprung().await;
-        let list =
-            world.stored(Object::Rows).into_iter().find(|key| world.inspect(key).contains("wait for spans"));
-        let put_back = take_away(&world, list.expect("a list waits"));
+        let mut pen = pen;
+        while world.stored(Object::RunsManifest).is_empty() || manifest(&tree).merges.is_empty() {
+            pen.write_slowly(1).await;
+        }
+        let files = manifest(&tree).files().map(|file| key_of(&tree, file.number)).collect::<Vec<_>>();
+        let put_back = Vec::from_iter(files.into_iter().map(|key| take_away(&world, key)));
         reads.release();
         wait(10.0).await;
-        put_back();
+        put_back.into_iter().for_each(|put_back| put_back());
         assert_intact(&tree).await;
+        assert_sorted(&tree, pen.leaf());
         assert_served_by_levels(&tree, pen.leaf()).await;
+    });
+}
+
+#[test]
+fn rows_whose_blocks_were_unreadable_are_made_once_those_are_back() {
+    story(|world| async move {
+        let (tree, mut pen) = unbuilt_trunk(&world).await;
+        let is_runs = |key: &String| world.inspect(key).contains(" entries (");
+        let old = BTreeSet::from_iter(world.stored(Object::Data).into_iter().filter(is_runs));
+        let garbling = world.store.trap_all(Mishap::CorruptRead, move |request| {
+            let is_in_a_block = request.range.as_ref().is_some_and(|range| range.start > 0);
+            request.is_from("compact-0") && is_in_a_block && old.contains(request.key.as_ref())
+        });
+        tree.cluster.restart("compact-0").await;
+        pen.write_slowly(100).await;
+        // No later row makes those of this path on its way.
+        pen.tip = None;
+        pen.write_slowly(100).await;
+        assert!(!manifest(&tree).put_off.tops.is_empty());
+        garbling.release();
+        assert_intact(&tree).await;
     });
 }
 
@@ -865,11 +830,18 @@ fn verify_ends_although_the_levels_have_taken_slots_that_a_restore_has_lost() {
         fall_silent(&cluster).await;
         cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
 
-        let key = world.stored(Object::LevelsManifest).remove(0);
+        let key = world.stored(Object::RunsManifest).remove(0);
         let (_, later) = world.store.bucket.lock().get(&key).unwrap();
         copy.damage(&key, |bytes| *bytes = later.to_vec());
         *world.store.bucket.lock() = copy;
         let found = cluster.verify("main").await.unwrap();
-        assert_eq!((found.nodes, found.problems, found.level_problems), (2, vec![], vec![]));
+        assert_eq!((found.nodes, found.problems), (2, vec![]));
+        // The later manifest names a run that the copy lacks.
+        let lost = key_of(&tree, manifest(&tree).runs[1].id());
+        assert!(
+            matches!(&found.level_problems[..], [only] if only.contains(&lost)),
+            "{:?}",
+            found.level_problems
+        );
     });
 }

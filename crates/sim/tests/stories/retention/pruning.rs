@@ -457,9 +457,7 @@ fn damaged_levels_in_the_copy_do_not_hold_the_switch_up() {
         let damage = async {
             copied.sprung().await;
             let staged = world.stored(Object::Manifest).into_iter().find(|key| !old.contains(key)).unwrap();
-            let has_cells = tree.cluster.settings.lock().level_design == rootline_engine::LevelDesign::Cells;
-            let folder = if has_cells { "/runs/" } else { "/levels/" };
-            let (key, levels) = [(); 2].map(|()| staged.replace("/0/", folder)).into();
+            let (key, levels) = [(); 2].map(|()| staged.replace("/0/", "/runs/")).into();
             let begun = world.store.trap_next(Mishap::SlowReply, move |request| {
                 request.is_write() && request.key.as_ref() == key
             });

@@ -1,10 +1,10 @@
-//! What the lowest level reads and writes where lineages are slow, interleaved, or far ahead of it.
+//! What windows read and write where lineages are slow, interleaved, or far ahead of them.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use itertools::Itertools;
-use rootline_engine::Settings;
+use rootline_engine::{RunSettings, Settings};
 use rootline_protocol::{Event, NodeId, Payloads};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
@@ -13,7 +13,7 @@ use rootline_sim::world::{Mishap, Request, World};
 
 use crate::kit::*;
 
-/// Blocks that hold a whole batch and are never joined, and stretches of three trails.
+/// Blocks that hold a whole batch and are never joined.
 pub fn settings() -> Settings {
     Settings {
         block_nodes: 32,
@@ -22,9 +22,8 @@ pub fn settings() -> Settings {
         file_bytes: 1 << 20,
         log_bytes: 1 << 20,
         merge_fan_in: 64,
-        anchor_spacing: 44,
         stored_levels: [8, 10, 14, 17],
-        largest_span_bytes: 1 << 20,
+        runs: RunSettings { has_tiny_cells: false, window_bytes: 64 << 20, ..Settings::tiny().runs },
         ..Settings::tiny()
     }
 }
@@ -40,7 +39,7 @@ async fn interleave(tree: &Tree, pens: &mut [Pen], bytes: usize) -> [Option<Node
             let (mut payload, dice) = (Payloads::default(), tree.dice());
             let body = (0..bytes / 16).flat_map(|_| dice.roll(0..u128::MAX).to_le_bytes()).collect_vec();
             payload.push(None, [Event { kind: "log", time: None, body: &body }]);
-            // They begin one after another, so that every block has anchors.
+            // They begin one after another.
             let parent = tips[lineage].filter(|_| batch > lineage);
             tips[lineage] = Some(tree.model.lock().add(pen.stream, parent, payload));
         }
@@ -54,7 +53,7 @@ async fn interleave(tree: &Tree, pens: &mut [Pen], bytes: usize) -> [Option<Node
 /// Writes 16 lineages of 400 nodes while nothing is built. Returns the requests by which the levels then catch up.
 async fn catch_up(world: &Arc<World>, event_bytes: usize) -> Vec<Request> {
     let (cluster, tree) = scene_with(world, [1, 1, 1], settings()).await;
-    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
+    let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::RunsManifest));
     let mut pens = Vec::new();
     for _ in 0..5 {
         pens.push(Pen::open(&tree, "query-0").await);
@@ -72,21 +71,22 @@ async fn catch_up(world: &Arc<World>, event_bytes: usize) -> Vec<Request> {
     let mut requests = world.store.requests_during(build).await;
     requests.retain(|request| request.is_from("compact-0"));
     for tip in tips.into_iter().flatten().step_by(5) {
-        assert!(reads_of(&cold_path(&tree, tip).await, Object::Spans) > 0);
+        assert!(reads_of(&cold_path(&tree, tip).await, Object::Cells) > 0);
     }
     assert_intact(&tree).await;
     requests
 }
 
 #[test]
-fn the_stretches_of_a_path_that_one_job_takes_share_a_copy() {
+fn the_nodes_of_a_lineage_that_one_job_takes_lie_together() {
     stories(0..2, |world| async move {
         catch_up(&world, 16).await;
-        let files = world.stored(Object::Spans).iter().map(|key| world.inspect(key)).collect_vec();
-        let lowest = files.iter().filter(|file| file.contains("spans of level 8,"));
-        let copies = lowest.flat_map(|file| file.lines()).filter(|line| line.starts_with("depths ")).count();
-        // Each lineage has 8 stretches.
-        assert!((16..32).contains(&copies), "{copies} copies");
+        let files = world.stored(Object::Cells).iter().map(|key| world.inspect(key)).collect_vec();
+        let chains = |line: &str| line.strip_suffix(" chains")?.rsplit(' ').next()?.parse::<usize>().ok();
+        let pages = files.iter().flat_map(|file| file.lines());
+        let long = pages.filter(|line| !line.contains(": 2 nodes")).filter_map(chains).sum::<usize>();
+        // Each lineage is in 200 blocks.
+        assert!((16..32).contains(&long), "{long} chains in {files:#?}");
     });
 }
 
@@ -101,15 +101,14 @@ fn rereads(requests: &[Request]) -> Vec<usize> {
 }
 
 #[test]
-fn a_job_reads_the_heads_of_shared_blocks_for_their_marks_and_once_more() {
+fn a_window_reads_shared_blocks_once() {
     stories(0..2, |world| async move {
-        assert_eq!(rereads(&catch_up(&world, 16).await).into_iter().max(), Some(2));
+        assert_eq!(rereads(&catch_up(&world, 16).await).into_iter().max(), Some(1));
     });
 }
 
-/// A window is as large as the job's memory, so its payloads fit only if they compress better than in their blocks.
 #[test]
-fn buckets_that_do_not_fit_are_gathered_again() {
+fn a_backlog_that_outgrows_the_memory_is_sorted_in_parts() {
     stories(0..1, |world| async move {
         catch_up(&world, 8192).await;
     });
