@@ -81,7 +81,9 @@ fn report(tree: &str, found: &Verification, levels_only: bool) -> String {
     let verdict = if is_sound { "sound" } else { "DAMAGED" };
     report
         + &match levels_only {
-            true => format!("the levels of {tree} are {verdict}: {spans} spans in {files} files\n"),
-            false => format!("{tree} is {verdict}: {nodes} nodes in {files} files, {spans} spans\n"),
+            true => format!("the levels of {tree} are {verdict}: {spans} pages in {files} files\n"),
+            false => {
+                format!("{tree} is {verdict}: {nodes} nodes in {files} files, {spans} pages of levels\n")
+            }
         }
 }

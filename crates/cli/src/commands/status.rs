@@ -116,7 +116,7 @@ fn print_partitions(tree: &TreeStatus) -> Result<()> {
             or_dash(builders.as_ref()),
         ]
     };
-    print_headed(["level", "spans", "files", "size", "builders"], tree.levels.iter().map(row))?;
+    print_headed(["level", "runs or rows", "files", "size", "builders"], tree.levels.iter().map(row))?;
     print("")?;
     print_headed(["pack lag"], [[seconds(tree.pack_lag_s)]])
 }

@@ -32,6 +32,8 @@ pub struct Rules {
     pub long_chain: usize,
     /// A chain of so many nodes is stored as a copy, by the first job that sees it so long.
     pub copied_chain: usize,
+    /// Whether a copy has each common kind once more, for the queries that want only that.
+    pub repeats_kinds: bool,
     /// A page of routes ends after so many bytes, before it is compressed.
     pub route_page_bytes: usize,
     /// A climb reads all of a cell's routes in a file at once, if they have at most so many bytes.
@@ -43,6 +45,8 @@ pub struct Rules {
     pub giant_nodes: usize,
     /// ...and to about so many of its newest.
     pub giant_tips: usize,
+    /// It keeps no further node once it has so many bytes.
+    pub giant_bytes: usize,
     /// A merge reads about so many bytes at a time.
     pub step_bytes: usize,
 }
@@ -63,11 +67,13 @@ impl Rules {
             shared_page_nodes: 512,
             long_chain: 192,
             copied_chain: 2048,
+            repeats_kinds: true,
             route_page_bytes: 32 << 10,
             whole_routes_bytes: 512 << 10,
             dead_end_blocks: 8,
             giant_nodes: 3_000_000,
             giant_tips: 4096,
+            giant_bytes: 1 << 30,
             step_bytes: 8 << 20,
         }
     }

@@ -18,6 +18,11 @@ pub fn rules(tree: &Tree) -> Rules {
     rules_for(&tree.storage.settings, tree.levels())
 }
 
+/// A pruned tree is nearly all trunks, and is kept for long. So its copies repeat nothing.
+pub fn rules_of_jobs(tree: &Tree) -> Rules {
+    Rules { repeats_kinds: !tree.is_pruned_copy(), ..rules(tree) }
+}
+
 pub fn rules_for(settings: &Settings, levels: Levels) -> Rules {
     let usual = Rules { top_level: settings.stored_levels[2], ..Rules::new(levels) };
     if !settings.runs.has_tiny_cells {

@@ -15,7 +15,7 @@ use itertools::Itertools;
 
 use super::forest::{Forest, Piece, Runs};
 use super::sweep::{Giant, Sweep};
-use super::writer::{FileWriter, Holder};
+use super::writer::{Decoded, FileWriter, Holder};
 use crate::Rules;
 use crate::format::{Address, File, Page, PageFence, Written};
 use crate::label::Cell;
@@ -23,6 +23,8 @@ use crate::stored::span::Form;
 
 /// Of the file, that is set aside at the start.
 const MOST_ROOM: usize = 512 << 20;
+/// It keeps pages decoded up to so many times their stored bytes.
+const DECODED_GROWTH: usize = 6;
 
 pub struct Plan<'a> {
     /// Each run's files, in the order of their cells. The oldest run is first.
@@ -125,7 +127,7 @@ impl Merge {
                     let (Input { run, address, .. }, page) = page?;
                     let source = (run, run < self.runs.merged);
                     self.sweep
-                        .take(&page, giant, source, &mut self.forest, self.rules.giant_nodes / 2)
+                        .take(&page, giant, source, &mut self.forest, &self.rules)
                         .ok_or(Damaged(address))?;
                 }
                 if is_last {
@@ -162,6 +164,8 @@ impl Merge {
         }
         items.sort_unstable();
         let holders = held.iter().map(|(_, page)| Holder::Page(page)).collect_vec();
+        let stored: usize = held.iter().map(|(input, _)| input.address.extent.len as usize).sum();
+        writer.decoded = Decoded::new(held.len(), (DECODED_GROWTH * stored).max(rules.step_bytes / 8));
         for items in items.chunk_by(|a, b| a.0 == b.0) {
             for &(_, holder, at) in items {
                 let (Input { run, .. }, Page { outline, .. }) = &held[holder as usize];
@@ -183,6 +187,7 @@ impl Merge {
             write(items[0].0, forest, &holders, writer, *runs, rules)
                 .map_err(|holder| Damaged(held[holder as usize].0.address))?;
         }
+        writer.decoded = Decoded::default();
         Ok(())
     }
 }

@@ -11,6 +11,7 @@ use rootline_protocol::{NodeId, Payloads};
 use rustc_hash::FxHashSet;
 
 use super::forest::{Forest, Piece};
+use crate::Rules;
 use crate::base::id::mix;
 use crate::format::Page;
 use crate::label::Cell;
@@ -32,16 +33,20 @@ pub struct Sweep {
 }
 
 impl Sweep {
-    /// Once the forest has `most_nodes`, it only finishes the paths that it has begun. `None` if the page is malformed.
+    /// Once the forest has half of a giant, it only finishes the paths that it has begun. `None` if the page is malformed.
     pub fn take(
         &mut self,
         page: &Page,
         Giant { cell, newest_run, stride }: Giant,
         (run, is_merged): (u16, bool),
         forest: &mut Forest,
-        most_nodes: usize,
+        rules: &Rules,
     ) -> Option<()> {
-        let (outline, has_room) = (&page.outline, forest.ids.len() + forest.pins.len() < most_nodes);
+        let (outline, has_room) =
+            (&page.outline, forest.ids.len() + forest.pins.len() < rules.giant_nodes / 2);
+        if self.payloads.byte_len() > rules.giant_bytes {
+            return Some(());
+        }
         for &(_, id) in outline.pins.iter().filter(|pin| has_room && pin.0 == cell) {
             self.wanted.insert(id);
             forest.pins.push(id);

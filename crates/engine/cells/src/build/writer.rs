@@ -43,6 +43,31 @@ pub struct FileWriter {
     payloads: Payloads,
     /// For each place in the order of the cell.
     page_of: Vec<u32>,
+    pub decoded: Decoded,
+}
+
+/// The payloads of some pages, by their holders' numbers. Events may compress a thousandfold, so it never keeps them all.
+#[derive(Default)]
+pub struct Decoded {
+    pages: Vec<Option<Payloads>>,
+    bytes: usize,
+    most_bytes: usize,
+}
+
+impl Decoded {
+    pub fn new(holders: usize, most_bytes: usize) -> Self {
+        Decoded { pages: vec![None; holders], bytes: 0, most_bytes }
+    }
+
+    fn get(&mut self, holder: usize, page: &Page) -> Option<&Payloads> {
+        if self.pages[holder].is_none() {
+            if self.bytes > self.most_bytes {
+                *self = Decoded::new(self.pages.len(), self.most_bytes);
+            }
+            self.bytes += self.pages[holder].insert(page.payloads_anew()?).byte_len();
+        }
+        self.pages[holder].as_ref()
+    }
 }
 
 /// A file with one chain, whose first node has this parent.
@@ -60,10 +85,14 @@ pub fn write_chain(parent: Option<Link>, ids: &[NodeId], payloads: &Payloads, ru
 impl FileWriter {
     /// It has room for so many `bytes`.
     pub fn new(rules: Rules, copies: Form, bytes: usize) -> Self {
-        let (index, routes, tops, outline, payloads, page_of) = Default::default();
+        let (index, routes, tops, outline, payloads, page_of, decoded) = Default::default();
         FileWriter {
             rules,
-            copies,
+            copies: if copies == Form::ColumnsAndKinds && !rules.repeats_kinds {
+                Form::Columns
+            } else {
+                copies
+            },
             bytes: Vec::with_capacity(bytes),
             index,
             routes,
@@ -71,6 +100,7 @@ impl FileWriter {
             outline,
             payloads,
             page_of,
+            decoded,
         }
     }
 
@@ -151,7 +181,7 @@ impl FileWriter {
             }
             let payloads = match holder {
                 Holder::Decoded(payloads) => payloads,
-                Holder::Page(page) => page.payloads().ok_or(piece.holder)?,
+                Holder::Page(page) => self.decoded.get(piece.holder as usize, page).ok_or(piece.holder)?,
             };
             self.payloads.push_payload(payloads.get((piece.position + order[at] - first) as usize));
             self.push_id(cell, chain, forest, at);

@@ -228,8 +228,12 @@ impl Page {
 
     /// Every node's key and events, unless only a copy's outline was read. They are decoded once.
     pub fn payloads(&self) -> Option<&Payloads> {
-        let decode = || self.decode_payloads().filter(|payloads| payloads.len() == self.outline.ids.len());
-        self.payloads.get_or_init(decode).as_ref()
+        self.payloads.get_or_init(|| self.payloads_anew()).as_ref()
+    }
+
+    /// The same, which the page does not keep.
+    pub(crate) fn payloads_anew(&self) -> Option<Payloads> {
+        self.decode_payloads().filter(|payloads| payloads.len() == self.outline.ids.len())
     }
 
     fn decode_payloads(&self) -> Option<Payloads> {

@@ -12,11 +12,12 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::{Cut, Tree};
 use crate::cluster::Roster;
-use crate::format::cell_runs::{self, CellRun, RunsManifest};
+use crate::format::cell_runs::{self, CellFile, RunsManifest};
 use crate::format::file::SlotKind;
 use crate::format::jobs::Claim;
 use crate::format::levels::{Level, LevelsManifest, Work};
 use crate::format::life::{Appends, KeptKinds, Sizes, Step};
+use crate::format::roster::Member;
 use crate::format::tally::Tally;
 use crate::levels;
 use crate::lsm::View;
@@ -112,13 +113,17 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
             builders: claims.filter_map(holder).map(|member| member.url.clone()).collect(),
         }
     };
-    let packer = levels.jobs.claims.iter().find_map(holder).or(tree.keeper(roster, Role::Compact, 0));
     let pack_lag_s = lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?);
+    // That has read it anew.
+    let runs = tree.runs_manifest.known();
+    let packer =
+        levels.jobs.claims.iter().find_map(holder).or_else(|| builders(&runs, roster, |_| true).next());
+    let packer = packer.or(tree.keeper(roster, Role::Compact, 0));
     Ok(TreeStatus {
         partitions,
         recoveries: views.iter().filter_map(|view| view.last_recovery()).collect(),
         levels: match tree.has_cells() {
-            true => tiers(&tree.runs_manifest.known(), roster),
+            true => tiers(&runs, tree.storage.settings.stored_levels[2], roster),
             false => levels.levels.iter().enumerate().map(level_status).collect(),
         },
         packer: packer.map(|member| member.url.clone()),
@@ -126,29 +131,50 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
     })
 }
 
-/// Each tier of runs shows as a level, and its runs as spans.
-fn tiers(manifest: &RunsManifest, roster: &Roster) -> Vec<LevelStatus> {
+fn builders<'a>(
+    manifest: &RunsManifest,
+    roster: &'a Roster,
+    does: impl Fn(&cell_runs::Work) -> bool,
+) -> impl Iterator<Item = &'a Member> {
+    let claims = manifest.jobs.claims.iter().filter(move |claim| does(&claim.work));
+    claims.filter_map(|claim| roster.serving().iter().find(|member| member.id == claim.holder))
+}
+
+/// Each tier of runs shows as a level, and then the spine as the skiptree's level of its tops.
+fn tiers(manifest: &RunsManifest, top_level: u32, roster: &Roster) -> Vec<LevelStatus> {
+    let tier_above = |inputs: &[u64]| inputs.iter().filter_map(|&id| Some(manifest.run(id)?.tier + 1)).max();
     let tier_made_by = |work: &cell_runs::Work| match work {
         cell_runs::Work::Window(_) => Some(0),
-        cell_runs::Work::Merge { inputs, .. } => {
-            inputs.iter().filter_map(|&id| Some(manifest.run(id)?.tier + 1)).max()
-        }
+        cell_runs::Work::Merge { inputs, .. } => tier_above(inputs),
         _ => None,
     };
-    let status = |tier: u8| {
+    let urls = |tier| {
+        builders(manifest, roster, |work| tier_made_by(work) == tier)
+            .map(|member| member.url.clone())
+            .collect()
+    };
+    let of_tier = |tier: u8| {
         let runs = manifest.runs.iter().filter(|run| run.tier == tier);
-        let claims = manifest.jobs.claims.iter().filter(|claim| tier_made_by(&claim.work) == Some(tier));
-        let holders =
-            claims.filter_map(|claim| roster.serving().iter().find(|member| member.id == claim.holder));
+        let merges = manifest.merges.iter().filter(|merge| tier_above(&merge.inputs) == Some(tier));
+        let files = runs.clone().flat_map(|run| &run.files).chain(merges.flat_map(|merge| &merge.output));
         LevelStatus {
             level: tier.into(),
-            spans: runs.clone().count() as u64,
-            files: runs.clone().map(|run| run.files.len() as u64).sum(),
-            bytes: runs.map(CellRun::bytes).sum(),
-            builders: holders.map(|member| member.url.clone()).collect(),
+            spans: runs.count() as u64,
+            files: files.clone().count() as u64,
+            bytes: files.map(CellFile::bytes).sum(),
+            builders: urls(Some(tier)),
         }
     };
-    BTreeSet::from_iter(manifest.runs.iter().map(|run| run.tier)).into_iter().map(status).collect()
+    let spine = LevelStatus {
+        level: top_level,
+        spans: manifest.spine.rows(),
+        files: manifest.spine.file_count() + manifest.trunks.files,
+        bytes: manifest.spine.bytes() + manifest.trunks.bytes,
+        builders: urls(None),
+    };
+    let begun = manifest.merges.iter().filter_map(|merge| tier_above(&merge.inputs));
+    let tiers = BTreeSet::from_iter(manifest.runs.iter().map(|run| run.tier).chain(begun).chain([0]));
+    tiers.into_iter().map(of_tier).chain([spine]).collect()
 }
 
 async fn prove_with_levels(tree: &Tree, trace: &Trace) -> Result<(Vec<Arc<View>>, Arc<LevelsManifest>)> {

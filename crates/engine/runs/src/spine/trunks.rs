@@ -49,7 +49,7 @@ pub async fn rows_with_trunks(
     tops: &[Link],
     writer: &Writer,
 ) -> Result<(Made, Vec<u64>)> {
-    let rules = &labels::rules(tree);
+    let rules = &labels::rules_of_jobs(tree);
     let mut drafts = BTreeMap::new();
     let Made { rows, put_off } = rows_for(tree, manifest, tops).await?;
     for row in rows {

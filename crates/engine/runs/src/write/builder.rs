@@ -11,6 +11,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
 use tokio::time::Instant;
 
+use super::progress::needs_no_runs;
 use super::root::{Output, Rows, RunJobs};
 use super::schedule::{Schedule, free_slots};
 use super::{behind_since_ms, merge, most_job_bytes, repair, retry, window};
@@ -126,6 +127,9 @@ impl Builder {
         let trace = &Trace::default();
         let (views, manifest) = tokio::try_join!(tree.manifests(), tree.runs_manifest.reload(trace))?;
         let runs = async |view: &Arc<View>| {
+            if needs_no_runs(tree, &manifest, &views) {
+                return Ok((false, Vec::new()));
+            }
             let first_free = free_slots(&manifest, view.key.number.into()).start;
             let most = if first_free < view.manifest.archive.end { FIRST_RUNS } else { usize::MAX };
             let runs = tree.partition(view.key.number).runs_from(first_free, most, trace).await?;

@@ -23,7 +23,7 @@ use crate::cells::label::Cell;
 use crate::format::cell_runs::{CellFile, CellRun, RunsManifest};
 use crate::format::names::{FileKey, Folder};
 use crate::format::span::Form;
-use crate::labels::rules;
+use crate::labels::rules_of_jobs;
 use crate::lsm::table::Writer;
 use crate::spine;
 use crate::store::{BULK_GAP_BYTES, Fetched, neighbours};
@@ -91,9 +91,13 @@ async fn plan(
         (nodes + u64::from(page.nodes), bytes + u64::from(page.whole().len))
     });
     // A cell is held whole unless it is giant, and nodes may be large.
-    let (usual, most_bytes) = (rules(tree), most_job_bytes(memory));
+    let (usual, most_bytes) = (rules_of_jobs(tree), most_job_bytes(memory));
     let fitting_nodes = (most_bytes / GROWTH * nodes / bytes.max(1)).max(usual.giant_tips as u64);
-    let rules = Rules { giant_nodes: usual.giant_nodes.min(fitting_nodes as usize), ..usual };
+    let rules = Rules {
+        giant_nodes: usual.giant_nodes.min(fitting_nodes as usize),
+        giant_bytes: most_bytes as usize / 2,
+        ..usual
+    };
     let new = |indexes: &[Indexes]| {
         let runs = indexes
             .iter()

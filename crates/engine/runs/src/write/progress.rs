@@ -10,6 +10,7 @@ use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::manifest::Run;
+use crate::labels;
 use crate::lsm::View;
 
 /// When the oldest append was written that no window has sorted. If there is none but other work is left, when the newest was.
@@ -19,6 +20,9 @@ pub async fn behind_since_ms(
     views: &[Arc<View>],
     trace: &Trace,
 ) -> Result<Option<u64>> {
+    if needs_no_runs(tree, manifest, views) {
+        return Ok(views.iter().filter_map(|view| view.unmerged_since_ms()).min());
+    }
     let mut sorted = manifest.taken.clone();
     sorted.remove(&manifest.left_out);
     let oldest = async |view: &Arc<View>| {
@@ -30,6 +34,12 @@ pub async fn behind_since_ms(
     let newest = views.iter().map(|view| view.manifest.floor_ms()).max();
     let is_done = manifest.merges.is_empty() && manifest.tops.is_empty() && manifest.put_off.tops.is_empty();
     Ok(oldest.or(newest.filter(|_| !is_done)))
+}
+
+/// A tree gets its first window once it could have one long chain. Until then its blocks serve as well, at no cost.
+pub fn needs_no_runs(tree: &Tree, manifest: &RunsManifest, views: &[Arc<View>]) -> bool {
+    let nodes = views.iter().map(|view| view.manifest.tally.nodes()).sum::<u64>();
+    manifest.taken.0.is_empty() && nodes < labels::rules(tree).long_chain as u64
 }
 
 /// About when a slot was written. A run may have been merged from some that are taken and some that are not.

@@ -18,7 +18,7 @@ use rootline_macros::boxed;
 use rootline_protocol::Result;
 
 use super::root::forget_run;
-use super::window::{MOST_TOPS, read_again};
+use super::window::read_again;
 use super::{most_job_bytes, repair};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Budget, Settings, Trace};
@@ -37,6 +37,8 @@ const TRIES_IN_PATIENCE: u32 = 5;
 const MOST_RUNS: usize = 16;
 /// Queries report the others again.
 const MOST_FILES: usize = 16;
+/// They take about 50 KB of the manifest. Any others get their rows from the next merge, or from a repair.
+const MOST_TOPS: usize = 4096;
 
 #[derive(Default)]
 pub struct Tried {

@@ -259,7 +259,7 @@ impl Portion {
     }
 
     async fn sort(self, tree: &Tree) -> Outcome<Window> {
-        let (bodies, rules, bytes) = (self.bodies().await?, labels::rules(tree), self.memory_bytes());
+        let (bodies, rules, bytes) = (self.bodies().await?, labels::rules_of_jobs(tree), self.memory_bytes());
         let sort = move || {
             let (mut window, mut bodies, asked_for) =
                 (Window::new(rules), bodies.iter(), self.kinds_asked_for());

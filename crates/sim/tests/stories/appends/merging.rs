@@ -228,9 +228,7 @@ fn the_levels_keep_up_although_each_job_outlasts_a_window() {
     });
 }
 
-/// A known issue: one builder takes every small window.
 #[test]
-#[should_panic(expected = "too few builders")]
 fn all_compact_nodes_build_the_levels_of_one_partition() {
     stories(0..2, |world| async move {
         let (_, tree, mut pen) = busy_scene(&world, [1, 1, 3]).await;

@@ -122,6 +122,7 @@ fn a_truncated_or_missing_file_is_named_and_gives_corrupt() {
         world.store.bucket.lock().delete(&key);
         tree.cluster.restart_all().await;
         check().await;
+        lose_levels(&tree).await;
         assert_corrupt(tree.path("query-0", pen.leaf()).await, &key);
     });
 }
@@ -271,7 +272,12 @@ fn a_false_link_under_a_good_checksum_gives_corrupt_and_no_path() {
         let (_, tree) = scene(&world, [1, 1, 1]).await;
         let [_, leaf] = three_streams(&tree).await.map(|pen| pen.leaf());
         let (key, head) = head_of(&tree, leaf).await;
-        let check = async || assert_eq!(tree.path("query-0", leaf).await.unwrap_err().code, Code::Corrupt);
+        let check = async || {
+            // The levels may give the true path.
+            assert!(tree.path("query-0", leaf).await.err().is_none_or(|error| error.code == Code::Corrupt));
+            lose_levels(&tree).await;
+            assert_eq!(tree.path("query-0", leaf).await.unwrap_err().code, Code::Corrupt);
+        };
         while_damaged(&tree, &key, |bytes| forge_links(&mut bytes[head.clone()]), check).await;
     });
 }

@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rootline_engine::Settings;
+use rootline_engine::{RunSettings, Settings};
 use rootline_protocol::{Keep, NodeId, Result};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_no_garbage, assert_verified, fall_silent, inputs, read_back};
@@ -263,11 +263,33 @@ pub async fn built_trunk(world: &Arc<World>, settings: Settings) -> (Arc<Tree>, 
     (tree, pen)
 }
 
-/// A cold path reads spans, and blocks only below its marked anchor: a head, a body and an index for each of 17.
+/// A cold path reads the levels, and only a few blocks: at most a head, a body and an index for each of 21.
 pub async fn assert_served_by_levels(tree: &Tree, leaf: NodeId) {
     let requests = cold_path(tree, leaf).await;
-    let (spans, blocks) = (reads_of(&requests, Object::Spans), reads_of(&requests, Object::Data));
-    assert!(spans > 0 && blocks <= 64, "{spans} reads of spans and {blocks} of runs");
+    let (levels, blocks) = (reads_of(&requests, Object::Cells), reads_of(&requests, Object::Data));
+    assert!(levels > 0 && blocks <= 64, "{levels} reads of levels and {blocks} of blocks");
+}
+
+/// Paths must then come from blocks, until `compact-0` is restarted.
+pub async fn lose_levels(tree: &Tree) {
+    tree.cluster.kill("compact-0");
+    wait(1.0).await;
+    tree.world().stored(Object::RunsManifest).iter().for_each(|key| tree.world().lose(key));
+    tree.cluster.restart("query-0").await;
+}
+
+/// A path is one cell, whose pages and copies have the sizes of production. A window takes all that waits.
+pub fn with_long_copies(settings: Settings) -> Settings {
+    let runs = RunSettings { has_tiny_cells: false, window_bytes: 64 << 20, ..settings.runs };
+    Settings { runs, stored_levels: [6, 8, 24, 27], ..settings }
+}
+
+/// In all runs and trunks.
+pub fn copied_nodes(world: &World) -> usize {
+    let nodes = |key: &String| {
+        world.inspect(key).split_once("sorted by cell, with ")?.1.split(' ').next()?.parse::<usize>().ok()
+    };
+    world.stored(Object::Cells).iter().filter_map(nodes).sum()
 }
 
 pub fn keep(kind: &str) -> Keep {

@@ -250,7 +250,7 @@ fn many_light_trees_make_no_more_windows_than_a_few() {
         let mut pens = Vec::new();
         for number in 0..20 {
             pens.push(
-                Pen::start(&Tree::create(&cluster, format!("light-{number}").leak(), 1).await, 1).await,
+                Pen::start(&Tree::create(&cluster, format!("light-{number}").leak(), 1).await, 200).await,
             );
         }
         let write = async {
@@ -264,6 +264,39 @@ fn many_light_trees_make_no_more_windows_than_a_few() {
         wait(30.0).await;
         fall_silent(&cluster).await;
         pens.iter().for_each(|pen| assert_sorted(&pen.tree, pen.leaf()));
+    });
+}
+
+#[test]
+fn a_tree_gets_no_window_until_it_has_a_few_nodes_and_then_misses_none() {
+    story(|world| async move {
+        let (cluster, tree) = scene(&world, [1, 1, 1]).await;
+        let mut pen = Pen::start(&tree, 7).await;
+        fall_silent(&cluster).await;
+        assert_eq!((world.stored(Object::Cells), lag(&tree).await), (vec![], 0.0));
+        pen.write(1).await;
+        fall_silent(&cluster).await;
+        assert_sorted(&tree, pen.leaf());
+    });
+}
+
+#[test]
+fn the_status_of_a_tree_shows_every_file_of_its_levels_and_who_builds_them() {
+    stories(0..2, |world| async move {
+        let (tree, mut pens) = spread(&world, Settings::tiny(), [1, 1, 1]).await;
+        zigzag(&tree, &mut pens, 60).await;
+        fall_silent(&tree.cluster).await;
+        let status =
+            async || tree.cluster.call("query-0", |node| async move { node.tree_status("main").await }).await;
+        let (levels, stored) = (status().await.unwrap().levels, world.stored(Object::Cells));
+        assert_eq!(levels.iter().map(|level| level.files).sum::<u64>(), stored.len() as u64);
+        assert_eq!(levels.iter().map(|level| level.bytes).sum::<u64>(), manifest(&tree).bytes());
+        assert!(levels.len() >= 3 && levels.iter().all(|level| level.spans > 0), "{levels:?}");
+
+        let upload = hold(&world, "compact-0", |request| request.writes(Object::Cells));
+        pens[0].write(10).await;
+        upload.sprung().await;
+        assert_eq!(status().await.unwrap().levels[0].builders.len(), 1);
     });
 }
 

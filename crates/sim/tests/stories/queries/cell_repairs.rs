@@ -242,24 +242,16 @@ fn a_run_that_a_query_finds_lost_or_damaged_is_made_again() {
 }
 
 #[test]
-fn no_run_is_forgotten_for_reads_that_only_a_query_node_or_a_short_spell_has_garbled() {
+fn no_run_is_forgotten_for_damage_that_passes_within_a_builders_patience() {
     stories(0..2, |world| async move {
         let (tree, leaf) = built(&world).await;
         let runs = manifest(&tree).runs;
-        let garble = |node: &'static str| {
-            world
-                .store
-                .trap_all(Mishap::CorruptRead, move |read| read.is_from(node) && read.reads(Object::Cells))
-        };
-        let (_for_good, spell) = (garble("query-0"), garble("compact-0"));
-        tree.cluster.restart("query-0").await;
-        let end_spell = async {
-            spell.sprung().await;
-            tokio::time::sleep(Settings::tiny().damage_patience / 2).await;
-            spell.release();
-        };
-        let (path, ()) = futures::join!(tree.path("query-0", leaf), end_spell);
-        path.unwrap();
+        let flip = || runs[0].files.iter().for_each(|file| spoil(&world, &key_of(&tree, file.number), false));
+        flip();
+        cold_path(&tree, leaf).await;
+        let checks = world.store.requests_during(wait(2.0)).await;
+        assert!(checks.iter().any(|read| read.is_from("compact-0") && read.reads(Object::Cells)));
+        flip();
         fall_silent(&tree.cluster).await;
         assert_eq!(manifest(&tree).runs, runs);
     });

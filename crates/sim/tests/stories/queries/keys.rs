@@ -6,7 +6,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
 use futures::TryStreamExt;
-use rootline_engine::{Node, Settings};
+use rootline_engine::{Node, RunSettings, Settings};
 use rootline_protocol::{Code, ExportQuery, reply};
 use rootline_protocol::{Event, EventFilter, Format, Keys, NodeId, PathQuery, Payloads, StoreCost};
 use rootline_sim::Tree;
@@ -23,12 +23,12 @@ const FAULT_EVERY: u64 = 97;
 
 fn settings() -> Settings {
     Settings {
+        runs: RunSettings { window_bytes: 256 << 10, merge_bytes: 1 << 20, ..Settings::tiny().runs },
         block_nodes: BLOCK_NODES,
         block_bytes: 64 << 10,
         file_bytes: 64 << 10,
         slot_bytes: 64 << 10,
         stored_levels: [6, 8, 10, 13],
-        largest_span_bytes: 4 << 20,
         memory_bytes: 4 << 30,
         most_cache_bytes: 64 << 20,
         ..Settings::tiny()
@@ -56,11 +56,14 @@ async fn write(tree: &Tree, pen: &mut Pen, nodes: usize, has_logs: bool) {
 
 async fn keyed_trunk(world: &Arc<World>, settings: Settings) -> (Arc<Tree>, Pen) {
     let (cluster, tree) = scene_with(world, [1, 1, 1], settings).await;
+    let windows = world.store.trap_all(Mishap::Error, |request| request.writes(Object::RunsManifest));
     let mut pen = Pen::open(&tree, "query-0").await;
     for _ in 0..NODES / BLOCK_NODES {
         write(&tree, &mut pen, BLOCK_NODES, true).await;
         wait(0.05).await;
     }
+    wait(5.0).await;
+    windows.release();
     fall_silent(&cluster).await;
     (tree, pen)
 }
@@ -142,7 +145,7 @@ fn a_run_holds_each_key_once_and_as_16_bytes() {
 fn a_path_reads_the_keys_that_it_returns_and_they_add_no_round() {
     let ends_with_spans = &AtomicBool::new(false);
     story(|world| async move {
-        let (tree, pen) = keyed_trunk(&world, settings()).await;
+        let (tree, pen) = keyed_trunk(&world, with_long_copies(settings())).await;
         world.store.faults.lock().latency_ms = 0;
         let none = read_cold(&tree, &pen, &faults(Keys::None)).await;
         let matching = read_cold(&tree, &pen, &faults(Keys::Matching)).await;
@@ -209,10 +212,10 @@ fn matching_keys_are_not_read_for_a_block_whose_matches_are_off_the_path() {
 }
 
 #[test]
-fn every_choice_of_keys_is_right_from_whole_spans_and_from_heads_brought_together() {
-    for largest_span_bytes in [4 << 20, 16 << 10] {
+fn every_choice_of_keys_is_right_from_short_and_from_long_copies() {
+    for settings in [settings, || with_long_copies(settings())] {
         stories(0..2, |world| async move {
-            let (tree, pen) = keyed_trunk(&world, Settings { largest_span_bytes, ..settings() }).await;
+            let (tree, pen) = keyed_trunk(&world, settings()).await;
             let logs = EventFilter { contains: Some(b"77".into()), ..EventFilter::of_kinds(["log"]) };
             for filter in [EventFilter::default(), EventFilter::of_kinds(["fault"]), logs] {
                 for (_, keys) in Keys::NAMES {
@@ -300,10 +303,12 @@ fn fresh_keys_come_from_the_owner_only_if_they_are_wanted_and_outlast_a_merge() 
                 )
             };
             let requests = world.store.requests_during(ask).await;
-            assert_eq!(
-                reads_of(&requests, Object::Data) + reads_of(&requests, Object::Slot) == 0,
-                keys == Keys::All
-            );
+            let reads = reads_of(&requests, Object::Data) + reads_of(&requests, Object::Slot);
+            assert!(if keys == Keys::All {
+                reads == 0
+            } else {
+                reads + reads_of(&requests, Object::Cells) > 0
+            });
         });
     }
 }

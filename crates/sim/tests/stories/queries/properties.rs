@@ -134,7 +134,7 @@ fn ids_may_fall_as_depth_rises() {
 }
 
 /// A walk along parents would take a round for each node, since no two of a path share a block.
-/// Anchors are too far apart for spans, and no cap on lookups in flight adds rounds of its own.
+/// The stored levels are lost, and no cap on lookups in flight adds rounds of its own.
 /// Levels are random, so the bound is for the median of nine trees, and twice as much for the worst.
 #[test]
 fn lookups_take_a_logarithmic_number_of_rounds() {
@@ -146,7 +146,6 @@ fn lookups_take_a_logarithmic_number_of_rounds() {
             block_nodes: LINEAGES,
             file_bytes: 1 << 20,
             page_rows: 1024,
-            anchor_spacing: u32::MAX / 4,
             lookups_in_flight: 2048,
             heads_with_leaf: 0,
             ..Settings::tiny()
@@ -163,6 +162,7 @@ fn lookups_take_a_logarithmic_number_of_rounds() {
             pen.send(ids).await;
         }
         fall_silent(&cluster).await;
+        lose_levels(&tree).await;
 
         let path = tree.model.lock().lineage(pen.leaf());
         for (size, power) in POWERS.into_iter().enumerate() {

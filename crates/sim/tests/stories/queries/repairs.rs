@@ -33,6 +33,17 @@ async fn in_use(tree: &Tree, leaf: NodeId, sort: Object) -> Vec<String> {
     reads.map(|request| request.key.to_string()).collect()
 }
 
+/// Its first runs are merged, so their rows are due. No later merge makes any of those again.
+async fn merged_trunk(world: &Arc<World>) -> (Arc<Tree>, Pen) {
+    let (tree, mut pen) = built_trunk(world, Settings::tiny()).await;
+    pen.write_slowly(4).await;
+    fall_silent(&tree.cluster).await;
+    tree.cluster.settings.lock().runs.fan_in = 1000;
+    tree.cluster.restart("compact-0").await;
+    fall_silent(&tree.cluster).await;
+    (tree, pen)
+}
+
 /// The newest, which is merged soonest.
 fn file_of_spine(tree: &Tree) -> String {
     key_of(tree, manifest(tree).spine.segments().map(|segment| segment.name).max().expect("there are rows"))
@@ -167,13 +178,14 @@ pub fn mend_checksum(frame: &mut [u8]) {
 #[test]
 fn rows_that_a_merge_has_dropped_with_their_file_are_found_missing() {
     story(|world| async move {
-        let (tree, mut pen) = built_trunk(&world, Settings::tiny()).await;
+        let (tree, mut pen) = merged_trunk(&world).await;
         let (leaf, spine) = (pen.leaf(), manifest(&tree).spine);
         let damaged = Vec::from_iter(spine.segments().map(|segment| key_of(&tree, segment.name)));
         // A row's job would make those above it again.
         pen.tip = None;
         damaged.iter().for_each(|key| spoil(&world, key, false));
         while damaged.iter().any(|key| exists(&world, key)) {
+            assert!(world.now().as_secs() < 3000, "the spine is not merged");
             pen.write(200).await;
             fall_silent(&tree.cluster).await;
         }
@@ -290,7 +302,7 @@ fn verify_takes_no_row_for_lost_that_waits_for_its_builder() {
 #[test]
 fn a_repair_that_dies_leaves_no_claim_and_no_file() {
     stories(0..2, |world| async move {
-        let (tree, mut pen) = built_trunk(&world, Settings::tiny()).await;
+        let (tree, mut pen) = merged_trunk(&world).await;
         spoil(&world, &file_of_spine(&tree), true);
         let upload = world.store.trap_all(Mishap::SlowReply, |request| request.writes(Object::Cells));
         let orphan = tokio::select! {
@@ -311,7 +323,7 @@ fn a_repair_that_dies_leaves_no_claim_and_no_file() {
 #[test]
 fn busy_builders_let_a_slow_repair_finish() {
     stories(0..2, |world| async move {
-        let (tree, mut pen) = built_trunk(&world, Settings::tiny()).await;
+        let (tree, mut pen) = merged_trunk(&world).await;
         spoil(&world, &file_of_spine(&tree), true);
         let upload = hold(&world, "verify", |request| request.writes(Object::Cells));
         let keep_busy = async {
@@ -330,7 +342,7 @@ fn busy_builders_let_a_slow_repair_finish() {
 #[test]
 fn two_repairs_leave_each_others_jobs_alone() {
     stories(0..2, |world| async move {
-        let (tree, pen) = built_trunk(&world, Settings::tiny()).await;
+        let (tree, pen) = merged_trunk(&world).await;
         spoil(&world, &file_of_spine(&tree), true);
         let is_first = AtomicBool::new(true);
         let upload = world.store.trap_all(Mishap::SlowRequest, move |request| {
@@ -353,7 +365,7 @@ fn two_repairs_leave_each_others_jobs_alone() {
 
 /// The second begins while a job of the first waits for its upload and for each hedge of that.
 async fn overlapping_repairs(world: &Arc<World>) -> Arc<Tree> {
-    let (tree, pen) = built_trunk(world, Settings::tiny()).await;
+    let (tree, pen) = merged_trunk(world).await;
     spoil(world, &file_of_spine(&tree), true);
     let first = std::sync::OnceLock::new();
     let upload = world.store.trap_all(Mishap::SlowRequest, move |request| {

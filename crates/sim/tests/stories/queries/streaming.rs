@@ -168,30 +168,31 @@ fn two_hundred_large_replies_share_the_memory_and_none_is_refused() {
 fn a_part_that_cannot_be_made_again_as_it_was_breaks_the_reply() {
     let broken = &parking_lot::Mutex::new(0);
     story(|world| async move {
-        let settings = Settings { largest_span_bytes: 16 << 20, most_cache_bytes: 0, ..Settings::tiny() };
+        let settings = Settings { most_cache_bytes: 0, ..with_long_copies(Settings::tiny()) };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let windows = world.store.trap_all(Mishap::Error, |request| request.writes(Object::RunsManifest));
         let mut pen = Pen::start(&tree, 1).await;
         for fill in b'a'..=b'z' {
-            pen.write_alike(2, None, &vec![fill; 300_000]).await;
+            pen.write_alike(100, None, &vec![fill; 6000]).await;
         }
+        wait(5.0).await;
+        windows.release();
         fall_silent(&cluster).await;
         cluster.kill("compact-0");
         restart_with(&tree, 4 << 20).await;
 
-        // The client stops inside a span, which is then lost, so that blocks take its place in smaller parts.
+        // The client stops inside a copy, which is then lost, so that blocks take its place in smaller parts.
         let (leaf, query) = (pen.leaf(), PathQuery { from_depth: Some(1), ..PathQuery::default() });
         let expected = tree.model.lock().path(leaf, &query);
         let ask = move |node: Node| async move { node.path("main", leaf, query, Format::Json).await };
         let body = cluster.call("query-0", ask).await.unwrap().body;
         wait(2.0).await;
-        let _lost = world.store.trap_all(Mishap::CorruptRead, |request| {
-            request.reads(Object::Spans) || request.reads(Object::Rows)
-        });
+        let _lost = world.store.trap_all(Mishap::CorruptRead, |request| request.reads(Object::Cells));
         match body.try_collect::<Vec<_>>().await {
             Ok(chunks) => assert!(reply::decode_chunks(Format::Json, chunks).unwrap() == expected),
             Err(error) if error.is_retryable() && error.message.contains("changed") => *broken.lock() += 1,
             Err(error) => panic!("{error}"),
         }
     });
-    assert!(*broken.lock() > 0, "no client stopped inside a span");
+    assert!(*broken.lock() > 0, "no client stopped inside a copy");
 }

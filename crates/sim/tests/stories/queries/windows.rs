@@ -23,7 +23,12 @@ pub fn settings() -> Settings {
         log_bytes: 1 << 20,
         merge_fan_in: 64,
         stored_levels: [8, 10, 14, 17],
-        runs: RunSettings { has_tiny_cells: false, window_bytes: 64 << 20, ..Settings::tiny().runs },
+        runs: RunSettings {
+            has_tiny_cells: false,
+            window_bytes: 64 << 20,
+            merge_bytes: 1 << 20,
+            ..Settings::tiny().runs
+        },
         ..Settings::tiny()
     }
 }
@@ -82,11 +87,10 @@ fn the_nodes_of_a_lineage_that_one_job_takes_lie_together() {
     stories(0..2, |world| async move {
         catch_up(&world, 16).await;
         let files = world.stored(Object::Cells).iter().map(|key| world.inspect(key)).collect_vec();
-        let chains = |line: &str| line.strip_suffix(" chains")?.rsplit(' ').next()?.parse::<usize>().ok();
-        let pages = files.iter().flat_map(|file| file.lines());
-        let long = pages.filter(|line| !line.contains(": 2 nodes")).filter_map(chains).sum::<usize>();
+        let long =
+            files.iter().flat_map(|file| file.lines()).filter(|line| line.ends_with(" in 1 chains")).count();
         // Each lineage is in 200 blocks.
-        assert!((16..32).contains(&long), "{long} chains in {files:#?}");
+        assert!((16..32).contains(&long), "{long} pages in {files:#?}");
     });
 }
 

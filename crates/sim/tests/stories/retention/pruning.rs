@@ -97,12 +97,7 @@ fn all_compact_nodes_prune_a_tree_to_its_kept_paths() {
 #[test]
 fn the_levels_of_a_pruned_tree_copy_its_paths_only_once() {
     stories(0..2, |world| async move {
-        let settings = Settings {
-            stored_levels: [6, 8, 10, 13],
-            anchor_spacing: 16,
-            share_bytes: 1 << 20,
-            ..Settings::for_memory(1 << 30)
-        };
+        let settings = Settings { stored_levels: [6, 8, 10, 13], ..Settings::for_memory(1 << 30) };
         let (cluster, tree) = scene_with(&world, [1, 1, 2], settings).await;
         let mut pens = [Pen::open(&tree, "ingest-0").await, Pen::open(&tree, "ingest-0").await];
         let mut extend = async |mut tip, batches| {
@@ -120,9 +115,9 @@ fn the_levels_of_a_pruned_tree_copy_its_paths_only_once() {
         }
         tree.close().await;
         tree.prune("crash").await;
-        let status = cluster.call("query-0", |node| async move { node.tree_status("main").await });
-        let bytes = Vec::from_iter(status.await.unwrap().levels.iter().map(|level| level.bytes));
-        assert!(4 * (bytes[1] + bytes[2]) < bytes[0], "{bytes:?}");
+        fall_silent(&cluster).await;
+        let (copied, kept) = (copied_nodes(&world), tree.describe("query-0").await.unwrap().nodes as usize);
+        assert!((kept / 2..kept + kept / 4).contains(&copied), "{copied} copies of {kept} nodes");
         assert_intact(&tree).await;
     });
 }
