@@ -1,7 +1,7 @@
 """Four compact nodes, and a tree of one partition that takes 6 million nodes in 200 lineages, as fast as one writer can send them.
 
 Expected (CHANGELOG.md: files "that all compact nodes build"; operating.md: "Add compact nodes" for pack lag): the nodes
-share the building, so that none writes over 90% of the spans' bytes. With PARTITIONS=8 they do.
+share the building, so that none writes over 90% of the levels' bytes. With PARTITIONS=8 they do.
 """
 
 # By hand: it measures a rate.
@@ -22,7 +22,7 @@ for a in range(0, ROUNDS * N, N):
 settle(query, "t")
 built = [int(metric(c, name, "rootline_packed_bytes_total")) for name in c.names("compact")]
 print(
-    f"{must(query, 'GET', '/v1/trees/t')['partitions']} partitions, pack lag up to {lag:.0f} s; bytes of spans by node: {built};",
+    f"{must(query, 'GET', '/v1/trees/t')['partitions']} partitions, pack lag up to {lag:.0f} s; bytes of levels by node: {built};",
     "CPU seconds:",
     [round(cpu(c, name)) for name in c.names("compact")],
 )

@@ -24,11 +24,11 @@ def write_chain(parent, body):
 def write_children(first, _, parent):
     ids.extend(range(first, first + DEPTH))
     write_chain(parent, "given up")
-    assert wait_for(lambda: must(url, "GET", "/v1/trees/t/status")["levels"][1]["spans"], 100)
+    assert wait_for(lambda: must(url, "GET", "/v1/trees/t/status")["levels"][0]["spans"], 100)
 
 
 def is_last_step(method, path):
-    return method == "GET" and ("/levels/" in path or "bugs" in path)
+    return method == "GET" and ("/runs/" in path or "bugs" in path)
 
 
 lose(store, merge_orphans(c, write_children))

@@ -2,9 +2,8 @@
 `verify --repair` waits for 30 s and exits with 1: "the repair did not succeed; run it again". So does every run for five minutes, while the
 compact node fails the same merge twice a second.
 
-Promises: R2 and R3 (operating.md: for the levels' "tables and lists", "`--repair` takes the file out, and builds the spans whose rows were in it").
-Cause: since b6a3628 a builder's job fails on damage for five minutes (store/suspects.rs), and is claimed anew in the swap that gives it up.
-levels/repair.rs `prune` leaves a segment alone that a merge has claimed, and verify/levels/files.rs waits for only 30 tries.
+Promises: R2 and R3: `--repair` mends a damaged file of the spine.
+Cause: a builder's job fails on damage for five minutes (store/suspects.rs), and the repair waited for that job.
 Expected: the repair exits with 0.
 --control repairs before any merge has met the file.
 """
@@ -26,7 +25,7 @@ def grow():
 
 
 def tables():
-    keys = sorted((key for key in objects(store) if "/levels/data/" in key), key=lambda key: key[-16:])
+    keys = sorted((key for key in objects(store) if "/runs/data/" in key), key=lambda key: key[-16:])
     read = ((key, call(store, "GET", "/rootline/" + key)[1]) for key in keys)
     return [(key, content) for key, content in read if content.startswith(b"RLTF")]
 

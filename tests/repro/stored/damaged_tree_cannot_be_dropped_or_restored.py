@@ -19,12 +19,10 @@ backups = [*where, "--backups", "s3://rootline/safe"]
 must(ingest, "PUT", "/v1/trees/t")
 f = stream(ingest, "t")
 append(ingest, "t", [node(f + i, f + i - 1 if i else None, ("log", f"line {i}")) for i in range(2000)])
-assert wait_for(
-    lambda: any("/data/" in key and "/levels/" not in key for key in objects(store, "trees/")), 60
-)
+assert wait_for(lambda: any("/data/" in key and "/runs/" not in key for key in objects(store, "trees/")), 60)
 time.sleep(3)
 assert run("backup", "t", *backups)[0] == 0
-folder = next(key for key in objects(store, "trees/") if "/data/" in key and "/levels/" not in key).split(
+folder = next(key for key in objects(store, "trees/") if "/data/" in key and "/runs/" not in key).split(
     "/data/"
 )[0]
 key = folder + "/manifest"

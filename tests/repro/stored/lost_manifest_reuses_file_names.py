@@ -17,7 +17,7 @@ from rig_store import *
 control = "--control" in sys.argv
 c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 ingest, query, store = c.url("ingest0"), c.url("query0"), c.url("store0")
-keys = lambda part: [key for key in objects(store, "trees/") if part in key and "levels" not in key]
+keys = lambda part: [key for key in objects(store, "trees/") if part in key and "/runs/" not in key]
 must(ingest, "PUT", "/v1/trees/t?partitions=1")
 a = stream(ingest, "t")
 append(ingest, "t", [node(a, None, ("log", "root"))])

@@ -1,10 +1,6 @@
 """The levels' files are deleted while a tree gets bursts of appends. `verify --repair` mends it, but claims stay for ever.
 
-Nothing tries or removes them, and they count among the 64 with which the levels stop for good.
-
 Promise L8: once work and faults end, nothing is left to do.
-Cause: `publish` in levels/builder.rs puts off each list that its job could not read, even if a repair has dropped it meanwhile.
-`Retries::of` in levels/put_off.rs makes no job for a claim whose list is gone.
 Expected: the levels' manifest has no claim.
 --control stops the compact node for the repair."""
 
@@ -20,7 +16,7 @@ c.stop("compact0", signal.SIGTERM)
 
 def lose(method, path, headers):
     is_read = method == "GET" and "?" not in path and headers.get("range") != "bytes=0-0"
-    if is_read and "/levels/data/" in path and not is_over.is_set():
+    if is_read and "/runs/data/" in path and not is_over.is_set():
         call(store, "DELETE", path)
 
 
@@ -40,10 +36,10 @@ if "--control" in sys.argv:
     Node("compact", "s3://rootline", proxy.url)
 assert settle(ingest, "t")
 time.sleep(20)
-key = next(key for key in objects(store) if key.endswith("levels/manifest"))
+key = next(key for key in objects(store) if key.endswith("runs/manifest"))
 with open(c.dir + "/manifest", "wb") as file:
     file.write(call(store, "GET", "/rootline/" + key)[1])
 code, manifest = run("inspect", file.name)
 assert code == 0, manifest
-claims = manifest.count(f"holder: {2**64 - 1}")
-verdict(claims, f"a repaired, settled tree has {claims} claims that nobody holds")
+claims = manifest.count("holder: ")
+verdict(claims, f"a repaired, settled tree has {claims} claims")

@@ -2,10 +2,9 @@
 
 The levels of the whole tree stand still for another five minutes, and so after every restart. In 0.5.0 they go on.
 
-Promise: architecture.md#building-them: "What a job cannot read, it puts off... All other work goes on."
-Cause: store/suspects.rs keeps the patience in memory, so each try of what is put off fails for five minutes, and is claimed again
-in the swap that abandons it, before any other work (levels/builder.rs, `next`). `Schedule::build` counts it as two busy cores.
-Expected: the middle level gains spans from the 30th to the 90th second after the restart.
+Promise: what a job cannot read, it puts off, and all other work goes on.
+Cause: store/suspects.rs keeps the patience in memory, so each try of what is put off fails for five minutes.
+Expected: the levels gain nodes from the 30th to the 90th second after the restart.
 --control damages no file. CORES sets the compact node's cores."""
 
 # By hand: it waits out the builders' patience of five minutes.
@@ -18,7 +17,8 @@ c = Cluster(*SMALL, *INSTANT, "--memory", "512MiB")
 ingest, store, damaged = c.url("ingest0"), c.url("store0"), []
 c.stop("compact0", signal.SIGTERM)
 must(ingest, "PUT", "/v1/trees/t?partitions=1")
-spans = lambda: [level["spans"] for level in must(ingest, "GET", "/v1/trees/t/status")["levels"]]
+tiers = lambda: must(ingest, "GET", "/v1/trees/t/status")["levels"][:-1]
+size = lambda: sum(tier["bytes"] for tier in tiers())
 armed_at = time.time() + (float("inf") if "--control" in sys.argv else 10)
 
 
@@ -51,14 +51,14 @@ def write():
 proxy = Proxy(store, damage)
 compact = start()
 threading.Thread(target=write, daemon=True).start()
-assert wait_for(lambda: spans()[1], 420)
+assert wait_for(lambda: tiers()[1:], 420)
 time.sleep(20)
 compact.terminate()
 compact.wait()
 start()
 time.sleep(30)
-before = spans()
+before = size()
 time.sleep(60)
-after = spans()
+after = size()
 print(before, after)
-verdict(after[1] <= before[1], f"in a minute of appends the levels went from {before} to {after} spans")
+verdict(after <= before, f"in a minute of appends the levels went from {before} to {after} bytes")

@@ -1,9 +1,8 @@
-"""The levels have lost their files of spans, and `verify --repair` is started twice, as by two people who got the same alert. One alone
+"""The levels have lost their files, and `verify --repair` is started twice, as by two people who got the same alert. One alone
 takes a few seconds. Together they take each other's claims away, for minutes.
 
-Promises: R2 and R3 (operating.md: `--repair` "builds just those spans again", and exits with 0 if the tree was repaired).
-Cause: every repairer claims as holder 0 (levels/repair.rs, HOLDER), and a worker revokes its holder's claims that are not its own
-(jobs/worker.rs, update). After three lost tries a span is given up, and the third takes four spans to a job.
+Promises: R2 and R3 (`--repair` exits with 0 if the tree was repaired).
+Cause: every repair claims as holder 0, and a worker revoked its holder's claims that were not its own (jobs/worker.rs, update).
 Expected: both end within 30 s, and the tree is sound.
 --control starts one.
 """
@@ -18,7 +17,7 @@ rig_arrow.chain(url, "t", 200_000)
 time.sleep(2)
 assert rig_arrow.settle(url, "t")
 for key in objects(store):
-    if "/levels/data/" in key and call(store, "GET", "/rootline/" + key)[1].startswith(b"RLSP"):
+    if "/runs/data/" in key:
         call(store, "DELETE", "/rootline/" + key)
 c.faults(profile="s3")
 

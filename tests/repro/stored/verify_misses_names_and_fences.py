@@ -19,9 +19,7 @@ for tree, part in (("named", "/streams/"), ("fenced", IN_FOLDER_SLOT_KEYS)):
     f = int(must(ingest, "POST", f"/v1/trees/{tree}/streams?name=job")["first_id"])
     append(ingest, tree, [node(f + i, f + i - 1 if i else None, ("log", f"line {i}")) for i in range(200)])
     own = lambda part: sorted(
-        k
-        for k in objects(store, "trees/")
-        if part in k and "/levels/" not in k and k.split("/")[1] not in seen
+        k for k in objects(store, "trees/") if part in k and "/runs/" not in k and k.split("/")[1] not in seen
     )
     assert wait_for(lambda: own("/data/"), 70), "the log was not merged"
     time.sleep(1)

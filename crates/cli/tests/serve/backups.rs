@@ -177,13 +177,11 @@ async fn verify_changes_damaged_levels_only_when_it_is_asked_to() {
     let store = &store().await;
     let node = Node::spawn(&mut serve(&[store])).await;
     let _compactor = Node::spawn(&mut rootline("serve --role compact --listen 127.0.0.1:0", &[store])).await;
-    node.save_path(120).await;
+    node.save_path(200).await;
     let client = Client::new(&node.url).unwrap();
     eventually("the levels are built", async || client.describe_tree("t").await.unwrap().pack_lag_s == 0.0)
         .await;
-    // A file of spans is numbered from 0x80000 within its job.
-    let is_of_spans = |key: &String| key.contains("/levels/data/") && key.ends_with("80000");
-    let key = keys(store).await.into_iter().find(is_of_spans).unwrap();
+    let key = keys(store).await.into_iter().find(|key| key.contains("/runs/data/")).unwrap();
     http_client()
         .delete(format!("{}/bucket/{key}", store.url()))
         .send()
@@ -201,7 +199,7 @@ async fn verify_changes_damaged_levels_only_when_it_is_asked_to() {
     }
     let said = success(&mut rootline("verify t --repair", &[store])).await;
     assert!(said.starts_with("repair: ") && !said.contains("note: "), "{said}");
-    assert!(success(&mut rootline("verify t", &[store])).await.starts_with("t is sound: 120 nodes"));
+    assert!(success(&mut rootline("verify t", &[store])).await.starts_with("t is sound: 200 nodes"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

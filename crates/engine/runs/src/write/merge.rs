@@ -67,7 +67,11 @@ pub async fn run(
     };
     match merged.await {
         Ok(merged) => Ok(Output::Merged(merged)),
-        Err(Failure::Unreadable(file)) => Ok(Output::Unreadable(file)),
+        Err(Failure::Unreadable(file)) => {
+            // A store that hides every new file must not have runs made and forgotten at full speed.
+            tokio::time::sleep(tree.storage.settings.window_interval).await;
+            Ok(Output::Unreadable(file))
+        }
         Err(Failure::Other(error)) => Err(error),
     }
 }
