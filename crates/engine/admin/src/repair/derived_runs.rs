@@ -26,6 +26,7 @@ const TOPS_IN_A_JOB: usize = 1 << 14;
 
 /// Checks them, and mends them if it has `peers` to tell.
 pub async fn verify(tree: &Arc<Tree>, peers: Option<&dyn Peers>, found: &mut Verification) -> Result<()> {
+    // guard repair-only-when-asked: `peers.is_some()` -> `true`
     if let Err(error) = check_and_mend(tree, peers.is_some(), found).await {
         let problem = as_problem(error)?;
         let is_derived = problem.contains(&Folder::Runs(tree.id).to_string());

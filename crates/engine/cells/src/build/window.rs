@@ -11,7 +11,7 @@ use crate::Rules;
 use crate::format::Written;
 use crate::label::{Cell, Labels, Loose};
 use crate::skiptree::Topology;
-use crate::stored::contents::decode_body;
+use crate::stored::contents::{decode_body, decode_some};
 use crate::stored::span::Form;
 
 /// Nodes are first dealt out by the top bits of their cells, so that each share is then sorted in the CPU's cache.
@@ -53,15 +53,21 @@ impl Window {
         is_asked_for: impl Fn(Payload) -> bool,
     ) -> Option<()> {
         let (first_id, places, rules) = (topology.ids().start, topology.places()?, &self.rules);
-        let payloads = if labels.are_all_loose() { Payloads::default() } else { decode_body(body)? };
+        // A joined block may hold far more than the caller has room for.
+        let payloads = match labels.are_all_loose() {
+            true => Payloads::default(),
+            false if positions == (0..topology.len()) => decode_body(body)?,
+            false => decode_some(body, topology.len(), [positions.clone()].into_iter())?,
+        };
+        let payload = |at: usize| payloads.get(at - positions.start);
         let labels = labels.all(first_id, &places, rules)?;
         let held =
             || topology.held().flat_map(|held| held.start.max(positions.start)..held.end.min(positions.end));
-        held().all(|at| at < payloads.len() || labels[at].loose.is_some()).then_some(())?;
+        held().all(|at| at - positions.start < payloads.len() || labels[at].loose.is_some()).then_some(())?;
         for at in held() {
             let (id, (depth, parent), label) = (first_id + at as u64, places[at], labels[at]);
             let bucket = &mut self.buckets[label.cell.0 as usize >> (32 - BUCKET_BITS)];
-            if label.loose.is_some() || payloads.get(at).as_bytes().len() > rules.huge_node_bytes {
+            if label.loose.is_some() || payload(at).as_bytes().len() > rules.huge_node_bytes {
                 // A merge sees one cell at a time, and would take the branch that ends above this stay for dead.
                 let is_in_run = |parent: &NodeId| {
                     let own = parent.checked_sub(first_id).and_then(|at| labels.get(at as usize));
@@ -87,8 +93,8 @@ impl Window {
                     bucket.stays.push(Stay { cell: label.cell, first_id: id, piece });
                 }
             }
-            bucket.payloads.push_payload(payloads.get(at));
-            bucket.pinned.push(rules.is_high(id) || is_asked_for(payloads.get(at)));
+            bucket.payloads.push_payload(payload(at));
+            bucket.pinned.push(rules.is_high(id) || is_asked_for(payload(at)));
         }
         Some(())
     }

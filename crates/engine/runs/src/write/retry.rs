@@ -104,6 +104,7 @@ pub async fn run(
             Some(file) => check(tree, file, memory).await,
             None => Ok(()),
         };
+        // guard runs-are-forgotten-on-proof: if true
         if !matches!(checked, Err(Fault::Other(_))) {
             tried.files.push((number, checked.is_ok()));
         }

@@ -110,6 +110,7 @@ impl Root for RunJobs {
     }
 
     fn lease(holder: u64, settings: &Settings) -> Duration {
+        // guard dead-repairs: `repair::LONGEST_JOB` -> `Duration::MAX`
         if holder == repair::HOLDER { repair::LONGEST_JOB } else { settings.housekeeping_interval }
     }
 
@@ -127,6 +128,7 @@ impl Root for RunJobs {
         // A trunk stays as long as the spine in which its job was published.
         if is_value_file(number) {
             let (job, first_job) = (job_of(number), root.first_job.max(root.trunks.first_job));
+            // guard published-trunks-stay: `job >= first_job` -> `$ && false`
             return Ok(job >= first_job && !root.jobs.unpublished.contains(&job));
         }
         Ok(root.spine.all_segments(files).await?.iter().any(|segment| segment.name == number))
@@ -139,6 +141,7 @@ fn add_window(root: &mut RunsManifest, claimed: &[Range<u64>], sorted: &Sorted) 
         |(taken, own): (&rangemap::RangeSet<u64>, &Range<u64>)| !own.is_empty() && taken.overlaps(own);
     assert!(!root.taken.0.iter().zip(&sorted.slots).any(is_taken), "a slot is taken once");
     root.taken.add(&slots);
+    // guard putting-off: drop
     root.left_out.add(&sorted.left_out);
     // A row's job makes those above it too, so the oldest tops are needed least.
     root.tops.extend(&sorted.tops);

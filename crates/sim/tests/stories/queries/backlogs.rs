@@ -152,13 +152,10 @@ fn a_backlog_is_shared_among_the_builders_and_a_slow_one_does_less() {
 #[test]
 fn all_compact_nodes_share_the_jobs_and_swap_the_manifest_seldom() {
     stories(0..2, |world| async move {
-        let (tree, tips, stuck) = braid(
-            &world,
-            6,
-            Settings { runs: RunSettings { fan_in: 4, ..settings().runs }, ..settings() },
-            |_| 256,
-        )
-        .await;
+        // Cells are so small that every job has some.
+        let runs = RunSettings { fan_in: 4, ..settings().runs };
+        let settings = Settings { runs, stored_levels: [2, 4, 6, 9], ..settings() };
+        let (tree, tips, stuck) = braid(&world, 6, settings, |_| 256).await;
         let builders = tree.cluster.named(|role| role == Role::Compact);
         builders.iter().for_each(|builder| world.network.links.limit(builder, Some(1_000_000)));
         stuck.release();

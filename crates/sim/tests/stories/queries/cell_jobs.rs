@@ -274,9 +274,10 @@ fn a_tree_gets_no_window_until_it_has_a_few_nodes_and_then_misses_none() {
         let mut pen = Pen::start(&tree, 7).await;
         fall_silent(&cluster).await;
         assert_eq!((world.stored(Object::Cells), lag(&tree).await), (vec![], 0.0));
+        let first = pen.tip.take().unwrap();
         pen.write(1).await;
         fall_silent(&cluster).await;
-        assert_sorted(&tree, pen.leaf());
+        assert_sorted(&tree, first);
     });
 }
 

@@ -49,6 +49,7 @@ pub async fn check(tree: &Arc<Tree>) -> Result<Checked> {
     let manifest = match tree.runs_manifest.reload(trace).await {
         Ok(manifest) => manifest,
         Err(error) => {
+            // guard later-manifests-stay: `has_sound_checksum(tree, folder).await?` -> `$ && false`
             let (problem, has_sound_checksum) = (as_problem(error)?, has_sound_checksum(tree, folder).await?);
             return Ok(Checked::UnreadableManifest { problem, has_sound_checksum });
         }

@@ -212,6 +212,7 @@ impl Batch {
         let (ids, stored): (_, Vec<_>) =
             self.parts.into_iter().map(|(file, ids, sum)| (ids, (file, sum))).unzip();
         for ((file, sum), of_blocks) in stored.into_iter().zip(sums::of_blocks(tree, ids).await?) {
+            // guard verify-compares-spans: if $ && false
             if sum != of_blocks {
                 let path = Folder::Runs(tree.id).data(file).path();
                 found.faults.insert(file, format!("{path} has nodes that are not those of the blocks"));
