@@ -67,6 +67,8 @@ with cells broke no promise in 18,058 calls. It dealt only seven faults, and non
 
 ## What remains
 
+[cells-by-default.md](cells-by-default.md) has since dealt with the first two.
+
 - **A query that meets a damaged run only counts it.** An operator must run the repair, as with spans.
 - **Let builders retry what was left out.** A job should first read those slots, and only then forget the run around them.
 - The check reads blocks for 16M nodes at a time. Where lineages interleave, a block has nodes of many files, and is read once for each batch.

@@ -1,0 +1,47 @@
+# Making cells the default
+
+**New trees have levels that are sorted by cell, and every story and seed runs with them.** Until now most stories ran with cells once or never. Running them all
+found the faults below. All evidence is from the simulation and from small trees, and nothing here was timed. [changed-tests.md](changed-tests.md#cells-as-the-default) lists the tests that changed.
+
+## What the spans' tests found
+
+| fault | how it showed | remedy |
+|---|---|---|
+| What a window left out came back only with a repair, and the lag showed 0 | two stories had an exception for it | a job tries again, and the lag counts those slots |
+| A top whose path had a damaged block never got its row | `verify` named missing rows after the file was back | the same job keeps up to 4,096 such tops. A first bound of 256 failed a story with 150 branches |
+| A compact node whose uploads hang kept its jobs for ever, since it claims a failed one again in the same swap | read in the code, and shown by a new story | two stand-ins take a job over after 14 s |
+| A window decoded a whole joined block to take a few of its nodes | `large_events` passed its 32 MB: 885 stored bytes held many nodes of 256 KB | it decodes only its own nodes |
+| A merge kept every page of a cell decoded, and reserved by stored bytes | read in the code, while looking for the last one | it keeps six times the stored bytes, and decodes again past that. A giant's sweep ends at half a job's memory |
+| A node of megabytes moved in every merge | `huge_events_are_not_copied…` | a node of over 1 MiB stays in its block, and pins its parent |
+| A tree of three nodes got a window | 89 requests for each of 1,000 trees, where 77 are allowed | no window until a tree has 192 nodes. It now takes 73 |
+| A pruned tree's copies repeated their common kinds | read in the code | they no longer do |
+| A store that hides every new file had runs made and forgotten at full speed | read in a script of the spans | a merge waits 3.5 s before it reports a file |
+| A status left out the spine, the trunks and unfinished merges, and named no builder of a new tier. `rootline_packed_bytes_total` stayed 0 | read in the code | all are shown |
+| A light tree waits up to five minutes for its window, and the alert fires after two | read in the code | the gauge leaves that wait out |
+
+**Not fixed:** the manifest names every file of every run, so it grows with the tree. In the story it went from 901 to 6,083 bytes at 16 times the age. The remedy is the tables' one: a run with many
+files should name a list of them. That changes every reader of `CellRun::files`, and adds a round to a cold query unless lists are read ahead.
+
+## The decisions
+
+None was measured against its alternative.
+
+| decision | the other way |
+|---|---|
+| A try reads as a window does, and only then is the run around the slots forgotten | Taking only those slots again forgets nothing, and is far cheaper in the last tier. But a merge has dropped the last blocks before the gap. It may be the better trade for large trees |
+| One readable run has its whole range of slots taken again | Taking only what was read would let merges drop the branches that lead into the rest |
+| A try picks its range by chance | A cursor in the manifest is one more thing to keep right |
+| A query's report only puts a file among those to check. A compact node reads all of it, and damage must last five minutes | Forgetting at once would let one node's bad reads cost hours of sorting |
+| A run is forgotten, and then made again | Making it first and swapping it in would destroy nothing while its blocks are unreadable, and keep paths fast meanwhile. It needs runs that overlap |
+| A missing file needs a listing that lacks it, and no patience | That is the store's rule for every loss, and what a merge already did |
+| Only two members stand in, and only with no job of their own in that tree | With all members, a job that is slow for everyone would pass through them all |
+| The spine is still mended only by `--repair` | Its rows need the tops of all runs, which only the check reads |
+| A tiny tree's window is put off, and its slots are not marked as taken | Marking them would leave the root's first blocks out of the levels for good |
+
+With one of three builders hanging, the lag reached 36 s in the story, since that node takes new jobs again. A member that has lost a job could rest, but it does not always see that it has.
+
+## Wrong guesses
+
+- *The memory was a merge's.* The first fix changed nothing in the test, which had died in its first window.
+- *A garbled read makes a query report the file.* The store confirms damage first, so a story of that caught no request.
+- *Any small tree has rows that are due.* They are due only for merged runs, and a merge makes lost ones again. Two stories found nothing missing.
