@@ -725,6 +725,7 @@ Every story and seed now runs with cells, and none with spans. [cells-by-default
 | `every_choice_of_keys_is_right…` | short and long copies |
 | `all_compact_nodes_build_the_levels_of_one_partition` | was a known issue, and passes |
 | `many_light_trees_make_no_more_windows_than_a_few`, `verify_changes_damaged_levels_only_when_it_is_asked_to` | their trees have 200 nodes |
+| `large_events` | unchanged, but the simulated store now copies an upload, and so no longer counts the unused room of a file's buffer against the node |
 | the seeds | all draw the sizes of runs, and may lose any file of the levels. The family with cells is gone, but for its seeds that prune under bad reads. Old failed seeds now tell other stories |
 | scripts in `tests/repro` that name `levels/` | they name `runs/`. `restart_beside_damage_stops_the_levels` looks at bytes, and `repair_leaves_claims_for_ever` at any claim |
 

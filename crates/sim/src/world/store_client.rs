@@ -83,7 +83,9 @@ impl ObjectStore for StoreClient {
         self.world.store.imitate_s3(Some(payload.content_length()), &self.world.dice).await;
         let e_tag = send(self.world.clone(), request, move |world, _| {
             let unix_ms = world.unix_ms() + *world.store.clock_error_ms.lock();
-            world.store.bucket.lock().put(&key, payload.into(), &options.mode, unix_ms)
+            // A store does not keep the sender's buffer, which may have much room to spare.
+            let bytes = Bytes::copy_from_slice(&Bytes::from(payload));
+            world.store.bucket.lock().put(&key, bytes, &options.mode, unix_ms)
         });
         Ok(PutResult { e_tag: Some(e_tag.await?), version: None, extensions: Default::default() })
     }
