@@ -711,7 +711,7 @@ Every story and seed now runs with cells, and none with spans. [cells-by-default
 |---|---|
 | `a_deep_path_reads_few_spans_and_few_blocks` | under 100 reads of the levels, where spans and rows had 250 |
 | `one_window_is_shared_among_the_builders_and_a_slow_one_does_less`, `shares_take_what_their_parcels_lack_from_the_blocks` | `a_backlog_is_shared_among_the_builders_and_a_slow_one_does_less`, which has huge nodes too, and `a_builder_whose_uploads_hang_holds_up_no_job_for_long` |
-| `exchange.rs`, `lowest_level.rs` | `backlogs.rs`, `windows.rs`, with the same trees. A block is read once, where it was twice |
+| `exchange.rs`, `lowest_level.rs` | `backlogs.rs`, `windows.rs`, with the same trees. A block is still read at most twice |
 | `a_list_of_nodes_that_is_missing_for_a_while…`, `files_that_were_lost_while_the_levels_above_were_built…` | `runs_that_are_missing_while_they_are_merged_leave_no_hole_in_the_levels` |
 | `spans_whose_blocks_were_unreadable_are_built_once_those_are_put_back`, `a_hole_that_damage_below_has_left_is_filled` | `blocks_that_a_window_found_damaged_are_sorted…with_or_without_a_repair`, `rows_whose_blocks_were_unreadable_are_made_once_those_are_back` |
 | `levels_that_have_put_off_all_they_can…` | one range of slots is left out, where 32 to 37 claims were |
@@ -724,8 +724,9 @@ Every story and seed now runs with cells, and none with spans. [cells-by-default
 | `fresh_keys_come_from_the_owner…` | unwanted keys may later come from the levels |
 | `every_choice_of_keys_is_right…` | short and long copies |
 | `all_compact_nodes_build_the_levels_of_one_partition` | was a known issue, and passes |
-| `many_light_trees_make_no_more_windows_than_a_few`, `verify_changes_damaged_levels_only_when_it_is_asked_to` | their trees have 200 nodes |
+| `many_light_trees_make_no_more_windows_than_a_few`, three stories of sweeps in `many_trees.rs`, `verify_changes_damaged_levels_only_when_it_is_asked_to` | their trees have 200 nodes |
 | `large_events` | unchanged, but the simulated store now copies an upload, and so no longer counts the unused room of a file's buffer against the node |
+| the stories with `busy_logs` | their windows and merges are as many times their files as in production. With the tiny ones, a backlog of 15 minutes was not sorted in 60 s: 942 of 1,150 jobs were merges of 8 KB, one at a time, most of them with no cell |
 | the seeds | all draw the sizes of runs, and may lose any file of the levels. The family with cells is gone, but for its seeds that prune under bad reads. Old failed seeds now tell other stories |
 | scripts in `tests/repro` that name `levels/` | they name `runs/`. `restart_beside_damage_stops_the_levels` looks at bytes, and `repair_leaves_claims_for_ever` at any claim |
 

@@ -274,7 +274,7 @@ async fn beside_newer_trees(world: &Arc<World>) -> (Arc<Cluster>, Arc<Tree>) {
     wait(2.0).await;
     join_all((0..100).map(|number| Tree::create(&cluster, format!("idle-{number}").leak(), 1))).await;
     let stuck = world.store.trap_all(Mishap::Error, |request| request.writes(Object::LevelsManifest));
-    Pen::start(&tree, 3).await;
+    Pen::start(&tree, 200).await;
     wait(10.0).await;
     assert!(tree.describe("query-0").await.unwrap().pack_lag_s > 0.0);
     cluster.kill("compact-0");

@@ -36,7 +36,9 @@ async fn in_use(tree: &Tree, leaf: NodeId, sort: Object) -> Vec<String> {
 /// Its first runs are merged, so their rows are due. No later merge makes any of those again.
 async fn merged_trunk(world: &Arc<World>) -> (Arc<Tree>, Pen) {
     let (tree, mut pen) = built_trunk(world, Settings::tiny()).await;
-    pen.write_slowly(4).await;
+    while manifest(&tree).runs[0].tier == 0 {
+        pen.write_slowly(1).await;
+    }
     fall_silent(&tree.cluster).await;
     tree.cluster.settings.lock().runs.fan_in = 1000;
     tree.cluster.restart("compact-0").await;
@@ -183,7 +185,8 @@ fn rows_that_a_merge_has_dropped_with_their_file_are_found_missing() {
         let damaged = Vec::from_iter(spine.segments().map(|segment| key_of(&tree, segment.name)));
         // A row's job would make those above it again.
         pen.tip = None;
-        damaged.iter().for_each(|key| spoil(&world, key, false));
+        damaged.iter().for_each(|key| world.store.bucket.lock().damage(key, |bytes| bytes.fill(7)));
+        tree.cluster.restart("compact-0").await;
         while damaged.iter().any(|key| exists(&world, key)) {
             assert!(world.now().as_secs() < 3000, "the spine is not merged");
             pen.write(200).await;
