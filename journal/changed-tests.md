@@ -703,6 +703,7 @@ Every story and seed now runs with cells, and none with spans. [cells-by-default
 | `what_the_levels_cost_grows_only_with_the_logarithm_of_a_trees_age` | The manifest's bytes are bounded for each file, and not in all | It grew from 901 to 6,083 bytes at 16 times the age, where 3 times were allowed. **This is a real fault of cells, and is not fixed** |
 | `a_path_reads_the_keys_that_it_returns_and_they_add_no_round` | Its path is one long copy, with the sizes of production | A page of short chains holds its keys with its events, and reads within 32 KB are joined |
 | `all_compact_nodes_share_the_jobs_and_swap_the_manifest_seldom` | Under two swaps for each file, where it was one for each share | Each job is claimed and published, where a leader did that for all shares |
+| `a_tree_without_marks_only_begins_its_levels` | 150 nodes take one swap, and 500 take four, where they took two. The bound on all requests stays | 500 nodes now get a window |
 | `verify_repairs_any_damaged_or_lost_file_and_leaves_the_other_runs` | All other runs stay, where all other files did | A run is made again whole |
 
 **Replaced:**
@@ -726,7 +727,7 @@ Every story and seed now runs with cells, and none with spans. [cells-by-default
 | `all_compact_nodes_build_the_levels_of_one_partition` | was a known issue, and passes |
 | `many_light_trees_make_no_more_windows_than_a_few`, three stories of sweeps in `many_trees.rs`, `verify_changes_damaged_levels_only_when_it_is_asked_to` | their trees have 200 nodes |
 | `large_events` | unchanged, but the simulated store now copies an upload, and so no longer counts the unused room of a file's buffer against the node |
-| the stories with `busy_logs` | their windows and merges are as many times their files as in production. With the tiny ones, a backlog of 15 minutes was not sorted in 60 s: 942 of 1,150 jobs were merges of 8 KB, one at a time, most of them with no cell |
+| the stories with `busy_logs` | their windows and merges are 16 and 6 times their files, where production has 32 and 12. With the tiny ones, a backlog of 15 minutes was not sorted in 60 s: 942 of 1,150 jobs were merges of 8 KB, one at a time, most of them with no cell |
 | the seeds | all draw the sizes of runs, and may lose any file of the levels. The family with cells is gone, but for its seeds that prune under bad reads. Old failed seeds now tell other stories |
 | scripts in `tests/repro` that name `levels/` | they name `runs/`. `restart_beside_damage_stops_the_levels` looks at bytes, and `repair_leaves_claims_for_ever` at any claim |
 

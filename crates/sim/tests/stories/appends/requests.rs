@@ -80,20 +80,25 @@ fn waiting_writer(most_ms: u64) {
 }
 
 #[test]
-fn a_tree_without_marks_only_begins_its_levels() {
+fn a_tiny_tree_only_begins_its_levels_and_a_small_one_costs_few_requests_more() {
+    small_tree(150, 1);
+    small_tree(500, 4);
+}
+
+fn small_tree(nodes: usize, most_swaps: usize) {
     story(|world| async move {
         let cluster = Cluster::start(&world, Settings::for_memory(256 << 20), [1, 1, 1]).await;
         wait(2.0).await;
         let tree = Tree::create(&cluster, "small", 8).await;
         let life = async {
-            Pen::start(&tree, 500).await;
+            Pen::start(&tree, nodes).await;
             fall_silent(&cluster).await;
         };
         let mut requests = world.store.requests_during(life).await;
         requests.retain(|request| !request.concerns(Object::Roster) && !request.concerns(Object::Witness));
         let swaps = requests.iter().filter(|request| request.writes(Object::LevelsManifest)).count();
         println!("{} requests", requests.len());
-        assert!(swaps == 2 && requests.len() < 250, "{swaps} swaps among {} requests", requests.len());
+        assert!((1..=most_swaps).contains(&swaps) && requests.len() < 250, "{swaps} swaps among {} requests", requests.len());
         assert_intact(&tree).await;
     });
 }
