@@ -98,7 +98,11 @@ fn small_tree(nodes: usize, most_swaps: usize) {
         requests.retain(|request| !request.concerns(Object::Roster) && !request.concerns(Object::Witness));
         let swaps = requests.iter().filter(|request| request.writes(Object::LevelsManifest)).count();
         println!("{} requests", requests.len());
-        assert!((1..=most_swaps).contains(&swaps) && requests.len() < 250, "{swaps} swaps among {} requests", requests.len());
+        assert!(
+            (1..=most_swaps).contains(&swaps) && requests.len() < 250,
+            "{swaps} swaps among {} requests",
+            requests.len()
+        );
         assert_intact(&tree).await;
     });
 }
