@@ -122,7 +122,8 @@ Each file records one design decision: the problem, the options with their numbe
 - [Who is a member](who-is-a-member.md)
 - [Spreading partitions by load, on machines that share hosts](balancing.md)
 - [The roster stores the placement](stored-placement.md)
-- [Slow owners, and moves that start jobs](slow-owners.md), with patches that are not in
+- [Slow owners, and moves that start jobs](slow-owners.md)
+- [The fleet's table](fleet-table.md)
 - [Checkpoints bound what an heir reads](checkpoints.md)
 - [Admission: what a node takes on, and from whom](admission.md)
 - [Overload: what answered slowness with more load](overload.md)

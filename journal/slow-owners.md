@@ -1,26 +1,31 @@
 # Slow owners, and moves that start jobs
 
-The first patch has since landed. The figures are from the simulation, with one seed, before logs had checkpoints.
+Most figures are from the simulation, with one seed, before logs had checkpoints. [The fleet's table](fleet-table.md) has real processes. All is in the product but [standstills.patch](slow-owners/standstills.patch), by which a suspended owner is asked to release.
 
-| patch | holds | state |
-|---|---|---|
-| the engine | all but the next two | In the product |
-| [standstills.patch](slow-owners/standstills.patch), on top | a suspended owner is asked to release | Probably harmful as it is |
-| large nodes | `--large-nodes` and `--restart-every` in the benchmark's fleet | In the product |
+## Four stories that kept it out
 
-## What remains
+Three passed without that patch, and with [the mover's fixes](stored-placement.md#two-faults-that-other-timings-showed). They were not traced further.
 
-With the first two patches and checkpoints, four of the 212 stories of failures fail. None was traced to its end.
+In `a_pause_of_an_owner_and_its_return_start_no_job`, compact nodes made 32 merges. The guess was a woken owner's collector that lacks the new roster. The trace showed its outbox instead.
+News of a partition was put off only if that had moved *at the moment when the news fell due*. By then the partition was back, with its first append still to come, so the writers seemed to have stopped.
+News is now put off as soon as its partition has moved. That left no merge, and 21,048 requests in 30 s where there were 22,926.
 
-| story | shows | a guess |
-|---|---|---|
-| `a_pause_of_an_owner_and_its_return_start_no_job` | 21 merges by compact nodes, and 95 in all against a bound of 85 | A woken owner's collector runs before it has the new roster, so it does not know that its partitions have moved. The deleted wait may have covered that |
-| a third paused, in `fleets.rs` | 124 takeovers at the return, against 115. Of six other seeds four have 5 to 7 too many, where the old build had one too many in one | Requests for releases wait for the paused owner, and close its epochs as it wakes. It then takes partitions back by its old roster. So the second patch was split off |
-| a third killed, and the rolling restart | One merge by a compact node, against a new bound of none | The calm before them has three, so the patch allows three |
+Seed 179 then failed, for an older fault. `verify` read a slot that had one copy so far, learned afterwards that it was saved, and named the other as missing. It now reads the slot again.
 
-On that base, 33 stories of appends and two sets of seeds were run, and pass. On the base before it, the stories of damage, restores, retention and queries passed.
-There `a_few_slow_keys_leave_most_appends_fast` had 200 ms against a bound of under 200, and seed 3375000000005 did not end its pruning. Both pass on the later base, with no fix.
-An earlier draft failed `a_third_of_the_nodes_are_cut_off` in two rounds of three, by up to 0.09 s, where the old build passed all three.
+### The patch for standstills stays out
+
+Without it, a standstill of 0.75 s fences the log. `an_owner_that_stands_still_for_just_too_long_costs_little` measures that: a longest wait of 1.2 s, 82 takeovers, and under 10% more requests in 30 s.
+The patch spares the fence, and moves the partitions all the same. But a paused third then waited 2.0 s and not 1.5, and its return had up to 9 takeovers too many. On real processes that pause is over its target already.
+
+### The stories' calm
+
+They took 1,090 requests a second for calm, and now measure it: 848. Beyond that, each takeover costs these requests.
+
+| a third killed | with long logs | paused | its return | a rolling restart | a cold start | with long logs |
+|---|---|---|---|---|---|---|
+| 17 | 34 | 18 | 52 to 56 | 37 | 59 | 70 |
+
+The first three are low, since six logs cost less than nine.
 
 The new story of a log that is slow to confirm, and that of the balancer, were not seen to fail without their changes.
 
@@ -85,18 +90,18 @@ A lagging owner gives up all its work and rests for 20 s, although half might do
 ### The balancer
 
 In that run every takeover was the balancer's, on machines with room, and each lifted all writers' median for 5 s. It moved from 40% busy on, and stolen time counts as busy.
-Now an owner whose first copies take at most 1.5 times the median, or 50 ms more, keeps its work until 75%. Only a story tests that. **It has not been run on separate machines.**
+Now an owner whose first copies take at most 1.5 times the median, or 50 ms more, keeps its work until 75%. Only a story tests that by itself.
 
 ## Fences that nobody needed
 
 | case | cause | now |
 |---|---|---|
-| A standstill of 0.75 s | Heirs asked no owner that had lost its work | With over six owners each heir gives it 0.5 s to answer, and goes on asking while it does |
+| A standstill of 0.75 s | Heirs asked no owner that had lost its work | In the patch only: with over six owners each heir gives it 0.5 s to answer, and goes on asking while it does |
 | A late owner that has released everything, and is then suspended | A compact node fenced and read its log | It asks the owner, which collects its own log for as long as its passes succeed |
 
 The first attempt gave the owner 0.5 s from the announcement. But takeovers wait for an append, so the first that came later fenced the log all the same.
 
-**This has a price.** A third that is paused now stops appends for 2.0 s and not 1.5. A killed process refuses the call, so that stays at 1.5.
+**The patch has a price.** A third that is paused stops appends for 2.0 s and not 1.5. A killed process refuses the call, so that stays at 1.5.
 A longer silence before a suspension would cost the same and move nothing, but it would delay the failover from a killed process too.
 
 ## What a calm fleet pays for

@@ -95,7 +95,7 @@ To give an heir its mark sooner would spare both checks of its view. That change
 
 ## What is left
 
-- **The slow keys' story has little slack.** Try the earlier third key first, which took 5 ms off its median. It is `X_TF=1 X_TP=40` in the patch, and no other story has run with it.
+- **The slow keys' story has little slack.** [An earlier third key](waits-of-an-append/earlier-third-key.patch) took eight seeds' medians from 180 to 196 ms down to 178 to 185, for 2% more cost. But the calm of `fleets.rs` made 12% more requests with it, on a slightly later base, and on separate machines it is the owners' links that are short. So it is not in.
 - **The p99 of 0.3 s on real processes was not measured, and 8 ms will not reach it.** The simulation has 0.26 s, so about 0.13 s lies in what it leaves out: the CPU, and slots of over a megabyte. Measure those next. More hedged writes buy 20 ms for 8% more cost.
 - **A parent without a mark still holds up its child's partition,** if its owner turns late between its two answers. An owner that only reads a partition would need the nonces of its last slots to give a mark.
 - **Half of a lost zone's wait is its detection.**

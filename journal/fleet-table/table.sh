@@ -5,7 +5,7 @@
 set -u
 out=$(mktemp -d)
 run() { # Its name, cores and first port, and the arguments of stress.py.
-    timeout 170 taskset -c "$2" python3 "$(dirname "$0")/stress.py" --quick --port "$3" "${@:4}" >"$out/$1" 2>&1 &
+    timeout 190 taskset -c "$2" python3 "$(dirname "$0")/stress.py" --quick --port "$3" "${@:4}" >"$out/$1" 2>&1 &
 }
 both() {
     run 10000 0-19 25000 --trees 10000 --writers 10000 --partitions 0 --interval 4000 "$@"
@@ -13,7 +13,7 @@ both() {
 }
 case $1 in
 1) both --seconds 50 20:kill 33:back ;;
-2) both --seconds 55 20:roll ;;
+2) both --seconds 95 20:roll ;;
 3) both --seconds 42 20:cold ;;
 4) both --seconds 62 20:pause 40:slower ;;
 5) run wide 0-15 25000 --ingest 12 --trees 2 --partitions 48 --writers 1200 --rate 60000 --seconds 45 22:hiccups

@@ -157,7 +157,7 @@ impl Coordinator {
         let owners = Vec::from_iter(watches.iter().map(|watch| Owner {
             site: site_of(&watch.member),
             is_leaving: watch.plan() != Plan::Stay,
-            is_late: watch.health == Health::Late,
+            is_late: matches!(watch.health, Health::Lagging | Health::Late),
             partitions: watch.partitions(),
             busy: watch.report.as_ref().map_or(0.0, |report| report.busy),
         }));

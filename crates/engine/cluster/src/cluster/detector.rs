@@ -228,16 +228,18 @@ impl Watch {
         self.late_unless_needed(peers)
     }
 
-    /// Peers with less than half its work do not count, since that work may be the cause.
+    /// Peers with less than half its work count neither for it nor against it, since that work may be the cause. After a
+    /// return, a third of them have none.
     fn by_commits(&self, peers: &[&Watch]) -> Health {
         let Some(Report { first_copy: Some(own), load, .. }) = &self.report else { return Health::Well };
-        let does_better = |theirs: &Report| {
-            2.0 * theirs.load.work >= load.work && theirs.first_copy.is_some_and(|took| WORSE * took < *own)
-        };
-        let serving = &peers.iter().copied().filter(|peer| peer.is_serving).collect_vec();
+        let does_better = |theirs: &Report| theirs.first_copy.is_some_and(|took| WORSE * took < *own);
+        let has_as_much = |theirs: &Report| 2.0 * theirs.load.work >= load.work;
+        let is_alike = |peer: &&Watch| peer.is_serving && peer.report.as_ref().is_some_and(has_as_much);
+        let alike = &peers.iter().copied().filter(is_alike).collect_vec();
         let lags = self.is_serving && *own > SLOW_COPY && load.work > 0.0;
+        let are_enough = 3 * alike.len() >= peers.iter().filter(|peer| peer.is_serving).count();
         // guard lagging-owners-release: if $ && false
-        if lags && most(serving, |peer| peer.report.as_ref().is_some_and(does_better)) {
+        if lags && are_enough && most(alike, |peer| peer.report.as_ref().is_some_and(does_better)) {
             self.late_unless_needed(peers).min(Health::Lagging)
         } else {
             Health::Well

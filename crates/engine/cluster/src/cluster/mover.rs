@@ -28,13 +28,15 @@ const LEAVING_STEPS: usize = 6;
 /// Appends that are still late so long after the last step are not late for its sake. One more is made, or a slow
 /// store would keep a node from its work for good.
 const LONGEST_PAUSE: Duration = STEADY_AFTER;
+/// An owner that is late again when its work comes back rests twice as long, up to this.
+const LONGEST_REST: Duration = STEADY_AFTER.saturating_mul(4);
 
 /// An ingest node that serves.
 #[derive(Clone, Copy)]
 pub struct Owner {
     pub site: Site,
     pub is_leaving: bool,
-    /// It answers late, whether or not it is its turn to be relieved.
+    /// It answers or commits late, whether or not it is its turn to be relieved.
     pub is_late: bool,
     /// The partitions that it has lately had commands for, if it has said.
     pub partitions: Option<usize>,
@@ -44,35 +46,51 @@ pub struct Owner {
 pub struct Mover {
     /// The owner that is being relieved now.
     late: Option<Site>,
-    /// When each was last that one. They get no work for a while.
-    resting: BTreeMap<Site, Instant>,
+    /// When each was last that one, and for how long it then gets no work. That is remembered for longer.
+    rests: BTreeMap<Site, (Instant, Duration)>,
     /// Since when each owner that is on its way out has had no share.
     emptied: BTreeMap<Site, Instant>,
     stepped: Instant,
+    /// The most partitions that were lately in use, and when. Writers that wait for a stalled store seem idle.
+    most_in_use: (usize, Instant),
     /// The seats of ingest nodes, and since when they have been these.
     seated: (BTreeSet<Site>, Instant),
 }
 
 impl Mover {
     pub fn new() -> Self {
-        let (resting, emptied, now) = (BTreeMap::new(), BTreeMap::new(), Instant::now());
-        Mover { late: None, resting, emptied, stepped: now, seated: (BTreeSet::new(), now) }
+        let (rests, emptied, now) = (BTreeMap::new(), BTreeMap::new(), Instant::now());
+        Mover {
+            late: None,
+            rests,
+            emptied,
+            stepped: now,
+            most_in_use: (0, now),
+            seated: (BTreeSet::new(), now),
+        }
     }
 
     /// Names the owner to relieve, after each judgement.
     pub fn relieve(&mut self, late: Option<Site>) {
-        self.resting.retain(|_, was_late| was_late.elapsed() < STEADY_AFTER);
-        self.resting.extend(late.map(|site| (site, Instant::now())));
+        self.rests.retain(|_, (was_late, rest)| was_late.elapsed() < *rest + LONGEST_REST);
+        if let Some(site) = late {
+            let rest = match self.rests.get(&site) {
+                None => STEADY_AFTER,
+                Some(&(_, rest)) if self.is_resting(site) => rest,
+                Some(&(_, rest)) => LONGEST_REST.min(2 * rest),
+            };
+            self.rests.insert(site, (Instant::now(), rest));
+        }
         self.late = late;
     }
 
     pub fn is_resting(&self, site: Site) -> bool {
-        self.resting.contains_key(&site)
+        self.rests.get(&site).is_some_and(|(was_late, rest)| was_late.elapsed() < *rest)
     }
 
     /// For an owner that has been suspended, and has its probation instead.
     pub fn end_rest(&mut self, site: Site) {
-        self.resting.remove(&site);
+        self.rests.remove(&site);
     }
 
     /// Whether an owner that is leaving or resting has had no share for so long.
@@ -98,8 +116,14 @@ impl Mover {
         self.note_emptied(placement, owners, &takers);
         let in_use = owners.iter().filter_map(|owner| owner.partitions).sum::<usize>();
         let is_known = owners.iter().all(|owner| owner.partitions.is_some());
+        if in_use >= self.most_in_use.0 || self.most_in_use.1.elapsed() > LONGEST_PAUSE {
+            self.most_in_use = (in_use, Instant::now());
+        }
         let budget = match is_known {
-            true => (BUDGET * placement.shares().count()).checked_div(in_use).unwrap_or(usize::MAX).max(1),
+            true => (BUDGET * placement.shares().count())
+                .checked_div(self.most_in_use.0)
+                .unwrap_or(usize::MAX)
+                .max(1),
             false => 0,
         };
         let held_by = |site, most| placement.shares().filter(move |&(_, owner)| owner == site).take(most);
@@ -210,6 +234,39 @@ mod tests {
             assert!(moved.iter().all(|&moved| moved < 2 * BUDGET), "{moved:?}");
             assert!(moved.iter().sum::<usize>() < 1150, "{moved:?}");
             assert_eq!(roster.placement, roster_of(6).placement);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writers_that_wait_for_a_stalled_store_do_not_widen_the_budget() {
+        let (mut roster, mut mover) = (after_a_return(), Mover::new());
+        for partitions in [TREES as usize / 6, 0, 1] {
+            let before = owners_of(&roster, TREES, 1);
+            let owner = |member| Owner {
+                site: site_of(member),
+                is_leaving: false,
+                is_late: false,
+                partitions: Some(partitions),
+                busy: 0.5,
+            };
+            let owners = roster.serving().map(owner).collect_vec();
+            mover.step(&mut roster, &owners, true);
+            let after = owners_of(&roster, TREES, 1);
+            assert!(before.iter().zip(&after).filter(|(was, is)| was != is).count() < 2 * BUDGET);
+            tokio::time::advance(Duration::from_secs(5)).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_owner_that_is_late_again_and_again_rests_for_longer() {
+        let (mut mover, site) = (Mover::new(), site_of(&seat(0).member));
+        for (well_for, rest) in [(0, 20), (10, 40), (10, 80), (10, 80), (90, 20)] {
+            tokio::time::advance(Duration::from_secs(well_for)).await;
+            (0..3).for_each(|_| mover.relieve(Some(site)));
+            tokio::time::advance(Duration::from_secs(rest - 1)).await;
+            assert!(mover.is_resting(site));
+            tokio::time::advance(Duration::from_secs(1)).await;
+            assert!(!mover.is_resting(site));
         }
     }
 

@@ -318,6 +318,28 @@ fn an_owner_whose_commits_are_slow_releases_its_partitions_although_it_answers_p
 }
 
 #[test]
+fn owners_whose_commits_are_slow_release_their_partitions_although_a_third_is_back_with_no_work() {
+    fleet_story(async |mut fleet, cluster| {
+        fleet.watch(6.0, async { ZONE.iter().for_each(|node| cluster.kill(node)) }).await;
+        let slow = ["ingest-1", "ingest-4"];
+        let crawl = async |node| {
+            for _ in 0..16 {
+                let slots = hold(&cluster.world, node, |request| request.writes(Object::Slot));
+                wait(1.5).await;
+                slots.release();
+            }
+        };
+        let back = async {
+            wait(2.0).await;
+            join_all(ZONE.map(|node| cluster.restart(node))).await;
+        };
+        let seen =
+            fleet.watch(24.0, async { drop(tokio::join!(biased; join_all(slow.map(crawl)), back)) }).await;
+        assert_eq!((fleet.owned_by(&slow), seen.fenced_logs), (0, 0), "{seen:?}");
+    });
+}
+
+#[test]
 fn an_owner_that_stands_still_for_just_too_long_costs_little() {
     fleet_story(async |mut fleet, cluster| {
         let before = fleet.owners();
