@@ -38,5 +38,21 @@ impl PhaseReport {
             total = std::array::from_fn(|cost| total[cost] + costs[cost]);
         }
         row("all_stages", total);
+        self.mean_waits("append", "appended_batches", &["parents", "build", "commit"], before, after);
+        let of_slots = ["gather", "encode", "write", "order", "look", "record"];
+        self.mean_waits("log_slot", "log_slots", &of_slots, before, after);
+    }
+
+    fn mean_waits(&mut self, name: &str, count: &str, stages: &[&str], before: &[String], after: &[String]) {
+        let count = added(before, after, &format!("rootline_{count}_total"));
+        let mean = |stage| {
+            added(before, after, &format!("rootline_{name}_microseconds_total{{stage=\"{stage}\"}}"))
+                / count
+                / 1e3
+        };
+        if count > 0.0 {
+            let means = stages.iter().map(|&stage| (stage, mean(stage)));
+            self.row(format!("{name}_mean_ms"), means.chain([("count", count)]));
+        }
     }
 }

@@ -48,7 +48,10 @@ metrics! {
     tree_appended_nodes: By<String, Counter> = "Nodes committed by this node, for each tree that it has open",
     parents_cached: Counter = "Parents of appended nodes that this node had in memory",
     parents_from_owners: Counter = "Parents of appended nodes that another ingest node had in memory",
+    parents_from_depths: Counter = "Parents of appended nodes of which an ingest node had only the depth in memory",
     parents_from_store: Counter = "Parents of appended nodes that were sought in the object store",
+    appended_batches: Counter = "Batches with new nodes that this node has committed",
+    append_microseconds: By<&'static str, Counter> = "Time that those have spent in each stage, from their arrival at the owner",
     log_slots: Counter = "Log objects committed by this node",
     log_slot_microseconds: By<&'static str, Counter> = "Time that those have spent in each stage of their commit",
     takeovers: Counter = "Partitions that this node took over",
@@ -93,6 +96,13 @@ impl Metrics {
         total.inc();
         self.store_requests.get_or_create(&[("verb", name)]).inc();
         self.stage_requests.get_or_create(&Stage::current().label()).inc_by((name != "delete").into());
+    }
+
+    pub fn count_append(&self, stages: [(&'static str, std::time::Duration); 3]) {
+        self.appended_batches.inc();
+        for (stage, took) in stages {
+            self.append_microseconds.get_or_create(&[("stage", stage)]).inc_by(took.as_micros() as u64);
+        }
     }
 
     pub fn count_read_bytes(&self, bytes: usize) {

@@ -161,6 +161,14 @@ impl Row for rows::Row {
         Some(rows::decode_rows(page))
     }
 
+    fn pack(rows: &[Self]) -> Vec<u8> {
+        rows::pack_keys(rows).unwrap_or_else(|| super::table::compressed(rows))
+    }
+
+    fn unpack(page: &[u8]) -> Option<Vec<Self>> {
+        rows::expand(page)
+    }
+
     /// With a key on every node these are the most that a tree rewrites, so large runs are many. Each then takes
     /// little room in the root, and no lookup reads much of it: its filters would never stay in a cache.
     fn settings(usual: &TableSettings) -> TableSettings {

@@ -25,6 +25,7 @@ pub mod life;
 pub mod manifest;
 pub mod names;
 pub mod old;
+mod packed_rows;
 mod parts;
 pub mod placement;
 pub mod project;

@@ -20,6 +20,7 @@ use std::ops::{Range, RangeInclusive};
 use rootline_protocol::NodeId;
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
+use super::packed_rows::{self, PACKED};
 use super::tally::Sum;
 use crate::base::id::mix;
 use crate::base::wire::{compress_repeats, decompress, frame, unframe};
@@ -27,6 +28,9 @@ use crate::skiptree::{Link, Topology};
 
 pub type Row = [u64; 3];
 const ROW_BYTES: usize = size_of::<Row>();
+const KEY_TAG: u64 = 2;
+/// With more repeated keys than one in so many rows, a page is smaller if it is compressed.
+const ROWS_FOR_A_REPEAT: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Term([u64; 2]);
@@ -46,7 +50,7 @@ impl Term {
 
     #[inline]
     pub fn key(salt: u64, key: impl AsRef<[u8]>) -> Term {
-        Term::hashed(2, salt, key.as_ref())
+        Term::hashed(KEY_TAG, salt, key.as_ref())
     }
 
     /// What 0.4.0 wrote for a key. Other keys may have it too.
@@ -183,13 +187,30 @@ pub fn sum_row(row: &Row) -> Sum {
 }
 
 pub fn encode_page(rows: &[Row]) -> Vec<u8> {
-    let mut plain = Vec::new();
-    encode_rows(rows, &mut plain);
-    frame(compress_repeats(&plain))
+    frame(pack_keys(rows).unwrap_or_else(|| {
+        let mut plain = Vec::new();
+        encode_rows(rows, &mut plain);
+        compress_repeats(&plain)
+    }))
 }
 
 pub fn decode_page(page: &[u8]) -> Option<Vec<Row>> {
-    Some(decode_rows(&decompress(unframe(page)?)?))
+    expand(unframe(page)?)
+}
+
+/// `None` unless these are the rows of keys that seldom repeat.
+pub fn pack_keys(rows: &[Row]) -> Option<Vec<u8>> {
+    let repeats = || rows.windows(2).filter(|pair| pair[0][0] == pair[1][0]).count();
+    let are_keys = [rows.first()?, rows.last()?].iter().all(|row| row[0] >> 62 == KEY_TAG);
+    (are_keys && repeats() <= rows.len() / ROWS_FOR_A_REPEAT).then(|| packed_rows::pack(rows))
+}
+
+/// A page that is packed or compressed.
+pub fn expand(page: &[u8]) -> Option<Vec<Row>> {
+    match page.first()? {
+        &PACKED => packed_rows::unpack(page),
+        _ => Some(decode_rows(&decompress(page)?)),
+    }
 }
 
 /// A row's first number that differs from the row before's is stored as the difference, those before it as 0, and
@@ -253,7 +274,7 @@ mod tests {
             id::new(3, 70_000 + (node % 500) as u32, (mix(node % 500) % 1_000_000 + node / 500) as u32)
         };
         let others = [[0, 0, 0], [0, 0, 9], [1, 5, 8], [1, 5, 8], [1, 6, 2], [2, 0, u64::MAX], [u64::MAX; 3]];
-        for (is_short, most_bytes) in [(false, 19), (true, 11)] {
+        for (is_short, most_bytes) in [(false, 18), (true, 10)] {
             let row = |node: u64| {
                 let term = Term::key(7, node.to_string());
                 if is_short { term.short() } else { term }.row(id(node))

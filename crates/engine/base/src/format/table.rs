@@ -38,6 +38,15 @@ pub trait Row: Clone + Debug + PartialEq + Send + Sync + 'static {
     fn encode(rows: &[Self], page: &mut Vec<u8>);
     fn decode(page: &[u8]) -> Option<Vec<Self>>;
 
+    /// A page as it is stored, but for its checksum.
+    fn pack(rows: &[Self]) -> Vec<u8> {
+        compressed(rows)
+    }
+
+    fn unpack(page: &[u8]) -> Option<Vec<Self>> {
+        Self::decode(&decompress(page)?)
+    }
+
     /// Takes in a row with the same key. By default that is a duplicate.
     fn absorb(&mut self, _other: &Self) {}
 
@@ -234,12 +243,7 @@ pub fn encode_file<R: Row>(
     page_rows: usize,
     has_filter: bool,
 ) -> (Segment<R::Key>, Bytes) {
-    let encode_page = |rows: &[R]| {
-        let mut page = Vec::with_capacity(size_of_val(rows));
-        R::encode(rows, &mut page);
-        frame(compress(&page))
-    };
-    let pages = rows.chunks(page_rows).map(encode_page).collect_vec();
+    let pages = rows.chunks(page_rows).map(|rows| frame(R::pack(rows))).collect_vec();
     let lengths = pages.iter().map(|page| page.len() as u32).collect_vec();
     let first_keys = rows.iter().step_by(page_rows).map(R::key).collect_vec();
 
@@ -248,9 +252,16 @@ pub fn encode_file<R: Row>(
     index.extend(compress(&plain(&first_keys)));
     let mut file = [label(FILE_MAGIC, &first_keys[0]), frame(index)].concat();
     let body = Body::Rows { index_end: file.len() as u32 };
-    file.extend(pages.concat());
+    file.reserve_exact(pages.iter().map(Vec::len).sum());
+    pages.iter().for_each(|page| file.extend_from_slice(page));
     let (first, last, bytes) = (rows[0].key(), rows[rows.len() - 1].key(), file.len() as u64);
     (Segment { name, first, last, rows: rows.len() as u64, bytes, files: 1, body }, file.into())
+}
+
+pub(super) fn compressed<R: Row>(rows: &[R]) -> Vec<u8> {
+    let mut page = Vec::with_capacity(size_of_val(rows));
+    R::encode(rows, &mut page);
+    compress(&page)
 }
 
 fn filter_of<R: Row>(rows: &[R]) -> Filter {
@@ -265,7 +276,7 @@ fn filter_of<R: Row>(rows: &[R]) -> Filter {
 }
 
 pub fn decode_page<R: Row>(page: &[u8]) -> Option<Vec<R>> {
-    R::decode(&decompress(unframe(page)?)?)
+    R::unpack(unframe(page)?)
 }
 
 pub fn decode_file<R: Row>(file: &Bytes, index_end: u32) -> Option<Vec<R>> {

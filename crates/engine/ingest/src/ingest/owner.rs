@@ -283,6 +283,7 @@ impl Owner {
     ) -> Result<()> {
         let (storage, stream) = (&self.tree.storage, self.stream(batch.first_id));
         let asking @ (caller, since) = Caller::asking();
+        let arrived = Instant::now();
         self.check_stream_limit(batch).await?;
         self.admit_change().await?;
         let sender = Sender { tree: self.tree.id, caller };
@@ -308,6 +309,8 @@ impl Owner {
             .into_iter()
             .filter(|tie| self.tree.known_partition_of(tie.parent) != Some(number))
             .collect();
+
+        let has_parents = Instant::now();
 
         // Batches that came early must not keep out the one that they wait for.
         let mut memory = Some(memory);
@@ -359,7 +362,16 @@ impl Owner {
         let encode = move || Entry { memory: Some(memory), ties, ..draft.encode(salt, &new) };
         let commit = self.pieces.push_unmade(bytes, size, proofs, encode);
         self.growth.count(batch);
-        stream.finish(turn, commit, blocks).await.map(|_| place.note_saved(storage))
+        let queued = Instant::now();
+        stream.finish(turn, commit, blocks).await?;
+        place.note_saved(storage);
+        let stages = [
+            ("parents", has_parents - arrived),
+            ("build", queued - has_parents),
+            ("commit", queued.elapsed()),
+        ];
+        storage.metrics.count_append(stages);
+        Ok(())
     }
 
     /// The uncommitted blocks of this partition's other streams that may hold these `parents`, in order. The batch's own commit
