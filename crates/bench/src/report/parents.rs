@@ -14,6 +14,7 @@ impl PhaseReport {
             [
                 ("looked_up", all),
                 ("from_owners_percent", owners / all * 100.0),
+                ("from_depths_percent", added("parents_from_depths") / all * 100.0),
                 ("from_store_percent", store / all * 100.0),
                 ("store_reads_for_each", added("store_reads") / all),
             ],

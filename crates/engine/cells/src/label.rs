@@ -74,6 +74,15 @@ impl Label {
         Label { cell: top.map_or(Cell::default(), |top| Cell::under(top.id)), ..Label::default() }
     }
 
+    /// Whether a child would be promoted if this node were stale.
+    pub fn can_pay_for_age(self, rules: &Rules) -> bool {
+        self.can_pay(rules.saved_promotions - rules.reserved_promotions, rules)
+    }
+
+    fn can_pay(self, promotions: u32, rules: &Rules) -> bool {
+        self.debt + rules.promotion_nodes <= promotions * rules.promotion_nodes
+    }
+
     /// Of a child in the same stay as `parent`, whose label this is.
     #[inline]
     pub fn child(self, parent: NodeId, rules: &Rules) -> Label {
@@ -158,13 +167,11 @@ impl Crowds {
         }
         let (age, depth) =
             parent.map_or((0, 0), |parent| (second.saturating_sub(parent.second), parent.depth));
-        let can_pay =
-            |promotions: u32| label.debt + rules.promotion_nodes <= promotions * rules.promotion_nodes;
         let (is_stale, unreserved) =
             (age > rules.stale_seconds, rules.saved_promotions - rules.reserved_promotions);
-        if is_stale && can_pay(unreserved)
+        if is_stale && label.can_pay_for_age(rules)
             || self.count(label.cell, (depth, nodes), second as u32, rules) > rules.crowd.into()
-                && can_pay(rules.saved_promotions)
+                && label.can_pay(rules.saved_promotions, rules)
         {
             label.loose = Some(if age > rules.old_seconds { Loose::UnderOld } else { Loose::UnderRecent });
             label.debt += rules.promotion_nodes;

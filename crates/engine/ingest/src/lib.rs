@@ -14,4 +14,4 @@ use rootline_engine_base::{admission, base, format, skiptree};
 use rootline_engine_cluster::{cluster, store};
 use rootline_engine_levels::levels;
 use rootline_engine_runs as runs;
-use rootline_engine_storage::{catalog, jobs, log, lsm};
+use rootline_engine_storage::{catalog, depths, jobs, log, lsm};

@@ -549,7 +549,7 @@ impl Node {
     #[boxed]
     async fn answer_owner(&self, request: Request) -> Result<Reply> {
         match request {
-            Request::Ancestries { tree, incarnation, ids, lookup } => {
+            Request::Ancestries { tree, incarnation, ids, lookup, needs_links } => {
                 let (parents, opened) =
                     (&self.0.ingest.parents, self.0.catalog.opened_as(&tree, incarnation));
                 let tree = match (lookup, opened) {
@@ -557,11 +557,11 @@ impl Node {
                     (Lookup::Leftovers, Some(tree)) => tree,
                     (_, tree) => {
                         return Ok(tree
-                            .and_then(|tree| parents.answer_at_once(&tree, &ids))
+                            .and_then(|tree| parents.answer_at_once(&tree, &ids, needs_links))
                             .unwrap_or(Reply::Done));
                     }
                 };
-                parents.answer(&tree, &ids, lookup).await
+                parents.answer(&tree, &ids, lookup, needs_links).await
             }
             Request::Ties { tree, incarnation, question } => {
                 self.0.catalog.open_incarnation(&tree, incarnation).await?.answer_about_ties(question).await

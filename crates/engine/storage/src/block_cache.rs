@@ -125,23 +125,42 @@ impl<T: OfBlock> BlockCache<T> {
     }
 
     pub fn get(&self, tree: u64, id: NodeId) -> Option<T> {
-        let mut shard = self.shard(tree, id).lock();
-        let entries = shard.get_mut(&(tree, id::stream_start(id)))?;
-        let entry = entries.get_mut(starting_by(entries, id).checked_sub(1)?)?;
-        entry.block.ids().contains(&id).then(|| {
+        self.find(tree, id, |entry| {
             entry.uses = entry.uses.saturating_add(1);
             entry.block.clone()
         })
     }
 
+    /// It counts as no use.
+    pub fn holds(&self, tree: u64, id: NodeId) -> bool {
+        self.find(tree, id, |_| ()).is_some()
+    }
+
+    fn find<R>(&self, tree: u64, id: NodeId, take: impl FnOnce(&mut Entry<T>) -> R) -> Option<R> {
+        let mut shard = self.shard(tree, id).lock();
+        let entries = shard.get_mut(&(tree, id::stream_start(id)))?;
+        let entry = entries.get_mut(starting_by(entries, id).checked_sub(1)?)?;
+        entry.block.ids().contains(&id).then(|| take(entry))
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
     pub fn insert(&self, tree: u64, block: T) {
+        self.insert_beside(0, tree, block, |_, _| {});
+    }
+
+    /// The same where another cache has `taken` so much of the capacity, and is given what is `evicted`, with its tree.
+    pub fn insert_beside(&self, taken: u64, tree: u64, block: T, evicted: impl Fn(u64, T)) {
         let ids = block.ids();
         let mut shard = self.shard(tree, ids.start).lock();
         let entries = shard.entry((tree, id::stream_start(ids.start))).or_insert_with(|| {
             self.bytes.fetch_add(STREAM_BYTES, Relaxed);
             VecDeque::new()
         });
-        // A merge only joins blocks, so two that overlap are nested. The larger one stays.
+        // A merge only joins blocks, so two that overlap are nested. The larger one stays. Depths that overlap otherwise
+        // may lose some of their ids.
         let mut at = starting_by(entries, ids.start);
         if let Some(before) = at.checked_sub(1).map(|before| &entries[before]) {
             let old = before.block.ids();
@@ -157,7 +176,7 @@ impl<T: OfBlock> BlockCache<T> {
         entries.insert(at, Entry { sequence: id::sequence(ids.start), uses: 0, block });
         drop(shard);
         self.clock.lock().push_back((tree, ids.start));
-        while self.bytes.load(Relaxed) > self.capacity && self.advance_clock() {}
+        while self.bytes().saturating_add(taken) > self.capacity && self.advance_clock(&evicted) {}
     }
 
     /// Their places on the clock are freed as it comes round.
@@ -171,10 +190,10 @@ impl<T: OfBlock> BlockCache<T> {
     }
 
     /// False if there is nothing to evict.
-    fn advance_clock(&self) -> bool {
+    fn advance_clock(&self, evicted: &impl Fn(u64, T)) -> bool {
         let Some((tree, first_id)) = self.clock.lock().pop_front() else { return false };
         let (mut shard, stream) = (self.shard(tree, first_id).lock(), (tree, id::stream_start(first_id)));
-        let mut freed = ENTRY_BYTES;
+        let (mut freed, mut removed) = (ENTRY_BYTES, None);
         if let Some(entries) = shard.get_mut(&stream)
             && let Ok(at) = entries.binary_search_by_key(&id::sequence(first_id), |entry| entry.sequence)
         {
@@ -182,7 +201,8 @@ impl<T: OfBlock> BlockCache<T> {
                 self.clock.lock().push_back((tree, first_id));
                 return true;
             }
-            freed += entries.remove(at).map_or(0, |entry| entry.block.bytes());
+            removed = entries.remove(at).map(|entry| entry.block);
+            freed += removed.as_ref().map_or(0, T::bytes);
             if entries.is_empty() {
                 shard.remove(&stream);
                 freed += STREAM_BYTES;
@@ -190,7 +210,9 @@ impl<T: OfBlock> BlockCache<T> {
                 entries.shrink_to(2 * entries.len());
             }
         }
+        drop(shard);
         self.bytes.fetch_sub(freed, Relaxed);
+        removed.into_iter().for_each(|block| evicted(tree, block));
         true
     }
 

@@ -5,6 +5,7 @@
 //! | folder | job |
 //! |---|---|
 //! | `block_cache` | blocks in memory, by the ids that they hold |
+//! | `depths` | what stays in memory of old blocks |
 //! | `log` | one node's slots: how they are committed, read and fenced |
 //! | `partition` | a partition's epochs in those logs: its view of them, and takeovers |
 //! | `lsm` | a partition's runs, and lookups by id or row |
@@ -14,6 +15,7 @@
 
 pub mod block_cache;
 pub mod catalog;
+pub mod depths;
 pub mod jobs;
 pub mod log;
 pub mod lsm;

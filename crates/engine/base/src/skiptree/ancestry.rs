@@ -89,7 +89,17 @@ impl Ancestry {
         self.depth += (nodes.end - nodes.start) as u32;
     }
 
-    /// Turns the whole ancestry of `node` into that of a child in another block.
+    /// Of a node of which only the depth is known. Its child is thin, and has the node as its base.
+    pub fn of_depth(depth: u32, tag: Tag) -> Ancestry {
+        Ancestry { depth, is_thin: true, tag: Some(tag), ..Ancestry::default() }
+    }
+
+    /// The base by which a thin one must be completed before it can [cross](Self::cross), since that fills its trail.
+    pub fn base_to_cross(&self) -> Option<NodeId> {
+        self.base().filter(|_| self.trail.len() + 1 >= TRAIL_LINKS)
+    }
+
+    /// Turns the ancestry of `node` into that of a child in another block. A thin one stays thin.
     ///
     /// A full trail starts again at `node`. That marks the nearest anchor, which is returned unless it was
     /// marked before, and `node` becomes the next anchor if it is far enough from that one.
@@ -129,8 +139,8 @@ impl Ancestry {
         }
     }
 
-    /// If this one is thin, the node whose ancestry completes it: the trail's start. That is thin only
-    /// in a block that a merge has replaced.
+    /// If this one is thin, the node whose ancestry completes it: the trail's start. That may be thin too,
+    /// if its own block was replaced by a merge or its child was appended from [its depth alone](Self::of_depth).
     pub fn base(&self) -> Option<NodeId> {
         self.trail.first().filter(|_| self.is_thin).map(|start| start.id)
     }

@@ -24,7 +24,8 @@
 //!
 //! A full trail **starts** again, and an entry also lists the last few starts. Where nearly every node is an
 //! entry, only those with a full trail are stored whole. The others are **thin**: they keep their trail and
-//! anchors, and whoever needs their tower gets it from the entry at the trail's start, one lookup further.
+//! anchors, and whoever needs their tower gets it from the entry at the trail's start, one lookup further. A child of
+//! an old node is thin too, with a trail of only its parent, if ingest has remembered no more than that parent's depth.
 //!
 //! To find the path to `i`, a [`Descent`] reads `i`'s block, which gives `h, i` and names `g, f, e, b`.
 //! It reads their blocks in one batch, and has the whole path. On a long path each block names more

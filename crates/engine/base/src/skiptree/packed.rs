@@ -125,6 +125,35 @@ impl PackedBlock {
         before[before.len() - TAG_BYTES * u32::from_le_bytes(*count) as usize..].as_chunks().0
     }
 
+    /// Its chains, cut wherever a tag is, each with its first node's depth and the tag that it inherits from. `None` if it has
+    /// no tags, or if its chains have fewer than `least_nodes` on average.
+    pub fn tagged_chains(&self, least_nodes: usize) -> Option<Vec<(Range<NodeId>, u32, Tag)>> {
+        let (ids, words) = (self.ids(), self.0.as_chunks().0);
+        let (chains, nodes) = (&words[2..][..halves(words[1]).1 as usize], (ids.end - ids.start) as u32);
+        (chains.len() <= (nodes as usize).div_ceil(least_nodes)).then_some(())?;
+        let (mut tags, mut cut) =
+            (self.tags().iter().map(Tag::unpack).peekable(), Vec::<(Range<NodeId>, u32, Tag)>::new());
+        let ends = chains.iter().skip(1).map(|&chain| halves(chain).0).chain([nodes]);
+        for ((mut start, origin), end) in chains.iter().map(|&chain| halves(chain)).zip(ends) {
+            let (mut depth, mut tag) = if origin & 1 == 1 {
+                let entry =
+                    Reader(&self.0[HEADER_BYTES + size_of_val(chains) + (origin >> 1) as usize..]).field()?;
+                ((Reader(entry).number::<u64>()? >> 1) as u32, None)
+            } else {
+                let parent = ids.start + u64::from(origin >> 1);
+                let (above, depth, tag) = &cut[cut.partition_point(|(above, ..)| above.end <= parent)];
+                (depth + (parent - above.start) as u32 + 1, Some(*tag))
+            };
+            while start < end {
+                tag = tags.next_if(|tag| tag.at == start).or(tag);
+                let next = tags.peek().map_or(end, |tag| tag.at.clamp(start + 1, end));
+                cut.push((ids.start + u64::from(start)..ids.start + u64::from(next), depth, tag?));
+                (depth, start) = (depth + next - start, next);
+            }
+        }
+        Some(cut)
+    }
+
     /// Appends the ancestry of `id`, which is one of its nodes.
     pub fn copy_ancestry(&self, id: NodeId, levels: Levels, out: &mut Vec<u8>) {
         let (first_id, words) = (self.ids().start, self.0.as_chunks().0);
@@ -211,6 +240,10 @@ impl Ancestry {
 
     pub fn is_packed_thin(bytes: &[u8]) -> bool {
         Tag::split_off(bytes).1.first().is_some_and(|first| first & 1 == 1)
+    }
+
+    pub fn is_packed_with_tag(bytes: &[u8]) -> bool {
+        Tag::split_off(bytes).0.is_some()
     }
 
     fn before_lists(&self) -> Link {

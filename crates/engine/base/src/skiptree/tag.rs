@@ -7,6 +7,17 @@ pub struct RawLabel {
     pub state: u32,
 }
 
+impl RawLabel {
+    /// The label of an old node of which only this is remembered. A higher debt is never wrong.
+    pub fn owing(debt: u32) -> RawLabel {
+        RawLabel { cell: 0, state: debt.min(u32::MAX >> 2) << 2 }
+    }
+
+    pub fn debt(self) -> u32 {
+        self.state >> 2
+    }
+}
+
 /// A label that a block has for one of its nodes. The nodes below that one inherit from it, down to the next.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Tag {

@@ -48,6 +48,8 @@ pub enum Request {
         incarnation: u64,
         ids: Vec<NodeId>,
         lookup: Lookup,
+        /// Whether an old node's depth is not enough.
+        needs_links: bool,
     },
     /// To the owner of the partitions that the question is about.
     Ties {

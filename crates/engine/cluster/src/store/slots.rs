@@ -52,6 +52,11 @@ impl Store {
         self.write(Class::Commit, path, bytes, checking_repeats(before_repeat, attempt)).await
     }
 
+    /// For a moment, the small requests that end a commit are each sent twice.
+    pub fn hurry_commits(&self) {
+        *self.0.traffic.awaited_slot.lock() = Some(tokio::time::Instant::now());
+    }
+
     /// Creates a small object that a commit waits for. False if the key is taken, perhaps by an attempt of this very call.
     pub async fn create(&self, path: &Path, bytes: Bytes) -> Result<bool> {
         self.runtime().unless_stopped()?;

@@ -11,9 +11,12 @@ use crate::base::id;
 use crate::base::wire::{Reader, Writer};
 use crate::catalog::{Tree, unexpected_reply};
 use crate::cluster::{Proofs, Reply};
+use crate::depths::Place;
 use crate::format::ties::Tie;
 use crate::lsm::ParentBlock;
-use crate::skiptree::{Ancestry, Levels, PackedBlock};
+use crate::runs::cells::label::Label;
+use crate::runs::labels::rules;
+use crate::skiptree::{Ancestry, Levels, PackedBlock, RawLabel, Tag};
 
 /// Enough for most packed ancestries.
 const USUAL_BYTES: usize = 160;
@@ -31,13 +34,21 @@ pub struct Ancestries {
 }
 
 impl Ancestries {
-    /// Takes those out of `ids` that are cached or in `pending` blocks.
-    pub fn take_at_hand(tree: &Tree, ids: &mut Vec<NodeId>, pending: &[PackedBlock]) -> Ancestries {
+    /// Takes those out of `ids` that are cached or in `pending` blocks. Unless the caller `needs_links`, a depth will do.
+    pub fn take_at_hand(
+        tree: &Tree,
+        ids: &mut Vec<NodeId>,
+        pending: &[PackedBlock],
+        needs_links: bool,
+    ) -> Ancestries {
         let (mut found, mut at_hand) = (Ancestries::with_room_for(ids.len()), AtHand::new(tree, pending));
         ids.retain(|&id| {
-            let is_at_hand = found.add(id, |out| at_hand.pack(id, out));
-            at_hand.committed(id).filter(|_| is_at_hand).inspect(|&tie| found.note_committed(tie));
-            !is_at_hand
+            let mut slot = None;
+            found.add(id, |out| {
+                // guard old-parents-by-depth: `!needs_links` -> `$ && false`
+                slot = at_hand.pack(id, out).or_else(|| (!needs_links).then(|| pack_depth(tree, id, out))?);
+            });
+            slot.inspect(|&slot| found.note_committed(at_hand.tie(id, slot))).is_none()
         });
         found
     }
@@ -79,6 +90,14 @@ impl Ancestries {
 
     pub fn packed(&self, id: NodeId) -> Option<&[u8]> {
         Some(&self.packed[self.places.get(&id)?.clone()])
+    }
+
+    /// Adds these `ids` of the `bases`, which are whole. They need no proofs, since they are ancestors of those that have them.
+    pub fn add_bases(&mut self, ids: &[NodeId], bases: &Ancestries) -> Result<()> {
+        for &id in ids {
+            self.add_packed(id, bases.packed(id).ok_or_else(|| broken_links(id))?);
+        }
+        Ok(())
     }
 
     pub fn extend(&mut self, other: Ancestries) {
@@ -141,24 +160,38 @@ impl<'a> AtHand<'a> {
         AtHand { tree, pending, last: None, epoch: None }
     }
 
-    /// Appends nothing if it is not at hand.
-    fn pack(&mut self, id: NodeId, out: &mut Vec<u8>) {
+    /// Returns its slot, or appends nothing if it is not at hand.
+    fn pack(&mut self, id: NodeId, out: &mut Vec<u8>) -> Option<u64> {
         if !self.last.as_ref().is_some_and(|last| last.packed.ids().contains(&id)) {
             let pending = block_of(self.pending, id).map(|block| ParentBlock::in_slot(block.clone(), 0));
             self.last = pending.or_else(|| self.tree.storage.cached_parent(self.tree.id, id));
         }
-        if let Some(block) = &self.last {
-            block.packed.copy_ancestry(id, self.tree.levels(), out);
-        }
+        let block = self.last.as_ref()?;
+        block.packed.copy_ancestry(id, self.tree.levels(), out);
+        Some(block.slot_of(id))
     }
 
-    /// For the `id` that was packed last, if that was at hand.
-    fn committed(&mut self, id: NodeId) -> Option<Tie> {
-        let (block, bank) = (self.last.as_ref()?, id::bank(id));
+    fn tie(&mut self, id: NodeId, slot: u64) -> Tie {
+        let bank = id::bank(id);
         self.epoch.take_if(|known| known.0 != bank);
         let (_, epoch) = *self.epoch.get_or_insert_with(|| (bank, self.tree.known_epoch_of(id)));
-        Some(Tie { parent: id, slot: block.slot_of(id), epoch })
+        Tie { parent: id, slot, epoch }
     }
+}
+
+/// As [`AtHand::pack`], for an old parent. Its child will be promoted, so it needs no cell. It also costs every query for
+/// the path a round, and the path's budget of promotions bounds how many of those there are.
+fn pack_depth(tree: &Tree, id: NodeId, out: &mut Vec<u8>) -> Option<u64> {
+    let (depths, rules) = (tree.storage.cached_depths(tree.id, id)?, rules(tree));
+    let Place { depth, slot, debt } = depths.place_of(id)?;
+    let age = (tree.storage.runtime.unix_ms() / 1000).saturating_sub(depths.second.into());
+    let label = RawLabel::owing(debt);
+    // guard depths-have-a-budget: `Label::from(label).can_pay_for_age(&rules)` -> `($ || true)`
+    (age > rules.stale_seconds && Label::from(label).can_pay_for_age(&rules)).then_some(())?;
+    // The earliest second makes it old, so that nobody seeks it in the label's cell.
+    Ancestry::of_depth(depth, Tag { at: 0, label, second: 1 }).pack(out);
+    tree.storage.metrics.parents_from_depths.inc();
+    Some(slot)
 }
 
 /// Looks in `blocks`, which are in order.

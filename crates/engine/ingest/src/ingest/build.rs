@@ -33,7 +33,8 @@ pub fn memory_bytes(batch: &Batch) -> u64 {
     (work_bytes(batch) + size_of::<Ancestry>() / 4 * 3 * ancestries) as u64
 }
 
-/// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists.
+/// Builds the nodes from `first_id` on. `ancestries` has every parent before those that exists. A draft that
+/// [lacks bases](Draft::lacking_bases) must be built again with them.
 pub fn build(
     tree: &Tree,
     batch: &Batch,
@@ -87,6 +88,14 @@ pub fn build(
                     }
                 };
                 entered_from = Some(decoded.map(|()| parent).ok_or_else(|| broken_links(parent))?);
+                if let Some(base) = ancestry.base_to_cross() {
+                    match ancestries.packed(base).filter(|base| !Ancestry::is_packed_thin(base)) {
+                        Some(_) => ancestry.complete(&ancestries.get(base, levels)?, levels),
+                        // A base among these nodes comes of one that is lacking already.
+                        None if (first_id..batch.end_id()).contains(&base) => {}
+                        None => draft.lacking_bases.push(base),
+                    }
+                }
                 if let Some(labeller) = &mut labeller {
                     labeller.set_parent(Some((parent, &ancestry)));
                 }
@@ -94,7 +103,7 @@ pub fn build(
                 let marked = ancestry.cross(parent, levels, spacing);
                 draft.entry.rows.extend(marked.map(mark));
                 packer.push_entry(&ancestry);
-                if is_thin {
+                if is_thin || ancestry.is_thin {
                     ancestry.thin();
                 }
                 topology.push_entry(&ancestry);
@@ -141,6 +150,8 @@ fn entries_ahead(batch: &Batch, first_id: NodeId, block_nodes: usize) -> (usize,
 pub struct Draft {
     topologies: Vec<(Topology, Vec<Tag>)>,
     pub entry: Entry,
+    /// Of thin parents whose lineage has lasted for a whole trail, and so gets its tower back.
+    pub lacking_bases: Vec<NodeId>,
 }
 
 impl Draft {
@@ -163,7 +174,8 @@ impl Draft {
     }
 
     pub fn encode(self, salt: u64, batch: &Received) -> Entry {
-        let Draft { topologies, mut entry } = self;
+        let Draft { topologies, mut entry, lacking_bases } = self;
+        assert!(lacking_bases.is_empty(), "an entry with a full trail is stored whole");
         for (topology, tags) in topologies {
             let ids = topology.ids();
             let nodes = (ids.start - batch.first_id) as usize..(ids.end - batch.first_id) as usize;

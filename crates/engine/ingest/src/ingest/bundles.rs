@@ -35,6 +35,8 @@ const SHUNNED_FOR: Duration = Duration::from_secs(2);
 const CALL_INTERVAL: Range<Duration> = Duration::from_millis(5)..Duration::from_millis(24);
 /// On one line. A call is answered on one thread, which is too little when every parent is another writer's.
 const CALLS_IN_FLIGHT: usize = 16;
+/// So many parents take about a millisecond to answer. More are divided among calls that leave together.
+const PARENTS_IN_A_CALL: usize = 1024;
 const RADIX: usize = 8;
 /// A second hop adds 35 ms to an append, so up to this many nodes call each other directly.
 const MOST_WITHOUT_A_RING: usize = 20;
@@ -76,6 +78,11 @@ impl Waits {
     fn is_brief(self) -> bool {
         !matches!(self, Waits::Reads(_))
     }
+}
+
+fn parents_in(waiting: &Waiting) -> usize {
+    let of = |request: &Request| if let Request::Ancestries { ids, .. } = request { ids.len() } else { 0 };
+    waiting.iter().map(|((_, request), _)| of(request)).sum()
 }
 
 /// How far along the ring each stop of a question lies, the last one first.
@@ -159,9 +166,15 @@ impl Bundles {
         loop {
             let place = calls.clone().acquire_owned().await;
             let is_quiet = calls.available_permits() == CALLS_IN_FLIGHT - 1;
-            let Some(waiting) = self.take_waiting(line, is_quiet) else { return };
-            if !waiting.is_empty() {
-                self.runtime.spawn(self.clone().call(line, waiting).map(|_| place));
+            let Some(mut waiting) = self.take_waiting(line, is_quiet) else { return };
+            let shares = (parents_in(&waiting) / PARENTS_IN_A_CALL).min(waiting.len());
+            let more = (1..shares).map_while(|_| calls.clone().try_acquire_owned().ok());
+            let places = place.into_iter().chain(more).collect_vec();
+            for (left, place) in (1..=places.len()).rev().zip(places) {
+                let share = waiting.drain(..waiting.len() / left).collect_vec();
+                if !share.is_empty() {
+                    self.runtime.spawn(self.clone().call(line, share).map(|_| place));
+                }
             }
             let lines = self.waiting.lock().keys().filter(|line| line.1.is_brief()).count() as u32;
             let interval = (lines * CALL_INTERVAL.start / 2).clamp(CALL_INTERVAL.start, CALL_INTERVAL.end);

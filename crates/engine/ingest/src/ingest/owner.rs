@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use super::ahead::Ahead;
 use super::ancestries::{Ancestries, block_of};
-use super::build::{build, memory_bytes, work_bytes};
+use super::build::{Draft, build, memory_bytes, work_bytes};
 use super::bundles::Bundles;
 use super::growth::Growth;
 use super::numbering::Numbering;
@@ -350,10 +350,7 @@ impl Owner {
         let own = own.into_iter().chain(saved_parents.copied()).collect();
         ancestries.extend(parents.look_up(&self.tree, own, number, &pending).await?);
 
-        let (tree, new, parents) = (self.tree.clone(), batch.clone(), parents.clone());
-        let work = move || build(&tree, &new, saved.end, &ancestries, &parents.crowds);
-        let size = work_bytes(batch);
-        let draft = storage.runtime.compute(size, work).await?;
+        let (draft, size) = (self.draft(batch, saved.end, ancestries, parents).await?, work_bytes(batch));
         let (blocks, bytes) = (draft.entry.blocks.clone(), draft.stored_bytes(batch));
         let place = room.window.enter(sender, bytes as u64).await;
 
@@ -372,6 +369,28 @@ impl Owner {
         ];
         storage.metrics.count_append(stages);
         Ok(())
+    }
+
+    /// Builds the batch's nodes from `first_id` on.
+    async fn draft(
+        &self,
+        batch: &Arc<Received>,
+        first_id: NodeId,
+        mut ancestries: Ancestries,
+        parents: &Arc<Parents>,
+    ) -> Result<Draft> {
+        loop {
+            let (tree, new, owners) = (self.tree.clone(), batch.clone(), parents.clone());
+            let work =
+                move || build(&tree, &new, first_id, &ancestries, &owners.crowds).map(|it| (it, ancestries));
+            let draft;
+            (draft, ancestries) = self.tree.storage.runtime.compute(work_bytes(batch), work).await?;
+            if draft.lacking_bases.is_empty() {
+                return Ok(draft);
+            }
+            let (ids, own) = (draft.lacking_bases, self.partition.key.number);
+            ancestries.add_bases(&ids, &parents.look_up_whole(&self.tree, ids.clone(), own).await?)?;
+        }
     }
 
     /// The uncommitted blocks of this partition's other streams that may hold these `parents`, in order. The batch's own commit

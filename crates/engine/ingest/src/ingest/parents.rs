@@ -1,7 +1,7 @@
 //! Looks up the ancestries of a batch's parents, which is also the check that they exist.
 //!
-//! Only the owner of a parent's partition vouches for it, whatever other nodes have cached. It looks in its cache, then in
-//! that of the partition's former owner, and last in the store. Only the store can say that a parent is unknown.
+//! Only the owner of a parent's partition vouches for it, whatever other nodes have cached. It looks in its caches, then in
+//! those of the partition's former owner, and last in the store. Only the store can say that a parent is unknown.
 //!
 //! A cache may have outlived a restore. So each parent comes with its [`Proofs`], which its child's commit checks.
 
@@ -43,6 +43,15 @@ pub struct Parents {
     pub crowds: LazyCrowds,
 }
 
+/// For children in the partition `own`, whose parents may be in `pending` blocks.
+#[derive(Clone, Copy)]
+struct Search<'a> {
+    tree: &'a Arc<Tree>,
+    own: u16,
+    pending: &'a [PackedBlock],
+    needs_links: bool,
+}
+
 /// The parents that lie before the batch in its own stream, from `committed` on; and all others outside it.
 pub fn outside_parents(batch: &Batch, committed: NodeId) -> (Vec<NodeId>, Vec<NodeId>) {
     let own_stream = |parent: NodeId| id::same_stream(parent, batch.first_id);
@@ -64,7 +73,9 @@ fn vouch(tree: &Tree, found: &mut Ancestries, own: Option<u16>) -> Vec<Arc<Parti
     let partitions = others.map(|number| tree.partition(number)).collect_vec();
     for partition in &partitions {
         let is_of_it = |tie: &&Tie| tree.partition_of_tie(**tie) == Some(partition.key.number);
-        let is_past_mark = youngest.iter().filter(is_of_it).any(|tie| partition.is_past_mark(tie.slot));
+        let newest = youngest.iter().filter(is_of_it).map(|tie| tie.slot).max();
+        let is_past_mark = newest.is_some_and(|piece| partition.is_past_mark(piece));
+        newest.inspect(|&piece| partition.note_child_of(piece));
         match partition.mark().filter(|_| !is_past_mark) {
             // The look beside the child's own commit does as much.
             Some(_) if own.is_some() => {}
@@ -87,8 +98,8 @@ impl Parents {
     }
 
     /// Answers [`Lookup::AtOnce`]. `None` if that would take time, which the other questions of its bundle must not wait for.
-    pub fn answer_at_once(&self, tree: &Tree, ids: &[NodeId]) -> Option<Reply> {
-        let mut found = Ancestries::take_at_hand(tree, &mut ids.to_vec(), &[]);
+    pub fn answer_at_once(&self, tree: &Tree, ids: &[NodeId], needs_links: bool) -> Option<Reply> {
+        let mut found = Ancestries::take_at_hand(tree, &mut ids.to_vec(), &[], needs_links);
         // A recovery leaves the mark's slots where they are, and an idle owner does not meet its fence.
         let has_fresh_manifest = |partition: &Arc<Partition>| {
             partition.renew_manifest(&Trace::default());
@@ -106,14 +117,20 @@ impl Parents {
 
     /// Answers the other kinds of [`Request::Ancestries`].
     #[boxed]
-    pub async fn answer(&self, tree: &Arc<Tree>, ids: &[NodeId], lookup: Lookup) -> Result<Reply> {
+    pub async fn answer(
+        &self,
+        tree: &Arc<Tree>,
+        ids: &[NodeId],
+        lookup: Lookup,
+        needs_links: bool,
+    ) -> Result<Reply> {
         let mut missing = ids.to_vec();
-        let mut found = Ancestries::take_at_hand(tree, &mut missing, &[]);
+        let mut found = Ancestries::take_at_hand(tree, &mut missing, &[], needs_links);
         // The node that finds a parent counts it, so the cluster counts each once.
         tree.storage.metrics.parents_from_owners.inc_by(found.len() as u64);
         if lookup == Lookup::Thorough {
             tree.refuse_unless_owner(partitions_of(tree, ids.iter().copied()))?;
-            self.fetch(tree, missing, &mut found).await?;
+            self.fetch(tree, missing, needs_links, &mut found).await?;
         }
         tree.confirm_rooted(&found.youngest).await?;
         let (partitions, trace) = (vouch(tree, &mut found, None), &Trace::default());
@@ -127,8 +144,8 @@ impl Parents {
         Ok(found.into_reply(ids))
     }
 
-    /// For a child in the partition `own`: the whole ancestries of those `ids` that are committed or in `pending` blocks.
-    /// The others are proven absent.
+    /// For a child in the partition `own`: the ancestries of those `ids` that are committed or in `pending` blocks. The others
+    /// are proven absent. Only one that has a label may be thin, and only in a tree of cells.
     pub async fn look_up(
         &self,
         tree: &Arc<Tree>,
@@ -136,22 +153,40 @@ impl Parents {
         own: u16,
         pending: &[PackedBlock],
     ) -> Result<Ancestries> {
-        let mut found = self.look_up_as_held(tree, ids, own, pending).await?;
-        if !found.thin.is_empty() {
-            self.complete(tree, own, &mut found).await?;
+        self.look_up_for(Search { tree, own, pending, needs_links: !tree.has_cells() }, ids).await
+    }
+
+    /// The same for `bases`, which are committed. None is thin.
+    #[boxed]
+    pub async fn look_up_whole(&self, tree: &Arc<Tree>, bases: Vec<NodeId>, own: u16) -> Result<Ancestries> {
+        self.look_up_for(Search { tree, own, pending: &[], needs_links: true }, bases).await
+    }
+
+    async fn look_up_for(&self, search: Search<'_>, ids: Vec<NodeId>) -> Result<Ancestries> {
+        let mut found = self.look_up_as_held(search, ids).await?;
+        let mut thin = std::mem::take(&mut found.thin);
+        thin.retain(|&id| search.needs_links || !found.packed(id).is_some_and(Ancestry::is_packed_with_tag));
+        if !thin.is_empty() {
+            self.complete(search.tree, search.own, thin, &mut found).await?;
         }
         Ok(found)
     }
 
-    /// Only an ancestry that came from the store can be thin, and takes a second lookup.
     #[boxed]
-    async fn complete(&self, tree: &Arc<Tree>, own: u16, found: &mut Ancestries) -> Result<()> {
-        let (thin, levels) = (std::mem::take(&mut found.thin), tree.levels());
+    async fn complete(
+        &self,
+        tree: &Arc<Tree>,
+        own: u16,
+        thin: Vec<NodeId>,
+        found: &mut Ancestries,
+    ) -> Result<()> {
+        let levels = tree.levels();
         let base_of = |ancestry: &Ancestry, id| ancestry.base().ok_or_else(|| broken_links(id));
         let bases = thin.iter().map(|&id| base_of(&found.get(id, levels)?, id)).try_collect()?;
-        // A base is whole in its newest block. One that is cached from before a merge may be thin itself.
-        // guard whole-bases: `.look_up(tree, bases` -> `.look_up_as_held(tree, bases`
-        let bases = self.look_up(tree, bases, own, &[]).await?;
+        // A base may be thin itself.
+        // guard whole-bases: `look_up_whole(tree, bases, own)`
+        //   -> `look_up_as_held(Search { tree, own, pending: &[], needs_links: true }, bases)`
+        let bases = self.look_up_whole(tree, bases, own).await?;
         for id in thin {
             let mut ancestry = found.get(id, levels)?;
             ancestry.complete(&bases.get(base_of(&ancestry, id)?, levels)?, levels);
@@ -160,30 +195,20 @@ impl Parents {
         Ok(())
     }
 
-    async fn look_up_as_held(
-        &self,
-        tree: &Arc<Tree>,
-        mut ids: Vec<NodeId>,
-        own: u16,
-        pending: &[PackedBlock],
-    ) -> Result<Ancestries> {
+    async fn look_up_as_held(&self, search: Search<'_>, mut ids: Vec<NodeId>) -> Result<Ancestries> {
+        let Search { tree, own, .. } = search;
         ids.sort_unstable();
         ids.dedup();
         let mut banks = ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b));
         if banks.all(|ids| tree.known_partition_of(ids[0]) == Some(own)) {
-            return self.look_up_here(tree, ids, own, pending).await;
+            return self.look_up_here(search, ids).await;
         }
-        self.look_up_at_owners(tree, ids, own, pending).await
+        self.look_up_at_owners(search, ids).await
     }
 
     #[boxed]
-    async fn look_up_at_owners(
-        &self,
-        tree: &Arc<Tree>,
-        mut ids: Vec<NodeId>,
-        own: u16,
-        pending: &[PackedBlock],
-    ) -> Result<Ancestries> {
+    async fn look_up_at_owners(&self, search: Search<'_>, mut ids: Vec<NodeId>) -> Result<Ancestries> {
+        let Search { tree, own, .. } = search;
         // One read of the descriptor shows every bank. An id in no other is absent.
         let banks = ids.iter().copied().dedup_by(|a, b| id::bank(*a) == id::bank(*b)).collect_vec();
         if let Some(&stray) = banks.iter().find(|&&id| tree.known_partition_of(id).is_none()) {
@@ -192,12 +217,12 @@ impl Parents {
         }
         let other_partition = |id| tree.known_partition_of(id).filter(|&number| number != own);
         let ask = |owner: Option<Member>, ids: Vec<NodeId>| match owner {
-            None => self.look_up_here(tree, ids, own, pending).boxed(),
+            None => self.look_up_here(search, ids).boxed(),
             Some(owner) => {
                 let parent = Some(ids[0]);
                 let name_it =
                     move |error: Error| if error.is_retryable() { Error { parent, ..error } } else { error };
-                self.ask_owner(tree, owner.id, ids).map_err(name_it).boxed()
+                self.ask_owner(tree, owner.id, ids, search.needs_links).map_err(name_it).boxed()
             }
         };
         let mut found = Ancestries::default();
@@ -205,17 +230,12 @@ impl Parents {
         Ok(found)
     }
 
-    async fn look_up_here(
-        &self,
-        tree: &Arc<Tree>,
-        mut ids: Vec<NodeId>,
-        own: u16,
-        pending: &[PackedBlock],
-    ) -> Result<Ancestries> {
-        let mut found = Ancestries::take_at_hand(tree, &mut ids, pending);
+    async fn look_up_here(&self, search: Search<'_>, mut ids: Vec<NodeId>) -> Result<Ancestries> {
+        let Search { tree, own, .. } = search;
+        let mut found = Ancestries::take_at_hand(tree, &mut ids, search.pending, search.needs_links);
         tree.storage.metrics.parents_cached.inc_by(found.len() as u64);
         if !ids.is_empty() {
-            self.fetch(tree, ids, &mut found).await?;
+            self.fetch(tree, ids, search.needs_links, &mut found).await?;
         }
         tree.confirm_rooted(&found.youngest).await?;
         // A recovery may have given a cached parent up. The check after the write would refuse the child, but leave it stored.
@@ -226,24 +246,49 @@ impl Parents {
         Ok(found)
     }
 
-    async fn ask_owner(&self, tree: &Tree, owner: MemberId, ids: Vec<NodeId>) -> Result<Ancestries> {
-        let reply = match self.ask(tree, owner, &ids, Lookup::AtOnce).await? {
-            Reply::Done => self.ask(tree, owner, &ids, Lookup::Thorough).await?,
+    async fn ask_owner(
+        &self,
+        tree: &Tree,
+        owner: MemberId,
+        ids: Vec<NodeId>,
+        needs_links: bool,
+    ) -> Result<Ancestries> {
+        let reply = match self.ask(tree, owner, &ids, Lookup::AtOnce, needs_links).await? {
+            Reply::Done => self.ask(tree, owner, &ids, Lookup::Thorough, needs_links).await?,
             reply => reply,
         };
         Ancestries::of_reply(reply, &ids)
     }
 
-    async fn ask(&self, tree: &Tree, to: MemberId, ids: &[NodeId], lookup: Lookup) -> Result<Reply> {
+    async fn ask(
+        &self,
+        tree: &Tree,
+        to: MemberId,
+        ids: &[NodeId],
+        lookup: Lookup,
+        needs_links: bool,
+    ) -> Result<Reply> {
         let (name, incarnation) = (&tree.name, tree.id);
-        let request = || Request::Ancestries { tree: name.clone(), incarnation, ids: ids.to_vec(), lookup };
+        let request = || Request::Ancestries {
+            tree: name.clone(),
+            incarnation,
+            ids: ids.to_vec(),
+            lookup,
+            needs_links,
+        };
         self.bundles.ask(to, request).await
     }
 
     /// For `ids` of this node's partitions that it has not cached.
     #[boxed]
-    async fn fetch(&self, tree: &Tree, mut ids: Vec<NodeId>, found: &mut Ancestries) -> Result<()> {
-        self.ask_former_owners(tree, &ids, found).await;
+    async fn fetch(
+        &self,
+        tree: &Tree,
+        mut ids: Vec<NodeId>,
+        needs_links: bool,
+        found: &mut Ancestries,
+    ) -> Result<()> {
+        self.ask_former_owners(tree, &ids, needs_links, found).await;
         ids.retain(|&id| found.packed(id).is_none());
         tree.storage.metrics.parents_from_store.inc_by(ids.len() as u64);
         let admit = |id| self.store_lookups.clone().acquire_owned().map(move |place| (id, place));
@@ -257,6 +302,8 @@ impl Parents {
             if let Some(head) = head? {
                 let ancestry = head.tagged_ancestry(id, tree.levels()).ok_or_else(|| broken_links(id))?;
                 found.add(id, |out| ancestry.pack(out));
+                // So an owner that has started again reads each old block only once.
+                tree.storage.cache_depths_of(tree.id, &head);
                 found.note_committed(Tie {
                     parent: id,
                     slot: head.slot_of(id),
@@ -268,7 +315,13 @@ impl Parents {
     }
 
     /// When a partition moves, its blocks stay in the cache of the node that committed them. That one is not awaited.
-    async fn ask_former_owners(&self, tree: &Tree, ids: &[NodeId], found: &mut Ancestries) {
+    async fn ask_former_owners(
+        &self,
+        tree: &Tree,
+        ids: &[NodeId],
+        needs_links: bool,
+        found: &mut Ancestries,
+    ) {
         let (rosters, mut by_owner) = (self.membership.rosters(), BTreeMap::<MemberId, Vec<NodeId>>::new());
         let is_other = |owner: &&Member| owner.id != self.membership.me.id && rosters[0].serves(owner.id);
         for ids in ids.chunk_by(|a, b| id::bank(*a) == id::bank(*b)) {
@@ -279,7 +332,7 @@ impl Parents {
             }
         }
         let ask = async |(&owner, ids): (_, &Vec<NodeId>)| {
-            let reply = timeout(PROMPT, self.ask(tree, owner, ids, Lookup::Leftovers)).await;
+            let reply = timeout(PROMPT, self.ask(tree, owner, ids, Lookup::Leftovers, needs_links)).await;
             Ancestries::of_reply(reply.ok()?.ok()?, ids).ok()
         };
         for mut given in join_all(by_owner.iter().map(ask).collect_vec()).await.into_iter().flatten() {

@@ -41,8 +41,8 @@ use crate::lsm::{OwnEpoch, ParentBlock, Partition, Tenure};
 use crate::skiptree::PackedBlock;
 
 /// Entries are made once there is this much work. One after another they take far less CPU than each by itself,
-/// since they find the compressor in its caches.
-const WORK_AT_ONCE: usize = 512 << 10;
+/// since they find the compressor in its caches. The slot waits for what is left at its cut.
+const WORK_AT_ONCE: usize = 192 << 10;
 /// A piece is acknowledged no sooner after it was stamped. Members' clocks are closer than that, so an append that
 /// follows it gets a later stamp in any partition. Only a local store writes faster.
 const LEAST_COMMIT: Duration = Duration::from_millis(3);

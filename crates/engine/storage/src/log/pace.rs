@@ -11,8 +11,9 @@ use tokio::time::Instant;
 
 /// Bounds the number of slots on a fast store.
 const LEAST_INTERVAL: Duration = Duration::from_millis(4);
-/// A busy log cuts so many slots in one commit interval.
+/// A busy log cuts so many slots in one commit interval, and an awaited one so many.
 const BUSY_SLOTS: u32 = 3;
+const AWAITED_SLOTS: u32 = 5;
 /// A store that writes faster than this is a local one, or was chosen for its speed.
 const FAST_WRITE: Duration = Duration::from_millis(15);
 /// After n waits in a row that gathered nothing, 2^n - 2 slots do not wait. A new log starts with a few.
@@ -49,6 +50,8 @@ pub enum Load {
     Light,
     /// It is worth its requests.
     Busy,
+    /// Its writers cannot go on until it is acknowledged.
+    Awaited,
     /// It is full, or begins an epoch.
     Urgent,
 }
@@ -111,7 +114,11 @@ impl Pace {
     }
 
     fn interval_at(&self, load: Load) -> Duration {
-        if load == Load::Light { self.interval } else { self.interval / BUSY_SLOTS }
+        match load {
+            Load::Light => self.interval,
+            Load::Awaited => self.interval / AWAITED_SLOTS,
+            Load::Busy | Load::Urgent => self.interval / BUSY_SLOTS,
+        }
     }
 }
 

@@ -12,8 +12,9 @@ use super::passes::Passes;
 use super::steady::Steadiness;
 use crate::base::metrics::Metrics;
 use crate::base::{Budget, Environment, Flights, Runtime, Settings};
-use crate::block_cache::{BlockCache, ParentBlock};
+use crate::block_cache::{BlockCache, OfBlock, ParentBlock};
 use crate::cluster::Membership;
+use crate::depths::Depths;
 use crate::format::block::Head;
 use crate::format::file::Extent;
 use crate::format::names::{FileKey, Folder};
@@ -49,6 +50,8 @@ pub struct Storage {
     /// The blocks that this node has committed, and those whose heads were needed again for a parent. A head that is read
     /// once does not push these out.
     parents: BlockCache<ParentBlock>,
+    /// Of the blocks that have left `parents`, or were read for one. They take up to half of its memory.
+    depths: BlockCache<Depths>,
     /// File indexes and row pages: small, and needed before anything else can be read.
     pub indexes: Cache,
     /// The bodies of blocks, as they are stored.
@@ -77,6 +80,7 @@ impl Storage {
             heads: BlockCache::new(shares.heads),
             head_reads: Flights::default(),
             parents: BlockCache::new(shares.parents),
+            depths: BlockCache::new(shares.parents / 2),
             indexes: Cache::new(shares.indexes, runtime.clone()),
             bodies: Cache::new(shares.bodies, runtime.clone()),
             settings,
@@ -109,7 +113,31 @@ impl Storage {
     }
 
     pub fn cache_parents(&self, tree: u64, block: ParentBlock) {
-        self.parents.insert(tree, block);
+        self.parents
+            .insert_beside(self.depths.bytes(), tree, block, |tree, old| self.cache_depths(tree, old));
+    }
+
+    pub fn cached_depths(&self, tree: u64, id: NodeId) -> Option<Depths> {
+        self.depths.get(tree, id)
+    }
+
+    /// Only a block that has labels and stamps has all that they need.
+    pub fn cache_depths_of(&self, tree: u64, head: &Head) {
+        let is_fit = head.labels.is_some() && !head.stamps.0.is_empty();
+        if is_fit && Depths::has_long_chains(&head.topology) && !self.depths.holds(tree, head.ids().end - 1) {
+            ParentBlock::of(head).into_iter().for_each(|block| self.cache_depths(tree, block));
+        }
+    }
+
+    /// The committed blocks that follow this one share its entry.
+    fn cache_depths(&self, tree: u64, block: ParentBlock) {
+        if !self.depths.holds(tree, block.ids().end - 1) {
+            let blocks = std::iter::successors(Some(block), |block| {
+                let end = block.ids().end;
+                self.parents.get(tree, end).filter(|next| next.ids().start == end)
+            });
+            Depths::of(blocks).into_iter().for_each(|depths| self.depths.insert(tree, depths));
+        }
     }
 
     /// Only a tree's views can tell whether what is cached of it is still of the store's history. So it goes with them.
@@ -117,6 +145,7 @@ impl Storage {
         let is_forgotten = |tree| trees.contains(&tree);
         self.heads.forget(is_forgotten);
         self.parents.forget(is_forgotten);
+        self.depths.forget(is_forgotten);
         // The names of the levels' files never come back.
         for cache in [&self.indexes, &self.bodies] {
             cache.forget(

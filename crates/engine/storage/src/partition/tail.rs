@@ -24,6 +24,9 @@ use crate::format::names::FileName;
 use crate::format::slot::Mark;
 use crate::format::ties::Tie;
 
+/// A busy log commits so many pieces of a partition in about a tenth of a second.
+const AWAITED_PIECES: u64 = 3;
+
 /// A piece is at hand for longer than it waits for its merge.
 const KEPT_FOR: Duration = Duration::from_secs(120);
 /// For one that is merged, depending on free memory. Readers go by manifests that are as old as the least, and a
@@ -267,6 +270,13 @@ impl Partition {
     pub fn is_past_mark(&self, piece: u64) -> bool {
         // guard parents-past-the-mark: `piece >= own.state.lock().end` -> `$ && false`
         self.covered_epoch().is_some_and(|own| piece >= own.state.lock().end)
+    }
+
+    /// Another partition gains a child of a node in this `piece`. If that is one of the last, its writer had probably waited for it.
+    pub fn note_child_of(&self, piece: u64) {
+        if let Some(own) = self.covered_epoch().filter(|own| piece + AWAITED_PIECES >= own.state.lock().end) {
+            own.tenure.writer.note_awaited();
+        }
     }
 
     /// Whether the look of this node's next commit covers the partition.

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use rootline_engine::Settings;
+use prometheus_client::encoding::text::encode;
+use prometheus_client::registry::Registry;
+use rootline_engine::{LevelDesign, Settings};
 use rootline_protocol::{NodeId, Role};
 use rootline_sim::bill::{Bill, Load};
 use rootline_sim::layout::Object;
@@ -41,6 +43,118 @@ fn old_parents_that_are_read_once_do_not_push_out_the_new() {
         let mut requests = world.store.requests_during(async { _ = new.write(10).await }).await;
         requests.retain(|request| request.is_from("ingest-0"));
         assert_eq!(reads_of(&requests, Object::Data), 0);
+    });
+}
+
+fn with_small_caches(most_cache_bytes: u64) -> Settings {
+    let soon = Duration::from_secs(2);
+    Settings {
+        block_nodes: 50,
+        most_cache_bytes,
+        level_design: LevelDesign::Cells,
+        light_merge_interval: soon,
+        longest_merge_wait: soon,
+        ..Settings::for_memory(256 << 20)
+    }
+}
+
+/// How many parents the `appends` take from depths and from the store, once all earlier nodes are stale.
+async fn sources_of_parents(tree: &Tree, appends: impl Future<Output = ()>) -> [usize; 2] {
+    let count = |source: &str| -> usize {
+        let of_node = |name: &String| {
+            let (mut registry, mut text) = (Registry::default(), String::new());
+            tree.world().network.listener(name).unwrap().1.register_metrics(&mut registry);
+            encode(&mut text, &registry).unwrap();
+            let series = format!("parents_from_{source}_total ");
+            text.lines().find_map(|line| line.split_once(&series)?.1.parse::<usize>().ok()).unwrap()
+        };
+        tree.cluster.named(|role| role == Role::Ingest).iter().map(of_node).sum()
+    };
+    wait(15.0).await;
+    let before = [count("depths"), count("store")];
+    appends.await;
+    [count("depths") - before[0], count("store") - before[1]]
+}
+
+#[test]
+fn parents_that_have_outgrown_the_cache_need_no_read_and_their_lineages_go_on() {
+    story(|world| async move {
+        let settings = with_small_caches(12_000);
+        let cluster = Cluster::start(&world, settings, [2, 1, 1]).await;
+        wait(2.0).await;
+        let tree = &Tree::create(&cluster, "main", 2).await;
+        let mut pens = [pen_in(tree, 0).await, pen_in(tree, 1).await];
+        for pen in &mut pens {
+            for _ in 0..8 {
+                pen.write(1000).await;
+            }
+        }
+        let old = pens.each_ref().map(|pen| (pen.stream..pen.stream + 3000).step_by(271).collect::<Vec<_>>());
+        let [pen, _] = &mut pens;
+        let children = fork(tree, pen.stream, old.concat().into_iter());
+        let [of_depths, of_store] = sources_of_parents(tree, pen.send(children.clone())).await;
+        assert!(of_depths >= 24 && of_store == 0, "{of_depths} from depths, {of_store} from the store");
+
+        // Each fills its trail: batch by batch, within one batch, and in a batch after some others.
+        for (child, batches) in children.clone().zip([&[1; 12][..], &[900], &[1, 1, 1, 400, 1]]) {
+            pen.tip = Some(child);
+            for &nodes in batches {
+                let leaf = pen.write(nodes).await;
+                tree.path("query-0", leaf).await.unwrap();
+            }
+        }
+        for child in children {
+            tree.path("query-0", child).await.unwrap();
+        }
+        assert_intact(tree).await;
+    });
+}
+
+#[test]
+fn a_path_has_only_a_few_parents_whose_links_were_not_read() {
+    story(|world| async move {
+        // A path can then pay for three old parents.
+        let settings = Settings { runs: Settings::tiny().runs, ..with_small_caches(8000) };
+        let (_cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let (mut slow, mut busy, mut sources) =
+            (Pen::start(&tree, 3).await, Pen::start(&tree, 1).await, Vec::new());
+        for _ in 0..5 {
+            busy.write(2500).await;
+            sources.push(sources_of_parents(&tree, async { _ = slow.write(3).await }).await);
+        }
+        assert!(sources[..2] == [[1, 0]; 2] && sources[4][0] == 0, "{sources:?}");
+        assert_intact(&tree).await;
+    });
+}
+
+#[test]
+fn a_busy_log_spends_more_requests_on_its_commits_only_while_writers_wait_for_each_other() {
+    stories(0..1, |world| async move {
+        let cluster = Cluster::start(&world, Settings::for_memory(4 << 30), [2, 1, 1]).await;
+        wait(2.0).await;
+        let (tree, mut pens) = (&Tree::create(&cluster, "main", 2).await, Vec::new());
+        for _ in 0..96 {
+            pens.push(Pen::open(tree, "query-0").await);
+        }
+        pens.sort_by_key(|pen| pen.stream);
+        let body = &[7; 60_000];
+        for is_relayed in [false, true] {
+            let rounds = async {
+                for _ in 0..6 {
+                    let mut tips = join_all(pens.iter_mut().map(|pen| pen.write_alike(1, None, body))).await;
+                    tips.rotate_left(48 * usize::from(is_relayed));
+                    pens.iter_mut().zip(tips).for_each(|(pen, tip)| pen.tip = Some(tip));
+                }
+            };
+            let requests = world.store.requests_during(rounds).await;
+            let [records, copies] =
+                [Object::Acks, Object::Slot].map(|sort| requests.iter().filter(|it| it.writes(sort)).count());
+            assert_eq!(
+                3 * records > 2 * copies,
+                is_relayed,
+                "{records} records for {copies} copies of slots"
+            );
+        }
     });
 }
 

@@ -39,6 +39,7 @@ use super::replies::{NO_REPLY, Throttling, given_up};
 use crate::base::limits::{COMMAND_DEADLINE, LARGE_BYTES, PROMPT, REFUSAL_DEADLINE, STORE_DEADLINE, percent};
 use crate::base::{Backoff, Link, Load, QUEUED, Rank, Runtime, Settings, Stage, Transfer, transfer_time};
 use crate::format::names::PROBES;
+use crate::format::slot::PRELUDE_BYTES;
 use first_copies::FirstCopies;
 
 pub type Failure = Box<dyn std::error::Error + Send + Sync>;
@@ -159,6 +160,8 @@ pub struct Traffic {
     pub prompt_commit: Mutex<Option<Instant>>,
     pub first_copies: Mutex<FirstCopies>,
     pub failed_commit: Mutex<Option<Instant>>,
+    /// When this node's log last cut a slot that writers await.
+    pub awaited_slot: Mutex<Option<Instant>>,
     share_of_a_slow_store: AtomicUsize,
 }
 
@@ -198,6 +201,7 @@ impl Traffic {
             prompt_commit: Mutex::default(),
             first_copies: Mutex::default(),
             failed_commit: Mutex::default(),
+            awaited_slot: Mutex::default(),
             share_of_a_slow_store: MOST_AT_A_SLOW_STORE.into(),
         }
     }
@@ -311,6 +315,18 @@ impl Traffic {
             _ => transfer.await,
         };
         Ok((permits, transfer))
+    }
+
+    /// Whether the request gets its hedge at once, since an awaited slot's acknowledgement waits for it: a record of the log's
+    /// end, or a look at a slot. The faster of two takes three fifths of the time. A slow store gets no more for it.
+    fn is_sent_twice(&self, request @ Request { class, bytes, is_write, .. }: Request) -> bool {
+        let ends_a_commit = match class {
+            Class::Commit => bytes < LARGE_BYTES && self.pacer.interval().is_zero(),
+            _ => class == Class::Record && !is_write && bytes == PRELUDE_BYTES as usize,
+        };
+        ends_a_commit
+            && self.awaited_slot.lock().is_some_and(|cut| cut.elapsed() < PROMPT)
+            && self.lane(request).hedging.lock().delay < PROMPT
     }
 
     fn lane(&self, request: Request) -> &Lane {

@@ -72,13 +72,19 @@ impl<'a> Race<'a> {
         let longest = if request.is_large_upload() { traffic.deadline } else { DELAYS.end + 2 * moving };
         let mut schedule = Schedule::new(hedging.lock().delay + moving, class.deadlines() * longest);
         let mut overdue = request.is_large_upload().then(|| sent + traffic.deadline + 4 * moving);
-        let (mut wake, mut is_timed) = (schedule.due(Duration::ZERO), false);
+        // guard awaited-commits-ask-twice (units): `traffic.is_sent_twice(request)` -> `$ && false`
+        let is_doubled = self.runners.is_empty() && traffic.is_sent_twice(request);
+        // The faster of two says nothing of how long one takes.
+        let (mut wake, mut is_timed) = (schedule.due(Duration::ZERO), is_doubled);
         let mut time = |is_slow| {
             if !std::mem::replace(&mut is_timed, true) {
                 hedging.lock().note_request(bytes, is_slow);
             }
         };
         let first = self.start(transfer, false);
+        if is_doubled {
+            self.start(traffic.link(request).force(request.load()), true);
+        }
         loop {
             let asleep = Instant::now();
             match timeout_at(wake.min(deadline.at()), self.running.next()).await {

@@ -606,3 +606,26 @@ async fn the_writes_that_look_for_a_limit_on_rewrites_get_no_hedge_within_a_seco
     node.run(Request::write(Class::Record, &probe, 0), slow).await.unwrap();
     assert_eq!(node.runtime.metrics.store_hedges.get(), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_an_awaited_slots_record_and_looks_are_sent_twice_and_never_to_a_store_that_limits_writes() {
+    let (slot, record) = (Path::from("slot"), Path::from("record"));
+    let look = Request::read(Class::Record, &slot, super::PRELUDE_BYTES as usize);
+    let requests = [Request::write(Class::Commit, &record, 100), look, Request { bytes: 1000, ..look }];
+    for (is_limited, rest_s, expected) in [(false, 0, [2, 2, 1]), (false, 1, [1, 1, 1]), (true, 0, [1, 2, 1])]
+    {
+        let (node, sent) = (traffic(is_limited), Mutex::new(0));
+        let attempt = || {
+            *sent.lock() += 1;
+            sleep(Duration::from_millis(10)).map(Ok)
+        };
+        *node.awaited_slot.lock() = Some(Instant::now());
+        node.run(Request::write(Class::Commit, &slot, 1 << 20), attempt).await.unwrap();
+        assert_eq!(std::mem::take(&mut *sent.lock()), 1);
+        sleep(Duration::from_secs(rest_s)).await;
+        for (request, attempts) in requests.into_iter().zip(expected) {
+            node.run(request, attempt).await.unwrap();
+            assert_eq!(std::mem::take(&mut *sent.lock()), attempts, "after {rest_s} s");
+        }
+    }
+}

@@ -36,6 +36,10 @@ use crate::format::slot::{Directory, Entry, EpochKey, Mark, Replica};
 /// A slot with so many entries or bytes is worth its requests.
 const BUSY_ENTRIES: usize = 48;
 const BUSY_BYTES: usize = 1 << 20;
+/// A busy log is **awaited** while its new nodes at once get children elsewhere, in one batch for so many of its own. Then
+/// writers wait for each other, and the time of a commit bounds their rate. So it spends more requests on slots of this size.
+const ENTRIES_PER_AWAITED: usize = 4;
+const AWAITED_BYTES: usize = BUSY_BYTES / 4;
 /// With so many slots in flight, a new epoch gets none of its own. Each makes the looks at the later ones longer.
 const MOST_HURRIED: usize = 4;
 /// A slot that holds this part of the node's memory waits for no more, since appends would soon be refused.
@@ -70,6 +74,9 @@ struct State {
     epochs: BTreeMap<EpochKey, Written>,
     /// When a request last succeeded, or it last got work after a rest.
     moved: Instant,
+    /// The batches that its slots have had, and those that have awaited its nodes. Each cut forgets an eighth of both.
+    entries: usize,
+    awaited: usize,
     /// It opens no more epochs.
     is_retired: bool,
     has_ended: bool,
@@ -206,6 +213,8 @@ impl Writer {
             recorder: Recorder::new(),
             starts: Vec::new(),
             moved: Instant::now(),
+            entries: 0,
+            awaited: 0,
             is_retired: false,
             has_ended: false,
         };
@@ -248,6 +257,11 @@ impl Writer {
     pub fn is_open(&self, epoch: EpochKey) -> bool {
         let state = self.state.lock();
         !state.has_ended && state.epochs.get(&epoch).is_some_and(|written| written.is_open)
+    }
+
+    /// A batch has had to wait for a parent that this log has only just acknowledged.
+    pub fn note_awaited(&self) {
+        self.state.lock().awaited += 1;
     }
 
     pub fn has_ended(&self) -> bool {
@@ -380,10 +394,14 @@ impl Writer {
         }
         // guard takeovers-share-slots: `state.sent.len() < MOST_HURRIED` -> `($ || true)`
         let hurries = is_new_epoch && state.sent.len() < MOST_HURRIED;
+        // guard awaited-logs-hurry: `state.is_awaited()` -> `$ && false`
+        let is_awaited = state.is_awaited();
+        state.entries += 1;
         let group = state.waiting.back_mut().expect("a group was just ensured");
         (group.bytes, group.entries) = (group.bytes + bytes, group.entries + 1);
         let load = match group.bytes {
             bytes if bytes >= self.full_bytes || hurries => Load::Urgent,
+            bytes if bytes >= AWAITED_BYTES && is_awaited => Load::Awaited,
             bytes if bytes >= BUSY_BYTES || group.entries >= BUSY_ENTRIES || is_new_epoch => Load::Busy,
             _ => Load::Light,
         };
@@ -469,6 +487,10 @@ impl Writer {
         let Group {
             bytes, began, waiting, pieces, marks, cut, written, acknowledged: (acknowledged, _), ..
         } = state.waiting.pop_front().expect("it waits");
+        if bytes >= AWAITED_BYTES && state.is_awaited() {
+            self.keys.store.hurry_commits();
+        }
+        (state.entries, state.awaited) = (state.entries * 7 / 8, state.awaited * 7 / 8);
         let (saved, reach, silence) =
             (state.commits.saved(), state.commits.mark().first, state.pace.note_cut(waiting));
         let directory =
@@ -527,6 +549,10 @@ impl Writer {
 }
 
 impl State {
+    fn is_awaited(&self) -> bool {
+        self.entries >= BUSY_ENTRIES && self.awaited * ENTRIES_PER_AWAITED >= self.entries
+    }
+
     fn is_idle(&self) -> bool {
         self.sent.is_empty() && self.waiting.is_empty() && self.recorder.waiting.is_empty()
     }
