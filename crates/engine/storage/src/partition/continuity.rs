@@ -216,7 +216,10 @@ impl Partition {
         {
             return Ok(true);
         }
-        self.check_fences_around(manifest, end, trace).await.map(|()| false)
+        // A lost fence may have been put back since, so only the epoch that the check itself has found counts.
+        let checked = self.check_fences_around(manifest, end, trace).await?;
+        // guard fences-that-come-back: `checked.is_some()` -> `$ && false`
+        Ok(checked.is_some() && checked == view.epoch_before(end))
     }
 
     /// The id of the epoch of the slot before `end`. `None` if the view is not that long.
@@ -251,11 +254,16 @@ impl Partition {
     }
 
     /// Fails if the fences around an `end` that the `manifest` has merged do not follow one another, so that its
-    /// epoch is in doubt.
+    /// epoch is in doubt. Returns that epoch, if it has had to look.
     #[boxed]
-    pub async fn check_fences_around(&self, manifest: &Manifest, end: u64, trace: &Trace) -> Result<()> {
+    pub async fn check_fences_around(
+        &self,
+        manifest: &Manifest,
+        end: u64,
+        trace: &Trace,
+    ) -> Result<Option<u64>> {
         if end >= manifest.epoch.start {
-            return Ok(());
+            return Ok(None);
         }
         let listed = self.storage.store.list(&self.key.log()).await?;
         let earlier = self.slot_numbers(&listed).into_iter().rev().filter(|&number| number < end);
@@ -270,7 +278,7 @@ impl Partition {
         // A stalled contender's fence is no part of the log, but names the epoch that is.
         let after = self.merged_epoch_before(manifest.epoch, end, trace).await?;
         if after == Some(before.id) || after == Some(before.follows) {
-            return Ok(());
+            return Ok(after);
         }
         let last = self.key.slot(before.start).path();
         Err(Code::Corrupt.error(format!("the fence after {last} is missing; put it back")))
