@@ -41,13 +41,19 @@ pub fn files(tree: &Tree) -> Files {
     Files { storage: tree.storage.clone(), folder: Folder::Runs(tree.id), is_lossy: true }
 }
 
-/// The row under each cell's hash. Damage reads as absence.
+/// The row under each cell's hash, in the `manifest` or a later version of its spine. Damage reads as absence.
 pub async fn rows(
     tree: &Tree,
     manifest: &RunsManifest,
     cells: &[Cell],
     trace: &Trace,
 ) -> Result<Vec<Option<SpineRow>>> {
+    // A long job outlasts the files of its own version. Each lookup would take a listing, and each walk go up to the root.
+    tree.runs_manifest.renew(trace);
+    let (known, spine_of) =
+        (tree.runs_manifest.known(), |it: &RunsManifest| (it.first_job, it.trunks.first_job));
+    let is_later = known.version > manifest.version && spine_of(&known) == spine_of(manifest);
+    let manifest = if is_later { &known } else { manifest };
     let keys = cells.iter().map(|cell| (cell.0, Some(cell.0.into()))).collect_vec();
     let found = manifest.spine.get(&files(tree), &keys, Reading::Pages, trace).await;
     Ok(usable(tree, found)?.unwrap_or_else(|| vec![None; cells.len()]))

@@ -117,10 +117,11 @@ impl Builder {
         result
     }
 
-    /// They leave half of the cores and of the memory to windows, which would otherwise wait behind them.
+    /// They leave half of the cores and of the memory to windows, which would otherwise wait behind them. A merge computes for
+    /// under half of its time.
     fn merges_at_once(&self, tree: &Tree) -> usize {
         let fitting = self.memory.bytes() / 2 / (tree.storage.settings.runs.merge_bytes * 3 / 2);
-        (fitting as usize).min(tree.storage.runtime.cores() / 2).clamp(1, MOST_MERGES_AT_ONCE)
+        (fitting as usize).min(tree.storage.runtime.cores()).clamp(1, MOST_MERGES_AT_ONCE)
     }
 
     async fn survey(&self, tree: &Tree) -> Result<Survey> {

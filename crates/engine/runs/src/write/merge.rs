@@ -25,6 +25,7 @@ use crate::format::names::{FileKey, Folder};
 use crate::format::span::Form;
 use crate::labels::rules_of_jobs;
 use crate::lsm::table::Writer;
+use crate::skiptree::Link;
 use crate::spine;
 use crate::store::{BULK_GAP_BYTES, Fetched, neighbours};
 
@@ -33,6 +34,8 @@ const STEPS_IN_A_READ: usize = 4;
 const READS_IN_FLIGHT: usize = 2;
 /// Pages take about so many times their bytes while they are decoded and arranged.
 const GROWTH: u64 = 8;
+/// A crowd leaves thousands of promoted cells in a job, and nearly all are dead ends. Each row takes a dozen reads.
+const MOST_PROMOTED_TOPS: usize = 32;
 
 enum Failure {
     /// The number of a file that is lost or damaged.
@@ -56,7 +59,7 @@ pub async fn run(
         let (merge, bytes) = plan(tree, manifest, inputs, &cells, memory).await?;
         let memory = memory.reserve(bytes).await;
         let mut written = take_steps(tree, merge).await?;
-        let tops = std::mem::take(&mut written.tops);
+        let tops = worth_rows(std::mem::take(&mut written.tops), &rules_of_jobs(tree));
         let stored = Stored::upload(writer, cells.clone(), written).map(|stored| (stored, memory).0);
         let rows = async {
             let made = spine::rows_for(tree, manifest, &tops).await?;
@@ -74,6 +77,12 @@ pub async fn run(
         }
         Err(Failure::Other(error)) => Err(error),
     }
+}
+
+/// The high tops, and the deepest few of the others. A promoted cell that lasts gets its row with the next high top below it.
+fn worth_rows(tops: Vec<Link>, rules: &Rules) -> Vec<Link> {
+    let (high, promoted): (Vec<_>, Vec<_>) = tops.into_iter().partition(|top| rules.is_high(top.id));
+    high.into_iter().chain(promoted.into_iter().k_largest(MOST_PROMOTED_TOPS)).collect()
 }
 
 /// Also returns the memory that the merge needs.
@@ -206,4 +215,14 @@ fn of_file<T>(number: u64, read: Outcome<T>) -> Result<T, Failure> {
         Fault::Missing(_) | Fault::Damaged(_) => Failure::Unreadable(number),
         Fault::Other(error) => Failure::Other(error),
     })
+}
+
+#[test]
+fn a_merge_makes_rows_for_every_high_top_and_for_few_others() {
+    let rules = Rules { top_level: 4, ..Rules::new(crate::skiptree::Levels { salt: 7 }) };
+    let tops = (0..5000).map(|depth| Link { depth, id: depth.into() }).collect_vec();
+    let [all, chosen] = [tops.clone(), worth_rows(tops, &rules)]
+        .map(|tops| tops.into_iter().partition::<Vec<_>, _>(|top| rules.is_high(top.id)));
+    assert_eq!(chosen.0, all.0);
+    assert!(chosen.1.iter().eq(all.1.iter().rev().take(MOST_PROMOTED_TOPS)));
 }

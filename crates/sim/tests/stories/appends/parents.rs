@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use prometheus_client::encoding::text::encode;
 use prometheus_client::registry::Registry;
-use rootline_engine::{LevelDesign, Settings};
+use rootline_engine::Settings;
 use rootline_protocol::{NodeId, Role};
 use rootline_sim::bill::{Bill, Load};
 use rootline_sim::layout::Object;
@@ -51,7 +51,6 @@ fn with_small_caches(most_cache_bytes: u64) -> Settings {
     Settings {
         block_nodes: 50,
         most_cache_bytes,
-        level_design: LevelDesign::Cells,
         light_merge_interval: soon,
         longest_merge_wait: soon,
         ..Settings::for_memory(256 << 20)

@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use rootline_engine::Settings;
 use rootline_protocol::{NodeId, Result};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
-use rootline_sim::world::World;
+use rootline_sim::world::{Verb, World};
 
 use crate::kit::*;
 
@@ -118,4 +120,40 @@ fn an_owner_that_wakes_to_a_collected_log_outlives_the_loss_of_any_key_of_its_fe
             rootline_sim::workload::read_back(&tree).await;
         });
     }
+}
+
+#[test]
+fn a_receipt_that_comes_back_while_it_is_missed_stops_no_node() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+        let mut pen = Pen::start(&tree, 3).await;
+        pen.via = "ingest-0".into();
+        tree.path("query-0", pen.leaf()).await.unwrap();
+        wait(10.0).await;
+        for _epoch in 0..3 {
+            pen.write(3).await;
+            cluster.restart("ingest-0").await;
+        }
+        pen.write(3).await;
+        wait(70.0).await;
+
+        // The query node's view ends in the first epoch, and the second one's receipt says so.
+        let (receipt, sound) =
+            (world.stored(Object::FolderSlot).remove(1), world.store.bucket.lock().clone());
+        world.lose(&receipt);
+        let listings = AtomicUsize::new(0);
+        let check = hold(&world, "query-0", move |request| {
+            request.verb == Verb::List
+                && request.key.as_ref().ends_with("/0/log")
+                && listings.fetch_add(1, Relaxed) == 1
+        });
+        let (path, ()) = tokio::join!(biased; tree.path("query-0", pen.leaf()), async {
+            check.sprung().await;
+            let (key, bytes) = (receipt.as_str().into(), sound.get(&receipt).unwrap().1);
+            world.store.bucket.lock().put(&key, bytes, &Default::default(), 0).unwrap();
+            check.release();
+        });
+        assert!(path.is_ok() && !cluster.has_stopped("query-0"));
+        assert_intact(&tree).await;
+    });
 }

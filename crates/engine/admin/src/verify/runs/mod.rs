@@ -19,6 +19,7 @@ use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::cell_runs::Slots;
 use crate::format::names::Folder;
+use crate::runs::labels;
 use crate::skiptree::Link;
 
 pub enum Checked {
@@ -55,8 +56,13 @@ pub async fn check(tree: &Arc<Tree>) -> Result<Checked> {
         }
     };
     let pages::Found { pages, mut faults, tops } = pages::check(tree, &manifest).await?;
-    // A window writes the rows of only some of its cells.
-    let due = tops.iter().filter(|top| top.tier > 0).map(|top| top.node).collect_vec();
+    // A window has the rows made of only some of its cells, and a merge of only some promoted ones.
+    let rules = labels::rules(tree);
+    let due = tops
+        .iter()
+        .filter(|top| top.tier > 0 && rules.is_high(top.node.id))
+        .map(|top| top.node)
+        .collect_vec();
     let spine = check_spine(tree, manifest.first_job, &due).await?;
     let now = tree.runs_manifest.reload(trace).await?;
     faults.retain(|number, _| now.files().any(|file| file.number == *number));
