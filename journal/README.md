@@ -20,6 +20,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Sharing the levels among uneven machines](sharing-the-levels.md)
 - [Levels that are cut by time and sorted by cell](levels-by-cell.md)
 - [Writing the levels that are sorted by cell](jobs-by-cell.md): labels in ingest, and windows and merges as jobs.
+- [The spine's rows held the merges up](rows-held-merges-up.md)
 - [Reading the levels that are sorted by cell](paths-by-cell.md): the resolver and the spine.
 - [Cells against spans at the full rate](cells-against-spans.md): the figures, and a patch with copies and trunks.
 - [Checking and repairing the levels that are sorted by cell](repairs-by-cell.md), and the plan for a tree of 0.9.0.
@@ -32,6 +33,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The commit protocol](commit-protocol.md)
 - [Ids](ids.md)
 - [Finding parents](finding-parents.md)
+- [Old parents need no block](old-parents.md)
 - [One pass over a log for all its partitions](passes-over-a-log.md)
 - [Acknowledgements beside queries](acknowledgements.md)
 - [The CPU that every batch pays](ingest-cpu.md)
@@ -204,6 +206,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [A stall ends no log](stalls-end-no-log.md)
 - [Only a partition's owner vouches for its parents](only-owners-vouch.md)
 - [The waits of an append](waits-of-an-append.md)
+- [Heavy slots, and writers that await their acknowledgements](heavy-slots.md)
 - [Aimed faults at vouching, the placement and the cache of paths](testing-owners-placement-and-cache.md)
 - [Aimed faults at the checkpoints, the search for orphans and the agent](testing-checkpoints-and-the-agent.md)
 - [Judging an owner by its real work](judging-by-real-work.md)
