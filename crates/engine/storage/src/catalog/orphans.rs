@@ -34,7 +34,7 @@ use crate::partition::{Partition, Slot, View};
 pub(super) struct Orphans {
     /// When it began, and its outcome. The lock is held during a search.
     last_search: tokio::sync::Mutex<Option<(Instant, Result<()>)>>,
-    /// The end of this node's view of each partition at the last search that found no orphan.
+    /// The end of this node's view of each partition before the last search that found no orphan.
     searched_ends: Mutex<Vec<u64>>,
     /// The partitions whose logs this node has failed to merge.
     unmerged: Mutex<Vec<u16>>,
@@ -206,13 +206,12 @@ impl Tree {
         {
             return outcome.clone();
         }
-        let search = |ties| async {
-            let ends =
-                (0..self.partition_count()).map(|number| self.partition(number).known().end()).collect();
-            self.find_parents(ties).await.map(|()| *self.orphans.searched_ends.lock() = ends)
-        };
-        let (began, outcome) = (Instant::now(), self.unmerged_ties().and_then(search).await);
+        // A piece that comes during the search may descend from an orphan that has come after its own partition's turn.
+        let ends = (0..self.partition_count()).map(|number| self.partition(number).known().end()).collect();
+        let search = self.unmerged_ties().and_then(|ties| self.find_parents(ties));
+        let (began, outcome) = (Instant::now(), search.await);
         if outcome.is_ok() {
+            *self.orphans.searched_ends.lock() = ends;
             self.orphans.suspected.lock().take_if(|suspected| *suspected <= began);
         }
         last.insert((began, outcome)).1.clone()

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use itertools::Itertools;
 use rootline_engine::{Node, Settings};
 use rootline_protocol::{Code, Role, SearchQuery};
 use rootline_sim::layout::Object;
@@ -331,6 +332,70 @@ fn no_descendant_of_an_orphan_is_merged_in_another_partition() {
         assert!(recover(&tree).await);
         tree.model.lock().go_back_to(kept);
         assert_intact(&tree).await;
+    });
+}
+
+/// An orphan and its child land while a search waits for the child's log, and has already read the orphan's.
+#[test]
+fn a_search_for_orphans_does_not_vouch_for_a_piece_that_has_landed_during_it() {
+    story(|world| async move {
+        let (cluster, tree) = scene_with(
+            &world,
+            [4, 1, 0],
+            Settings { idle_after: Duration::from_secs(600), ..Settings::for_memory(4 << 30) },
+        )
+        .await;
+        tree.grow_to(4).await;
+        wait(2.0).await;
+        let mut pens = Vec::new();
+        for partition in 0..4 {
+            pens.push(pen_in(&tree, partition).await);
+            pens[partition as usize].write(1).await;
+        }
+        assert!(pens.iter().map(|pen| &pen.owner).all_unique());
+        // The merge of each of these makes the compact node search. Only a later search is relied on.
+        for partition in [0, 1] {
+            pens[partition].tip = pens[1 - partition].tip;
+            pens[partition].write(1).await;
+        }
+        wait(0.2).await;
+        let (copy, first) = (Backup::of(&tree), slot_of(&world, 0));
+        pens[2].tip = Some(pens[0].write(1).await);
+        pens[3].tip = Some(pens[2].write(1).await);
+        pens[3].write(1).await;
+        cluster.kill_all();
+        wait(1.0).await;
+        let (later, [orphan, child]) = (copy_of(&world), [2, 3].map(|number| slot_of(&world, number)));
+        let late_keys = [world.copies_of(&orphan), world.copies_of(&child)].concat();
+        copy.restore(&tree);
+        *cluster.excuses_corrupt.lock() = true;
+        cluster.restart_all().await;
+        wait(10.0).await;
+
+        let [second_merge, _orphans_merge, childs_merge] = [1, 2, 3].map(|number| {
+            let is_claim = move |key: &str| key.ends_with(&format!("/{number}/manifest"));
+            hold(&world, "compact-0", move |it| it.writes(Object::Manifest) && is_claim(it.key.as_ref()))
+        });
+        let fences = hold(&world, "compact-0", |request| request.writes(Object::Slot));
+        *cluster.settings.lock() = Settings::tiny();
+        cluster.add(Role::Compact).await;
+        wait(12.0).await;
+        assert!(!world.commits().contains(&first));
+        let slot = child.clone();
+        let slow_log =
+            hold(&world, "compact-0", move |it| it.reads(Object::Slot) && it.concerns_log_of(&slot));
+        second_merge.release();
+        slow_log.sprung().await;
+        wait(1.0).await;
+        for key in late_keys {
+            let bytes = later.get(&key).unwrap().1;
+            world.store.bucket.lock().put(&key.into(), bytes, &Default::default(), world.unix_ms()).unwrap();
+        }
+        slow_log.release();
+        wait(2.0).await;
+        [childs_merge, fences].iter().for_each(|trap| trap.release());
+        wait(30.0).await;
+        assert!(world.commits().contains(&child), "the child of an orphan is merged");
     });
 }
 
