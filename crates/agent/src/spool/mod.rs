@@ -3,6 +3,7 @@
 //! A segment is removed once its numbered nodes are saved, and none of its nodes is still parked. It also stays while
 //! it ends the parking of a node whose own segment is still there, or a restart would park that node again.
 
+mod index;
 mod reader;
 pub mod record;
 
@@ -16,6 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use rustc_hash::FxHashMap;
 
+use self::index::Index;
 pub use self::reader::{Numbered, Reader};
 use self::record::{Entry, HEADER_BYTES};
 use crate::note;
@@ -119,6 +121,7 @@ impl Segments {
 pub struct Spool {
     folder: PathBuf,
     segments: Segments,
+    index: Index,
     segment_bytes: u64,
     /// Of all segments.
     bytes: u64,
@@ -137,6 +140,7 @@ impl Spool {
     /// Shows `replay` each entry, with the number that is next.
     pub fn open(folder: &Path, limit: u64, mut replay: impl FnMut(u64, &Entry)) -> Result<Spool> {
         let mut names = list(folder)?;
+        let mut index = Index::open(folder, names.iter().map(|name| name.index))?;
         if names.is_empty() {
             names.insert(Name { index: 0, first: 0 });
         }
@@ -183,11 +187,13 @@ impl Spool {
         // A killed agent may have left its last record unsynced.
         last.sync_all()?;
         sync_folder(folder)?;
+        index.add(segments.last().0)?;
         let synced = segments.last().1.numbers.end;
         Ok(Spool {
             folder: folder.into(),
             bytes: segments.by_index.values().map(|segment| segment.bytes).sum(),
             segments,
+            index,
             segment_bytes: SEGMENT_BYTES.min(limit / 8),
             last,
             successor: None,
@@ -256,6 +262,7 @@ impl Spool {
         let name = *self.successor.insert(Name { index: index + 1, first: self.synced });
         let file = open_file(&name.path(&self.folder))?;
         sync_folder(&self.folder)?;
+        self.index.add(name.index)?;
         (self.last, self.successor) = (file, None);
         self.segments.add(name);
         Ok(())
@@ -272,6 +279,7 @@ impl Spool {
             let (all, segment) = (&self.segments.by_index, &self.segments.by_index[&index]);
             if segment.parked == 0 && !segment.supersedes.iter().any(|older| all.contains_key(older)) {
                 before()?;
+                self.index.remove(index)?;
                 match fs::remove_file(Name { index, first: segment.numbers.start }.path(&self.folder)) {
                     Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                     _ => sync_folder(&self.folder)?,

@@ -106,6 +106,37 @@ async fn a_spool_that_lacks_unsaved_records_before_its_last_file_stops_the_agent
     assert_tree(&world, &lines.concat()).await;
 }
 
+#[tokio::test]
+async fn any_lost_file_stops_an_agent_that_has_had_a_stream() {
+    let mut world = world().await;
+    let mut agent = Agent::start(&world, "piped", &["--spool-size", "1MiB"]).await;
+    let (mut worker, mut files) = (agent.worker().await, Vec::new());
+    // Each fills a file. The first is removed in its turn, and the third has only a node that waits.
+    let mut lines = ["saved", "a", "waits", "b", "c"].map(|name| chain(name, 1, 140_000).remove(0));
+    lines[2]["parent_key"] = "late".into();
+    worker.send(&lines[..1], "saved").await;
+    begin_outage(&mut world).await;
+    for line in lines[1..].chunks(1) {
+        worker.send(line, "spooled").await;
+        files.push(last_segment(&agent.spool));
+    }
+    agent.end(Signal::SIGKILL).await;
+    end_outage(&mut world).await;
+    let (late, aside) = ([line("late", None)], world.dir.path().join("aside"));
+    for path in files.iter().rev() {
+        fs::rename(path, &aside).unwrap();
+        let ended = pipe(&world, text_of(&late), &[]).await;
+        assert!(ended.code == Some(1) && ended.stderr.contains("is missing"), "{}", ended.stderr);
+        fs::rename(&aside, path).unwrap();
+    }
+    // The manual's way to give up a file and those after it.
+    for path in [&files[3], &agent.spool.join("index")] {
+        fs::remove_file(path).unwrap();
+    }
+    assert_eq!(pipe(&world, text_of(&late), &[]).await.code, Some(0));
+    assert_tree(&world, &[&lines[..4], &late].concat()).await;
+}
+
 /// The connection is blocked by its unanswered waits, so its last lines are still in the socket.
 #[tokio::test]
 async fn a_stop_that_leaves_lines_unread_does_not_say_that_the_spool_has_them() {
