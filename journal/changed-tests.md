@@ -674,12 +674,13 @@ the failover, and gives up as before after it. The limits and the verdict are th
 
 ## Copies and trunks
 
-No second reader has checked this yet.
+[A second reader](second-readings-of-0.10.0.md#trunks-slow-owners-spread-scans-and-cells) has checked this.
 
 - `verify_finds_a_page_whose_checksum_fits_…` forges its event in a copy's body where the page is a copy, as its chain now is. The assertions are the same.
+
 ## With the change for slow owners
 
-No second reader has checked these yet.
+[A second reader](second-readings-of-0.10.0.md#trunks-slow-owners-spread-scans-and-cells) has checked these.
 
 - `a_logs_collector_leaves_many_partitions_that_have_just_moved_to_their_successor` demanded the collector's wait of 28 s after any move, for trees that had been silent for 35 s. Its trees now have an append every 15 s until the move. Its periods and assertions are the same.
 - `slow_owners_release_their_partitions_one_after_another` allows a wait of 3 s and not 5, and no fence. The other stories in `fleets.rs` also allow no merge by a compact node.
@@ -687,7 +688,7 @@ No second reader has checked these yet.
 
 ## With spread scans
 
-No second reader has checked these yet.
+[A second reader](second-readings-of-0.10.0.md#trunks-slow-owners-spread-scans-and-cells) has checked these.
 
 - `queries/sql.rs` retried every error. It now retries only in the story whose store fails. A scan's findings are columns, so the story reads those, and compares `seq` as it is sent. It also checks bounds on time, and the stored totals.
 - The snapshot in `crates/sql/tests` gives findings and not Arrow batches, and reduces every other part as a helper would. A commit time of 0 means unknown there, so its times are a second later, in four expected values. The test of a lost part counts `parent`, since `count(*)` now reads no part. The test of a scan's columns no longer compares its steps, which are opaque.
@@ -738,3 +739,12 @@ Every story and seed now runs with cells, and none with spans. [cells-by-default
 | `a_damaged_list_of_waiting_nodes_is_named_and_its_spans_are_built` | cells have no lists |
 | `verify_names_a_flipped_bit_in_any_span_or_row`, `verify_finds_a_span_whose_checksum_fits…`, `a_manifest_of_a_later_version_is_left_alone` in `repairs.rs` | `cell_repairs.rs` has each |
 | `a_damaged_manifest_stops_no_append…` in `cell_repairs.rs` | `repairs.rs` has a stricter one |
+
+## A window's file that a rollback loses
+
+No second reader has checked this yet.
+
+With cells, `a_swap_that_loses_to_others_in_the_copy_publishes_no_lost_file` failed with seed 0. A window uploaded its file between the copy and
+the rollback, and was published afterwards. The levels have no seals on purpose, so that is allowed, but the audit counts their files too. The story
+now asks one cold path before `assert_intact`, which makes the levels heal. Its faults and seeds are the same, and a partition's lost file
+would make that path `corrupt`.

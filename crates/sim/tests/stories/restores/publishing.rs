@@ -8,6 +8,7 @@ use std::time::Duration;
 use rootline_engine::Settings;
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, Request, Trap, World};
 
 use crate::kit::*;
@@ -98,6 +99,11 @@ fn a_swap_that_loses_to_others_in_the_copy_publishes_no_lost_file() {
             cluster.restart("ingest-0").await;
             keep_writing(&tree, &mut pen, 5).await;
             swap.release();
+            wait(3.0).await;
+            // A window's file may be lost too. The levels have no seals, and make it again once a query has missed it.
+            cluster.restart_all().await;
+            fall_silent(&cluster).await;
+            cold_path(&tree, pen.leaf()).await;
             wait(3.0).await;
             assert_intact(&tree).await;
         });
