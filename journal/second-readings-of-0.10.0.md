@@ -148,3 +148,26 @@ A tester, a model that had written none of them, read the changes to existing te
 **Weaker than with spans,** whose tellings are unchanged. With cells, `the_levels_go_on_without_any_one_file_…` and
 `branches_of_a_trunk_that_is_unreadable_…` run `verify --repair` where spans must heal by themselves. That gap is a known issue. Close it,
 and delete `has_cells` from both, before cells become the default.
+
+## Trunks, slow owners, spread scans and cells
+
+Another tester, also a model, read these entries against their diffs, up to e8c7b9df. It broke no guard to see a test fail. It did not read the
+changes to `cell_jobs.rs`, to the snapshot in `crates/sql/tests`, or to the test of chaos.
+
+| tests | verdict |
+|---|---|
+| The forged page, in a copy's body | As strict for copies. It no longer forges a page that is no copy, if all its pages are copies |
+| The bounds of `fleets.rs` | Stricter. The restated bounds of the rolling restart and the cold start were worked out again, and agree. The two stories of long logs measured their calm before too, and one bound fell from 70 to 40. But their logs are aged for 56 s on the store that is like S3, where it was 80 s |
+| `a_logs_collector_leaves_many_partitions_…` | Demanded. Nothing now spares the moved partitions of writers that have long been silent |
+| `queries/sql.rs` | Stricter: errors fail it, and `seq`, times and totals are compared |
+| `a_helper_that_dies_pauses_or_is_cut_off_…`, which is not listed | As strict. It asks until its trap has sprung |
+| `queries_at_once_share_the_open_files`, which is not listed | **Weaker.** It read the shared file twice through the cache. It now reads it once by itself, so it would not notice a reader that moves the shared position |
+| The manifest's growth with a tree's age | **Weaker,** as listed. Bytes for each file cannot grow, so nothing bounds the manifest's size. It is a known issue |
+| The swaps of six builders, and a small tree's swaps | **Weaker,** as listed. The first bound now grows with the files that the engine chooses to write |
+| `verify_repairs_any_damaged_or_lost_file_…` | **Weaker,** as listed, in how much is made again. It picks from all files at random, so the spine is no longer sure to be hit |
+| The keys that a path reads | **Weaker,** as listed. Nothing bounds the bytes of keys that are read from pages of short chains |
+| `a_backlog_is_shared_among_the_builders_…` | **Weaker** than its entry says. The old story also allowed only a quarter more copies than were kept. The new one does not bound the work that is done twice |
+| `was_published`, in the stories of repairs | **Weaker.** Any read of the file by the compact node counts as a merge. A search for orphans that read it and deleted it would pass |
+| The seeds | The first hundred now run with cells, which is more than the 70 before. But the seeds in `failed-seeds.txt` no longer replay their faults |
+| `restart_beside_damage_stops_the_levels` | **Weaker.** It asked that the middle level grow. Windows alone now satisfy it, so merges may stand still |
+| The others of "Cells as the default" that were read | As strict, or demanded. The two stories that asked for a repair are as strict as with spans again |

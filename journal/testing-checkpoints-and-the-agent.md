@@ -19,7 +19,7 @@ Each has a test that failed before its fix.
 
 [An earlier tester](testing-owners-placement-and-cache.md) doubted it, since it notes the partitions' ends after it has read them. By reading, the doubt holds. An orphan lands after its partition's turn, and its child before its own. The child then counts as searched and is merged, which costs a recovery its slow path. No answer is wrong.
 
-[The patch](search-notes-ends-first.patch) notes the ends first, and has a story of that race. **It is not applied.** The story passes with it, and so do the seeds and five of the six programs of stories. What remains is to see the story fail without it, and to finish `stories_failures`, of which 130 had passed.
+The search now notes the ends first. A story of that race failed before, and passes.
 
 My first two stories held the wrong reads: a compact node reads the partitions itself. The third never wrote the child, and so failed with the fix too.
 
@@ -40,7 +40,7 @@ None of these showed a fault.
 
 ## Left
 
-- A file that is removed from the spool after the agent has had a stream is reported like a restore, with a warning and status 0. The whole files before it are dropped too. To tell the two apart, the agent would have to store what is saved before it removes a file.
+- A file that was removed from the spool after the agent had had a stream gave only a warning. [That is mended](testing-imports-trunks-and-scans.md#found).
 - A lineage that hops catches up at about one hop a second. The 400 nodes above were all saved after the fix, in 388 s.
 - If the keys of one look-up name over a million nodes, all count as missing, also those of other workers. That is from reading.
 - At a stop, connections beyond the first 4,096 that were never accepted do not change the status. That is from reading too.
