@@ -65,7 +65,7 @@ The large trees have partitions at every owner, so all their writers went at its
 | Two owners that were relieved had their work back within 50 s, and one lagged again at once | The rest doubles, from 20 s up to 80 |
 | Before the cut its first copies were probably under the 0.25 s from which an owner lags | Unchanged. An owner gives up all its work or none, and for such a one that is too much |
 
-The first cause was inferred from the samples and the code, since the coordinator does not log its votes. **None of the cures has run on separate machines.**
+The first cause was inferred from the samples and the code, since the coordinator does not log its votes. A story shows it: two slow owners kept 113 partitions for 24 s beside a third that was back, and now keep none. **None of the cures has run on separate machines.**
 
 For 10 s after the cut the survivors had under a quarter of their cores idle, and read up to 9,000 parents a second from the store. Most takeovers ended within 5 s. Why some appends waited 19 s was not traced. A client needs 0.9 to 2.5 s to give up each silent node, which may also be why a pause costs more than a kill.
 
