@@ -181,7 +181,7 @@ fn runs_of_which_a_dead_owner_has_not_told_reach_the_levels() {
             let cluster = cluster_of(&world, [owners, 1, 1]).await;
             let mut pens = light_trees(&cluster, 100 * owners).await;
             for _ in 0..15 {
-                tokio::join!(biased; wait(1.0), join_all(pens.iter_mut().map(|pen| pen.write(1))));
+                tokio::join!(biased; wait(1.0), join_all(pens.iter_mut().map(|pen| pen.write(13))));
             }
             let describe = async |pen: &Pen| pen.tree.describe("query-0").await.unwrap();
             let watched = &pens[50];
