@@ -9,9 +9,10 @@ found the faults below. All evidence is from the simulation and from small trees
 |---|---|---|
 | What a window left out came back only with a repair, and the lag showed 0 | two stories had an exception for it | a job tries again, and the lag counts those slots |
 | A top whose path had a damaged block never got its row | `verify` named missing rows after the file was back | the same job keeps up to 4,096 such tops. A first bound of 256 failed a story with 150 branches |
-| A compact node whose uploads hang kept its jobs for ever, since it claims a failed one again in the same swap | read in the code, and shown by a new story | two stand-ins take a job over after 14 s |
+| A compact node whose uploads hang kept its jobs for ever, since such a job never ends | read in the code, and shown by a new story | two stand-ins each take one job over after 14 s |
 | A window decoded a whole joined block to take a few of its nodes | read in the code. No test shows it | it decodes only its own nodes |
 | A merge kept every page of a cell decoded, and reserved by stored bytes | read in the code | it keeps six times the stored bytes, and decodes again past that. A giant's sweep ends at half a job's memory |
+| Once what is put off counted as lag, a pruning waited for it for ever | probably seed 3750900025799, whose store goes back. It was not traced before a change of timing hid it | a pruning waits only for the rest, as it did with spans. No story shows it |
 | A node of megabytes moved in every merge | `huge_events_are_not_copied…` | a node of over 1 MiB stays in its block, and pins its parent |
 | A tree of three nodes got a window | 89 requests for each of 1,000 trees, where 77 are allowed | no window until a tree has 192 nodes. It now takes 73 |
 | A pruned tree's copies repeated their common kinds | read in the code | they no longer do |
@@ -42,6 +43,8 @@ With one of three builders hanging, the lag reached 36 s in the story, since tha
 
 ## Wrong guesses
 
+- *A stand-in may revoke all jobs of over 14 s.* On many machines merges took 27 to 70 s, and two idle stand-ins would have revoked them in turn for ever. Now each takes one. No test shows that.
+- *Then it should take only jobs that keep failing.* An upload that hangs is tried for ever, so its job never fails.
 - *`large_events` ran out of memory in a merge,* and then *in a joined block.* Neither fix changed anything. The simulated store kept each upload's buffer, with all its unused room, and now copies it.
 - *A garbled read makes a query report the file.* The store confirms damage first, so a story of that caught no request.
 - *Any small tree has rows that are due.* They are due only for merged runs, and a merge makes lost ones again. Two stories found nothing missing.

@@ -33,6 +33,7 @@ use crate::format::life::{Appends, KeptKinds, Life, Phase, Pruned, Pruning, Size
 use crate::format::names;
 use crate::levels;
 use crate::query::{Queries, kinds};
+use crate::runs::write;
 use crate::verify;
 
 /// A copy whose merges get nowhere for so long is checked for damage.
@@ -249,7 +250,13 @@ impl Leader<'_> {
                 let needs_levels = needs_levels && stored.is_some() && runs.is_some();
                 let stored = stored.unwrap_or_default();
                 let built = levels::as_if_done(&stored);
-                if !needs_levels || levels::behind_since_ms(tree, &built, &views, trace).await?.is_none() {
+                let behind = match runs.as_ref().filter(|_| tree.has_cells()) {
+                    Some(runs) => {
+                        write::behind_since_ms(tree, &write::as_if_done(runs), &views, trace).await?
+                    }
+                    None => levels::behind_since_ms(tree, &built, &views, trace).await?,
+                };
+                if !needs_levels || behind.is_none() {
                     return Ok(built.bytes()
                         + runs.unwrap_or_default().bytes()
                         + views.iter().map(|view| view.manifest.stored().1).sum::<u64>());

@@ -19,7 +19,7 @@ use crate::skiptree::Link;
 use crate::span::usable;
 use crate::{labels, place};
 
-const TOPS_IN_FLIGHT: usize = 64;
+const TOPS_IN_FLIGHT: usize = 256;
 /// A path that has left so many cells with no end for a row in sight gets none.
 const MOST_EXITS: usize = 2048;
 
@@ -33,6 +33,7 @@ pub struct Made {
 /// The rows that these tops and those above them still lack.
 #[boxed]
 pub async fn rows_for(tree: &Tree, manifest: &RunsManifest, tops: &[Link]) -> Result<Made> {
+    let began = tokio::time::Instant::now();
     let cells = tops.iter().map(|top| Cell::under(top.id)).collect_vec();
     let stored = rows(tree, manifest, &cells, &Trace::default()).await?;
     let lacking = tops.iter().zip(stored).filter(|(_, row)| row.is_none()).map(|(top, _)| *top).sorted();
@@ -50,6 +51,7 @@ pub async fn rows_for(tree: &Tree, manifest: &RunsManifest, tops: &[Link]) -> Re
         Result::<_>::Ok(usable(tree, rows.await.map_err(Fault::from))?.ok_or(top))
     };
     let built: Vec<_> = stream::iter(lacking).map(build).buffered(TOPS_IN_FLIGHT).try_collect().await?;
+    tracing::debug!(tops = tops.len(), lacking = built.len(), exits = job.hops.lock().len(), took = ?began.elapsed(), "made rows");
     let (rows, put_off): (Vec<_>, _) = built.into_iter().partition_result();
     Ok(Made { rows: rows.into_iter().flatten().sorted_by_key(|row| row.cell).collect(), put_off })
 }

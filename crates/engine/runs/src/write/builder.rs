@@ -240,10 +240,16 @@ impl Planner<RunJobs> for Shift<'_> {
             builder.outbox.remind(tree, None, others);
         }
         driver.standing.note(&manifest);
-        // Only with empty hands, so that a backlog has nothing done twice.
+        // One job, and only with empty hands. So where jobs are slow for all, none begins again more than twice.
         let stands_in = !own.is_empty() && driver.is_idle();
-        let is_awaited =
-            |claim: &Claim<Work>| stands_in && claim.holder != repair::HOLDER && claim.work != Work::Retry;
+        let of_builders = manifest
+            .jobs
+            .claims
+            .iter()
+            .filter(|claim| claim.holder != repair::HOLDER && claim.work != Work::Retry);
+        let overdue = of_builders.filter(|claim| stands_in && driver.is_overdue(&manifest, claim));
+        let oldest = overdue.map(|claim| claim.job).min();
+        let is_awaited = |claim: &Claim<Work>| Some(claim.job) == oldest;
         if let Some(swapped) = driver.update(&manifest, is_awaited, next, start).await? {
             if schedule.has_work(&swapped) {
                 let others =

@@ -27,6 +27,7 @@ use std::ops::RangeInclusive;
 
 pub use builder::Builder;
 pub use progress::behind_since_ms;
+pub use retry::as_if_done;
 use rootline_protocol::Result;
 
 use crate::base::Budget;

@@ -60,6 +60,11 @@ pub fn until_due(manifest: &RunsManifest, now_ms: u64, settings: &Settings) -> O
     has_any(manifest).then(|| pause.min(settings.damage_patience / TRIES_IN_PATIENCE).saturating_sub(waited))
 }
 
+/// For one who must not wait for what may never be readable.
+pub fn as_if_done(manifest: &RunsManifest) -> RunsManifest {
+    RunsManifest { left_out: Slots::default(), put_off: PutOff::default(), ..manifest.clone() }
+}
+
 fn has_any(RunsManifest { left_out, put_off, .. }: &RunsManifest) -> bool {
     !(left_out.0.iter().all(|slots| slots.is_empty()) && put_off.tops.is_empty() && put_off.files.is_empty())
 }

@@ -35,7 +35,9 @@ async fn in_use(tree: &Tree, leaf: NodeId, sort: Object) -> Vec<String> {
 
 /// Its first runs are merged, so their rows are due. No later merge makes any of those again.
 async fn merged_trunk(world: &Arc<World>) -> (Arc<Tree>, Pen) {
-    let (tree, mut pen) = built_trunk(world, Settings::tiny()).await;
+    // The spine's files are then all small, and so soon merged.
+    let settings = Settings { table: Settings::for_memory(0).table, ..Settings::tiny() };
+    let (tree, mut pen) = built_trunk(world, settings).await;
     while manifest(&tree).runs[0].tier == 0 {
         pen.write_slowly(1).await;
     }
