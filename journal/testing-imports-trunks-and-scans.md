@@ -19,6 +19,22 @@ A query's report of a lost run is not heard just after all nodes have restarted.
 Seed 500000000002 failed on e8c7b9df with the change to the search: calls were still answered too late two minutes after the faults. Its links carry
 20 KB/s, and it had an overload, so it is of the kind that the fault model leaves out. I did not trace it further, or run it without the change.
 
+## On real processes
+
+[A script](aim-at-a-real-cluster.py) compared every answer with a model, on a test build of e8c7b9df with cells, two owners and three query nodes.
+Its whole run, with seed 2, found nothing. Two earlier runs ended on mistakes of the script, such as forgetting that an exported root is its own parent.
+
+| fault | checked |
+|---|---|
+| An import of 110,000 shuffled nodes from Parquet was killed three times as it sent, once with an owner | The export had each of the 126,000 nodes once, with its parent and events |
+| One helper was paused and another killed, again and again | 8 counts and 8 paged searches. Helpers did 18 parts, and 2 were taken back |
+| 12 times a file of the runs was lost or had a bit flipped, beside restarts | 24 paths, with filters by kind, time and depth |
+| A held path was cut, zeroed or flipped near a message's header, 30 times | The command's output was the same |
+| Before each of four backups, one of its files and one list of checks were lost or flipped | The restored tree's export |
+
+**No trunk was made in that tree,** so trunks were only read. The backup was small enough to be read whole or nearly so, and each damage changed the object's version.
+The import was not run out of memory, and SQL was not built.
+
 ## Only read
 
 | change | the doubt | why it holds |
@@ -38,3 +54,8 @@ Seed 500000000002 failed on e8c7b9df with the change to the search: calls were s
 | Slow owners | A piece that waits for a log which its slot has no mark of | Both come from one call of `join`, which leaves out only the node's own log |
 
 The conversion of old trees and the old parents were read before they had landed.
+
+## Left
+
+`four_nodes_share_each_question_…` failed with seed 1, with right answers, since question 1 was not spread. That question asks under a random root. If its
+subtree is small, its blocks are named and read by the leader alone. That is a guess from the trace, and would explain the failure of `a_helper_that_dies_…` too.
