@@ -23,6 +23,13 @@ found the faults below. All evidence is from the simulation and from small trees
 **Not fixed:** the manifest names every file of every run, so it grows with the tree. In the story it went from 901 to 6,083 bytes at 16 times the age. The remedy is the tables' one: a run with many
 files should name a list of them. That changes every reader of `CellRun::files`, and adds a round to a cold query unless lists are read ahead.
 
+**Also open:**
+
+- `an_owner_among_many_makes_few_calls_and_reads_for_parents` fails, with a p99 of 422 to 432 ms in three seeds where 420 is allowed. It has no compact node. Nine other tellings with cells gave 376 to 402, and eight with spans 380 to 406. It has not been traced.
+- A builder that is only slow loses a job to each stand-in once, which wastes that work.
+- Two short runs at 250,000 and 400,000 nodes/s did not show the slow rows of a large tree, whose heads outgrow the cache. A window's 230 tops had 460 exits there, and took under 0.4 s. Rows now have 256 tops in flight for 64, and no gain is shown.
+  In the second run, windows took 9 to 27 s beside a first merge, on a compact node with 2 GiB and a machine with a load of 140.
+
 ## The decisions
 
 None was measured against its alternative.

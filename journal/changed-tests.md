@@ -729,6 +729,7 @@ Every story and seed now runs with cells, and none with spans. [cells-by-default
 | `many_light_trees_make_no_more_windows_than_a_few`, three stories of sweeps in `many_trees.rs`, `runs_of_which_a_dead_owner_has_not_told_reach_the_levels`, `verify_changes_damaged_levels_only_when_it_is_asked_to` | their trees have about 200 nodes, since a smaller one has no levels |
 | `large_events` | unchanged, but the simulated store now copies an upload, and so no longer counts the unused room of a file's buffer against the node |
 | the stories with `busy_logs` | their windows and merges are 16 and 6 times their files, where production has 32 and 12. With the tiny ones, a backlog of 15 minutes was not sorted in 60 s: 942 of 1,150 jobs were merges of 8 KB, one at a time, most of them with no cell |
+| the stories of `spread.rs` | they ask under the root of the deepest node. The dice had drawn a root whose subtree is so small that one node walks it |
 | the seeds | all draw the sizes of runs, and may lose any file of the levels. The family with cells is gone, but for its seeds that prune under bad reads. Old failed seeds now tell other stories |
 | scripts in `tests/repro` that name `levels/` | they name `runs/`. `restart_beside_damage_stops_the_levels` looks at bytes, and `repair_leaves_claims_for_ever` at any claim |
 

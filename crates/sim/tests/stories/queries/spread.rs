@@ -50,7 +50,9 @@ impl Scene {
 
     async fn ask(&self, question: usize) -> Result<String> {
         let (tree, saved) = (&self.tree, self.tree.model.lock().saved()[..1000].to_vec());
-        let (root, leaf) = (tree.model.lock().lineage(saved[999])[0], saved[999]);
+        // A small subtree would be walked by one node.
+        let leaf = *saved.iter().max_by_key(|&&id| tree.model.lock()[id].depth).unwrap();
+        let root = tree.model.lock().lineage(leaf)[0];
         let kinds = |kinds: &[&str]| EventFilter::of_kinds(kinds.iter().copied());
         let after_fault = Selection { preceded_by: kinds(&["fault"]).kinds, ..Selection::default() };
         let counts = async |filter, selection, group_by| {
