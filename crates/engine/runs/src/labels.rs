@@ -1,18 +1,25 @@
 //! A tree's rules, and the labels of a stored block.
 
-use futures::future::try_join_all;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
+use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result};
 use rustc_hash::FxHashMap;
 
 use crate::base::fault::broken_links;
 use crate::base::wire::Reader;
-use crate::base::{Settings, Trace};
+use crate::base::{Settings, Trace, id};
 use crate::catalog::Tree;
 use crate::cells::Rules;
-use crate::cells::label::Labels;
+use crate::cells::label::{Label, Labels};
 use crate::format::block::Head;
-use crate::skiptree::{Ancestry, Levels};
+use crate::lsm::{FileBlocks, StampedHead};
+use crate::skiptree::{Ancestry, Levels, Link};
+
+const FILES_AT_ONCE: usize = 2;
+const LOOKUPS_IN_FLIGHT: usize = 64;
 
 pub fn rules(tree: &Tree) -> Rules {
     rules_for(&tree.storage.settings, tree.levels())
@@ -52,22 +59,80 @@ pub fn stored(head: &Head) -> Option<Labels> {
     Labels::decode(&mut Reader(head.labels.as_deref()?))
 }
 
-/// The stored ones, or else those that its towers give, if they are whole.
-pub fn at_hand(head: &Head, rules: &Rules) -> Option<Labels> {
-    stored(head).or_else(|| Labels::from_towers(&head.topology, rules, |_| None))
+/// Of the entry of the stay that ends at `id`, in a block that has none. A thin entry takes the head of its base.
+pub async fn of_stay(tree: &Tree, head: &Head, id: NodeId, trace: &Trace) -> Result<Labels> {
+    let (mut entry, ids) = head.topology.climb(id).ok_or_else(|| broken_links(id))?;
+    if let Some(base) = entry.base() {
+        entry.complete(&whole_ancestry(tree, base, trace).await?, tree.levels());
+    }
+    let (first, mut labels) = (ids.nth(0).ok_or_else(|| broken_links(id))?, Labels::default());
+    labels.push((first - head.ids().start) as u32, Label::from_tower(&entry, &rules(tree)));
+    Ok(labels)
 }
 
-/// The same in any case. That may take the head of each node that a thin entry rests on.
-pub async fn of(tree: &Tree, head: &Head, trace: &Trace) -> Result<Labels> {
-    let (rules, topology) = (&rules(tree), &head.topology);
-    if let Some(labels) = at_hand(head, rules) {
-        return Ok(labels);
+/// For each block the stored ones, or else those that its towers give.
+#[boxed]
+pub async fn of_blocks(tree: &Tree, heads: Vec<Arc<Head>>, bytes: usize) -> Result<Vec<Labels>> {
+    let (runtime, rules, of_job) = (&tree.storage.runtime, rules(tree), heads.clone());
+    let at_hand = move || {
+        let label =
+            |head: &Arc<Head>| stored(head).or_else(|| Labels::from_towers(&head.topology, &rules, |_| None));
+        let labels = of_job.iter().map(label).collect_vec();
+        let thin =
+            of_job.iter().zip(&labels).filter(|(_, labels)| labels.is_none()).map(|(head, _)| &head.topology);
+        let bases = thin.flat_map(|thin| thin.entry_ids().filter_map(|id| thin.climb(id)?.0.base()));
+        let bases = bases.sorted_unstable().dedup().collect_vec();
+        (labels, bases)
+    };
+    let (labels, bases) = runtime.compute(bytes, at_hand).await;
+    let work = if bases.is_empty() { 0 } else { bytes };
+    let tops = tops_above(tree, bases).await?;
+    let complete = move || {
+        let base =
+            |id| Some(Ancestry { tower: tops.get(&id)?.iter().copied().collect(), ..Ancestry::default() });
+        let label = |(labels, head): (Option<Labels>, &Arc<Head>)| {
+            let labels = labels.or_else(|| Labels::from_towers(&head.topology, &rules, base));
+            labels.ok_or_else(|| broken_links(head.ids().start))
+        };
+        labels.into_iter().zip(&heads).map(label).collect()
+    };
+    runtime.compute(work, complete).await
+}
+
+/// The nearest high ancestor of each of these nodes, which are in order. Where lineages interleave they are in nearly every
+/// block of some seconds, which no cache holds. So their heads are read in bulk, a few files at a time.
+async fn tops_above(tree: &Tree, ids: Vec<NodeId>) -> Result<FxHashMap<NodeId, Option<Link>>> {
+    let (rules, trace, mut files) = (rules(tree), &Trace::default(), Vec::new());
+    for ids in ids.chunk_by(|&a, &b| id::bank(a) == id::bank(b)) {
+        files.extend(tree.partition_of(ids[0], trace).await?.blocks_around(ids, 0, &(0..u64::MAX)).await?.0);
     }
-    let bases = topology.entry_ids().filter_map(|id| topology.climb(id)?.0.base()).unique();
-    let look_up = async |base| Result::<_>::Ok((base, whole_ancestry(tree, base, &trace.fork()).await?));
-    let bases = FxHashMap::from_iter(try_join_all(bases.map(look_up).collect_vec()).await?);
-    Labels::from_towers(topology, rules, |base| bases.get(&base).cloned())
-        .ok_or_else(|| broken_links(head.ids().start))
+    let top = move |ancestry: Ancestry| ancestry.tower.into_iter().rfind(|link| rules.is_high(link.id));
+    let ids = Arc::new(ids);
+    let of_file = |file: FileBlocks| {
+        let (bytes, ids) = (file.head_bytes(), ids.clone());
+        async move {
+            let heads = file.heads().await?;
+            let find = move || {
+                let mut found = Vec::new();
+                for StampedHead { head, .. } in heads {
+                    let [first, end] =
+                        [head.ids().start, head.ids().end].map(|at| ids.partition_point(|&id| id < at));
+                    let whole = |id| head.topology.ancestry(id, rules.levels).filter(|own| !own.is_thin);
+                    found.extend(ids[first..end].iter().filter_map(|&id| Some((id, top(whole(id)?)))));
+                }
+                found
+            };
+            Result::<_>::Ok(tree.storage.runtime.compute(bytes, find).await)
+        }
+    };
+    let mut tops =
+        FxHashMap::from_iter(stream::iter(files).map(of_file).buffered(FILES_AT_ONCE).try_concat().await?);
+    // A merge has joined the blocks of a few, which are thin themselves.
+    let thin = ids.iter().copied().filter(|id| !tops.contains_key(id)).collect_vec();
+    let look_up = |id| async move { Result::<_>::Ok((id, top(whole_ancestry(tree, id, trace).await?))) };
+    let rest: Vec<_> = stream::iter(thin).map(look_up).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
+    tops.extend(rest);
+    Ok(tops)
 }
 
 pub(crate) async fn whole_ancestry(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Ancestry> {

@@ -21,7 +21,7 @@ pub async fn labels_along(tree: &Tree, head: &Head, id: NodeId, trace: &Trace) -
     let along = |labels: Labels| labels.along(id, &head.topology, &labels::rules(tree));
     let labels = match labels::stored(head) {
         Some(stored) => stored,
-        None => Box::pin(labels::of(tree, head, trace)).await?,
+        None => Box::pin(labels::of_stay(tree, head, id, trace)).await?,
     };
     along(labels).ok_or_else(|| broken_links(id))
 }

@@ -37,6 +37,8 @@ pub struct RunsManifest {
     pub jobs: Jobs<Work>,
     /// The key in the folder after which the search for orphans goes on.
     pub searched_to: String,
+    /// The slots that the spans of an earlier release cover, until those are deleted.
+    pub history: Option<Slots>,
 }
 
 /// The files that only the spine's rows name. They stay for as long as that spine.
@@ -115,6 +117,9 @@ pub enum Work {
     Rows,
     /// Tries again what is left out or put off.
     Retry,
+    /// A window of the history.
+    History(Vec<Range<u64>>),
+    DeleteSpans,
 }
 
 impl RunsManifest {
@@ -125,6 +130,13 @@ impl RunsManifest {
 
     pub fn has_begun(&self) -> bool {
         self.first_job > 0
+    }
+
+    /// The first slot of a partition that has neither a window nor spans.
+    pub fn cursor(&self, partition: u16) -> u64 {
+        let start = self.history.as_ref().map_or(0, |history| history.cursor(partition));
+        let taken = self.taken.0.get(usize::from(partition)).and_then(|slots| slots.get(&start));
+        taken.map_or(start, |slots| slots.end)
     }
 
     pub fn run(&self, id: u64) -> Option<&CellRun> {
@@ -159,6 +171,12 @@ impl Slots {
 
     pub fn contains(&self, partition: u16, slot: u64) -> bool {
         self.0.get(usize::from(partition)).is_some_and(|slots| slots.contains(&slot))
+    }
+
+    pub fn covers(&self, other: &Slots) -> bool {
+        let mut rest = other.clone();
+        rest.remove(self);
+        rest.0.iter().all(RangeSet::is_empty)
     }
 
     pub fn overlaps(&self, other: &Slots) -> bool {

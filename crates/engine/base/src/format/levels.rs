@@ -44,6 +44,11 @@ impl LevelsManifest {
         first.map_or(0, |slots| slots.end)
     }
 
+    /// The slot after a partition's last whose marks are taken.
+    pub fn end(&self, partition: u16) -> u64 {
+        self.taken.get(usize::from(partition)).and_then(RangeSet::last).map_or(0, |slots| slots.end)
+    }
+
     /// Records that the marks of these slots of each partition need no more work.
     pub fn take(&mut self, window: &[Range<u64>]) {
         self.taken.resize(self.taken.len().max(window.len()), Default::default());

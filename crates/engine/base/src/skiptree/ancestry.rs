@@ -105,7 +105,10 @@ impl Ancestry {
     /// marked before, and `node` becomes the next anchor if it is far enough from that one.
     pub fn cross(&mut self, node: NodeId, levels: Levels, spacing: Spacing) -> Option<Link> {
         let (exit, mut marked) = (Link { depth: self.depth, id: node }, None);
-        if self.trail.len() >= TRAIL_LINKS {
+        if self.trail.len() >= TRAIL_LINKS && spacing.least == u32::MAX {
+            self.push_start(self.trail.first().copied());
+            self.trail.clear();
+        } else if self.trail.len() >= TRAIL_LINKS {
             let nearest = self.anchors.last().copied();
             marked = nearest.filter(|_| nearest != self.marked_anchor());
             let distance = exit.depth - nearest.map_or(0, |anchor| anchor.depth);

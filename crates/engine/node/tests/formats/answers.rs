@@ -1,6 +1,8 @@
 //! Asks a node every kind of query, and compares its answers with the model's.
 
 use futures::TryStreamExt;
+use prometheus_client::encoding::text;
+use prometheus_client::registry::Registry;
 use rootline_engine::{Chunks, Node};
 use rootline_protocol::{ChildrenQuery, Code, CountsQuery, ExportQuery, OutcomesQuery, Selection};
 use rootline_protocol::{EventFilter, Format, NodeId, PathQuery, Rows, SearchQuery, reply};
@@ -37,6 +39,14 @@ pub async fn check_answers(node: &Node, model: &Model) {
         let found = node.common_ancestor(TREE, &[leaves[0], leaf]).await.unwrap();
         assert_eq!(found.map(|ancestor| ancestor.id), shared.last().map(|(id, _)| id));
     }
+}
+
+/// Levels that cannot be read change no answer, so only this shows that their format has changed.
+pub fn assert_levels_were_usable(node: &Node) {
+    let (mut registry, mut metrics) = (Registry::default(), String::new());
+    node.register_metrics(&mut registry);
+    text::encode(&mut metrics, &registry).unwrap();
+    assert!(metrics.contains("unusable_packs_total 0\n"), "{metrics}");
 }
 
 /// These have indexes and stamps that earlier formats lack.

@@ -10,18 +10,19 @@ use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
 use object_store::local::LocalFileSystem;
-use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use rootline_engine::{Environment, Host, Node, Peers, Settings};
 use rootline_protocol::{Error, Result, Role};
 
+use crate::watched::Watched;
+
 const BUCKETS: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats/buckets");
 
 #[derive(Clone, Default)]
 pub struct Cluster {
-    store: Arc<InMemory>,
+    store: Arc<Watched>,
     nodes: Arc<Mutex<BTreeMap<String, Node>>>,
     seed: Arc<AtomicU64>,
 }
@@ -56,23 +57,44 @@ impl Cluster {
     pub async fn write_files(&self, bucket: &str) {
         let folder = format!("{BUCKETS}/{bucket}");
         fs::create_dir(&folder).expect("a bucket is written only once");
-        copy(&self.store, &LocalFileSystem::new_with_prefix(folder).unwrap()).await;
+        copy(&self.store.objects, &LocalFileSystem::new_with_prefix(folder).unwrap()).await;
     }
 
     /// What is left if all nodes die now. Its clock is later.
     pub async fn after_a_crash(&self) -> Self {
         let cluster = Cluster::with_seed(self.seed.load(Ordering::Relaxed) + 1000);
-        copy(&self.store, &cluster.store).await;
+        copy(&self.store.objects, &cluster.store).await;
         cluster
+    }
+
+    /// The same after each change that `work` makes to the levels.
+    pub async fn steps_of(&self, work: impl Future<Output = ()>) -> Vec<Self> {
+        *self.store.steps.lock() = Some(Vec::new());
+        work.await;
+        let step = |objects| Cluster {
+            store: Watched { objects: Arc::new(objects), ..Watched::default() }.into(),
+            ..Cluster::with_seed(self.seed.load(Ordering::Relaxed) + 1000)
+        };
+        self.store.steps.lock().take().into_iter().flatten().map(step).collect()
+    }
+
+    /// The keys that were read since the last call.
+    pub fn take_reads(&self) -> Vec<String> {
+        std::mem::take(&mut self.store.reads.lock())
+    }
+
+    /// From now on, reads of these keys never end.
+    pub fn stick(&self, keys: Vec<String>) {
+        *self.store.stuck.lock() = keys;
     }
 
     /// All but the packs of formats 1 and 2, which are derived and no longer read.
     pub async fn objects(&self) -> Vec<(String, Bytes)> {
-        objects(&self.store).await.into_iter().filter(|(key, _)| !key.contains("/pack")).collect()
+        objects(&self.store.objects).await.into_iter().filter(|(key, _)| !key.contains("/pack")).collect()
     }
 
     pub async fn keys(&self) -> Vec<String> {
-        objects(&self.store).await.into_iter().map(|(key, _)| key).collect()
+        objects(&self.store.objects).await.into_iter().map(|(key, _)| key).collect()
     }
 
     pub fn environment(&self) -> Environment {

@@ -3,6 +3,7 @@
 
 mod answers;
 mod cluster;
+mod conversion;
 mod model;
 mod pruned;
 mod releases;
@@ -15,4 +16,5 @@ mod v2;
 mod v3;
 mod v7_accidents;
 mod v8_accidents;
+mod watched;
 mod write;

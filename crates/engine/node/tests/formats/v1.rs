@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use prometheus_client::encoding::text;
-use prometheus_client::registry::Registry;
 use rootline_engine::{Settings, VerifyOptions, back_up, inspect, restore, verify};
 use rootline_protocol::{Code, Format, PathQuery, Role};
 
-use crate::answers::check_answers;
+use crate::answers::{assert_levels_were_usable, check_answers};
 use crate::cluster::Cluster;
 use crate::model::{Model, SEALED_IN_A_RUN, SEALED_IN_THE_LOG, TREE, TRUNK};
 
@@ -34,10 +32,7 @@ async fn the_levels_are_built_in_the_background_and_then_used() {
     let cold_reads = async || {
         let node = cluster.start(Role::Query).await;
         let reply = node.path(TREE, model.leaves()[0], PathQuery::default(), Format::Arrow).await.unwrap();
-        let (mut registry, mut metrics) = (Registry::default(), String::new());
-        node.register_metrics(&mut registry);
-        text::encode(&mut metrics, &registry).unwrap();
-        assert!(metrics.contains("unusable_packs_total 0\n"), "{metrics}");
+        assert_levels_were_usable(&node);
         (node, reply.summary.cost.reads)
     };
     let (node, without) = cold_reads().await;

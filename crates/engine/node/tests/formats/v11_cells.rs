@@ -2,20 +2,16 @@
 
 use std::time::Duration;
 
-use rootline_engine::{LevelDesign, Settings, VerifyOptions, inspect, verify};
+use rootline_engine::{VerifyOptions, inspect, verify};
 use rootline_protocol::{NodeId, Role};
 use tokio::time::sleep;
 
 use crate::answers::check_answers;
 use crate::cluster::Cluster;
 use crate::model::{Model, TREE};
-use crate::since_v4::{UNTIL_SETTLED, model, open_streams};
+use crate::since_v4::{UNTIL_SETTLED, model, open_streams, settings};
 
 const BUCKET: &str = "v11-cells";
-
-fn settings() -> Settings {
-    Settings { level_design: LevelDesign::Cells, ..crate::since_v4::settings() }
-}
 
 /// Runs that cannot be read change no answer, so only this shows that their format has changed.
 async fn assert_sound(cluster: &Cluster, model: &Model) {

@@ -119,11 +119,20 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
     let packer =
         levels.jobs.claims.iter().find_map(holder).or_else(|| builders(&runs, roster, |_| true).next());
     let packer = packer.or(tree.keeper(roster, Role::Compact, 0));
+    let [lowest, _, top_level, _] = tree.storage.settings.stored_levels;
+    // All the old spans show as the lowest of their levels.
+    let old = levels.has_begun().then(|| LevelStatus {
+        level: lowest,
+        spans: levels.levels.iter().map(|level| level.table.rows()).sum(),
+        files: levels.files(),
+        bytes: levels.bytes(),
+        builders: Vec::new(),
+    });
     Ok(TreeStatus {
         partitions,
         recoveries: views.iter().filter_map(|view| view.last_recovery()).collect(),
         levels: match tree.has_cells() {
-            true => tiers(&runs, tree.storage.settings.stored_levels[2], roster),
+            true => tiers(&runs, top_level, roster).into_iter().chain(old).collect(),
             false => levels.levels.iter().enumerate().map(level_status).collect(),
         },
         packer: packer.map(|member| member.url.clone()),
@@ -144,7 +153,7 @@ fn builders<'a>(
 fn tiers(manifest: &RunsManifest, top_level: u32, roster: &Roster) -> Vec<LevelStatus> {
     let tier_above = |inputs: &[u64]| inputs.iter().filter_map(|&id| Some(manifest.run(id)?.tier + 1)).max();
     let tier_made_by = |work: &cell_runs::Work| match work {
-        cell_runs::Work::Window(_) => Some(0),
+        cell_runs::Work::Window(_) | cell_runs::Work::History(_) => Some(0),
         cell_runs::Work::Merge { inputs, .. } => tier_above(inputs),
         _ => None,
     };

@@ -17,6 +17,7 @@ pub mod keys;
 pub mod kinds;
 mod matcher;
 pub mod meanings;
+mod old_spans;
 pub mod path;
 mod piece;
 mod recall;
@@ -109,9 +110,10 @@ impl Queries {
     fn read_ahead(self: &Arc<Self>, tree: &Arc<Tree>, trace: &Trace) {
         tree.renew_manifests(trace);
         if tree.has_cells() {
-            by_cell::read_ahead(self, tree, trace)
-        } else {
-            levels::read_ahead(tree, trace)
+            by_cell::read_ahead(self, tree, trace);
+        }
+        if tree.may_have_spans() {
+            levels::read_ahead(tree, trace);
         }
     }
 

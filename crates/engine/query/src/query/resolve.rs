@@ -15,11 +15,11 @@ use rootline_protocol::{Code, Error, Keys, NodeId, Result};
 
 use super::Queries;
 use super::allowance::Allowance;
-use super::by_cell;
 use super::path::prefetch::Prefetch;
 use super::piece::{Nodes, Piece, check_gap_free};
 use super::recall::Recall;
 use super::select::Selector;
+use super::{by_cell, old_spans};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
 use crate::catalog::Tree;
@@ -90,7 +90,9 @@ impl<'a> Path<'a> {
     ///
     /// For a single path with an admission they may be only the deepest ones, where their spans' heads are very large.
     pub async fn resolve(self, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
-        if self.tree.has_cells() {
+        if self.tree.has_cells() && self.tree.may_have_spans() {
+            return old_spans::resolve(self, depths, trace).await;
+        } else if self.tree.has_cells() {
             return by_cell::resolve(self, depths, trace).boxed().await;
         }
         let entry = self.leaf.head.topology.climb(self.leaf.link.id);
@@ -104,7 +106,17 @@ impl<'a> Path<'a> {
         depths: Range<u32>,
         trace: Trace,
     ) -> BoxFuture<'a, Result<Vec<Piece>>> {
-        Resolver::new(self, depths, None, trace).run().boxed()
+        self.descend(depths, None, trace)
+    }
+
+    /// From spans down to the end of the trunk, and otherwise from blocks.
+    pub(super) fn descend(
+        self,
+        depths: Range<u32>,
+        trunk_end: Option<Link>,
+        trace: Trace,
+    ) -> BoxFuture<'a, Result<Vec<Piece>>> {
+        Resolver::new(self, depths, trunk_end, trace).run().boxed()
     }
 }
 

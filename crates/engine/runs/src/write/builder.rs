@@ -4,17 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
 use super::progress::needs_no_runs;
 use super::root::{Output, Rows, RunJobs};
 use super::schedule::{Schedule, free_slots};
-use super::{behind_since_ms, merge, most_job_bytes, repair, retry, window};
+use super::{behind_since_ms, history, merge, most_job_bytes, repair, retry, window};
 use crate::base::{Budget, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
@@ -41,6 +43,8 @@ pub struct Builder {
     membership: Arc<Membership>,
     outbox: Arc<Outbox>,
     memory: Arc<Budget>,
+    /// For the one window of history that this node sorts at a time.
+    turns: Arc<Semaphore>,
     /// By the id of each tree in work whose runs lag.
     behind: Mutex<BTreeMap<u64, Lag>>,
     /// Each is a tree's id and a file that a query could not read, until the manifest has it.
@@ -58,6 +62,7 @@ struct Lag {
 struct Shift<'a> {
     builder: &'a Builder,
     tree: &'a Arc<Tree>,
+    place: history::Place,
 }
 
 struct Survey {
@@ -69,7 +74,14 @@ struct Survey {
 
 impl Builder {
     pub fn new(membership: Arc<Membership>, outbox: Arc<Outbox>, memory: Arc<Budget>) -> Self {
-        Builder { membership, outbox, memory, behind: Mutex::default(), doubts: Mutex::default() }
+        Builder {
+            membership,
+            outbox,
+            memory,
+            turns: Semaphore::new(1).into(),
+            behind: Mutex::default(),
+            doubts: Mutex::default(),
+        }
     }
 
     /// For each tree that this node works on and whose runs lag, its name and since when. A wait on purpose is no lag.
@@ -111,8 +123,9 @@ impl Builder {
         interrupted: &Mutex<Option<Interrupted>>,
     ) -> Result<()> {
         tree.storage.store.doubt_damage_for(tree.storage.settings.damage_patience);
+        let place = history::Place::new(self.turns.clone(), requests.clone());
         let driver = Driver::<RunJobs>::new(tree.clone(), None, self.outbox.clone(), requests);
-        let result = driver.run(&mut Shift { builder: self, tree }, interrupted).await;
+        let result = driver.run(&mut Shift { builder: self, tree, place }, interrupted).await;
         self.behind.lock().remove(&tree.id);
         result
     }
@@ -148,6 +161,15 @@ impl Builder {
         Ok(Survey { manifest, runs, is_far_behind: are_cut.contains(&true) })
     }
 
+    /// The first runs of each partition's history that no window has taken.
+    async fn survey_history(tree: &Tree, manifest: &RunsManifest) -> Result<Vec<Vec<Run>>> {
+        let runs = async |number: u16| match history::free_slots(manifest, number.into()) {
+            free if free.is_empty() => Ok(Vec::new()),
+            free => tree.partition(number).runs_from(free.start, FIRST_RUNS, &Trace::default()).await,
+        };
+        try_join_all((0..tree.partition_count()).map(runs).collect_vec()).await
+    }
+
     fn start(
         &self,
         tree: &Arc<Tree>,
@@ -160,7 +182,12 @@ impl Builder {
         let writer = Writer::new(files, claim.job);
         async move {
             match claim.work {
-                Work::Window(slots) => window::run(&tree, &slots, &memory, &writer).await.map(Output::Window),
+                Work::DeleteSpans => {
+                    history::delete_spans(&tree, manifest.version).await.map(Output::SpansDeleted)
+                }
+                Work::Window(slots) | Work::History(slots) => {
+                    window::run(&tree, &slots, &memory, &writer).await.map(Output::Window)
+                }
                 Work::Merge { inputs, cells } => {
                     merge::run(&tree, &manifest, (&inputs, cells), &memory, &writer).await
                 }
@@ -188,12 +215,16 @@ impl Builder {
 
 impl Planner<RunJobs> for Shift<'_> {
     async fn take_turn(&mut self, driver: &mut Driver<RunJobs>) -> Result<Option<Pause>> {
-        let Shift { builder, tree } = *self;
+        let Shift { builder, tree, .. } = *self;
         let (storage, settings) = (&tree.storage, &tree.storage.settings);
         driver.take_requests();
         let Survey { manifest, runs, is_far_behind } = builder.survey(tree).await?;
         if !manifest.has_begun() {
+            let history = history::find(tree).await?;
             let begin = |manifest: &mut RunsManifest| {
+                if !manifest.has_begun() {
+                    manifest.history.clone_from(&history);
+                }
                 manifest.begin(storage.runtime.unix_ms());
                 Ok(())
             };
@@ -221,17 +252,38 @@ impl Planner<RunJobs> for Shift<'_> {
             lag.excused = schedule.interval(&manifest).saturating_sub(settings.window_interval);
             storage.runtime.age(lag.since_ms).saturating_sub(lag.excused)
         });
+        let is_history_due = history::is_window_due(&manifest, me);
+        let history_turn = if is_history_due { self.place.take_turn(tree) } else { None };
+        self.place.pass();
+        let waits_for_turn = is_history_due && history_turn.is_none();
+        let old_runs = match history_turn {
+            Some(_) => Builder::survey_history(tree, &manifest).await?,
+            None => Vec::new(),
+        };
+        let of_history = Schedule { runs: &old_runs, ..schedule };
+        let for_history = |manifest: &RunsManifest| {
+            of_history.window_of_history(manifest).or_else(|| history::deletion(manifest))
+        };
+
         let has_no_jobs = |manifest: &RunsManifest| {
             manifest.jobs.claims.is_empty()
+                && for_history(manifest).is_none()
                 && manifest.merges.is_empty()
                 && manifest.tops.is_empty()
                 && schedule.spine_merge(manifest).is_none()
         };
-        if driver.settle(&manifest, has_no_jobs(&manifest) && schedule.until_due(&manifest).is_none()) {
+        let has_no_work = has_no_jobs(&manifest) && schedule.until_due(&manifest).is_none();
+        if driver.settle(&manifest, has_no_work) && !waits_for_turn {
             return Ok(None);
         }
-        let next = |manifest: &RunsManifest| manifest.has_begun().then(|| schedule.next(manifest))?;
-        let start = |manifest: &RunsManifest, claim| builder.start(tree, manifest, claim);
+        let next = |manifest: &RunsManifest| {
+            manifest.has_begun().then(|| schedule.next(manifest).or_else(|| for_history(manifest)))?
+        };
+        let history_turn = Mutex::new(history_turn);
+        let start = |manifest: &RunsManifest, claim: Claim<Work>| {
+            let turn = history_turn.lock().take_if(|_| matches!(claim.work, Work::History(_)));
+            builder.start(tree, manifest, claim).map(|output| (output, turn).0)
+        };
         let compact = roster.serving().iter().filter(|member| member.role == Role::Compact);
         let stand_ins =
             compact.map(|member| member.id).k_smallest_by_key(STAND_INS, |id| id.wrapping_sub(tree.id));
@@ -242,16 +294,14 @@ impl Planner<RunJobs> for Shift<'_> {
         driver.standing.note(&manifest);
         // One job, and only with empty hands. So where jobs are slow for all, none begins again more than twice.
         let stands_in = !own.is_empty() && driver.is_idle();
-        let of_builders = manifest
-            .jobs
-            .claims
-            .iter()
-            .filter(|claim| claim.holder != repair::HOLDER && claim.work != Work::Retry);
+        let of_builders = manifest.jobs.claims.iter().filter(|claim| {
+            claim.holder != repair::HOLDER && !matches!(claim.work, Work::Retry | Work::DeleteSpans)
+        });
         let overdue = of_builders.filter(|claim| stands_in && driver.is_overdue(&manifest, claim));
         let oldest = overdue.map(|claim| claim.job).min();
         let is_awaited = |claim: &Claim<Work>| Some(claim.job) == oldest;
         if let Some(swapped) = driver.update(&manifest, is_awaited, next, start).await? {
-            if schedule.has_work(&swapped) {
+            if schedule.has_work(&swapped) || history::has_work(&swapped) {
                 let others =
                     roster.serving().iter().filter(|other| other.role == Role::Compact && other.id != me);
                 builder.outbox.remind(tree, None, others.map(|other| other.id).collect());
@@ -262,11 +312,15 @@ impl Planner<RunJobs> for Shift<'_> {
         // Together the members look about seven times in a window, however many they are. A light tree rests until
         // its window is due, or a partition has another run.
         let known = tree.runs_manifest.known();
+        if !is_history_due && history::is_window_due(&known, me) {
+            return Ok(Some(Pause::of(Duration::ZERO)));
+        }
         let turn =
             storage.runtime.jitter(settings.window_interval / 7 * roster.count(Role::Compact).max(1) as u32);
         let until_due = schedule.until_due(&known);
         let length = until_due.filter(|wait| !wait.is_zero()).map_or(turn, |wait| wait.min(turn));
-        let wake_at = until_due.map(|wait| Instant::now() + wait);
+        let wait = until_due.or(waits_for_turn.then_some(history::LONGEST_REST));
+        let wake_at = wait.map(|wait| Instant::now() + wait);
         Ok(Some(Pause { length, may_rest: has_no_jobs(&known), wake_at }))
     }
 }

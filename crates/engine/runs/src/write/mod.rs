@@ -6,7 +6,8 @@
 //!
 //! A `window` sorts some slots of every partition into a run. Once a tier has enough runs, the manifest lists their `merge`
 //! as ranges of cells, each of which is a job. `schedule` says what is due, `builder` claims and starts it, and `root` takes
-//! its output into the manifest. `retry` comes back to what could not be read, and `repair` has the changes that `rootline verify --repair` makes.
+//! its output into the manifest. `retry` comes back to what could not be read, and `repair` has the changes that
+//! `rootline verify --repair` makes. `history` has what an earlier release's tree needs besides.
 //!
 //! What always holds:
 //! - A node is in at most one run, and only if its slot is taken.
@@ -15,6 +16,7 @@
 //! - A run with a lost or damaged file is forgotten, and its slots are taken again.
 
 mod builder;
+mod history;
 mod merge;
 mod progress;
 pub mod repair;

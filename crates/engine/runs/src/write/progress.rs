@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_protocol::Result;
 
+use super::history;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
@@ -25,6 +26,9 @@ pub async fn behind_since_ms(
     }
     let mut sorted = manifest.taken.clone();
     sorted.remove(&manifest.left_out);
+    // Spans serve the history, so the work on that is not awaited.
+    let history = if manifest.has_begun() { manifest.history.clone() } else { history::find(tree).await? };
+    history.iter().for_each(|history| sorted.add(history));
     let oldest = async |view: &Arc<View>| {
         let (number, cursor) = (view.key.number, sorted.cursor(view.key.number));
         let runs = tree.partition(number).runs_from(cursor, 1, &trace.fork()).await?;
@@ -33,7 +37,7 @@ pub async fn behind_since_ms(
     let oldest = try_join_all(views.iter().map(oldest).collect_vec()).await?.into_iter().flatten().min();
     let newest = views.iter().map(|view| view.manifest.floor_ms()).max();
     let is_done = manifest.merges.is_empty() && manifest.tops.is_empty() && manifest.put_off.tops.is_empty();
-    Ok(oldest.or(newest.filter(|_| !is_done)))
+    Ok(oldest.or(newest.filter(|_| !is_done && history.is_none())))
 }
 
 /// A tree gets its first window once it could have one long chain. Until then its blocks serve as well, at no cost.
@@ -43,7 +47,7 @@ pub fn needs_no_runs(tree: &Tree, manifest: &RunsManifest, views: &[Arc<View>]) 
 }
 
 /// About when a slot was written. A run may have been merged from some that are taken and some that are not.
-fn written_ms(run: &Run, slot: u64) -> u64 {
+pub(super) fn written_ms(run: &Run, slot: u64) -> u64 {
     let (before, all) = (slot.saturating_sub(run.slots.start), run.slots.end - run.slots.start);
     run.first_ms + run.last_ms.saturating_sub(run.first_ms) * before / all.max(1)
 }

@@ -24,6 +24,8 @@ pub enum Output {
     Spine(table::Merged<SpineRow>),
     Rows(Rows),
     Tried(retry::Tried),
+    /// Whether all are.
+    SpansDeleted(bool),
 }
 
 #[derive(Default)]
@@ -67,7 +69,8 @@ impl Root for RunJobs {
 
     fn stage(work: &Work, _: &RunsManifest) -> Stage {
         match work {
-            Work::Window(_) => Stage::LowLevel,
+            Work::Window(_) | Work::History(_) => Stage::LowLevel,
+            Work::DeleteSpans => Stage::Collection,
             Work::Merge { .. } => Stage::HighLevel,
             Work::Spine(_) | Work::Rows | Work::Retry => Stage::LevelMerge,
         }
@@ -75,7 +78,13 @@ impl Root for RunJobs {
 
     fn publish(root: &mut RunsManifest, work: &Work, output: &Output, settings: &Settings) {
         match (work, output) {
-            (Work::Window(claimed), Output::Window(sorted)) => add_window(root, claimed, sorted),
+            (Work::Window(claimed), Output::Window(sorted)) => {
+                let is_whole = Slots::of(&sorted.slots) == Slots::of(claimed);
+                root.last_window_ms = if is_whole { root.last_window_ms.max(sorted.began_ms) } else { 0 };
+                add_window(root, sorted)
+            }
+            (Work::History(_), Output::Window(sorted)) => add_window(root, sorted),
+            (Work::DeleteSpans, Output::SpansDeleted(all)) => drop(root.history.take_if(|_| *all)),
             (Work::Merge { inputs, cells }, Output::Merged(merged)) => {
                 root.spine.add_run(merged.rows.clone());
                 retry::put_off_tops(root, &merged.put_off);
@@ -135,7 +144,7 @@ impl Root for RunJobs {
     }
 }
 
-fn add_window(root: &mut RunsManifest, claimed: &[Range<u64>], sorted: &Sorted) {
+fn add_window(root: &mut RunsManifest, sorted: &Sorted) {
     let (slots, Stored { files, largest_cell }) = (Slots::of(&sorted.slots), &sorted.stored);
     let is_taken =
         |(taken, own): (&rangemap::RangeSet<u64>, &Range<u64>)| !own.is_empty() && taken.overlaps(own);
@@ -146,8 +155,6 @@ fn add_window(root: &mut RunsManifest, claimed: &[Range<u64>], sorted: &Sorted) 
     // A row's job makes those above it too, so the oldest tops are needed least.
     root.tops.extend(&sorted.tops);
     root.tops.drain(..root.tops.len().saturating_sub(2 * MOST_TOPS));
-    root.last_window_ms =
-        if slots == Slots::of(claimed) { root.last_window_ms.max(sorted.began_ms) } else { 0 };
     if !files.is_empty() {
         let Sorted { seconds, appended, .. } = sorted;
         let earlier = root.runs.iter().rposition(|run| run.seconds.end() <= seconds.end());

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
-use super::retry;
+use super::progress::written_ms;
+use super::{history, retry};
 use crate::base::Settings;
-use crate::format::cell_runs::{CellRun, Merging, RunsManifest, Work};
+use crate::format::cell_runs::{CellRun, Merging, RunsManifest, Slots, Work};
 use crate::format::jobs::Claim;
 use crate::format::manifest::Run;
 use crate::labels::rules_for;
@@ -22,6 +23,9 @@ const LAST_TIER: u8 = 2;
 const CROWDED_TIER: usize = 4;
 /// The jobs of a merge that is not large.
 const FEW_JOBS: u64 = 64;
+/// A partition's run that is older than this is cut into slices, of which a window has about so many of each partition.
+const OLD_RUN: Duration = Duration::from_secs(60);
+const SLICES_IN_A_WINDOW: u64 = 8;
 
 pub struct Schedule<'a> {
     pub settings: &'a Settings,
@@ -88,7 +92,7 @@ impl Schedule<'_> {
 
     /// From the last window to the next.
     pub fn interval(&self, manifest: &RunsManifest) -> Duration {
-        let free = self.free(manifest);
+        let free = self.free(|partition| free_slots(manifest, partition));
         let bytes = free.iter().map(|free| free.bytes).sum::<u64>();
         if bytes >= self.window_bytes || self.is_far_behind || free.iter().any(|free| free.is_hole) {
             Duration::ZERO
@@ -105,7 +109,8 @@ impl Schedule<'_> {
         let claimed = manifest.jobs.claims.iter().filter(|claim| window_of(claim).is_some());
         let last_ms = claimed.map(|claim| claim.job).fold(manifest.last_window_ms, u64::max);
         let waited = Duration::from_millis(self.now_ms.abs_diff(last_ms));
-        (!self.free(manifest).is_empty()).then(|| self.interval(manifest).saturating_sub(waited))
+        (!self.free(|partition| free_slots(manifest, partition)).is_empty())
+            .then(|| self.interval(manifest).saturating_sub(waited))
     }
 
     fn window(&self, manifest: &RunsManifest) -> Option<Work> {
@@ -113,28 +118,59 @@ impl Schedule<'_> {
         if of_windows.count() >= MOST_MERGES || !self.until_window(manifest)?.is_zero() {
             return None;
         }
+        Some(Work::Window(self.cut(self.free(|partition| free_slots(manifest, partition)))))
+    }
+
+    /// For a schedule whose `runs` are the history's.
+    pub fn window_of_history(&self, manifest: &RunsManifest) -> Option<Work> {
+        let free = self.free(|partition| history::free_slots(manifest, partition));
+        (history::is_window_due(manifest, self.member) && !free.is_empty())
+            .then(|| Work::History(self.cut(free)))
+    }
+
+    fn cut(&self, free: Vec<Free>) -> Vec<Range<u64>> {
         let (mut window, mut bytes) = (vec![0..0; self.runs.len()], 0);
-        for Free { partition, slots, bytes: more, .. } in self.free(manifest) {
+        for Free { partition, slots, bytes: more, .. } in free {
             if bytes < self.window_bytes {
                 let own = &mut window[partition];
                 *own = if own.end == 0 { slots } else { own.start..slots.end };
                 bytes += more;
             }
         }
-        Some(Work::Window(window))
+        window
+    }
+
+    /// A window should end at about the same time in all partitions. Otherwise a path that changes partition goes back and forth
+    /// between runs, and has no long chain in any. That is worth reading a partition's run several times, unless appends wait.
+    fn slices_of(&self, run: &Run) -> u64 {
+        let slice_bytes = self.window_bytes / (SLICES_IN_A_WINDOW * self.runs.len() as u64);
+        let is_old = self.now_ms.saturating_sub(run.last_ms) > OLD_RUN.as_millis() as u64;
+        if is_old { run.bytes().div_ceil(slice_bytes.max(1)).max(1) } else { 1 }
     }
 
     /// Of all partitions, oldest first. Each partition's are in order, with no gap.
-    fn free(&self, manifest: &RunsManifest) -> Vec<Free> {
+    fn free(&self, free_slots: impl Fn(usize) -> Range<u64>) -> Vec<Free> {
         let of_partition = self.runs.iter().enumerate().map(|(partition, runs)| {
-            let free = free_slots(manifest, partition);
+            let free = free_slots(partition);
             let runs = &runs[runs.partition_point(|run| run.slots.end <= free.start)..];
             // A forgotten run frees slots that are older than the survey's.
             let is_surveyed = runs.first().is_some_and(|run| run.slots.start <= free.start);
-            runs.iter().take_while(move |run| is_surveyed && run.slots.start < free.end).map(move |run| {
-                let slots = run.slots.start.max(free.start)..run.slots.end.min(free.end);
-                let bytes = run.bytes() * (slots.end - slots.start) / (run.slots.end - run.slots.start);
-                Free { partition, slots, bytes, last_ms: run.last_ms, is_hole: free.end < u64::MAX }
+            let (runs, is_hole) = (
+                runs.iter().take_while(move |run| is_surveyed && run.slots.start < free.end),
+                free.end < u64::MAX,
+            );
+            runs.flat_map(move |run| {
+                let (own, all) = (
+                    run.slots.start.max(free.start)..run.slots.end.min(free.end),
+                    run.slots.end - run.slots.start,
+                );
+                let step = all.div_ceil(self.slices_of(run));
+                own.clone().step_by(step as usize).map(move |start| {
+                    let slots = start..own.end.min(start + step);
+                    let bytes = run.bytes() * (slots.end - slots.start) / all;
+                    let last_ms = written_ms(run, slots.end);
+                    Free { partition, slots, bytes, last_ms, is_hole }
+                })
             })
         });
         of_partition.kmerge_by(|a, b| a.last_ms < b.last_ms).collect()
@@ -151,12 +187,12 @@ fn window_of(claim: &Claim<Work>) -> Option<&[Range<u64>]> {
     if let Work::Window(slots) = &claim.work { Some(slots) } else { None }
 }
 
-/// The first slots of a partition that are neither taken nor claimed.
+/// The first slots of a partition after its history that are neither taken nor claimed.
 pub fn free_slots(manifest: &RunsManifest, partition: usize) -> Range<u64> {
     let mut busy = manifest.taken.0.get(partition).cloned().unwrap_or_default();
     let claimed = manifest.jobs.claims.iter().filter_map(|claim| window_of(claim)?.get(partition));
     busy.extend(claimed.filter(|slots| !slots.is_empty()).cloned());
-    busy.gaps(&(0..u64::MAX)).next().unwrap_or_default()
+    busy.gaps(&(manifest.cursor(partition as u16)..u64::MAX)).next().unwrap_or_default()
 }
 
 /// The lowest tier goes first, since queries gain most by it.
@@ -175,16 +211,21 @@ fn tier_of(manifest: &RunsManifest, merging: &Merging) -> u8 {
 /// A merge takes neighbouring runs: enough of one tier, and any of lower tiers that lie among them. It takes branches
 /// that end in them for dead. So no slot before them may wait for its window, and there must be a run to look ahead at.
 pub fn due_merge(manifest: &RunsManifest, settings: &Settings) -> Option<Merging> {
+    // Until a history is sorted, its runs are no neighbours of the later ones.
+    let history = manifest.history.as_ref().filter(|history| !manifest.taken.covers(history));
+    let is_history = |run: &CellRun| history.is_some_and(|history: &Slots| history.overlaps(&run.slots));
     let is_free = |run: &CellRun| {
         let is_whole = |(number, slots): (u16, &rangemap::RangeSet<u64>)| {
-            slots.last().is_none_or(|last| last.end <= manifest.taken.cursor(number))
+            let end = if is_history(run) { manifest.taken.cursor(number) } else { manifest.cursor(number) };
+            slots.last().is_none_or(|last| last.end <= end)
         };
         (0..).zip(&run.slots.0).all(is_whole)
             && manifest.merges.iter().all(|merging| !merging.inputs.contains(&run.id()))
     };
     let highest = manifest.runs.iter().map(|run| run.tier).max()?;
     (0..=highest).find_map(|tier| {
-        let mut neighbours = manifest.runs.split(|run| run.tier > tier || !is_free(run));
+        let eras = manifest.runs.chunk_by(|a, b| is_history(a) == is_history(b));
+        let mut neighbours = eras.flat_map(|runs| runs.split(|run| run.tier > tier || !is_free(run)));
         neighbours.find_map(|runs| merge_of(runs, tier, settings))
     })
 }

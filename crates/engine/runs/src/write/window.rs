@@ -36,7 +36,6 @@ const NODE_BYTES: usize = 8;
 const CHAIN_BYTES: usize = 64;
 /// In each of the two steps: reading heads, and sorting.
 const PORTIONS_IN_FLIGHT: usize = 4;
-const LOOKUPS_IN_FLIGHT: usize = 64;
 /// Its nodes shrink to about a third when they are stored, so a file is about as large as a partition's.
 const PART_FILES: usize = 4;
 /// People ask for the paths to crashes, and to other rare events. Those of the rarest kinds are kept, up to one in so many nodes.
@@ -193,19 +192,11 @@ impl Portion {
         let reader = files.first().cloned();
         let heads =
             try_join_all(files.into_iter().map(FileBlocks::heads)).await?.into_iter().flatten().collect_vec();
-        let (rules, bytes) =
-            (labels::rules(tree), heads.iter().map(|head| head.entry.head.len as usize).sum());
-        let label =
-            move || heads.into_iter().map(|head| (labels::at_hand(&head.head, &rules), head)).collect_vec();
-        let complete = |(labels, stamped): (Option<Labels>, StampedHead)| async move {
-            let labels = match labels {
-                Some(labels) => labels,
-                None => Box::pin(labels::of(tree, &stamped.head, &Trace::default())).await?,
-            };
-            Result::<_>::Ok(Labelled { stamped, labels })
-        };
-        let heads = stream::iter(tree.storage.runtime.compute(bytes, label).await);
-        let blocks = heads.map(complete).buffered(LOOKUPS_IN_FLIGHT).try_collect().await?;
+        let bytes = heads.iter().map(|head| head.entry.head.len as usize).sum();
+        let labels =
+            labels::of_blocks(tree, heads.iter().map(|own| own.head.clone()).collect(), bytes).await?;
+        let blocks =
+            heads.into_iter().zip(labels).map(|(stamped, labels)| Labelled { stamped, labels }).collect();
         Ok(Portion { region, blocks, reader, is_damaged: false })
     }
 

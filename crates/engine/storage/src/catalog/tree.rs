@@ -48,8 +48,8 @@ pub struct Tree {
     pub salt: u64,
     pub first_stream: u32,
     restores: Vec<Vec<u64>>,
-    /// It says which of the next two is in use.
-    pub level_design: LevelDesign,
+    /// Whether it was created with spans.
+    pub is_old: bool,
     pub levels_manifest: Arc<Latest<LevelsManifest>>,
     pub runs_manifest: Arc<Latest<RunsManifest>>,
     size: RwLock<Size>,
@@ -105,7 +105,7 @@ impl Tree {
         let runs = Folder::Runs(descriptor.current.id).manifest();
         Arc::new_cyclic(|me| Tree {
             me: me.clone(),
-            level_design: descriptor.level_design,
+            is_old: descriptor.level_design == LevelDesign::Spans,
             runs_manifest: Latest::new(storage.store.clone(), runs, storage.settings.manifest_refresh),
             levels_manifest: Latest::new(storage.store.clone(), levels, storage.settings.manifest_refresh),
             storage,
@@ -147,7 +147,13 @@ impl Tree {
 
     /// Whether its levels are runs that are sorted by cell, and not spans.
     pub fn has_cells(&self) -> bool {
-        self.level_design == LevelDesign::Cells
+        !self.is_old || self.storage.settings.level_design == LevelDesign::Cells
+    }
+
+    /// False once this node has seen that its spans are deleted.
+    pub fn may_have_spans(&self) -> bool {
+        let are_deleted = |runs: Arc<RunsManifest>| runs.has_begun() && runs.history.is_none();
+        self.is_old && !are_deleted(self.runs_manifest.known())
     }
 
     /// Of either design, as of the last reads.
@@ -234,7 +240,7 @@ impl Tree {
             life: Life::clone(&life),
             written: Default::default(),
             series: self.series(),
-            level_design: self.level_design,
+            level_design: if self.is_old { LevelDesign::Spans } else { LevelDesign::Cells },
         }
     }
 

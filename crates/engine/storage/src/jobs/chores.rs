@@ -41,6 +41,11 @@ pub struct Requests {
 }
 
 impl Requests {
+    pub fn make(&self) {
+        self.count.fetch_add(1, SeqCst);
+        self.made.notify_one();
+    }
+
     /// For a running chore that is about to look afresh: whether it has been requested since it last did.
     pub fn take(&self) -> bool {
         self.count.swap(0, SeqCst) > 0
@@ -73,8 +78,7 @@ impl<C: Clone + Debug + Ord + Send + Sync + 'static> Chores<C> {
     {
         let mut open = self.open.lock();
         if let Some(requests) = open.get(&chore) {
-            requests.count.fetch_add(1, SeqCst);
-            return requests.made.notify_one();
+            return requests.make();
         }
         let (chores, requests) =
             (self.clone(), Arc::new(Requests { count: 1.into(), ..Requests::default() }));

@@ -21,7 +21,7 @@ mod worker;
 pub use chores::{Chores, Requests};
 pub use crew::{Crew, Round};
 pub use driver::{Driver, Interrupted, Pause, Planner};
-pub use gate::note_manifest;
+pub use gate::{Gate, note_manifest};
 pub use load::Load;
 pub use nudger::{Nudger, Outbox, is_light, nudge_from_outside};
 pub use worker::{Root, Worker};
