@@ -81,6 +81,10 @@ pub struct Args {
     }))]
     levels: LevelDesign,
 
+    /// Replace the sound levels of earlier releases too, which can make their paths slower
+    #[arg(long, env = "ROOTLINE_REPLACE_SPANS", value_parser = clap::builder::BoolishValueParser::new(), hide = true)]
+    replace_spans: bool,
+
     #[command(flatten, next_help_heading = "Access")]
     tokens: TokenArgs,
 
@@ -114,6 +118,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         commit_interval: Duration::from_millis(args.commit_interval),
         replica_lag: Duration::from_secs(args.replica_lag),
         auto_recover: args.auto_recover,
+        replaces_spans: args.replace_spans,
         level_design: args.levels,
         ..Settings::for_memory(for_the_engine)
     };

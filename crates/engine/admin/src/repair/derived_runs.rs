@@ -7,6 +7,7 @@
 //! | slots that a window has left out | likewise, with the run around them |
 //! | such a file of the spine, or such a trunk | the spine is forgotten, and its rows are made here |
 //! | missing rows | they are made here |
+//! | damage to the spans of an earlier release | compact nodes sort their slots into runs, and then delete them |
 
 use std::sync::Arc;
 
@@ -17,9 +18,9 @@ use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::names::Folder;
 use crate::jobs::nudge_from_outside;
-use crate::runs::write::repair::{add_rows, forget_runs, forget_spine, retake};
+use crate::runs::write::repair::{add_rows, forget_runs, forget_spine, replace_spans, retake};
 use crate::verify::runs::{Checked, Flaws, check, check_spine};
-use crate::verify::{Verification, as_problem};
+use crate::verify::{Verification, as_problem, old_spans};
 
 /// Their rows take about 20 MB.
 const TOPS_IN_A_JOB: usize = 1 << 14;
@@ -31,6 +32,13 @@ pub async fn verify(tree: &Arc<Tree>, peers: Option<&dyn Peers>, found: &mut Ver
         let problem = as_problem(error)?;
         let is_derived = problem.contains(&Folder::Runs(tree.id).to_string());
         if is_derived { &mut found.level_problems } else { &mut found.problems }.push(problem);
+    }
+    match old_spans::check(tree, found).await? {
+        Some(problem) if peers.is_some() && !tree.runs_manifest.is_damaged() => {
+            tree.storage.store.swap(&Folder::Runs(tree.id).manifest(), replace_spans).await?;
+            found.repairs.push(format!("{problem} (runs replace all the spans)"));
+        }
+        problem => found.level_problems.extend(problem),
     }
     if let Some(peers) = peers {
         found.waits_for_cluster = !nudge_from_outside(tree, peers).await? && !found.repairs.is_empty();

@@ -8,6 +8,7 @@ pub mod inspect;
 mod levels;
 mod links;
 pub mod logs;
+pub mod old_spans;
 pub mod records;
 pub mod runs;
 mod tables;

@@ -99,6 +99,10 @@ pub struct Settings {
     /// Of the trees that this node creates.
     pub level_design: LevelDesign,
     pub runs: RunSettings,
+    /// Replaces even the sound spans of earlier releases with runs, which take less room where paths interleave. It is off because
+    /// old blocks have no promotions, so their cells can be giant and their paths slower. Turn it on to measure that, or before
+    /// a release that no longer reads spans. See journal/from-spans-to-runs.md.
+    pub replaces_spans: bool,
     /// The fewest nodes between two anchors, which keeps spans from being tiny when every node is in another block.
     pub anchor_spacing: u32,
     /// Where eight blocks of a stream give a path this many nodes, its anchors are so far apart that one copy of
@@ -287,6 +291,7 @@ impl Settings {
             auto_recover: false,
             orphan_search_interval: Duration::from_secs(60),
             orphan_search_objects: 2000,
+            replaces_spans: false,
             level_design: LevelDesign::Cells,
             runs: RunSettings {
                 window_bytes: 512 * MIB,

@@ -39,6 +39,8 @@ pub struct RunsManifest {
     pub searched_to: String,
     /// The slots that the spans of an earlier release cover, until those are deleted.
     pub history: Option<Slots>,
+    /// Whether runs are to replace those spans.
+    pub sorts_history: bool,
 }
 
 /// The files that only the spine's rows name. They stay for as long as that spine.

@@ -1,5 +1,5 @@
-//! A tree whose levels are spans goes on with runs. A **step** is its bucket after one write or delete of that conversion,
-//! and so what a crash may leave.
+//! A tree whose levels are spans goes on with runs, which may also replace those. A **step** is its bucket after one write or
+//! delete of that conversion, and so what a crash may leave.
 
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::{v3, v10_release};
 /// Windows are so small that the history takes many, and merges.
 fn settings() -> Settings {
     let usual = since_v4::settings();
-    Settings { runs: RunSettings { window_bytes: 4 << 10, ..usual.runs }, ..usual }
+    Settings { replaces_spans: true, runs: RunSettings { window_bytes: 4 << 10, ..usual.runs }, ..usual }
 }
 
 fn model() -> Model {
@@ -186,17 +186,64 @@ async fn the_spans_stay_while_they_may_have_the_only_copy_of_a_block() {
     assert_eq!(keys_with(&cluster, "/levels/").await, spans);
 }
 
+fn keeping_spans() -> Settings {
+    Settings { replaces_spans: false, ..settings() }
+}
+
 #[tokio::test(start_paused = true)]
-async fn lost_spans_cost_only_time() {
-    for sort in ["/levels/manifest", "/levels/data/"] {
+async fn sound_spans_stay_and_a_new_path_reads_them_and_the_runs() {
+    let (cluster, mut model) = (Cluster::from_files("v8").await, model());
+    let (spans, tip) = (keys_with(&cluster, "/levels/").await, model.leaves()[0]);
+    let before = reads_for(&cluster, &model, tip).await;
+    let node = cluster.start_with(Role::Ingest, keeping_spans()).await;
+    cluster.start_with(Role::Compact, keeping_spans()).await;
+    let leaf = grow(&node, &mut model, V8.streams[0], Some(tip)).await;
+    sleep(2 * UNTIL_SETTLED).await;
+    assert_eq!(keys_with(&cluster, "/levels/").await, spans);
+    assert_eq!(node.describe_tree(TREE).await.unwrap().pack_lag_s, 0.0);
+    assert_eq!(reads_for(&cluster, &model, tip).await[..2], [before[0], 0]);
+    let reads = reads_for(&cluster, &model, leaf).await;
+    assert!(reads[0] > 0 && reads[1] > 0 && reads[2] <= 2 * before[2] + 20, "{reads:?} against {before:?}");
+    check_answers(&node, &model).await;
+    assert_levels_were_usable(&node);
+    assert_sound(&cluster, TREE, keeping_spans()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn spans_whose_manifest_is_lost_or_damaged_are_replaced_unasked() {
+    for is_lost in [true, false] {
         let cluster = Cluster::from_files("v8").await;
-        for key in keys_with(&cluster, sort).await {
-            cluster.environment().store.put(&key.into(), "damaged".into()).await.unwrap();
+        cluster.start_with(Role::Compact, keeping_spans()).await;
+        sleep(UNTIL_SETTLED).await;
+        let cluster = cluster.after_a_crash().await;
+        let (store, key) =
+            (cluster.environment().store, keys_with(&cluster, "/levels/manifest").await.remove(0));
+        match is_lost {
+            true => store.delete(&key.into()).await.unwrap(),
+            false => drop(store.put(&key.into(), "damaged".into()).await.unwrap()),
         }
         let node = cluster.start_with(Role::Query, settings()).await;
         check_answers(&node, &model()).await;
-        convert(&cluster, settings()).await;
+        convert(&cluster, keeping_spans()).await;
         check_answers(&node, &model()).await;
+        assert!(reads_for(&cluster, &model(), model().leaves()[0]).await[1] > 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn verify_names_any_lost_file_of_the_spans_and_its_repair_has_them_replaced() {
+    for key in keys_with(&Cluster::from_files("v8").await, "/levels/data/").await {
+        let cluster = Cluster::from_files("v8").await;
+        cluster.environment().store.delete(&key.as_str().into()).await.unwrap();
+        let node = cluster.start_with(Role::Query, settings()).await;
+        check_answers(&node, &model()).await;
+        let options =
+            |repair| VerifyOptions { repair, settings: keeping_spans(), ..VerifyOptions::default() };
+        let found = verify(cluster.environment(), TREE, options(false)).await.unwrap();
+        assert!(found.level_problems.iter().any(|problem| problem.contains(&key)), "{key}: {found:?}");
+        assert_eq!(verify(cluster.environment(), TREE, options(true)).await.unwrap().repairs.len(), 1);
+        convert(&cluster, keeping_spans()).await;
+        assert_sound(&cluster, TREE, keeping_spans()).await;
         assert!(reads_for(&cluster, &model(), model().leaves()[0]).await[1] > 0);
     }
 }
@@ -217,7 +264,7 @@ async fn halfway_it_is_pruned() {
 /// Those of 0.9.0, but for the windows.
 fn released() -> Settings {
     let usual = Settings::for_memory(1 << 30);
-    Settings { runs: RunSettings { window_bytes: 32 << 10, ..usual.runs }, ..usual }
+    Settings { replaces_spans: true, runs: RunSettings { window_bytes: 32 << 10, ..usual.runs }, ..usual }
 }
 
 #[tokio::test(start_paused = true)]

@@ -7,7 +7,7 @@ use rootline_engine::{Node, VerifyOptions, back_up, recover, restore, verify};
 use rootline_protocol::{Code, Keep, Policy, PruneRequest, Role, Rules, TreeState, Trees};
 use tokio::time::sleep;
 
-use crate::answers::{assert_levels_were_usable, check_answers};
+use crate::answers::check_answers;
 use crate::cluster::Cluster;
 use crate::model::{CRASH, Model, TREE};
 use crate::since_v4::{self, UNTIL_SETTLED, V4, V5, V6, V7, V8, settings};
@@ -41,8 +41,7 @@ async fn assert_pruned(cluster: &Cluster, node: &Node, whole: &Model, kinds: &[&
         (found.nodes, found.problems, found.level_problems),
         (kept.nodes.len() as u64, vec![], vec![])
     );
-    assert!(found.spans > 0 || cluster.keys().await.iter().any(|key| key.contains("/levels/data/")));
-    assert_levels_were_usable(node);
+    assert!(found.spans > 0);
 }
 
 async fn assert_is_pruned_and_restored(bucket: &str, whole: Model, kinds: &[&str]) {

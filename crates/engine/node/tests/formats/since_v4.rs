@@ -130,7 +130,9 @@ async fn assert_sound(cluster: &Cluster, model: &Model) {
     let options = VerifyOptions { settings: settings(), ..VerifyOptions::default() };
     let found = verify(cluster.environment(), TREE, options).await.unwrap();
     assert_eq!((found.nodes, found.problems, found.repairs), (model.nodes.len() as u64, vec![], vec![]));
+    // Levels that cannot be read change no answer, so only this shows that their format has changed.
     assert_eq!(found.level_problems, [""; 0]);
+    assert!(found.spans > 0);
 }
 
 /// Resends what is saved, and goes on with the trunk.

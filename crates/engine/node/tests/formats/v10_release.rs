@@ -45,9 +45,11 @@ pub async fn assert_whole(node: &Node) {
     assert_eq!(marks, [(Status::Fixed, Some("https://example.com/1"))]);
 }
 
+/// Levels that cannot be read change no answer, so only this shows that their format has changed.
 async fn assert_sound(cluster: &Cluster, nodes: u64) {
     let found = verify(cluster.environment(), "deep", VerifyOptions::default()).await.unwrap();
     assert_eq!((found.nodes, found.problems, found.level_problems), (nodes, vec![], vec![]));
+    assert!(found.spans > 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -45,7 +45,9 @@ async fn verify_finds_nothing() {
     let options = VerifyOptions { settings: settings(), ..VerifyOptions::default() };
     let found = verify(Cluster::from_files("v3").await.environment(), TREE, options).await.unwrap();
     assert_eq!((found.nodes, found.problems, found.repairs), (model().nodes.len() as u64, vec![], vec![]));
+    // Levels that cannot be read change no answer, so only this shows that their format has changed.
     assert_eq!(found.level_problems, [""; 0]);
+    assert!(found.spans > 0);
 }
 
 #[tokio::test]

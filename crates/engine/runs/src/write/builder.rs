@@ -224,6 +224,8 @@ impl Planner<RunJobs> for Shift<'_> {
             let begin = |manifest: &mut RunsManifest| {
                 if !manifest.has_begun() {
                     manifest.history.clone_from(&history);
+                    manifest.sorts_history |=
+                        history.as_ref().is_some_and(|own| history::is_short(tree, own));
                 }
                 manifest.begin(storage.runtime.unix_ms());
                 Ok(())
@@ -232,7 +234,10 @@ impl Planner<RunJobs> for Shift<'_> {
             return Ok(Some(Pause::of(Duration::ZERO)));
         }
 
-        if builder.record_doubts(tree, &manifest).await? {
+        if history::needs_sorting(tree, &manifest).await? {
+            storage.store.swap(&Folder::Runs(tree.id).manifest(), repair::replace_spans).await?;
+            return Ok(Some(Pause::of(Duration::ZERO)));
+        } else if builder.record_doubts(tree, &manifest).await? {
             return Ok(Some(Pause::of(Duration::ZERO)));
         }
 

@@ -1,13 +1,14 @@
-//! Takes a tree of formats 3 to 10 from its spans to runs.
+//! What a tree of formats 3 to 10 needs besides, whose levels were spans.
 //!
-//! The slots that the spans cover are the tree's **history**. Queries read the spans for those, so nothing waits for them.
+//! The slots that the spans cover are the tree's **history**. Queries read the spans for those, and windows take only the later ones.
+//! So it stays, unless the spans are damaged or were far behind. Then the history is sorted too, while what is left of them serves.
 //!
 //! ```text
 //! slots   [ history: sorted ->     still to sort ][ new appends: sorted ->   ]
 //! ```
 //!
-//! Windows take the history from its start, beside those of the new appends. They give way to all other jobs, and a node sorts
-//! only one at a time, however many trees it has. Once the runs have it all, one more job deletes the spans.
+//! The history's windows give way to all other jobs, and a node sorts only one at a time, however many trees it has. Once the runs
+//! have it all, one more job deletes the spans.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,6 +33,9 @@ use crate::store::PAGE_OBJECTS;
 /// A tree that waits for its turn is woken. This only keeps it at rest until then.
 pub const LONGEST_REST: Duration = Duration::from_secs(3600);
 
+/// A busy partition writes so many in about a minute. A path reads blocks from its last span down to its marked anchor.
+const MOST_SLOTS_WITHOUT_SPANS: u64 = 1000;
+
 /// For a manifest that has not begun. `None` if the tree never had spans.
 pub async fn find(tree: &Tree) -> Result<Option<Slots>> {
     if !tree.is_old {
@@ -44,6 +48,22 @@ pub async fn find(tree: &Tree) -> Result<Option<Slots>> {
         0..end.min(tree.partition(number).known().manifest.floor)
     };
     Ok(Some(Slots::of(&(0..tree.partition_count()).map(covered).collect_vec())))
+}
+
+/// Whether the spans were far behind when their release stopped.
+pub fn is_short(tree: &Tree, history: &Slots) -> bool {
+    let lacking =
+        |number| tree.partition(number).known().manifest.floor.saturating_sub(history.cursor(number));
+    (0..tree.partition_count()).any(|number| lacking(number) > MOST_SLOTS_WITHOUT_SPANS)
+}
+
+/// Whether a history that is left to its spans should be sorted after all.
+pub async fn needs_sorting(tree: &Tree, manifest: &RunsManifest) -> Result<bool> {
+    if manifest.history.is_none() || manifest.sorts_history {
+        return Ok(false);
+    }
+    let spans = usable(tree, tree.levels_manifest.recent(&Trace::default()).await.map_err(Fault::from))?;
+    Ok(tree.storage.settings.replaces_spans || !spans.is_some_and(|spans| spans.has_begun()))
 }
 
 /// The first slots of a partition's history that are neither taken nor claimed.
@@ -61,7 +81,9 @@ pub fn free_slots(manifest: &RunsManifest, partition: usize) -> Range<u64> {
 /// Whether a member that has no other job could sort some of it now.
 pub fn has_work(manifest: &RunsManifest) -> bool {
     let partitions = manifest.history.as_ref().map_or(0, |history| history.0.len());
-    manifest.merges.is_empty() && (0..partitions).any(|partition| !free_slots(manifest, partition).is_empty())
+    manifest.sorts_history
+        && manifest.merges.is_empty()
+        && (0..partitions).any(|partition| !free_slots(manifest, partition).is_empty())
 }
 
 pub fn is_window_due(manifest: &RunsManifest, member: u64) -> bool {
@@ -78,7 +100,7 @@ pub fn deletion(manifest: &RunsManifest) -> Option<Work> {
 /// Where a window has found blocks damaged, the spans may have the only sound copy.
 fn replaces_spans(manifest: &RunsManifest) -> bool {
     let has_all = |history: &Slots| manifest.taken.covers(history) && !manifest.left_out.overlaps(history);
-    manifest.history.as_ref().is_some_and(has_all)
+    manifest.sorts_history && manifest.history.as_ref().is_some_and(has_all)
 }
 
 /// Their manifest goes first, and queries have time to notice that. Says whether all are gone.

@@ -37,7 +37,7 @@ pub async fn behind_since_ms(
     let oldest = try_join_all(views.iter().map(oldest).collect_vec()).await?.into_iter().flatten().min();
     let newest = views.iter().map(|view| view.manifest.floor_ms()).max();
     let is_done = manifest.merges.is_empty() && manifest.tops.is_empty() && manifest.put_off.tops.is_empty();
-    Ok(oldest.or(newest.filter(|_| !is_done && history.is_none())))
+    Ok(oldest.or(newest.filter(|_| !is_done && (history.is_none() || !manifest.sorts_history))))
 }
 
 /// A tree gets its first window once it could have one long chain. Until then its blocks serve as well, at no cost.

@@ -22,6 +22,12 @@ pub(super) const HOLDER: u64 = 0;
 pub(super) const LONGEST_JOB: Duration = Duration::from_secs(60);
 const TURN: Duration = Duration::from_secs(1);
 
+/// Has the history sorted. Its spans serve until that is done, as far as they are sound.
+pub fn replace_spans(root: &mut RunsManifest) -> Result<()> {
+    root.sorts_history = true;
+    Ok(())
+}
+
 /// Forgets the runs that have these files, so that their slots are taken again.
 pub fn forget_runs(root: &mut RunsManifest, files: impl IntoIterator<Item = u64>) {
     files.into_iter().for_each(|file| forget_run(root, file));
