@@ -749,3 +749,12 @@ With cells, `a_swap_that_loses_to_others_in_the_copy_publishes_no_lost_file` fai
 the rollback, and was published afterwards. The levels have no seals on purpose, so that is allowed, but the audit counts their files too. The story
 now asks one cold path before `assert_intact`, which makes the levels heal. Its faults and seeds are the same, and a partition's lost file
 would make that path `corrupt`.
+## With runs beside old spans
+
+No checker has read these yet. No bound, seed or workload of a fault test was changed.
+
+| test | change |
+|---|---|
+| the buckets' `found.spans > 0` | unchanged, but `verify` now checks only the checksums of old spans, where it compared them with the blocks. `conversion.rs` compares the paths that they give |
+| `v1.rs` | its check of `unusable_packs` moved to `answers.rs` |
+| `v11_cells.rs` | names no design, and its bucket is written again |

@@ -77,7 +77,7 @@ with cells broke no promise in 18,058 calls. It dealt only seven faults, and non
 
 ## The plan for a tree of 0.9.0
 
-It is not built. The least code is to sort the whole old tree, and to let the spans serve until that is done. The other way is to keep the spans for
+[from-spans-to-runs.md](from-spans-to-runs.md) has what was built instead. The least code is to sort the whole old tree, and to let the spans serve until that is done. The other way is to keep the spans for
 old nodes for ever. That saves one pass at 1 to 3 µs a node, but every path then needs both resolvers, and pruning and repairs need the old builder.
 
 1. Give `LevelDesign` a third value, *converting*. A compact node sets it by a swap of the descriptor. `Tree::level_design` is read once today, so
