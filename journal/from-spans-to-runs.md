@@ -90,5 +90,6 @@ second, and no lag. A tree that keeps its spans needs less. 10,000 trees were no
 - **Giant cells,** before conversion can be the default and the spans' reader can go. A climb could read a file's routes whole once it comes back to that file. A window could promote old crowds itself.
   A restored tree of 0.9.0 has no spans, so it has this weakness today.
 - One lost file of spans has the whole history sorted. That is slow for a large tree, and its paths may be slower afterwards.
+- An old tree does not vouch for old parents by their depths alone, since such a child would lose its anchors.
 - Every descendant of an old node carries its two anchors, at an estimated 10 bytes an entry.
 - Nothing tests spans that were far behind, or a recovery that gives up merged nodes of a tree with spans. A test deletes both manifests, as that does.

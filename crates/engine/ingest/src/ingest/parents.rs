@@ -153,7 +153,7 @@ impl Parents {
         own: u16,
         pending: &[PackedBlock],
     ) -> Result<Ancestries> {
-        self.look_up_for(Search { tree, own, pending, needs_links: !tree.has_cells() }, ids).await
+        self.look_up_for(Search { tree, own, pending, needs_links: tree.may_have_spans() }, ids).await
     }
 
     /// The same for `bases`, which are committed. None is thin.
