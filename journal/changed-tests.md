@@ -758,3 +758,4 @@ No checker has read these yet. No bound, seed or workload of a fault test was ch
 | the buckets' `found.spans > 0` | unchanged, but `verify` now checks only the checksums of old spans, where it compared them with the blocks. `conversion.rs` compares the paths that they give |
 | `v1.rs` | its check of `unusable_packs` moved to `answers.rs` |
 | `v11_cells.rs` | names no design, and its bucket is written again |
+| `a_tiny_tree_only_begins_its_levels…` | allows the tiny tree two swaps again, as before cells. Beginning a manifest takes two, so the bound of one could not hold |

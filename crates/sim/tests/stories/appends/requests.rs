@@ -81,7 +81,7 @@ fn waiting_writer(most_ms: u64) {
 
 #[test]
 fn a_tiny_tree_only_begins_its_levels_and_a_small_one_costs_few_requests_more() {
-    small_tree(150, 1);
+    small_tree(150, 2);
     small_tree(500, 4);
 }
 
