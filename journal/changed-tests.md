@@ -759,3 +759,8 @@ No checker has read these yet. No bound, seed or workload of a fault test was ch
 | `v1.rs` | its check of `unusable_packs` moved to `answers.rs` |
 | `v11_cells.rs` | names no design, and its bucket is written again |
 | `a_tiny_tree_only_begins_its_levels…` | allows the tiny tree two swaps again, as before cells. Beginning a manifest takes two, so the bound of one could not hold |
+## Rounds in the archive
+
+No second reader has checked this yet.
+
+- `head_of` in `damage/damage.rs` took a cold query's last read of a run for the head. An archived file's index is now read beside the head, so it passes over reads from a file's start. The assertions are the same.

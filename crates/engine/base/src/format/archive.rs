@@ -4,6 +4,7 @@
 use rootline_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 
+use super::file::Extent;
 use super::manifest::Run;
 use super::record::Record;
 use super::rows::{self, Term};
@@ -60,7 +61,12 @@ pub struct Pointer {
     pub target: Target,
     pub file: u64,
     pub len: u32,
+    /// Where the heads of the target's stream lie in the file, so that they can be read beside its index. It is only a hint.
+    pub heads: Option<Extent>,
 }
+
+/// The tag of a [`Target::Ids`] that has a hint.
+const WITH_HEADS: u64 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Target {
@@ -114,11 +120,13 @@ impl Row for Pointer {
 
     fn encode(rows: &[Self], page: &mut Vec<u8>) {
         let mut before = (0, 0);
-        for &Pointer { target, file, len } in rows {
+        for &Pointer { target, file, len, heads } in rows {
             let (tag, number) = target.numbers();
-            page.number(u64::from(len) << 2 | tag);
+            debug_assert!(heads.is_none() || matches!(target, Target::Ids(_)));
+            page.number(u64::from(len) << 2 | heads.map_or(tag, |_| WITH_HEADS));
             page.number(number.wrapping_sub(before.0));
             page.number(file.wrapping_sub(before.1) as i64);
+            heads.iter().flat_map(|heads| [heads.start, heads.len]).for_each(|number| page.number(number));
             before = (number, file);
         }
     }
@@ -129,8 +137,12 @@ impl Row for Pointer {
             let tagged: u64 = reader.number()?;
             number = number.wrapping_add(reader.number()?);
             file = file.wrapping_add_signed(reader.number()?);
-            let target = [Target::Ids, Target::Run, Target::Job].get(tagged as usize & 3)?(number);
-            rows.push(Pointer { target, file, len: u32::try_from(tagged >> 2).ok()? });
+            let target = [Target::Ids, Target::Run, Target::Job, Target::Ids][tagged as usize & 3](number);
+            let heads = match tagged & 3 {
+                WITH_HEADS => Some(Extent { start: reader.number()?, len: reader.number()? }),
+                _ => None,
+            };
+            rows.push(Pointer { target, file, len: u32::try_from(tagged >> 2).ok()?, heads });
         }
         Some(rows)
     }

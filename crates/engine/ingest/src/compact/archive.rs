@@ -8,6 +8,7 @@ use rootline_protocol::Result;
 use crate::base::fault::Outcome;
 use crate::base::{Settings, Trace, id};
 use crate::format::archive::{Pointer, Target, Totals};
+use crate::format::file::{BlockEntry, Extent};
 use crate::format::manifest::{Manifest, Run, RunFile};
 use crate::format::names;
 use crate::format::record::Record;
@@ -53,8 +54,9 @@ pub async fn archive(files: Files, view: &View, run: Run, job: u64) -> Result<Ar
 
     let of_files = stream::iter(run.files.iter().rev().filter(|file| file.ids.is_some()).collect_vec());
     let of_ids = of_files.map(|file| pointers_to(&files, view, file)).buffered(INDEXES_IN_FLIGHT).boxed();
-    let of_job = |job, files: usize| Pointer { target: Target::Job(job), file: 0, len: files as u32 };
-    let mut others = vec![Pointer { target: Target::Run(run.slots.end - 1), file: record, len }];
+    let of_job =
+        |job, files: usize| Pointer { target: Target::Job(job), file: 0, len: files as u32, heads: None };
+    let mut others = vec![Pointer { target: Target::Run(run.slots.end - 1), file: record, len, heads: None }];
     others.extend(run.files.first().map(|file| of_job(names::job_of(file.name), run.files.len())));
     others.push(of_job(job, 1));
     let (pointers, mut of_tables) =
@@ -84,8 +86,12 @@ pub async fn archive(files: Files, view: &View, run: Run, job: u64) -> Result<Ar
 async fn pointers_to(files: &Files, view: &View, file: &RunFile) -> Outcome<Vec<Pointer>> {
     let index = view.run_source(file).index(&files.storage, &Trace::default()).await?;
     let streams = index.blocks.chunk_by(|a, b| id::same_stream(a.first_id, b.first_id)).rev();
-    let pointer = |first_id| Pointer { target: Target::id(first_id), file: file.name, len: file.index_end };
-    Ok(streams.map(|entries| pointer(entries[0].first_id)).collect())
+    let pointer = |entries: &[BlockEntry]| {
+        let heads =
+            entries.iter().filter(|entry| !entry.is_seal()).map(|entry| entry.head).reduce(Extent::through);
+        Pointer { target: Target::id(entries[0].first_id), file: file.name, len: file.index_end, heads }
+    };
+    Ok(streams.map(pointer).collect())
 }
 
 /// Writes rows that come in order as one run of a table, and sums them.

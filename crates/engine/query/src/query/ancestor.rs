@@ -33,7 +33,7 @@ pub async fn common_ancestor(
     let (tree, admission) = (&tree, Arc::new(queries.limits.admission(Class::Path)));
     // guard heads-of-common-ancestors: drop
     admission.hold(ids.len() * HEAD_BYTES).await;
-    queries.read_ahead(tree, trace);
+    ids.first().inspect(|&&first| queries.read_ahead(tree, first, trace));
     let leaves = try_join_all(
         ids.iter()
             .map(|&id| (id, trace.fork()))

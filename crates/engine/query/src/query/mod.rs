@@ -28,9 +28,9 @@ mod span;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join_all};
 pub use path::{Fold, PathReply};
-use rootline_protocol::{Code, Error, EventFilter, Result};
+use rootline_protocol::{Code, Error, EventFilter, NodeId, Result};
 pub use select::Selector;
 
 use self::path::homes;
@@ -45,6 +45,8 @@ use crate::runs::read::Reader;
 use crate::store::Cache;
 
 const NARROWING: &str = "narrow it to fewer kinds, one subtree (`under`), a range of depths, a shorter `within` or a simpler regular expression";
+/// The most that is read of a tree's archives before a path asks for it. It holds all pointers of about 100 million nodes.
+const OPENED_BYTES: u64 = 8 << 20;
 
 type Spans = crate::levels::Spans<PartKey>;
 
@@ -107,7 +109,11 @@ impl Queries {
     }
 
     /// On a node that has just met the tree, reads beside the leaf's head what its path will need next.
-    fn read_ahead(self: &Arc<Self>, tree: &Arc<Tree>, trace: &Trace) {
+    fn read_ahead(self: &Arc<Self>, tree: &Arc<Tree>, leaf: NodeId, trace: &Trace) {
+        // guard archives-are-opened-together: `tree.is_cold()` -> `$ && false`
+        if tree.is_cold() {
+            self.runtime.spawn(open_archives(tree.clone(), leaf, trace.shared()));
+        }
         tree.renew_manifests(trace);
         if tree.has_cells() {
             by_cell::read_ahead(self, tree, trace);
@@ -120,4 +126,16 @@ impl Queries {
     fn admission(&self, class: Class, filter: &EventFilter) -> Admission {
         self.limits.admission(if filter.regex.is_some() { Class::Pattern } else { class })
     }
+}
+
+/// If the leaf's partition has an archive, the path's end may cross all the others'. It would meet their manifests and
+/// tables one round after another. Whoever needs them meets any failure again.
+async fn open_archives(tree: Arc<Tree>, leaf: NodeId, trace: Trace) -> Result<()> {
+    let Some(first) = tree.known_partition_of(leaf) else { return Ok(()) };
+    if tree.partition(first).view(&trace).await?.manifest.archive.end > 0 {
+        let bytes = OPENED_BYTES / u64::from(tree.partition_count());
+        let open = async |number, trace: Trace| tree.partition(number).open_archive(bytes, &trace).await;
+        join_all(Vec::from_iter((0..tree.partition_count()).map(|number| open(number, trace.fork())))).await;
+    }
+    Ok(())
 }

@@ -2,11 +2,14 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
-use futures::future::try_join_all;
+use futures::FutureExt;
+use futures::future::{try_join, try_join_all};
 use rootline_macros::boxed;
 use rootline_protocol::{NodeId, Result};
 
+use super::blocks::NEAR_HEADS_BYTES;
 use super::table::Files;
 use super::{Partition, Source, View};
 use crate::base::fault::Outcome;
@@ -60,17 +63,56 @@ impl Partition {
         try_join_all(pointers.into_iter().map(read)).await
     }
 
-    /// The archived file with the last entry of `id`'s stream that starts at or before `id`.
+    /// The archived file with the last entry of `id`'s stream that starts at or before `id`. If its index
+    /// must be read, and the caller `wants_head`, the stream's heads in it are cached in the same round.
     pub(super) async fn archived_source(
         &self,
         view: &View,
         id: NodeId,
+        wants_head: bool,
         trace: &Trace,
     ) -> Outcome<Option<Source>> {
         let (start, end) = (Target::id(id), Target::id(id::stream_start(id)));
         let found =
             view.manifest.archive.pointers.first(&self.files(), start..=end, start.hash(), 1, trace).await?;
-        Ok(found.first().map(|pointer| Source::unread(self.key.data(pointer.file), pointer.len)))
+        let Some(pointer) = found.first() else { return Ok(None) };
+        let source = Source::unread(self.key.data(pointer.file), pointer.len);
+        // guard heads-beside-indexes: `wants_head` -> `$ && false`
+        let heads = pointer.heads.filter(|heads| wants_head && heads.len <= NEAR_HEADS_BYTES);
+        if let Some(heads) = heads.filter(|_| source.cached_index(&self.storage).is_none()) {
+            self.read_beside_index(source.clone(), heads, trace).await?;
+        }
+        Ok(Some(source))
+    }
+
+    /// Caches the sound heads in this `extent`. Whoever needs another reads it by itself, and meets any failure again.
+    #[boxed]
+    async fn read_beside_index(&self, source: Source, extent: Extent, trace: &Trace) -> Outcome<()> {
+        let (storage, file) = (self.storage.clone(), source.file);
+        let read = |trace: Trace| async move {
+            let (path, for_index, for_heads) = (file.path(), trace.fork(), trace.fork());
+            let heads = storage
+                .store
+                .read(&path, extent, &for_heads, |read| Some(read.bytes))
+                .map(|read| Ok(read.ok()));
+            let (index, bytes) = try_join(source.index(&storage, &for_index), heads).await?;
+            Ok(bytes
+                .map(|bytes| storage.cache_heads(file, &index.blocks, &bytes, extent.start))
+                .unwrap_or_default())
+        };
+        // Another key than that of a plain read of these heads, which must fail if they do.
+        self.storage
+            .head_reads
+            .run(&self.storage.runtime, (file, Extent::first(extent.end())), trace, read)
+            .await
+            .map(drop)
+    }
+
+    /// Reads the manifest, unless one is at hand, and up to so many `bytes` of what lookups in the archive start with.
+    #[boxed]
+    pub async fn open_archive(self: &Arc<Self>, bytes: u64, trace: &Trace) -> Outcome<()> {
+        let view = if self.manifest_age() == Duration::MAX { self.view(trace).await? } else { self.known() };
+        view.manifest.archive.pointers.open_up_to(&self.files(), bytes, trace).await
     }
 
     pub(super) async fn archived_rows(

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
@@ -21,8 +22,8 @@ use crate::format::names::FileKey;
 use crate::partition::last_entry_up_to;
 use crate::store::{Fetched, Stored};
 
-/// They add about a millisecond to a read.
-const EARLIER_HEADS_BYTES: u32 = 96 << 10;
+/// Of heads that are read because a neighbour is wanted. They add about a millisecond to a read.
+pub(super) const NEAR_HEADS_BYTES: u32 = 96 << 10;
 
 /// What is read in the same round as a head, if that must be read.
 #[derive(Clone, Copy)]
@@ -76,7 +77,7 @@ impl Partition {
             if let Some(head) = cached() {
                 return Ok(Some(head));
             }
-            let Some(at) = self.locate(id, trace).await? else { return Ok(None) };
+            let Some(at) = self.locate_for(id, true, trace).await? else { return Ok(None) };
             let keys = at.entry.keys().filter(|_| (with.keys)(&at.entry));
             let wanted = WantedHead { id, with_keys: keys.is_some(), with_events: false };
             match cached() {
@@ -107,11 +108,20 @@ impl Partition {
     }
 
     /// The last entry of `id`'s stream that starts at or before `id`.
-    ///
+    pub async fn entry_up_to(&self, view: &View, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
+        self.entry_for(view, id, false, trace).await
+    }
+
     /// A stream's ids rise from older files to newer ones, so each index at hand rules out the files on
     /// one side of it. The indexes that remain are read in one batch, and the archive is asked beside them.
     #[boxed]
-    pub async fn entry_up_to(&self, view: &View, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
+    async fn entry_for(
+        &self,
+        view: &View,
+        id: NodeId,
+        wants_head: bool,
+        trace: &Trace,
+    ) -> Outcome<Option<Location>> {
         let mut best = in_tail(view, id);
         let mut unread = Vec::new();
         let is_archived = view.manifest.archive.totals.last_id >= Some(id::stream_start(id));
@@ -131,8 +141,11 @@ impl Partition {
         // `None` stands for the archive.
         let unread = unread.into_iter().map(Some).chain((best.is_none() && is_archived).then_some(None));
         let read = async |source: Option<Source>, trace: Trace| {
-            let source =
-                if source.is_some() { source } else { self.archived_source(view, id, &trace).await? };
+            let source = if source.is_some() {
+                source
+            } else {
+                self.archived_source(view, id, wants_head, &trace).await?
+            };
             let Some(source) = source else { return Outcome::Ok(None) };
             let index = source.index(&self.storage, &trace).await?;
             Ok(index.around(id).0.map(|&entry| Location { file: source.file, entry }))
@@ -152,11 +165,20 @@ impl Partition {
     }
 
     /// Looks in the view at hand, then in the newest slots from the owner and from the store, then in a proven view.
-    #[boxed]
     pub async fn locate(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
+        self.locate_for(id, false, trace).await
+    }
+
+    #[boxed]
+    async fn locate_for(
+        self: &Arc<Self>,
+        id: NodeId,
+        wants_head: bool,
+        trace: &Trace,
+    ) -> Outcome<Option<Location>> {
         let holds = |location: &Location| location.entry.ids().contains(&id);
         let view = self.view(trace).await?;
-        if let Some(location) = self.entry_up_to(&view, id, trace).await?.filter(holds) {
+        if let Some(location) = self.entry_for(&view, id, wants_head, trace).await?.filter(holds) {
             return Ok(Some(location));
         }
         self.replace_stale_manifest(trace).await?;
@@ -194,7 +216,7 @@ impl Partition {
         let before = &all[..all.partition_point(|block| block.first_id < entry.first_id)];
         let is_near = |block: &&BlockEntry| {
             id::same_stream(block.first_id, entry.first_id)
-                && block.head.through(entry.head).len <= EARLIER_HEADS_BYTES
+                && block.head.through(entry.head).len <= NEAR_HEADS_BYTES
         };
         let near = before.iter().rev().take(most).take_while(is_near).count();
         [&before[before.len() - near..], &[entry]].concat()
@@ -213,15 +235,10 @@ impl Partition {
         let (storage, whole) = (self.storage.clone(), blocks[0].head.through(blocks[blocks.len() - 1].head));
         let read = |trace: Trace| async move {
             let decode = |read: Fetched| {
-                let head = |block: &BlockEntry| {
-                    let head = Head::decode_from(file.name, &block.head.within(&read.bytes, whole.start)?)?;
-                    (head.ids() == block.ids()).then(|| Arc::new(head))
-                };
-                Some(blocks.iter().filter_map(head).collect::<Arc<[_]>>()).filter(|heads| !heads.is_empty())
+                Some(storage.cache_heads(file, &blocks, &read.bytes, whole.start))
+                    .filter(|heads| !heads.is_empty())
             };
-            let heads = storage.store.read(&file.path(), whole, &trace, decode).await?;
-            heads.iter().for_each(|head| storage.heads.insert(file.folder.tree(), head.clone()));
-            Ok(heads)
+            storage.store.read(&file.path(), whole, &trace, decode).await
         };
         let (Storage { head_reads, bodies, store, runtime, .. }, for_heads, for_keys) =
             (&*self.storage, trace.fork(), trace.fork());
@@ -238,6 +255,24 @@ impl Partition {
             // Alone, it is read until it is sound or known to be damaged.
             (None, _) => self.read_head(at, vec![entry], keys, trace).await,
         }
+    }
+}
+
+impl Storage {
+    /// Caches and gives the heads of those `blocks` that are sound in `bytes`, which were read from `offset` on.
+    pub(super) fn cache_heads(
+        &self,
+        file: FileKey,
+        blocks: &[BlockEntry],
+        bytes: &Bytes,
+        offset: u32,
+    ) -> Arc<[Arc<Head>]> {
+        let head = |block: &BlockEntry| {
+            let head = Head::decode_from(file.name, &block.head.within(bytes, offset)?)?;
+            (head.ids() == block.ids()).then(|| Arc::new(head))
+        };
+        let heads = blocks.iter().filter_map(head);
+        heads.inspect(|head| self.heads.insert(file.folder.tree(), head.clone())).collect()
     }
 }
 

@@ -246,13 +246,15 @@ async fn three_streams(tree: &Arc<Tree>) -> [Pen; 2] {
     pens
 }
 
-/// Where the head of `id`'s block is stored: a cold query for that node alone reads it last.
+/// Where the head of `id`'s block is stored: a cold query for that node alone reads it last, indexes aside.
 async fn head_of(tree: &Tree, id: NodeId) -> (String, Range<usize>) {
     tree.cluster.restart("query-0").await;
     let query = PathQuery { last: Some(1), ..PathQuery::default() };
     let ask = async { drop(tree.narrowed_path("query-0", id, &query, Format::Json).await.unwrap()) };
     let requests = tree.world().store.requests_during(ask).await;
-    let Request { key, range, .. } = requests.iter().rfind(|request| request.reads(Object::Data)).unwrap();
+    let is_index = |request: &Request| request.range.as_ref().is_some_and(|range| range.start == 0);
+    let Request { key, range, .. } =
+        requests.iter().rfind(|request| request.reads(Object::Data) && !is_index(request)).unwrap();
     (key.to_string(), range.clone().map(|range| range.start as usize..range.end as usize).unwrap())
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{join, join_all};
-use rootline_engine::{Node, Settings};
+use rootline_engine::{Node, Settings, TableSettings};
 use rootline_protocol::{EventFilter, Format, NodeId, PathQuery, PathSummary, SearchQuery};
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
@@ -172,6 +172,57 @@ fn a_snapshot_reads_each_log_once_if_that_shows_no_child_without_its_parent() {
         wait(0.6).await;
         let reads = reads_of(&requests_for(&world, search()).await, Object::Manifest);
         assert!((2..=3).contains(&reads), "{reads} reads of two manifests");
+    });
+}
+
+/// The rounds of cold paths to archived leaves, where a path changes its writer and its file every 20 nodes.
+async fn rounds_in_the_archive(world: &Arc<World>, partitions: u16, table: TableSettings) -> Vec<u32> {
+    let settings = Settings { log_bytes: 512, full_run_bytes: 512, recent_run_bytes: 0, table, ..settings() };
+    let cluster = Cluster::start(world, settings, [1, 1, 1]).await;
+    wait(2.0).await;
+    let tree = Tree::create(&cluster, "main", partitions).await;
+    let (mut pens, mut leaves) = (Vec::new(), Vec::new());
+    for _ in 0..2 * partitions {
+        pens.push(Pen::open(&tree, "ingest-0").await);
+    }
+    for _ in 0..300 {
+        let writer = world.dice.roll(0..pens.len());
+        pens[writer].tip = leaves.last().copied();
+        leaves.push(write_keyed(&mut pens[writer], 20).await);
+    }
+    for pen in &mut pens {
+        write_keyed(pen, 20).await;
+    }
+    fall_silent(&cluster).await;
+    world.store.faults.lock().latency_ms = 0;
+    let mut all = Vec::new();
+    for &leaf in &leaves[280..288] {
+        cluster.restart("query-0").await;
+        wait(2.0).await;
+        let (began, delay) = (world.now(), Duration::from_millis(300));
+        world.store.faults.lock().slow_keys = Some(SlowKeys { one_in: 1, salt: 0, delay });
+        faults_to(&tree, leaf).await;
+        world.store.faults.lock().slow_keys = None;
+        all.push((world.now() - began).div_duration_f64(delay).round() as u32);
+    }
+    all
+}
+
+#[test]
+fn a_cold_path_in_the_archive_takes_one_round_for_each_step() {
+    stories(0..2, |world| async move {
+        let rounds = rounds_in_the_archive(&world, 8, settings().table).await;
+        assert!(rounds.iter().all(|&rounds| rounds <= 7), "{rounds:?}");
+    });
+}
+
+#[test]
+fn a_cold_path_in_many_long_archives_takes_two_rounds_for_each_step() {
+    stories(0..2, |world| async move {
+        let paged = TableSettings { whole_file_bytes: 0, page_rows: 4, ..settings().table };
+        let rounds = rounds_in_the_archive(&world, 24, paged).await;
+        // With pages so small, a step often finds that one of its pointers is on the next.
+        assert!(rounds.iter().all(|&rounds| rounds <= 12), "{rounds:?}");
     });
 }
 

@@ -166,7 +166,7 @@ async fn prove(
 ) -> Result<(Arc<Question>, Plan)> {
     let admission = Arc::new(queries.admission(class, &query.filter));
     let is_cold = tree.is_cold();
-    queries.read_ahead(&tree, trace);
+    queries.read_ahead(&tree, leaf, trace);
     let (selector, beside) = (Selector::of(query), trace.shared());
     let leaf = tokio::select! {
         biased;

@@ -25,6 +25,8 @@ use crate::store::{Cached, Fetched, Stored};
 
 /// Of each run, in one step of a long scan.
 const MOST_PAGES: usize = 32;
+/// Of a run with more, a few lookups would leave most unused.
+const FEW_SEGMENTS: usize = 4;
 /// A full file has 16 such groups.
 const PAGES_IN_A_GROUP: usize = 32;
 
@@ -61,6 +63,9 @@ pub trait ReadTable<R: Row> {
 
     /// Reads what every lookup asks: the index or the list of each run that is only one.
     async fn open_lone(&self, files: &Files, trace: &Trace) -> Outcome<()>;
+
+    /// The same for each run that is a few files or lists, the smallest first, while that reads at most so many bytes.
+    async fn open_up_to(&self, files: &Files, bytes: u64, trace: &Trace) -> Outcome<()>;
 
     /// The rows in `range`, from up to `most_pages` pages of each run. Runs whose filters lack `hash` are skipped.
     async fn scan(
@@ -115,12 +120,18 @@ impl<R: Row> ReadTable<R> for Table<R> {
     }
 
     async fn open_lone(&self, files: &Files, trace: &Trace) -> Outcome<()> {
-        let open = async |lone: &Segment<R::Key>| match lone.is_list() {
-            true => files.list(lone, &trace.fork()).await.map(drop),
-            false => files.open(lone, &trace.fork()).await.map(drop),
-        };
         let lone = self.all_runs().filter_map(|run| run.iter().exactly_one().ok());
-        try_join_all(lone.map(open).collect_vec()).await.map(drop)
+        try_join_all(lone.map(|lone| files.read_front(lone, trace.fork())).collect_vec()).await.map(drop)
+    }
+
+    async fn open_up_to(&self, files: &Files, mut bytes: u64, trace: &Trace) -> Outcome<()> {
+        let few = self.all_runs().filter(|run| run.len() <= FEW_SEGMENTS).flatten();
+        let smallest_first = few.sorted_by_key(|segment| files.front(segment).len);
+        let fitting = smallest_first.map_while(|segment| {
+            bytes = bytes.checked_sub(files.front(segment).len.into())?;
+            Some(files.read_front(segment, trace.fork()))
+        });
+        try_join_all(fitting.collect_vec()).await.map(drop)
     }
 
     async fn scan(
@@ -290,14 +301,33 @@ impl Files {
         K: DeserializeOwned + Send + Sync + 'static,
     {
         let Body::Rows { index_end } = file.body else { unreachable!("the caller has checked") };
-        let (name, is_small) = (file.name, file.bytes <= self.storage.settings.table.whole_file_bytes);
+        let (name, front) = (file.name, self.front(file));
+        let is_small = u64::from(front.len) == file.bytes;
         let decode = move |read: Fetched| {
             // Copied, because what was read may be a slice of a much larger buffer.
             let whole = is_small.then(|| Bytes::copy_from_slice(&read.bytes));
             Some(Opened { name, index: FileIndex::decode(&read.bytes, index_end)?, whole })
         };
-        self.cached(name, Extent::first(if is_small { file.bytes as u32 } else { index_end }), trace, decode)
-            .await
+        self.cached(name, front, trace, decode).await
+    }
+
+    /// What a lookup reads first: a list, all of a small file, or the index of another.
+    fn front<K>(&self, segment: &Segment<K>) -> Extent {
+        Extent::first(match segment.body {
+            Body::List { bytes, .. } => bytes,
+            _ if segment.bytes <= self.storage.settings.table.whole_file_bytes => segment.bytes as u32,
+            Body::Rows { index_end } => index_end,
+        })
+    }
+
+    async fn read_front<K>(&self, segment: &Segment<K>, trace: Trace) -> Outcome<()>
+    where
+        K: DeserializeOwned + Send + Sync + 'static,
+    {
+        match segment.is_list() {
+            true => self.list(segment, &trace).await.map(drop),
+            false => self.open(segment, &trace).await.map(drop),
+        }
     }
 
     #[boxed]
