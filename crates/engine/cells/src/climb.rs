@@ -25,6 +25,10 @@ use crate::skiptree::Link;
 pub trait Held {
     fn page(&self, address: Address) -> Option<Arc<Page>>;
     fn routes(&self, address: Address) -> Option<Arc<Routes>>;
+    /// For a page that is held [without its ids](Page::without_ids).
+    fn id_in_copy(&self, _address: Address, _depth: u32) -> Option<NodeId> {
+        None
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -149,7 +153,10 @@ impl<H: Held> Climber<'_, H> {
         self.pages.iter().rev().find_map(|Opened { address, page, copy }| {
             page.outline.fragments_of(self.cell).iter().find_map(|fragment| {
                 let at = fragment.nodes.start + node.depth.checked_sub(fragment.depth)? as usize;
-                (at < fragment.nodes.end && page.outline.ids[at] == node.id).then(|| Piece {
+                let id = || {
+                    page.outline.ids.get(at).copied().or_else(|| self.held.id_in_copy(*address, node.depth))
+                };
+                (at < fragment.nodes.end && id() == Some(node.id)).then(|| Piece {
                     address: *address,
                     page: page.clone(),
                     copy: *copy,

@@ -71,6 +71,10 @@ impl Held for AtHand<'_> {
     fn routes(&self, address: Address) -> Option<Arc<Routes>> {
         if let Opened::Routes(routes) = self.get(address)? { Some(routes) } else { None }
     }
+
+    fn id_in_copy(&self, address: Address, depth: u32) -> Option<NodeId> {
+        self.stored_page(address)?.span.as_ref()?.head.id_at(depth)
+    }
 }
 
 impl Climber {

@@ -45,7 +45,7 @@ pub enum Opened {
 pub struct StoredPage {
     pub place: PagePlace,
     pub page: Arc<Page>,
-    /// If it is a copy.
+    /// If it is a copy. Then only this has its ids.
     pub span: Option<Arc<Span>>,
 }
 
@@ -118,7 +118,8 @@ impl Wanted {
             None => None,
         };
         let place = PagePlace { address, bytes: frame.len() + page.decoded_bytes()? };
-        Some((Opened::Page(StoredPage { place, page: page.without_body().into(), span }.into()), kept))
+        let page = if span.is_some() { page.without_ids() } else { page.without_body() };
+        Some((Opened::Page(StoredPage { place, page: page.into(), span }.into()), kept))
     }
 }
 
@@ -227,8 +228,12 @@ impl<K: From<RunPart> + From<FrameName> + Hash + Eq + Clone + Send + Sync + 'sta
         let decode = |trace: Trace| {
             let (storage, cache, folder) = (tree.storage.clone(), self.cache.clone(), Folder::Runs(tree.id));
             async move {
-                let frame =
-                    FrameName(folder, Place { file, extent }).read(&cache, &storage.store, &trace).await?;
+                // A climb has just put it there. If this counted as a second use, it would outlast the trunks.
+                let name = FrameName(folder, Place { file, extent });
+                let frame = match cache.peek::<Frame>(&name.into()) {
+                    Some(frame) => frame.bytes.clone(),
+                    None => name.read(&cache, &storage.store, &trace).await?,
+                };
                 let decode = move || Page::open(&frame).filter(|page| page.payloads().is_some());
                 let page = storage.runtime.compute(bytes, decode).await;
                 Ok(DecodedPage {

@@ -213,6 +213,12 @@ impl Page {
         Page { outline, body: Body::Plain(Bytes::new()), payloads: OnceLock::new() }
     }
 
+    /// Less still, for a copy. Its head has the ids in a quarter of the bytes, and most climbs need only the last.
+    pub fn without_ids(mut self) -> Page {
+        self.outline.ids = Vec::new();
+        self.without_body()
+    }
+
     /// About the memory of its outline and its [`Self::payloads`]. Those of a copy are not counted.
     pub fn decoded_bytes(&self) -> Option<usize> {
         let payloads = match &self.body {

@@ -135,6 +135,11 @@ impl<K: Hash + Eq + Clone + Send + Sync + 'static> Cache<K> {
         self.values.get(key).map(downcast)
     }
 
+    /// The same, but it does not count as a use.
+    pub fn peek<T: Cached>(&self, key: &K) -> Option<Arc<T>> {
+        self.values.peek(key).map(downcast)
+    }
+
     pub fn insert<T: Cached>(&self, key: K, value: T) -> Arc<T> {
         let value = Arc::new(value);
         self.values.insert(key, value.clone());

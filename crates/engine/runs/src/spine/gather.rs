@@ -126,19 +126,21 @@ impl<'a> Gatherer<'a> {
     async fn in_page(&self, PagePiece { page, depths, position, parent }: &PagePiece) -> Outcome<Nodes> {
         let (storage, trace, mut payloads) = (&self.tree.storage, &Trace::default(), Payloads::default());
         let positions = *position as usize..*position as usize + depths.len();
-        if let Some(span) = page.span.clone() {
+        let ids = if let Some(span) = page.span.clone() {
             let read = |place| FrameName(span.folder, place).read(&self.frames, &storage.store, trace);
             let body = read(span.body).await?;
             let keys = try_join_all(span.keys(Keys::All).map(read)).await?.pop();
             let (bytes, damaged) = (span.head.contents.bytes, span.damaged());
             let rows = storage.runtime.compute(bytes, move || span.head.all_rows(&body, keys.as_ref())).await;
-            let rows = rows.filter(|rows| rows.ids == page.page.outline.ids).ok_or(damaged)?;
+            let rows = rows.filter(|rows| rows.ids.len() >= positions.end).ok_or(damaged)?;
             payloads.extend_from(&rows.payloads, positions.clone());
+            rows.ids[positions].to_vec()
         } else {
             let decoded = self.reader.decode(self.tree, page.place, trace).await?;
             payloads.extend_from(decoded.payloads(), positions.clone());
-        }
-        Ok(Nodes { parent: *parent, ids: page.page.outline.ids[positions].to_vec(), payloads })
+            page.page.outline.ids[positions].to_vec()
+        };
+        Ok(Nodes { parent: *parent, ids, payloads })
     }
 
     /// The stay that ends at this node, as far as one body has it.

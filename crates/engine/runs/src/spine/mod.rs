@@ -26,7 +26,7 @@ use crate::cells::label::Cell;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::names::Folder;
 use crate::format::spine::SpineRow;
-use crate::format::table::{Segment, Table};
+use crate::format::table::{Row, Segment, Table};
 use crate::lsm::table::{Files, ReadTable, Reading};
 use crate::span::usable;
 
@@ -91,7 +91,11 @@ impl Reader {
                 && !self.unreadable.lock().contains(&segment.name)
         };
         let reads = manifest.spine.segments().filter(may_have_it).map(read).collect_vec();
-        Ok(try_join_all(reads).await?.into_iter().flatten().next())
+        let best = |mut row: SpineRow, other: SpineRow| {
+            row.absorb(&other);
+            row
+        };
+        Ok(try_join_all(reads).await?.into_iter().flatten().reduce(best))
     }
 }
 

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 use super::progress::needs_no_runs;
 use super::root::{Output, Rows, RunJobs};
-use super::schedule::{Schedule, free_slots};
+use super::schedule::{Schedule, free_slots, merge_at_rest};
 use super::{behind_since_ms, history, merge, most_job_bytes, repair, retry, window};
 use crate::base::{Budget, Trace};
 use crate::catalog::Tree;
@@ -277,8 +277,16 @@ impl Planner<RunJobs> for Shift<'_> {
                 && manifest.tops.is_empty()
                 && schedule.spine_merge(manifest).is_none()
         };
-        let has_no_work = has_no_jobs(&manifest) && schedule.until_due(&manifest).is_none();
-        if driver.settle(&manifest, has_no_work) && !waits_for_turn {
+        let is_at_rest = has_no_jobs(&manifest) && schedule.until_due(&manifest).is_none();
+        if is_at_rest && !waits_for_turn && merge_at_rest(&manifest, settings).is_some() {
+            let list = |now: &mut RunsManifest| {
+                let is_unchanged = now.runs == manifest.runs && now.jobs.claims.is_empty();
+                now.merges.extend(merge_at_rest(now, settings).filter(|_| is_unchanged));
+                Ok(())
+            };
+            storage.store.swap(&Folder::Runs(tree.id).manifest(), list).await?;
+            return Ok(Some(Pause::of(Duration::ZERO)));
+        } else if driver.settle(&manifest, is_at_rest) && !waits_for_turn {
             return Ok(None);
         }
         let next = |manifest: &RunsManifest| {

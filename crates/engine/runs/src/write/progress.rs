@@ -7,6 +7,7 @@ use itertools::Itertools;
 use rootline_protocol::Result;
 
 use super::history;
+use super::schedule::merge_at_rest;
 use crate::base::Trace;
 use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
@@ -37,6 +38,7 @@ pub async fn behind_since_ms(
     let oldest = try_join_all(views.iter().map(oldest).collect_vec()).await?.into_iter().flatten().min();
     let newest = views.iter().map(|view| view.manifest.floor_ms()).max();
     let is_done = manifest.merges.is_empty() && manifest.tops.is_empty() && manifest.put_off.tops.is_empty();
+    let is_done = is_done && merge_at_rest(manifest, &tree.storage.settings).is_none();
     Ok(oldest.or(newest.filter(|_| !is_done && (history.is_none() || !manifest.sorts_history))))
 }
 

@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::progress::written_ms;
 use super::{history, retry};
-use crate::base::Settings;
+use crate::base::{RunSettings, Settings};
 use crate::format::cell_runs::{CellRun, Merging, RunsManifest, Slots, Work};
 use crate::format::jobs::Claim;
 use crate::format::manifest::Run;
@@ -231,26 +231,48 @@ pub fn due_merge(manifest: &RunsManifest, settings: &Settings) -> Option<Merging
 }
 
 fn merge_of(runs: &[CellRun], tier: u8, settings: &Settings) -> Option<Merging> {
-    let (fan_in, job_bytes) = (settings.runs.fan_in, settings.runs.merge_bytes);
+    let fan_in = settings.runs.fan_in;
     let own = runs.iter().positions(|run| run.tier == tier).collect_vec();
     let inputs = &runs[..=*own.get(fan_in - 1)?];
-    let jobs = inputs.iter().map(CellRun::bytes).sum::<u64>().div_ceil(job_bytes);
-    let cells = inputs.iter().map(|run| run.largest_cell).into_grouping_map().sum();
-    let giant_nodes = rules_for(settings, Levels { salt: 0 }).giant_nodes as u64;
-    let needed = if tier >= LAST_TIER && jobs > FEW_JOBS {
+    let needed = if tier >= LAST_TIER && jobs_for(inputs, settings) > FEW_JOBS {
         CROWDED_TIER * fan_in
-    } else if tier == 0 && cells.values().any(|&nodes| nodes > giant_nodes) {
+    } else if tier == 0 && has_giant(inputs, settings) {
         // A giant keeps only a sample of its newest paths, so the merge must see which of them last.
         2 * fan_in
     } else {
         fan_in + 1
     };
+    (own.len() >= needed).then(|| merging(inputs, settings))
+}
+
+/// The last windows of a tree that has no other work left, unless they are smaller than a usual merge. No more may ever come, and a path that grew
+/// fast is in shreds until they are merged: each partition's part of a window ends at another time.
+pub fn merge_at_rest(manifest: &RunsManifest, settings: &Settings) -> Option<Merging> {
+    let windows = manifest.runs.rsplit(|run| run.tier > 0).next()?;
+    let RunSettings { merge_bytes, fan_in, least_window_bytes, .. } = settings.runs;
+    let are_large =
+        windows.iter().map(CellRun::bytes).sum::<u64>() > merge_bytes.max(fan_in as u64 * least_window_bytes);
+    let is_due = manifest.merges.is_empty() && windows.len() > 1 && are_large && !has_giant(windows, settings);
+    is_due.then(|| merging(windows, settings))
+}
+
+fn jobs_for(inputs: &[CellRun], settings: &Settings) -> u64 {
+    inputs.iter().map(CellRun::bytes).sum::<u64>().div_ceil(settings.runs.merge_bytes)
+}
+
+fn has_giant(inputs: &[CellRun], settings: &Settings) -> bool {
+    let cells = inputs.iter().map(|run| run.largest_cell).into_grouping_map().sum();
+    let giant_nodes = rules_for(settings, Levels { salt: 0 }).giant_nodes as u64;
+    cells.values().any(|&nodes| nodes > giant_nodes)
+}
+
+fn merging(inputs: &[CellRun], settings: &Settings) -> Merging {
     // Cells are hashes, so equal ranges hold about as much. These end where the inputs' files do.
-    let width = (1u64 << 32) / jobs.next_power_of_two().min(1 << 12);
-    (own.len() >= needed).then(|| Merging {
+    let width = (1u64 << 32) / jobs_for(inputs, settings).next_power_of_two().min(1 << 12);
+    Merging {
         inputs: inputs.iter().map(CellRun::id).collect(),
         left: (0..(1 << 32) / width).map(|at| (at * width) as u32..=((at + 1) * width - 1) as u32).collect(),
         output: Vec::new(),
         largest_cell: (0, 0),
-    })
+    }
 }
