@@ -116,6 +116,25 @@ fn a_path_ends_up_whole_in_merged_runs_and_no_spans_are_built() {
 }
 
 #[test]
+fn the_last_windows_of_a_tree_at_rest_are_merged_before_its_lag_ends_unless_they_are_small() {
+    for (merge_bytes, are_merged) in [(4 << 10, true), (1 << 30, false)] {
+        stories(0..3, |world| async move {
+            let runs = RunSettings { fan_in: 1000, merge_bytes, ..by_cell().runs };
+            let (tree, mut pens) = spread(&world, Settings { runs, ..by_cell() }, [2, 1, 2]).await;
+            zigzag(&tree, &mut pens, 80).await;
+            while lag(&tree).await > 0.0 {
+                wait(0.01).await;
+            }
+            let windows = manifest(&tree).runs.into_iter().filter(|run| run.tier == 0).collect_vec();
+            let bytes = windows.iter().map(|run| run.bytes()).sum::<u64>();
+            assert_eq!(windows.len() <= 1 || bytes <= 4 << 10, are_merged, "{windows:?}");
+            assert_sorted(&tree, pens[0].leaf());
+            assert_intact(&tree).await;
+        });
+    }
+}
+
+#[test]
 fn appends_go_on_while_the_jobs_are_stuck_and_the_backlog_makes_more_windows_on_more_nodes() {
     let ways: [fn(&Request) -> bool; 3] = [
         |request| request.writes(Object::Cells),
