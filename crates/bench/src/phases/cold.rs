@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use rand::seq::IteratorRandom;
 use rootline_client::Client;
 use rootline_protocol::{Format, PathQuery};
 
@@ -76,7 +77,25 @@ impl Bench<'_> {
             }
             report.row(format!("{state}_store_bytes"), [("rare_over_all", bytes[0] / bytes[1])]);
         }
+        self.unseen_crashes(&mut report).await?;
         Ok(report)
+    }
+
+    /// One at a time, on a node that has answered for other whole paths. So it probably has their trunks, and not their ends.
+    async fn unseen_crashes(&self, report: &mut PhaseReport) -> Result<()> {
+        let (client, queriers) =
+            (self.cold_client(Coldness::Started).await?, self.only(Kinds::Rare, Format::Arrow));
+        let others = (0..OTHER_LEAVES).map(|_| (client.clone(), Leaf::deep(&self.tree, &mut rand::rng())));
+        queriers.burst(others.collect::<Vec<_>>()).await?;
+        let crashes = self.tree.crashes().choose_multiple(&mut rand::rng(), 4 * self.args.samples as usize);
+        let mut answers = Vec::new();
+        for node in crashes {
+            answers.extend(queriers.burst([(client.clone(), Leaf { tree: self.tree.clone(), node })]).await?);
+        }
+        if !answers.is_empty() {
+            report.answers("unseen_crash", &Costs::of(&answers));
+        }
+        Ok(())
     }
 
     /// As `cold` on a running node, for the mix and for leaves that the writers have added meanwhile.
