@@ -252,7 +252,8 @@ pub fn merge_at_rest(manifest: &RunsManifest, settings: &Settings) -> Option<Mer
     let RunSettings { merge_bytes, fan_in, least_window_bytes, .. } = settings.runs;
     let are_large =
         windows.iter().map(CellRun::bytes).sum::<u64>() > merge_bytes.max(fan_in as u64 * least_window_bytes);
-    let is_due = manifest.merges.is_empty() && windows.len() > 1 && are_large && !has_giant(windows, settings);
+    let is_due =
+        manifest.merges.is_empty() && windows.len() > 1 && are_large && !has_giant(windows, settings);
     is_due.then(|| merging(windows, settings))
 }
 

@@ -119,8 +119,9 @@ fn a_path_ends_up_whole_in_merged_runs_and_no_spans_are_built() {
 fn the_last_windows_of_a_tree_at_rest_are_merged_before_its_lag_ends_unless_they_are_small() {
     for (merge_bytes, are_merged) in [(4 << 10, true), (1 << 30, false)] {
         stories(0..3, |world| async move {
-            let runs = RunSettings { fan_in: 1000, merge_bytes, ..by_cell().runs };
-            let (tree, mut pens) = spread(&world, Settings { runs, ..by_cell() }, [2, 1, 2]).await;
+            let runs =
+                RunSettings { fan_in: 1000, least_window_bytes: 1, merge_bytes, ..Settings::tiny().runs };
+            let (tree, mut pens) = spread(&world, Settings { runs, ..Settings::tiny() }, [2, 1, 2]).await;
             zigzag(&tree, &mut pens, 80).await;
             while lag(&tree).await > 0.0 {
                 wait(0.01).await;
