@@ -22,7 +22,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Writing the levels that are sorted by cell](jobs-by-cell.md): labels in ingest, and windows and merges as jobs.
 - [The spine's rows held the merges up](rows-held-merges-up.md)
 - [Reading the levels that are sorted by cell](paths-by-cell.md): the resolver and the spine.
-- [Cells against spans at the full rate](cells-against-spans.md): the figures, and a patch with copies and trunks.
+- [Cells against spans at the full rate](cells-against-spans.md): copies and trunks, the merge at rest, and why cells were chosen.
 - [Checking and repairing the levels that are sorted by cell](repairs-by-cell.md), and the plan for a tree of 0.9.0.
 - [Making cells the default](cells-by-default.md): what the spans' tests found, and how the runs heal.
 - [A tree of 0.9.0 goes on with runs](from-spans-to-runs.md): keeping its spans against converting it.
@@ -67,7 +67,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [One pool and one fair queue for all queries](fair-queue.md)
 - [Letting the query nodes' caches add up](routing-by-trunk.md)
 - [A home for each light tree](homes-for-light-trees.md): a short path's reads by purpose.
-- [Rounds in the archive](rounds-in-the-archive.md): a patch that takes a cold path from 11 rounds to 7, and the test that it still fails.
+- [Rounds in the archive](rounds-in-the-archive.md): how a cold path went from 11 rounds to 7.
 - [Leaving a frozen query node](frozen-query-nodes.md)
 - [Work that outlives its request](abandoned-work.md)
 

@@ -1,8 +1,8 @@
 # Cells against spans at the full rate
 
-**As the engine stands, spans answer queries faster in `search` and `relay`, so they stay the default.** With
-copies and trunks, cells are level or a little ahead in `search`, with under half the cold reads and a twentieth
-of the levels' requests. In `islands` the two are then about level. That patch is now in the engine. Neither design holds `relay`.
+**Cells are chosen.** In `search` the two designs are about level, and cells need half the cold reads and a fifteenth of the levels' requests. In `relay` cells
+answer sooner while they take more appends. It took three changes: copies, trunks, and [a merge at rest](#shreds-after-a-fast-load). **No target for the p99 is met.**
+[The choice](#the-choice) has the last figures. The tables before it are from before that merge, and *patched* in them means with copies and trunks.
 
 ## Method
 
@@ -87,9 +87,74 @@ The story in which a time filter must skip parts of a path passes too, since cop
 The manifest counts the trunks' files and bytes, since only rows name them. `verify` reads each trunk whole, and holds it against its row and the blocks.
 A bad one is a fault of the spine, which a repair forgets with all its trunks. The rows are made again at once, and the trunks as new paths pass through them.
 
-## What stands in the way of cells
+## Shreds after a fast load
 
-1. **Warm queries in `relay`.** They have not been traced. A fresh leaf has about nine nodes in a shared page of each window, and decodes all those pages.
-2. **Acknowledgements in `relay`** take seconds with either design, so that limit is probably in ingest.
-3. The worst lag is 14 to 23 s, and the log's own merge is 5 s of it. No run meets the warm target of 0.3 s in `search`. The levels' CPU in `relay` is over 2 µs before any second merge.
-4. A run of over 20 minutes, three times for each design, and the other shapes.
+Warm queries in `relay` took 5 to 6 s. **Hot leaves of the history were as slow as fresh ones,** with a median of 1.8 s against 2.0, so the fresh ends were not the cause.
+A query cost 72 ms of CPU and read 1.9 MB, where spans took 20 ms and 0.16 MB. The top functions of a query node were ZSTD's, and those that turn rows into columns.
+
+The load grows 50 lineages at 22,000 nodes a second, and each changes its partition every 800 nodes. A window takes what each partition has merged, and those end up to 5 s apart. So a path
+goes back and forth between two windows, in pieces that are too short for a copy. The load makes about six windows, and no merge was due before 17. A page of rows is cached both as it is stored and
+as it is sent, so the tree no longer fitted the cache, and each miss was encoded again. This was inferred from the profile and the bytes, and no pieces were counted. An imported tree would have stayed so for ever.
+
+| change | why |
+|---|---|
+| A tree with no other work merges its last windows, if they have over 256 MiB and no giant cell | It joins the shreds into copies. The lag counts it, so a load takes 3 to 10 s longer to catch up |
+| A cached copy has no list of ids | That took 8 bytes a node, or an eighth of the cache here. The copy's head has them too |
+| Decoding a page does not count as a use of its frame | Each fresh leaf brought a dozen frames that then outranked the trunks |
+
+They were measured only together. At 700,000 nodes a second the first build's p99 fell from 2.8 to 1.1 s during the run, which had a first merge. That suggests that the merge gains most.
+
+| not built | why |
+|---|---|
+| Copies from 512 nodes on | It fits stays of 800 nodes, and not the benchmark's usual 100 |
+| Trunks for shredded stretches | They would store such a tree twice for ever |
+| Windows that cut all partitions at one time | It is the cure for a tree that is asked *during* such a load, which is still slow. But the blocks at each cut would be read twice, and a fresh leaf would need more blocks |
+
+My wrong guesses were the shared pages of fresh leaves, the query node's memory for replies, and slow owners. Loads of 1 and 4 million nodes on one ingest node did not show it, and took 7 to 16 ms a query.
+
+## The choice
+
+The method is the same, on a quiet machine. Each row is **one run**, of 35 s in the first table and 22 s in the second, with one cold burst. The runs of a table took turns on one machine.
+
+| before the merge at rest | M/s | ack p99, s | warm median, p99, s | queries/s | CPU ms | reads | cold p99, s | a node's cold reads | $ an hour |
+|---|---|---|---|---|---|---|---|---|---|
+| `search`, spans | 1.50 | 0.46 | 0.24, 0.42 | 788 | 10 | 6.8 | 0.58 | 2,840 | 13 |
+| cells | 1.50 | 0.38 | 0.27, 0.47 | 704 | 11 | 4.3 | 0.56 | 1,348 | 8.8 |
+| `relay`, spans | 0.81 | 17.5 | 0.36, 1.39 | 494 | 20 | 35 | 1.31 | 7,174 | 21 |
+| cells | 1.35 | 4.6 | 1.92, 5.41 | 115 | 72 | 62 | 1.54 | 3,531 | 15 |
+| `relay` at 0.7M, spans | 0.44 | 13.4 | 0.24, 1.20 | 638 | 17 | 29 | 0.95 | 6,473 | 22 |
+| cells | 0.70 | 1.0 | 0.61, 2.62 | 333 | 33 | 18 | 0.97 | 3,475 | 12 |
+
+| with it | | | | | | | | | |
+|---|---|---|---|---|---|---|---|---|---|
+| `relay`, spans | 1.00 | 8.6 | 0.36, 1.07 | 535 | 20 | 25 | 1.70 | 7,549 | 18 |
+| cells | 1.33 | 3.9 | 0.41, **0.80** | 468 | 14 | 8.5 | **1.13** | 3,364 | 10 |
+| `search`, cells | 1.50 | 0.38 | 0.25, 0.44 | 769 | 10 | 3.6 | 0.55 | 1,138 | 8.1 |
+| `islands`, cells | 1.50 | 0.39 | 0.29, 0.51 | 654 | 12 | 3.8 | 1.65 | 7,142 | 8.9 |
+| `shuffle`, cells | 1.10 | 7.2 | 0.33, 0.58 | 583 | 13 | 5.2 | 1.60 | 4,013 | 8.5 |
+| `hubs`, cells | 1.50 | 0.38 | 0.30, 0.56 | 638 | 11 | 3.6 | 0.91 | 1,342 | 7.8 |
+
+In `search` the warm p99 of cells is 5 to 10% over the best run of spans. The earlier quiet runs had them 10% under it. One run each cannot tell them apart.
+
+## The roofline
+
+**Warm queries are bound by the cores, which the nodes share with the generator.** Hot, fresh and unseen leaves now have the same latency, and the first byte comes after a tenth of it.
+200 queriers who wait for their answers make the mean 200 divided by the rate. A reply has 9 MB, and costs the node 10 ms and the generator about 9. The two get 15 cores, which gives 790 a second and 0.25 s.
+
+| of a query node in `search`, on a busy machine | ms |
+|---|---|
+| the kernel, mostly TCP. Its one copy is 1.0 | 3.6 |
+| finding, planning and handing over the pieces. The allocator has 0.5, and no other function over 0.1 | 3.9 |
+| decoding and encoding the ends | 1.1 |
+
+The generator spends 40% in the kernel and 15% on hashing replies. With only the kernels and the hash, a query would take about 8 ms in all, for a mean of 0.11 s and a p99 near 0.2.
+So 0.3 s needs a third less work on both sides together, or fewer bytes. The profile has no single place that would give it.
+
+**Cold bursts in interleaved shapes are bound by bytes and rounds.** 200 paths on different trunks read 5.3 to 6.6 MB each, or over 1 GB, through one stand-in store, in 7 to 9 rounds.
+
+## What remains
+
+1. Three runs of each, of over 20 minutes, at the full rate.
+2. Cold bursts in `islands` make 7,100 reads on a node, twice those of `relay`. They have not been traced.
+3. A tree with a giant cell gets no merge at rest.
+4. A light tree's path was not worked on, and not measured with cells.

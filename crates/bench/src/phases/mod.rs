@@ -66,7 +66,7 @@ pub enum Phase {
     BurstAll,
     /// As mixed, in --trees uneven trees that come and go, with the price of their requests
     Fleet,
-    /// Single queries that nothing is cached for
+    /// Single queries that nothing is cached for, and then unseen crashes on a warm node
     Cold,
     /// Writers, and after --seconds such queries for leaves that they have added
     ColdLive,
