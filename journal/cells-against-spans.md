@@ -98,7 +98,7 @@ as it is sent, so the tree no longer fitted the cache, and each miss was encoded
 
 | change | why |
 |---|---|
-| A tree with no other work merges its last windows, if they have over 256 MiB and no giant cell | It joins the shreds into copies. The lag counts it, so a load takes 3 to 10 s longer to catch up |
+| A tree with no other work merges its last windows, if they have over 256 MiB and no giant cell | It joins the shreds into copies. The lag counts it, so a load takes 2 to 11 s longer to catch up |
 | A cached copy has no list of ids | That took 8 bytes a node, or an eighth of the cache here. The copy's head has them too |
 | Decoding a page does not count as a use of its frame | Each fresh leaf brought a dozen frames that then outranked the trunks |
 
@@ -151,6 +151,18 @@ The generator spends 40% in the kernel and 15% on hashing replies. With only the
 So 0.3 s needs a third less work on both sides together, or fewer bytes. The profile has no single place that would give it.
 
 **Cold bursts in interleaved shapes are bound by bytes and rounds.** 200 paths on different trunks read 5.3 to 6.6 MB each, or over 1 GB, through one stand-in store, in 7 to 9 rounds.
+
+## Crashes that nobody has asked for
+
+    rootline bench --nodes 5M --depth 100k --crash-every 50021 --rate 0 --phases cold --samples 6
+
+A node that has answered for 64 other leaves is asked for 24 crashes in turn. With cells they took a median of **5 reads**, a mean of 6.4 and at most 37. With spans those were 20, 21 and 35.
+Both took a median of 2 rounds. These are single runs on a busy machine, before the merge at rest. Windows pin crashes, so no further change was made.
+
+## Other shapes
+
+`comb`, `late` and `slow`, and `search` and `relay` with merges of three runs, ran at 75,000 nodes a second on a machine with a load of 150, and at a low priority. `comb` took at most 2 rounds.
+`search` took up to 16 with those early merges, which drop more ends. In the other three the levels lagged by 30 to 100 s, so they say little. But **`late` took 35 rounds and 5,700 reads for a path**, so look at it first. `best` and `beam` did not finish.
 
 ## What remains
 

@@ -764,3 +764,9 @@ No checker has read these yet. No bound, seed or workload of a fault test was ch
 No second reader has checked this yet.
 
 - `head_of` in `damage/damage.rs` took a cold query's last read of a run for the head. An archived file's index is now read beside the head, so it passes over reads from a file's start. The assertions are the same.
+
+## The merge at rest
+
+No second reader has checked this yet.
+
+- `the_status_of_a_tree_shows_every_file_…` wants a run in every tier, and a merge at rest now empties the lowest. It has a larger `merge_bytes`, so that none is due. The assertions are the same.

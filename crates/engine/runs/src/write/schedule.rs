@@ -245,15 +245,15 @@ fn merge_of(runs: &[CellRun], tier: u8, settings: &Settings) -> Option<Merging> 
     (own.len() >= needed).then(|| merging(inputs, settings))
 }
 
-/// The last windows of a tree that has no other work left, unless they are smaller than a usual merge. No more may ever come, and a path that grew
+/// The last windows of a tree that has no other work left, if they are of the size of a usual merge. No more may ever come, and a path that grew
 /// fast is in shreds until they are merged: each partition's part of a window ends at another time.
 pub fn merge_at_rest(manifest: &RunsManifest, settings: &Settings) -> Option<Merging> {
     let windows = manifest.runs.rsplit(|run| run.tier > 0).next()?;
     let RunSettings { merge_bytes, fan_in, least_window_bytes, .. } = settings.runs;
-    let are_large =
-        windows.iter().map(CellRun::bytes).sum::<u64>() > merge_bytes.max(fan_in as u64 * least_window_bytes);
-    let is_due =
-        manifest.merges.is_empty() && windows.len() > 1 && are_large && !has_giant(windows, settings);
+    let bytes = windows.iter().map(CellRun::bytes).sum::<u64>();
+    let is_usual =
+        bytes > merge_bytes.max(fan_in as u64 * least_window_bytes) && bytes <= FEW_JOBS * merge_bytes;
+    let is_due = manifest.merges.is_empty() && windows.len() > 1 && is_usual && !has_giant(windows, settings);
     is_due.then(|| merging(windows, settings))
 }
 

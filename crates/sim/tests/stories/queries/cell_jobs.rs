@@ -304,7 +304,9 @@ fn a_tree_gets_no_window_until_it_has_a_few_nodes_and_then_misses_none() {
 #[test]
 fn the_status_of_a_tree_shows_every_file_of_its_levels_and_who_builds_them() {
     stories(0..2, |world| async move {
-        let (tree, mut pens) = spread(&world, Settings::tiny(), [1, 1, 1]).await;
+        // So its last windows are too small to be merged at rest.
+        let runs = RunSettings { merge_bytes: 1 << 20, ..Settings::tiny().runs };
+        let (tree, mut pens) = spread(&world, Settings { runs, ..Settings::tiny() }, [1, 1, 1]).await;
         zigzag(&tree, &mut pens, 60).await;
         fall_silent(&tree.cluster).await;
         let status =
