@@ -26,6 +26,8 @@ files should name a list of them. That changes every reader of `CellRun::files`,
 **Also open:**
 
 - `an_owner_among_many_makes_few_calls_and_reads_for_parents` fails, with a p99 of 422 to 432 ms in three seeds where 420 is allowed. It has no compact node. Nine other tellings with cells gave 376 to 402, and eight with spans 380 to 406. It has not been traced.
+- `a_helper_that_dies_pauses_or_is_cut_off_costs_time_and_never_a_row` fails with "no request fell into the trap", and no wrong answer. It sticks at question 1, which asks under a root, and which a leader probably answers alone by walking the subtree. Restarting the helper, the leader or both did not help. `subtree_rounds: 0` was not tried.
+- A sweep of 360 new seeds was cut off after 13 minutes. It had printed no failure, and no count.
 - A builder that is only slow loses a job to each stand-in once, which wastes that work.
 - Two short runs at 250,000 and 400,000 nodes/s did not show the slow rows of a large tree, whose heads outgrow the cache. A window's 230 tops had 460 exits there, and took under 0.4 s. Rows now have 256 tops in flight for 64, and no gain is shown.
   In the second run, windows took 9 to 27 s beside a first merge, on a compact node with 2 GiB and a machine with a load of 140.
