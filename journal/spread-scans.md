@@ -89,5 +89,49 @@ empty body now points into the kind.
 - Helpers first took their process's memory with `try_take`, which never fits on a node whose least process is larger
   than its share. They would have declined in silence. A story that demands reads of each helper found it.
 - The first story of a sweep never swept: its hits were dense enough for the candidates.
-- A release build at a low priority had not ended after 28 minutes at a load of 200, and was given up. So SQL's own
-  process has still not been profiled, and the gains of the single changes are not measured apart.
+- The main measurement was lost. A run of `scans.py` on 335M nodes with 3M crashes, and of the main job beside a query, was
+  cut off by my own limit of 200 s three times, with its output in a file. Why it took so long was not traced.
+- The gains of the single changes are not measured apart.
+
+## Figures
+
+Both builds are without LTO. `sql.py --no-recipes` on 8 quiet cores, old and new in turn. Each is the median of a run, in ms.
+
+| | before | after | DuckDB, in all six |
+|---|---|---|---|
+| a text | 45, 63, 73 | 51, 42, 42 | 4 to 10 |
+| a JSON field | 80, 106, 132 | 87, 81, 97 | 11 to 20 |
+| along paths | 106, 149, 183 | 127, 98, 125 | 117 to 194 |
+| `--varied`: a text | 66, 72, 76 | 68, 74, 61 | 33 to 37 |
+| `--varied`: a JSON field | 132, 140, 134 | 126, 124, 103 | 30 to 39 |
+| `--varied`: along paths | 117, 145, 140 | 148, 116, 112 | 121 to 153 |
+| `SELECT 1` | 11 to 18 | 12 to 16 | |
+
+**That is no clear gain, and all three targets are missed.** DuckDB's times moved with ours, so the machine was not steady.
+These queries were not profiled. My changes came from the profile of another tree.
+
+`scans.py --store-profile instant` on 12.4M nodes, with four cores for each query node, at a load of about 10. Three runs, in seconds.
+
+| | one node | four | nodes a CPU second, on one |
+|---|---|---|---|
+| SQL, a text in all bodies | 0.67, 0.57, 0.56 | 0.26, 0.24, 0.23 | 7.1M |
+| SQL, aggregates of all events | 2.17, 2.05, 2.11 | 0.90, 0.92, 0.79 | 2.0M |
+| SQL, counts by kind | 0.03 | 0.03 | |
+| a search of about 59,000 crashes for a text | 0.03 | 0.04, 0.05, 0.04 | 155M |
+| counts by kind | 0.09, 0.10, 0.08 | 0.06, 0.05, 0.05 | 40M |
+| crashes after a given fault | 0.58, 0.26, 0.26 | 1.07, 0.46, 0.32 | 9.1M |
+
+Four nodes are 2.4 times as fast, and the target is 3.5. The tree is small for that, with 67 files. `preceded_by` is slower on
+four, probably since each helper fills its own caches. On a machine with a load of over 150, a count of an absent text took
+1.9 CPU seconds, and 3.1 before, with LTO. Each is one run.
+
+## What remains
+
+1. **The story `a_helper_that_dies_…` has not been seen to pass whole.** Some rounds pass, and then its trap catches no read.
+   No answer was wrong. With cells, it and `four_nodes_share_…` also asked under a root whose subtree was small enough to be
+   walked, and they now take another root. But the first failed with spans too, where the second passed, and that was not traced.
+2. **The low priority starves scans on a busy machine.** At a load of 190, the aggregates above got 2 CPU seconds in their
+   process, and ran into the limit of 100 s. Measure the main job's p99 (`scans.py --main-job`), and then lower the niceness
+   as far as that allows. It was 4 for scans and 8 for SQL's process, and is 14.
+3. **Measure a large tree:** four nodes against one, and the search of 3M crashes.
+4. **Profile `sql.py`'s queries.** `SELECT 1` is a third of the search for a text, so a process that is started ahead would help.
