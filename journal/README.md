@@ -87,6 +87,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Letting campaigns end: close, prune and retain](retention.md)
 - [Holding retention policies when the store may have gone back](held-policies.md)
 - [A tree is due before its policy removes it](due-trees.md)
+- [Pruning a tree that is still written](live-pruning.md)
 - [Recording a drop on a full store](ballast.md)
 - [Revisions: a late change undoes nothing newer](revisions.md)
 - [Triage from the clients](triage-clients.md)
