@@ -770,3 +770,7 @@ No second reader has checked this yet.
 No second reader has checked this yet.
 
 - `the_status_of_a_tree_shows_every_file_…` wants a run in every tier, and a merge at rest now empties the lowest. It has a larger `merge_bytes`, so that none is due. The assertions are the same.
+| the unit tests of the crate `levels`, and two in `ancestry.rs` of where anchors are chosen | deleted with the builder of spans |
+| the other tests of ancestries, packed blocks and descents | choose their anchors themselves |
+| `jobs/tests.rs` | reads a table by pages only, since reading by groups is gone, and works in the folder of runs |
+| `v2.rs`, `abandoned.rs`, and any story or plan of seeds that still set a setting of spans | no longer sets it. A plan still makes their draws |

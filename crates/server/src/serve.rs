@@ -8,7 +8,7 @@ use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use reqwest::Url;
-use rootline_engine::{LevelDesign, Settings};
+use rootline_engine::Settings;
 use rootline_macros::boxed;
 use rootline_protocol::Role;
 use rustix::process::Signal;
@@ -74,13 +74,6 @@ pub struct Args {
     #[arg(long, env = "ROOTLINE_AUTO_RECOVER", value_parser = clap::builder::BoolishValueParser::new())]
     auto_recover: bool,
 
-    /// How the trees that this node creates store their levels
-    #[arg(long, env = "ROOTLINE_LEVELS", default_value = "cells", value_name = "DESIGN", hide = true)]
-    #[arg(value_parser = PossibleValuesParser::new(["spans", "cells"]).map(|name| {
-        if name == "cells" { LevelDesign::Cells } else { LevelDesign::Spans }
-    }))]
-    levels: LevelDesign,
-
     /// Replace the sound levels of earlier releases too, which can make their paths slower
     #[arg(long, env = "ROOTLINE_REPLACE_SPANS", value_parser = clap::builder::BoolishValueParser::new(), hide = true)]
     replace_spans: bool,
@@ -119,7 +112,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         replica_lag: Duration::from_secs(args.replica_lag),
         auto_recover: args.auto_recover,
         replaces_spans: args.replace_spans,
-        level_design: args.levels,
         ..Settings::for_memory(for_the_engine)
     };
     let server = Server::listen(config)?;

@@ -215,16 +215,9 @@ impl Cluster {
     }
 
     async fn run_verify(&self, tree: &str, repair: bool) -> Result<Verification> {
-        let Settings { stored_levels, largest_span_bytes, table, file_bytes, runs, .. } =
-            *self.settings.lock();
-        let settings = Settings {
-            stored_levels,
-            largest_span_bytes,
-            table,
-            file_bytes,
-            runs,
-            ..VerifyOptions::default().settings
-        };
+        let Settings { stored_levels, table, file_bytes, runs, .. } = *self.settings.lock();
+        let settings =
+            Settings { stored_levels, table, file_bytes, runs, ..VerifyOptions::default().settings };
         let options = VerifyOptions { repair, levels_only: false, settings };
         let tree = tree.to_owned();
         self.command("verify", |environment| async move {

@@ -28,7 +28,6 @@ fn settings() -> Settings {
     Settings {
         block_bytes: 6 << 10,
         file_bytes: 1 << 20,
-        largest_span_bytes: 1 << 20,
         excerpt_bytes: 256 << 10,
         ..Settings::for_memory(MEMORY as u64)
     }

@@ -17,7 +17,6 @@ pub mod verify;
 use rootline_engine_base::{admission, base, format, skiptree};
 use rootline_engine_cluster::{cluster, store};
 use rootline_engine_ingest::compact;
-use rootline_engine_levels::levels;
 use rootline_engine_query::{query, triage};
 use rootline_engine_runs as runs;
 use rootline_engine_storage::{catalog, jobs, log, lsm, partition, project};

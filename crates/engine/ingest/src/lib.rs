@@ -12,6 +12,5 @@ pub mod ingest;
 
 use rootline_engine_base::{admission, base, format, skiptree};
 use rootline_engine_cluster::{cluster, store};
-use rootline_engine_levels::levels;
 use rootline_engine_runs as runs;
 use rootline_engine_storage::{catalog, depths, jobs, log, lsm};

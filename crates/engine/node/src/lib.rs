@@ -1,14 +1,15 @@
 //! Rootline's engine. The store, the network, the clock and the randomness are all passed in as an
 //! [`Environment`], so the same code runs in production and in a deterministic simulation.
 //!
-//! The engine is eight crates. Each uses only those before it, and its `lib.rs` maps its folders.
+//! The engine is nine crates. Each uses only those before it, and its `lib.rs` maps its folders.
 //!
 //! | crate | holds |
 //! |---|---|
 //! | `base` | ids, settings, the skiptree and the stored formats |
 //! | `cluster` | requests to the store, and membership |
 //! | `storage` | logs, LSM files, the catalog and background jobs |
-//! | `levels` | the skiptree's stored levels |
+//! | `cells` | how the stored levels are sorted, with no I/O |
+//! | `runs` | building and reading those |
 //! | `ingest` | appends and merges |
 //! | `query` | paths, searches and triage |
 //! | `admin` | checks, backups, pruning and repairs |
@@ -31,8 +32,8 @@ pub use backup::{
     back_up_project, has_tree, list_backups, list_other_projects, list_trees, newest_first, restore_project,
 };
 pub use base::{
-    Caller, Environment, Holdings, Host, LevelDesign, Peers, Rank, RunSettings, Settings, TableSettings,
-    contained, is_contained, may_be_refused, run_contained,
+    Caller, Environment, Holdings, Host, Peers, Rank, RunSettings, Settings, TableSettings, contained,
+    is_contained, may_be_refused, run_contained,
 };
 pub use cluster::{Address, LARGE_FORWARD_BYTES};
 pub use format::names::{BIRTHS, WITNESSES, fits_stripe, is_in_one_stripe, stripe_of};

@@ -615,7 +615,6 @@ impl Node {
                 self.0.compactor.accept_offer(nudge, load);
                 Ok(Reply::Done)
             }
-            Request::Task(task) => self.0.compactor.perform(task).await.map(Reply::Task),
             Request::AtWork(trees) => {
                 self.0.compactor.note_work(address.from, trees);
                 Ok(Reply::Done)

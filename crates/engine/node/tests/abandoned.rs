@@ -120,7 +120,7 @@ impl Machine {
     async fn start(self: &Arc<Self>, role: Role, memory_bytes: u64) -> Node {
         let (url, seed, store) = (format!("http://{role:?}"), role as u64, self.store.clone());
         let environment = Environment { store, stripes: 1, peers: self.clone(), host: self.clone(), seed };
-        let settings = Settings { largest_span_bytes: 16 << 20, memory_bytes, ..Settings::tiny() };
+        let settings = Settings { memory_bytes, ..Settings::tiny() };
         let node = Node::start(role, url.clone(), environment, settings).await.unwrap();
         self.nodes.lock().insert(url, node.clone());
         node

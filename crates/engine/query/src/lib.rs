@@ -12,6 +12,5 @@ pub mod triage;
 
 use rootline_engine_base::{admission, base, format, skiptree};
 use rootline_engine_cluster::{cluster, store};
-use rootline_engine_levels::levels;
 use rootline_engine_runs as runs;
 use rootline_engine_storage::{catalog, jobs, lsm, project};

@@ -1,13 +1,13 @@
 //! A tree's levels as runs in the object store. The crate `cells` says what a run is, and this one does the I/O.
 //!
-//! A tree has them if [`catalog::Tree::has_cells`]. Its `runs_manifest` names them, and their files are the data files of
+//! A tree's `runs_manifest` names them, and their files are the data files of
 //! `Folder::Runs`. Each folder uses only those before it.
 //!
 //! | folder | job |
 //! |---|---|
 //! | `labels` | a tree's rules, and the labels of a stored block |
 //! | `place` | the cell and the time of a node, by its block |
-//! | `span` | a copy as a query holds it, which is the same for the spans of the crate `levels` |
+//! | `span` | a copy as a query holds it, which is the same for the spans of earlier formats |
 //! | `read` | reads and caches indexes, routes and pages |
 //! | `climber` | finds one path's nodes in the runs |
 //! | `spine` | builds and finds the rows that list a path's cells |

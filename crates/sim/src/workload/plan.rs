@@ -76,6 +76,8 @@ impl Plan {
 pub fn random_settings(dice: &Dice) -> Settings {
     let tiny = Settings::tiny().table;
     let ms = |choices: &[u64]| Duration::from_millis(dice.pick(choices));
+    // The draw of a setting that is gone, so that every seed keeps its workload.
+    let after_a_draw = |choices: usize| (dice.roll(0..choices), dice).1;
     Settings {
         // At the least, one query at a time has memory.
         memory_bytes: dice.pick(&[1 << 20, 8 << 20, 64 << 20]),
@@ -96,11 +98,15 @@ pub fn random_settings(dice: &Dice) -> Settings {
         collection_grace: ms(&[0, 0, 0, 3000]),
         manifest_refresh: ms(&[300, 1000, 60_000]),
         housekeeping_interval: ms(&[500, 1000, 1000]),
-        anchor_spacing: dice.pick(&[1, 4, 4, 16]),
-        stored_levels: dice.pick(&[[0, 1, 2, 3], [1, 2, 3, 4], [1, 3, 4, 6], [2, 4, 6, 7], [8, 10, 14, 17]]),
+        stored_levels: after_a_draw(4).pick(&[
+            [0, 1, 2, 3],
+            [1, 2, 3, 4],
+            [1, 3, 4, 6],
+            [2, 4, 6, 7],
+            [8, 10, 14, 17],
+        ]),
         window_interval: ms(&[50, 500, 3500]),
-        largest_span_bytes: dice.pick(&[400, 2000, 16 << 10, 16 << 10]),
-        table: dice.pick(&[
+        table: after_a_draw(4).pick(&[
             TableSettings { file_rows: 2, ..tiny },
             TableSettings { merge_bytes: 2048, ..tiny },
             tiny,
@@ -111,10 +117,8 @@ pub fn random_settings(dice: &Dice) -> Settings {
         log_bytes: dice.pick(&[1024, 4096, 65_536]),
         full_run_bytes: dice.pick(&[500, 3000, 1 << 30]),
         recent_run_bytes: dice.pick(&[0, 4096]),
-        dense_trail: dice.pick(&[8, 16, 128]),
-        share_bytes: 256,
         runs: RunSettings {
-            window_bytes: dice.pick(&[2048, 16 << 10]),
+            window_bytes: after_a_draw(3).pick(&[2048, 16 << 10]),
             fan_in: dice.pick(&[2, 3]),
             merge_bytes: dice.pick(&[2048, 8 << 10, 1 << 20]),
             ..Settings::tiny().runs

@@ -37,7 +37,6 @@ fn settings() -> Settings {
         log_bytes: 4096,
         full_run_bytes: 4096,
         recent_run_bytes: 16 << 10,
-        anchor_spacing: 16,
         stored_levels: [4, 6, 8, 9],
         table: TableSettings {
             page_rows: 16,

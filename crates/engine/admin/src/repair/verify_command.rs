@@ -8,9 +8,8 @@ use rootline_protocol::{Result, Role};
 use super::{derived_runs, mend};
 use crate::base::{Environment, Settings, Trace};
 use crate::catalog::{Catalog, Tree};
-use crate::levels::Repairer;
 use crate::lsm::Storage;
-use crate::verify::{Verification, as_problem, verify_levels, verify_primary, verify_records};
+use crate::verify::{Verification, as_problem, verify_primary, verify_records};
 
 const MEMORY_BYTES: u64 = 4 << 30;
 
@@ -70,12 +69,9 @@ async fn verify_incarnation(
         }
         found.repairs = [repairs, remade].concat();
     }
-    if found.problems.is_empty() && tree.has_cells() {
-        derived_runs::verify(&tree, options.repair.then_some(&*environment.peers), &mut found).await?;
-    } else if found.problems.is_empty() {
+    if found.problems.is_empty() {
         // guard repair-only-when-asked: `options.repair` -> `true`
-        let repairer = options.repair.then(|| Repairer::new(tree.clone(), environment.peers));
-        verify_levels(&tree, repairer, &mut found).await?;
+        derived_runs::verify(&tree, options.repair.then_some(&*environment.peers), &mut found).await?;
     }
     if !options.levels_only {
         verify_records(&tree, &mut found).await?;

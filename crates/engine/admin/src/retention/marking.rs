@@ -3,7 +3,7 @@
 //! A parent is committed before its child. So once every run that ends after a run's start has come, no more of that
 //! run's nodes can be needed, and it leaves. Only the runs of one moment are in memory, and the ids that reach past them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use itertools::Itertools;
@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 use super::outline::{Chain, Outline};
 use crate::base::id;
 use crate::format::descriptor::Banks;
-use crate::skiptree::Link;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct RunFacts {
@@ -29,8 +28,6 @@ pub struct MarkedRun {
     pub nodes: u64,
     /// In order.
     pub kept: Vec<Range<NodeId>>,
-    /// Those of its kept nodes that were marked for the levels.
-    pub anchors: Vec<Link>,
 }
 
 pub struct Marking {
@@ -44,39 +41,31 @@ pub struct Marking {
 #[derive(Default, Serialize, Deserialize)]
 pub struct Pending {
     kept: BTreeSet<NodeId>,
-    /// With their depths.
-    anchors: BTreeMap<NodeId, u32>,
 }
 
 impl Pending {
     pub fn len(&self) -> usize {
-        self.kept.len() + self.anchors.len()
+        self.kept.len()
     }
 
     pub fn any_id(&self) -> Option<NodeId> {
-        self.kept.iter().chain(self.anchors.keys()).next().copied()
+        self.kept.first().copied()
     }
 
     pub fn add(&mut self, other: Pending) {
         self.kept.extend(other.kept);
-        self.anchors.extend(other.anchors);
     }
 
     pub fn move_to(&mut self, other: &mut Pending, ids: Range<NodeId>) {
-        other.kept.extend(self.kept.extract_if(ids.clone(), |_| true));
-        other.anchors.extend(self.anchors.extract_if(ids, |_, _| true));
+        other.kept.extend(self.kept.extract_if(ids, |_| true));
     }
 }
 
 impl MarkedRun {
-    fn new(facts: RunFacts, Outline { chains, mut anchors }: Outline) -> Self {
-        let is_kept = |id| position(&chains, id).is_some_and(|at| chains[at].kept_ids().contains(&id));
-        anchors.sort_unstable();
-        anchors.dedup();
-        anchors.retain(|anchor| is_kept(anchor.id));
+    fn new(facts: RunFacts, Outline { chains }: Outline) -> Self {
         let join = |a: Range<_>, b: Range<_>| if a.end == b.start { Ok(a.start..b.end) } else { Err((a, b)) };
         let kept = chains.iter().filter(|chain| chain.kept > 0).map(Chain::kept_ids).coalesce(join).collect();
-        MarkedRun { facts, nodes: chains.iter().map(|chain| u64::from(chain.nodes)).sum(), kept, anchors }
+        MarkedRun { facts, nodes: chains.iter().map(|chain| u64::from(chain.nodes)).sum(), kept }
     }
 
     pub fn kept_nodes(&self) -> u64 {
@@ -90,12 +79,7 @@ impl Marking {
         Marking { banks, runs, pending: Pending::default() }
     }
 
-    pub fn add(
-        &mut self,
-        facts: RunFacts,
-        Outline { chains, anchors }: Outline,
-        mut spilled: Pending,
-    ) -> Result<()> {
+    pub fn add(&mut self, facts: RunFacts, Outline { chains }: Outline, mut spilled: Pending) -> Result<()> {
         streams(&chains).for_each(|ids| self.pending.move_to(&mut spilled, ids));
         // guard parents-in-gaps (units): `position(&chains, id).is_none()` -> `$ && false`
         if let Some(&lost) = spilled.kept.iter().find(|&&id| position(&chains, id).is_none()) {
@@ -103,15 +87,7 @@ impl Marking {
         }
         let seeds = chains.iter().filter(|chain| chain.kept > 0);
         let mut due = seeds.map(|chain| chain.parent).chain(spilled.kept).collect_vec();
-        let own = spilled.anchors.into_iter().map(|(id, depth)| Link { depth, id }).collect();
-        self.runs[usize::from(facts.partition)].push_back((facts, Outline { chains, anchors: own }));
-        // A mark moves to its anchor's run, which alone can tell whether that is kept.
-        for anchor in anchors {
-            match self.find(anchor.id) {
-                Some((outline, _)) => outline.anchors.push(anchor),
-                None => _ = self.pending.anchors.insert(anchor.id, anchor.depth),
-            }
-        }
+        self.runs[usize::from(facts.partition)].push_back((facts, Outline { chains }));
         while let Some(id) = due.pop() {
             match self.find(id).map(|(outline, at)| &mut outline.chains[at]) {
                 Some(chain) => {
@@ -188,7 +164,7 @@ fn a_path_that_changes_partition_at_every_step_is_marked_in_one_pass_and_constan
             last_ms: run,
             bytes: 0,
         };
-        marking.add(facts, Outline { chains, anchors: Vec::new() }, Pending::default()).unwrap();
+        marking.add(facts, Outline { chains }, Pending::default()).unwrap();
         kept += marking.take_from(run + 1 - partition as u64).iter().map(MarkedRun::kept_nodes).sum::<u64>();
         assert!(marking.memory_bytes() < 1000);
     }
@@ -202,7 +178,7 @@ fn a_parent_in_a_gap_is_lost() {
         let chains =
             chains.iter().map(|&(first, parent)| Chain { first, parent, nodes: 1, kept: 1 }).collect();
         let facts = RunFacts { partition: 0, slots: 0..1, first_ms: 0, last_ms: 0, bytes: 0 };
-        marking.add(facts, Outline { chains, anchors: Vec::new() }, Pending::default())
+        marking.add(facts, Outline { chains }, Pending::default())
     };
     assert_eq!([add(&[(9, 2)]), add(&[(1, 1), (3, 1)])], [Ok(()), Err(lost_parent(2))]);
 }

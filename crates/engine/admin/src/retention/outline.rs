@@ -14,10 +14,8 @@ use crate::base::fault::{Outcome, broken_links};
 use crate::format::block::Head;
 use crate::format::contents::decode_body;
 use crate::format::life::KeptKinds;
-use crate::format::rows::{MARKS, marked_anchor};
 use crate::format::soundness::if_sound;
 use crate::lsm::{FileBlocks, Partition, StampedHead};
-use crate::skiptree::Link;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct OutlineTask {
@@ -31,8 +29,6 @@ pub struct OutlineTask {
 pub struct Outline {
     /// In the order of ids.
     pub chains: Vec<Chain>,
-    /// Those that the run has marked for the levels.
-    pub anchors: Vec<Link>,
 }
 
 /// Consecutive ids, each the parent of the next.
@@ -77,15 +73,14 @@ impl OutlineTask {
         };
         let chains =
             blocks::files(partition, &self.slots).map_ok(outline).try_buffered(FILES_IN_MEMORY).try_concat();
-        let (mut chains, marks) =
-            futures::future::try_join(chains, blocks::rows(partition, &runs, &MARKS)).await?;
+        let mut chains = chains.await?;
         chains.sort_by_key(|chain| chain.first);
         if self.checks_files {
             for file in runs.iter().flat_map(|run| &run.files).collect::<Vec<_>>() {
                 storage.store.read_whole(partition.key.data(file.name), if_sound).await?;
             }
         }
-        Ok(Outline { chains, anchors: marks.iter().map(marked_anchor).collect() })
+        Ok(Outline { chains })
     }
 }
 

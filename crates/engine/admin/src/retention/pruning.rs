@@ -31,9 +31,9 @@ use crate::format::changes::Change;
 use crate::format::descriptor::Descriptor;
 use crate::format::life::{Appends, KeptKinds, Life, Phase, Pruned, Pruning, Sizes, Step, Subject};
 use crate::format::names;
-use crate::levels;
 use crate::query::{Queries, kinds};
-use crate::runs::write;
+use crate::runs::span::usable;
+use crate::runs::write::{as_if_done, behind_since_ms};
 use crate::verify;
 
 /// A copy whose merges get nowhere for so long is checked for damage.
@@ -240,26 +240,17 @@ impl Leader<'_> {
                 views.iter().filter(|view| !view.tail.is_empty() || !has_no_jobs(&view.manifest, settings));
             let mut busy = busy.map(|view| view.key.number).collect_vec();
             if busy.is_empty() {
-                let stored =
-                    levels::usable(tree, tree.levels_manifest.reload(trace).await.map_err(Into::into))?;
-                let runs = match tree.has_cells() {
-                    true => levels::usable(tree, tree.runs_manifest.reload(trace).await.map_err(Into::into))?,
-                    false => Some(Arc::default()),
-                };
+                let runs = usable(tree, tree.runs_manifest.reload(trace).await.map_err(Into::into))?;
                 // Levels are derived, so damaged ones are not waited for.
-                let needs_levels = needs_levels && stored.is_some() && runs.is_some();
-                let stored = stored.unwrap_or_default();
-                let built = levels::as_if_done(&stored);
-                let behind = match runs.as_ref().filter(|_| tree.has_cells()) {
-                    Some(runs) => {
-                        write::behind_since_ms(tree, &write::as_if_done(runs), &views, trace).await?
-                    }
-                    None => levels::behind_since_ms(tree, &built, &views, trace).await?,
-                };
-                if !needs_levels || behind.is_none() {
-                    return Ok(built.bytes()
-                        + runs.unwrap_or_default().bytes()
-                        + views.iter().map(|view| view.manifest.stored().1).sum::<u64>());
+                let (needs_levels, runs) = (needs_levels && runs.is_some(), runs.unwrap_or_default());
+                if !needs_levels || behind_since_ms(tree, &as_if_done(&runs), &views, trace).await?.is_none()
+                {
+                    let spans = match tree.may_have_spans() {
+                        true => usable(tree, tree.levels_manifest.reload(trace).await.map_err(Into::into))?,
+                        false => None,
+                    };
+                    let levels = runs.bytes() + spans.unwrap_or_default().bytes();
+                    return Ok(levels + views.iter().map(|view| view.manifest.stored().1).sum::<u64>());
                 }
                 // A visit to a partition leads to one to the levels.
                 busy.push(0);

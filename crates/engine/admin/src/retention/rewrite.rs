@@ -21,11 +21,11 @@ use crate::format::file::Item;
 use crate::format::manifest::Run;
 use crate::format::names::{self, PartitionKey};
 use crate::format::record::Record;
-use crate::format::rows::{Children, Row, SAVED, Term, mark, saved};
+use crate::format::rows::{Children, Row, SAVED, Term, saved};
 use crate::format::tally::{KindCounts, Tally};
 use crate::lsm::run_writer::RunWriter;
 use crate::lsm::{FileBlocks, Partition};
-use crate::skiptree::{Levels, Link};
+use crate::skiptree::Levels;
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct RewriteTask {
@@ -35,7 +35,6 @@ pub struct RewriteTask {
     pub slots: Range<u64>,
     /// In order.
     pub kept: Arc<Vec<Range<NodeId>>>,
-    pub anchors: Vec<Link>,
     /// About what the kept nodes take in their present files.
     pub bytes: u64,
 }
@@ -74,7 +73,7 @@ impl RewriteTask {
 
     /// Its result is stored, so a leader that takes over gets it for one read.
     pub async fn run_once(&self, tree: &Tree, partition: &Arc<Partition>, job: u64) -> Result<Rewritten> {
-        let identity = (self.staged, partition.key, &self.slots, &self.kept, &self.anchors);
+        let identity = (self.staged, partition.key, &self.slots, &self.kept);
         let name = xxh3_128(&postcard::to_stdvec(&identity).expect("a task is plain data"));
         let (store, path) = (&tree.storage.store, &names::scratch_file(tree.id, name));
         let found = store.examine(path, |bytes| Rewritten::decode(&bytes)).await?;
@@ -98,7 +97,7 @@ impl RewriteTask {
         let runs = blocks::runs(partition, &self.slots).await?;
         let files = blocks::files(partition, &self.slots).map_ok(|file| self.read(tree, file));
         let files: Vec<Kept> = files.try_buffered(FILES_IN_MEMORY).try_collect().await?;
-        let mut all = Kept { rows: self.anchors.iter().copied().map(mark).collect(), ..Kept::default() };
+        let mut all = Kept::default();
         for range in [SAVED, Term::STREAM.rows_from(0)] {
             all.rows.extend(blocks::rows(partition, &runs, &range).await?);
         }

@@ -97,7 +97,6 @@ impl Staging<'_> {
         (task.slots.start, *runs) = (slots.start, *runs + 1);
         task.bytes += run.facts.bytes.div_ceil(run.nodes.max(1)) * run.kept_nodes();
         Arc::make_mut(&mut task.kept).extend(run.kept);
-        task.anchors.extend(run.anchors);
 
         let full_bytes = FULL_TASK * self.tree.storage.settings.log_bytes;
         let is_due = |(task, runs): &mut (RewriteTask, usize)| {

@@ -5,7 +5,6 @@ mod copies;
 mod excerpts;
 pub mod fences;
 pub mod inspect;
-mod levels;
 mod links;
 pub mod logs;
 pub mod old_spans;
@@ -25,11 +24,10 @@ use crate::catalog::{Cut, Tree};
 use crate::format::block::{Block, sum_nodes};
 use crate::format::contents::decode_body;
 use crate::format::file::{Extent, Item, PRELUDE_BYTES, Prelude};
-use crate::format::names::{FileName, Folder};
+use crate::format::names::FileName;
 use crate::format::rows::sum_row;
 use crate::format::soundness::{checked_bytes, if_sound};
 use crate::format::tally::Sum;
-use crate::levels::Repairer;
 use crate::lsm::Storage;
 use crate::lsm::scan;
 use crate::lsm::{Partition, Source, View};
@@ -49,7 +47,7 @@ pub struct Verification {
     pub problems: Vec<String>,
     /// Those of the problems that a repair mends.
     pub mendable: Vec<String>,
-    /// The spans, or the pages of runs, that were checked. None is, if primary data is damaged.
+    /// The spans and the pages of runs that were checked. None is, if primary data is damaged.
     pub spans: u64,
     /// Damage to the levels that is still there. It costs queries time, and never an answer.
     pub level_problems: Vec<String>,
@@ -101,20 +99,6 @@ pub async fn verify_records(tree: &Tree, found: &mut Verification) -> Result<()>
     logs::check(tree, found).await?;
     found.problems.sort();
     found.problems.dedup();
-    Ok(())
-}
-
-/// The levels are derived, so a `repairer` only has to discard what is wrong. Compact nodes then build that again.
-pub async fn verify_levels(
-    tree: &Arc<Tree>,
-    repairer: Option<Repairer>,
-    found: &mut Verification,
-) -> Result<()> {
-    if let Err(error) = levels::verify(tree, repairer, found).await {
-        let problem = as_problem(error)?;
-        let is_derived = problem.contains(&Folder::Levels(tree.id).to_string());
-        if is_derived { &mut found.level_problems } else { &mut found.problems }.push(problem);
-    }
     Ok(())
 }
 

@@ -37,6 +37,6 @@ pub use limiter::{Limit, Limiter, Load, Permit};
 pub use link::{LONG, Link, QUEUED, Transfer, transfer_time};
 pub use runtime::{Environment, Host, Peers, Runtime};
 pub use settings::Shares;
-pub use settings::{LevelDesign, RunSettings, Settings, TableSettings, Tiers};
+pub use settings::{RunSettings, Settings, TableSettings, Tiers};
 pub use stage::{Rank, Stage};
 pub use trace::Trace;

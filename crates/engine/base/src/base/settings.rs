@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use rootline_protocol::Role;
-use serde::{Deserialize, Serialize};
 
 use super::limits::{COMMAND_DEADLINE, STORE_DEADLINE};
 
@@ -96,27 +95,16 @@ pub struct Settings {
     pub orphan_search_interval: Duration,
     pub orphan_search_objects: usize,
 
-    /// Of the trees that this node creates.
-    pub level_design: LevelDesign,
     pub runs: RunSettings,
     /// Replaces even the sound spans of earlier releases with runs, which take less room where paths interleave. It is off because
     /// old blocks have no promotions, so their cells can be giant and their paths slower. Turn it on to measure that, or before
     /// a release that no longer reads spans. See journal/from-spans-to-runs.md.
     pub replaces_spans: bool,
-    /// The fewest nodes between two anchors, which keeps spans from being tiny when every node is in another block.
-    pub anchor_spacing: u32,
-    /// Where eight blocks of a stream give a path this many nodes, its anchors are so far apart that one copy of
-    /// it is enough.
-    pub dense_trail: u32,
     /// The skiptree's levels that are stored, and then the one whose nodes group the rows of the highest.
     /// A query reads about 11, 16 and 25 of their spans on a path 400,000 deep.
     pub stored_levels: [u32; 4],
     /// How much of the logs makes a window. A longer one decompresses each block fewer times.
     pub window_interval: Duration,
-    /// A window's work is cut into shares of so many bytes of nodes for each compact node: about a second of one core.
-    pub share_bytes: u64,
-    /// No copy is larger: a query holds several in memory, and reads each with one request.
-    pub largest_span_bytes: u64,
 
     /// A node that meets a tree of up to this size reads its runs whole, side by side.
     pub small_tree_bytes: u64,
@@ -152,16 +140,6 @@ pub struct Settings {
     pub bug_table_nodes: u64,
     /// A pruning that needs more parents from older runs moves their ids to the store. They take a 25th of the memory.
     pub unspilled_parents: usize,
-}
-
-/// How a tree's levels are stored. It is fixed when the tree is created.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum LevelDesign {
-    /// Copies of paths from one node of a level to the next.
-    #[default]
-    Spans,
-    /// Runs that are cut by time and sorted by cell.
-    Cells,
 }
 
 /// The sizes of the runs that are sorted by cell.
@@ -292,7 +270,6 @@ impl Settings {
             orphan_search_interval: Duration::from_secs(60),
             orphan_search_objects: 2000,
             replaces_spans: false,
-            level_design: LevelDesign::Cells,
             runs: RunSettings {
                 window_bytes: 512 * MIB,
                 least_window_bytes: 16 * MIB,
@@ -301,12 +278,8 @@ impl Settings {
                 merge_bytes: 192 * MIB,
                 has_tiny_cells: false,
             },
-            anchor_spacing: 64,
-            dense_trail: 512,
             stored_levels: [8, 10, 14, 17],
             window_interval: Duration::from_millis(3500),
-            share_bytes: 64 * MIB,
-            largest_span_bytes: 16 * MIB,
             small_tree_bytes: 4 * MIB,
             heads_with_leaf: 80,
             manifest_refresh: Duration::from_secs(1),
@@ -377,12 +350,8 @@ impl Settings {
                 merge_bytes: 8 << 10,
                 has_tiny_cells: true,
             },
-            anchor_spacing: 4,
-            dense_trail: 128,
             stored_levels: [2, 4, 6, 7],
             window_interval: Duration::from_millis(500),
-            share_bytes: 16 << 10,
-            largest_span_bytes: 16 << 10,
             small_tree_bytes: 0,
             heads_with_leaf: 4,
             unspilled_parents: 2,
@@ -408,7 +377,7 @@ impl Settings {
             }
             Role::Ingest => [8, 20, 5, 2, 1, 4, 19, 23, 0, 12, 0],
             Role::Query => [12, 0, 5, 4, 3, 43, 26, 5, 0, 0, 0],
-            Role::Compact => [2, 0, 8, 1, 1, 1, 5, 1, 0, 24, 56],
+            Role::Compact => [2, 0, 8, 1, 1, 1, 5, 1, 0, 24, 41],
         };
         // A parent that is not in memory costs a read, and an owner's other needs do not grow with its tree.
         let spare = if role == Role::Ingest { self.memory_bytes.saturating_sub(3072 * MIB) / 2 } else { 0 };

@@ -11,7 +11,6 @@ use super::names::PartitionKey;
 use super::old::life::OldLife;
 use super::record::{Record, Versioned, framed};
 use super::{after_header, old};
-use crate::base::LevelDesign;
 use crate::base::id::{self, BANKS};
 use crate::base::wire::unframe;
 
@@ -41,8 +40,9 @@ pub struct Descriptor {
     /// Only streams of this **series** take more nodes. It is 0 until a restore or a recovery ends them and draws another.
     #[serde(skip)]
     pub series: u64,
+    /// False for a tree that an earlier format created, whose levels were spans.
     #[serde(skip)]
-    pub level_design: LevelDesign,
+    pub never_had_spans: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -186,7 +186,7 @@ impl Record for Descriptor {
         framed(
             Self::MAGIC,
             Self::VERSION,
-            &(self, &self.restores, &self.life, &self.written, self.series, self.level_design),
+            &(self, &self.restores, &self.life, &self.written, self.series, self.never_had_spans),
         )
     }
 
@@ -209,8 +209,8 @@ impl Record for Descriptor {
                 descriptor.life,
                 descriptor.written,
                 descriptor.series,
-                descriptor.level_design,
-            ) = old::extended(rest, (&descriptor.written, descriptor.series, descriptor.level_design))?;
+                descriptor.never_had_spans,
+            ) = old::extended(rest, (&descriptor.written, descriptor.series, descriptor.never_had_spans))?;
         } else if !is_before(8) {
             let (restores, life): (_, OldLife) = old::extended(rest, None::<u64>)?;
             (descriptor.restores, descriptor.life) = (restores, life.into());
@@ -323,7 +323,7 @@ mod tests {
             let parts = [b"RLTR\x0a\0", &parts[1..].concat()[..], &[19, 1, 2]];
             assert_eq!(Descriptor::decode(&frame(parts.concat())).as_ref(), Some(&descriptor));
 
-            (descriptor.series, descriptor.level_design) = (20, LevelDesign::Cells);
+            (descriptor.series, descriptor.never_had_spans) = (20, true);
             let parts = [b"RLTR\x0b\0", &parts[1..].concat()[..], &[20, 1]];
             assert_eq!(unframe(&descriptor.encode()).unwrap(), parts.concat());
             assert_eq!(Descriptor::decode(&descriptor.encode()), Some(descriptor));

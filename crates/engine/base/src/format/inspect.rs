@@ -58,7 +58,7 @@ pub fn inspect(object: Bytes) -> Result<String> {
         })
         .or_else(|| ProjectRecord::decode(&object).map(|project| format!("{project:#?}\n")))
         .or_else(|| BugTable::decode(&object).map(|table| table.describe()))
-        .or_else(|| object.starts_with(super::exchange::HEADER).then(|| "parcels of an exchange\n".into()))
+        .or_else(|| object.starts_with(b"RLPA").then(|| "parcels of an exchange\n".into()))
         .or_else(|| {
             object.starts_with(super::ballast::HEADER).then(|| "ballast, which holds no data\n".into())
         })

@@ -23,7 +23,7 @@ pub struct Jobs<W> {
     pub collected: u64,
     /// How many of those were pushed out undeleted. Only a listing finds their files.
     pub overflowed: u64,
-    /// The last jobs and attempts that were never published. Any file of theirs is an orphan.
+    /// The last jobs that were never published. Any file of theirs is an orphan.
     pub unpublished: Vec<u64>,
 }
 
@@ -59,7 +59,7 @@ pub enum Garbage {
     },
     /// Whatever a job wrote that will never publish.
     Job(u64),
-    /// The same for an attempt at one of a job's tasks, by the name of its first file.
+    /// Only the spans' manifests of formats 3 to 10 have it.
     Attempt(u64),
 }
 
@@ -152,7 +152,7 @@ impl<W> Jobs<W> {
     }
 
     pub fn discard(&mut self, garbage: Garbage) {
-        if let Garbage::Job(job) | Garbage::Attempt(job) = garbage
+        if let Garbage::Job(job) = garbage
             && !self.unpublished.contains(&job)
         {
             self.unpublished.drain(..self.unpublished.len().saturating_sub(MOST_UNPUBLISHED - 1));

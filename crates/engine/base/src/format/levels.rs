@@ -1,24 +1,23 @@
-//! A tree's stored levels: their manifest, and the lists of nodes that wait for a span.
+//! The levels of formats 3 to 10, which are only read: their manifest, and the lists of nodes that waited for a span.
 
 use std::ops::Range;
 
-use bytes::Bytes;
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
 use super::after_header;
-use super::jobs::{HasJobs, Jobs};
-use super::record::{Record, Versioned, framed};
+use super::jobs::Jobs;
+use super::record::{Record, Versioned};
 use super::span_row::SpanRow;
 use super::table::{Merge, Table};
 use crate::base::wire::unframe;
 use crate::skiptree::{Link, STORED_LEVELS};
 
-/// All that it names is derived. An absent one reads as the default, and everything is then built afresh.
+/// All that it names is derived. An absent one reads as the default.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LevelsManifest {
     pub version: u64,
-    /// 0 until [`Self::begin`]. Files of earlier jobs belonged to a manifest that was lost.
+    /// 0 until it was begun.
     pub first_job: u64,
     pub levels: [Level; STORED_LEVELS],
     /// For each partition, the slots whose marks are in the lowest level or in one of its lists.
@@ -29,31 +28,13 @@ pub struct LevelsManifest {
 }
 
 impl LevelsManifest {
-    /// As [`Jobs::begin`].
-    pub fn begin(&mut self, unix_ms: u64) {
-        self.jobs.begin(&mut self.version, &mut self.first_job, unix_ms);
-    }
-
     pub fn has_begun(&self) -> bool {
         self.first_job > 0
-    }
-
-    /// The first slot of a partition whose marks are not taken.
-    pub fn cursor(&self, partition: u16) -> u64 {
-        let first = self.taken.get(usize::from(partition)).and_then(|slots| slots.get(&0));
-        first.map_or(0, |slots| slots.end)
     }
 
     /// The slot after a partition's last whose marks are taken.
     pub fn end(&self, partition: u16) -> u64 {
         self.taken.get(usize::from(partition)).and_then(RangeSet::last).map_or(0, |slots| slots.end)
-    }
-
-    /// Records that the marks of these slots of each partition need no more work.
-    pub fn take(&mut self, window: &[Range<u64>]) {
-        self.taken.resize(self.taken.len().max(window.len()), Default::default());
-        let taken = self.taken.iter_mut().zip(window).filter(|(_, slots)| !slots.is_empty());
-        taken.for_each(|(taken, slots)| taken.insert(slots.clone()));
     }
 
     pub fn files(&self) -> u64 {
@@ -111,20 +92,6 @@ pub enum Work {
     },
 }
 
-impl Work {
-    pub fn level(&self) -> usize {
-        match self {
-            Work::Window(_) => 0,
-            Work::Lists { level, .. } | Work::Merge { level, .. } => *level,
-        }
-    }
-
-    /// `None` for a merge, which builds no span.
-    pub fn built_level(&self) -> Option<usize> {
-        (!matches!(self, Work::Merge { .. })).then(|| self.level())
-    }
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeList {
     pub nodes: Vec<Link>,
@@ -147,25 +114,9 @@ impl Versioned for LevelsManifest {
 impl Record for NodeList {
     const MAGIC: [u8; 4] = *b"RLNL";
 
-    fn encode(&self) -> Bytes {
-        framed(Self::MAGIC, Self::VERSION, &(self, &self.rows))
-    }
-
     fn decode(bytes: &[u8]) -> Option<Self> {
         let fields = after_header(unframe(bytes)?, Self::MAGIC, Self::VERSION)?;
         let (nodes, rest) = postcard::take_from_bytes(fields).ok()?;
         Some(NodeList { nodes, rows: postcard::from_bytes(rest).unwrap_or_default() })
-    }
-}
-
-impl HasJobs for LevelsManifest {
-    type Work = Work;
-
-    fn jobs(&self) -> &Jobs<Work> {
-        &self.jobs
-    }
-
-    fn jobs_mut(&mut self) -> &mut Jobs<Work> {
-        &mut self.jobs
     }
 }

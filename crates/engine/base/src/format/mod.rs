@@ -13,7 +13,6 @@ pub mod contents;
 pub mod descriptor;
 pub mod epoch;
 pub mod excerpt;
-pub mod exchange;
 pub mod file;
 pub mod findings;
 pub mod inspect;

@@ -1,7 +1,5 @@
 //! Where each object lives.
 
-use std::ops::Range;
-
 use itertools::Itertools;
 use object_store::path::Path;
 use serde::{Deserialize, Serialize};
@@ -13,7 +11,6 @@ use crate::base::id::mix;
 /// Stores limit requests by directory.
 const DATA_DIRECTORIES: u64 = 32;
 const FILE_NUMBER_BITS: u32 = 20;
-const FILES_OF_AN_ATTEMPT: usize = 256;
 
 /// How many files a job may have numbered but not yet written.
 pub const FILES_IN_FLIGHT: usize = 8;
@@ -328,18 +325,6 @@ pub fn data_file(job: u64, number: usize) -> u64 {
 
 /// A job numbers the files that only rows name from here, so that a listing tells them from the others.
 pub const FIRST_VALUE_FILE: usize = 1 << (FILE_NUMBER_BITS - 1);
-
-/// The value files of one attempt at a task of the job, on any node. The job's own come before them all.
-pub fn files_of_attempt(job: u64, attempt: usize) -> Option<Range<u64>> {
-    let first = FIRST_VALUE_FILE + FIRST_VALUE_FILE / 4 + attempt * FILES_OF_AN_ATTEMPT;
-    (first >> FILE_NUMBER_BITS == 0)
-        .then(|| data_file(job, first)..data_file(job, first) + FILES_OF_AN_ATTEMPT as u64)
-}
-
-/// The first of them, given any.
-pub fn attempt_of(data_file: u64) -> u64 {
-    data_file - data_file % FILES_OF_AN_ATTEMPT as u64
-}
 
 pub fn is_value_file(data_file: u64) -> bool {
     data_file & FIRST_VALUE_FILE as u64 != 0

@@ -24,7 +24,7 @@ use super::packed_rows::{self, PACKED};
 use super::tally::Sum;
 use crate::base::id::mix;
 use crate::base::wire::{compress_repeats, decompress, frame, unframe};
-use crate::skiptree::{Link, Topology};
+use crate::skiptree::Topology;
 
 pub type Row = [u64; 3];
 const ROW_BYTES: usize = size_of::<Row>();
@@ -86,18 +86,10 @@ impl Term {
 const SERIES: u64 = 4;
 
 const MARK: u64 = 1;
-pub const MARKS: RangeInclusive<Row> = [MARK, 0, 0]..=[MARK, u64::MAX, u64::MAX];
 
-pub fn mark(anchor: Link) -> Row {
-    [MARK, anchor.depth.into(), anchor.id]
-}
-
+/// Up to format 10, such a row asked for the span of an anchor.
 pub fn is_mark(row: &Row) -> bool {
     row[0] == MARK
-}
-
-pub fn marked_anchor(&[_, depth, id]: &Row) -> Link {
-    Link { depth: depth as u32, id }
 }
 
 const SAVED_TERM: u64 = 2;

@@ -1,4 +1,4 @@
-//! A file of spans. Rows point into it, so a query never reads its index, and no merge rewrites it.
+//! A file of spans, as formats 3 to 10 wrote it. Rows point into it, so a query never reads its index.
 //!
 //! ```text
 //! index (level, lengths) | heads, digests' keys, keys | heads, digests' keys, keys | ... | bodies
@@ -18,42 +18,13 @@ use itertools::Itertools;
 use super::file::Extent;
 use super::span::{Frames, KeyFrames, SpanHead};
 use super::{LATEST, VERSION, after_header};
-use crate::base::wire::{frame, unframe};
+use crate::base::wire::unframe;
 
 const MAGIC: [u8; 4] = *b"RLSP";
 const CHECKSUM_BYTES: usize = 4;
-/// A shelf ends at this many bytes of keys, which bounds those that a request passes over.
-const SHELF_BYTES: u32 = 256 << 10;
 
 /// For each span of a shelf, the lengths of its head, its digest's keys, all its keys and its body.
 type Shelf = Vec<[u32; 4]>;
-
-/// The file for these spans, and where each one's frames are. Those of one path must be neighbours with equal
-/// labels, as far as that can be.
-pub fn encode<L: PartialEq, B: AsRef<[u8]>>(
-    level: u32,
-    spans: &[(L, Frames<B>)],
-) -> (Vec<Frames<Extent>>, Bytes) {
-    let frames = spans.iter().map(|(_, span)| [&span.head, &span.keys.of_digest, &span.keys.all, &span.body]);
-    let frames = frames.map(|frames| frames.map(B::as_ref)).collect_vec();
-    let (mut shelves, mut key_bytes) = (vec![Shelf::new()], 0);
-    for (at, frames) in frames.iter().enumerate() {
-        if key_bytes >= SHELF_BYTES || key_bytes > 0 && spans[at].0 != spans[at - 1].0 {
-            shelves.push(Shelf::new());
-            key_bytes = 0;
-        }
-        let lengths = frames.map(|frame| frame.len() as u32);
-        shelves.last_mut().expect("there is one").push(lengths);
-        key_bytes += lengths[2];
-    }
-    let header = [&MAGIC[..], &LATEST.to_le_bytes()].concat();
-    let mut file = frame(postcard::to_extend(&(level, &shelves), header).expect("numbers are plain data"));
-    let extents = extents(file.len() as u32, &shelves);
-    file.reserve(frames.iter().flatten().map(|frame| frame.len()).sum());
-    let placed = extents.iter().flatten().zip(frames.iter().flatten());
-    placed.sorted_by_key(|(extent, _)| extent.start).for_each(|(_, frame)| file.extend_from_slice(frame));
-    (extents.into_iter().map(named).collect(), file.into())
-}
 
 /// An empty frame has the default extent.
 fn extents(index_end: u32, shelves: &[Shelf]) -> Vec<[Extent; 4]> {

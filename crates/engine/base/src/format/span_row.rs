@@ -74,10 +74,6 @@ impl SpanCopy {
         let keys = [self.keys(Keys::Matching), self.keys(Keys::All)];
         [self.head].into_iter().chain(keys.into_iter().flatten().dedup()).chain([self.body])
     }
-
-    pub fn used_weight(&self) -> u64 {
-        u64::from(self.weight) * self.used.len() as u64 / self.held.len() as u64
-    }
 }
 
 impl SpanRow {
@@ -89,28 +85,8 @@ impl SpanRow {
         self.copies.is_empty()
     }
 
-    /// Those name no job, even once a merge has rewritten them.
-    pub fn is_hole_of_format_3(&self) -> bool {
-        self.is_hole() && self.job == 0
-    }
-
     pub fn depths(&self) -> Range<u32> {
         self.links.last().map_or(0, |top| top.depth + 1)..self.key.node.depth + 1
-    }
-
-    /// Takes its own depths from `copies` of its path, which are in order. With a gap it is a hole.
-    pub fn use_copies<'a>(&mut self, copies: impl IntoIterator<Item = &'a SpanCopy>) {
-        let depths = self.depths();
-        let within = |copy: &SpanCopy| {
-            let used = copy.used.start.max(depths.start)..copy.used.end.min(depths.end);
-            (!used.is_empty()).then(|| SpanCopy { used, ..copy.clone() })
-        };
-        self.copies = copies.into_iter().filter_map(within).collect();
-        self.copies.dedup_by(|next, copy| copy.absorb(next));
-        if self.copies.iter().map(|copy| copy.used.len()).sum::<usize>() != depths.len() {
-            self.copies.clear();
-        }
-        self.copies.shrink_to_fit();
     }
 }
 

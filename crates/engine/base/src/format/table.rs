@@ -367,9 +367,6 @@ fn plain(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
     postcard::to_stdvec(value).expect("a table is plain data")
 }
 
-/// The rows of so many files count as recent.
-const RECENT_FILES: u64 = 8;
-
 impl<R: Row> Table<R> {
     /// Duplicates count until they meet in a merge.
     pub fn rows(&self) -> u64 {
@@ -382,18 +379,6 @@ impl<R: Row> Table<R> {
 
     pub fn file_count(&self) -> u64 {
         self.segments().map(|segment| segment.files).sum()
-    }
-
-    /// The smallest runs, which as a rule hold the rows that were added last. Age does not make them more.
-    pub fn recent(&self, settings: &TableSettings) -> Table<R> {
-        let mut room = RECENT_FILES * settings.file_rows as u64;
-        let has_room = |run: &&Run<R::Key>| {
-            let had_room = room > 0;
-            room = room.saturating_sub(rows_of(*run));
-            had_room
-        };
-        let runs = self.all_runs().sorted_by_key(|run| rows_of(*run)).take_while(has_room);
-        Table { runs: runs.cloned().collect(), merging: Vec::new() }
     }
 
     pub fn add_run(&mut self, run: Run<R::Key>) {

@@ -13,18 +13,7 @@ use crate::base::wire::{Reader, Writer};
 
 /// A trail starts again at this length, which keeps its average cost at half of it.
 const TRAIL_LINKS: usize = 8;
-/// On a dense path, anchors are at most this many times [`Spacing::dense_trail`] apart.
-const DENSE_TRAILS: u32 = 32;
 const SAME_BLOCK_DISTANCE: u32 = 48;
-
-/// How far apart a path's anchors are, in nodes.
-#[derive(Clone, Copy, Debug)]
-pub struct Spacing {
-    pub least: u32,
-    /// A path is **dense**, and so cheap to read from its blocks, where a trail has this many nodes in one
-    /// stream, whose blocks a merge will join, or twice as many in several.
-    pub dense_trail: u32,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Link {
@@ -46,7 +35,8 @@ pub struct Ancestry {
     pub depth: u32,
     pub tower: SmallVec<[Link; 20]>,
     pub trail: SmallVec<[Link; TRAIL_LINKS]>,
-    /// The marked anchor, if there is one, and the nearest anchor. They may be the same node.
+    /// The marked anchor, if there is one, and the nearest anchor. They may be the same node. Only formats 1 to 10 chose anchors,
+    /// at which their spans end. A later node inherits them unchanged.
     pub anchors: SmallVec<[Link; 2]>,
     /// Where the earlier trails since the nearest anchor began. There are none unless stays are short.
     pub starts: SmallVec<[Link; 0]>,
@@ -101,34 +91,16 @@ impl Ancestry {
 
     /// Turns the ancestry of `node` into that of a child in another block. A thin one stays thin.
     ///
-    /// A full trail starts again at `node`. That marks the nearest anchor, which is returned unless it was
-    /// marked before, and `node` becomes the next anchor if it is far enough from that one.
-    pub fn cross(&mut self, node: NodeId, levels: Levels, spacing: Spacing) -> Option<Link> {
-        let (exit, mut marked) = (Link { depth: self.depth, id: node }, None);
-        if self.trail.len() >= TRAIL_LINKS && spacing.least == u32::MAX {
-            self.push_start(self.trail.first().copied());
-            self.trail.clear();
-        } else if self.trail.len() >= TRAIL_LINKS {
-            let nearest = self.anchors.last().copied();
-            marked = nearest.filter(|_| nearest != self.marked_anchor());
-            let distance = exit.depth - nearest.map_or(0, |anchor| anchor.depth);
-            let (nodes, ids) = (exit.depth - self.trail[0].depth, node.wrapping_sub(self.trail[0].id));
-            // So an anchor comes after 72 or 40 blocks at the latest.
-            let most_starts = match nodes / spacing.dense_trail {
-                1.. if ids <= 2 * u64::from(nodes) => TRAIL_LINKS - 1,
-                2.. => TRAIL_LINKS / 2 - 1,
-                _ => 0,
-            };
-            let can_wait = self.starts.len() < most_starts && distance / DENSE_TRAILS < spacing.dense_trail;
-            let is_anchor = distance >= spacing.least && !can_wait;
-            self.anchors = nearest.into_iter().chain(if is_anchor { Some(exit) } else { nearest }).collect();
+    /// A full trail starts again at `node`.
+    pub fn cross(&mut self, node: NodeId, levels: Levels) {
+        let exit = Link { depth: self.depth, id: node };
+        if self.trail.len() >= TRAIL_LINKS {
             self.push_start(self.trail.first().copied());
             self.trail.clear();
         }
         self.trail.push(exit);
         self.push_on_tower(exit, levels);
         self.depth += 1;
-        marked
     }
 
     /// Drops what [`Self::complete`] can restore. One with a full trail stays whole: it is the next ones' base.
@@ -290,10 +262,17 @@ fn decode_links<const N: usize>(
 }
 
 #[cfg(test)]
+impl Ancestry {
+    /// As formats 1 to 10 did when a trail had started again: its start becomes the nearest anchor.
+    pub(super) fn choose_anchor(&mut self) {
+        self.anchors = self.anchors.last().into_iter().chain(self.trail.first()).copied().collect();
+        self.starts.clear();
+    }
+}
+
+#[cfg(test)]
 mod tests {
     use super::*;
-
-    const SPACING: Spacing = Spacing { least: 64, dense_trail: 512 };
 
     #[test]
     fn a_descent_through_many_nodes_is_one_through_each() {
@@ -323,33 +302,36 @@ mod tests {
             assert_eq!(Ancestry::decode(node, &bytes).as_ref(), Some(&ancestry));
 
             if depth % 30 == 29 {
-                ancestry.cross(node, levels, SPACING);
+                ancestry.cross(node, levels);
             } else {
                 ancestry.descend(node..node + 1, levels);
             }
         }
     }
 
-    /// The ids and ancestries of a path that stays `mean_stay` nodes in a block, and the anchors it marks.
-    fn scattered_path(mean_stay: u64, levels: Levels) -> (Vec<(NodeId, Ancestry)>, Vec<Link>) {
-        let (mut path, mut marks, mut ancestry) = (Vec::new(), Vec::new(), Ancestry::default());
+    /// The ids and ancestries of a path that stays `mean_stay` nodes in a block.
+    fn scattered_path(mean_stay: u64, levels: Levels) -> Vec<(NodeId, Ancestry)> {
+        let (mut path, mut ancestry) = (Vec::new(), Ancestry::default());
         for depth in 0..3000 {
             let node = id::new((id::mix(depth) % 5) as u16, 9, 0) + 7 * depth;
             path.push((node, ancestry.clone()));
             if id::mix(!depth).is_multiple_of(mean_stay) {
-                marks.extend(ancestry.cross(node, levels, SPACING));
+                ancestry.cross(node, levels);
+                if depth % 5 == 0 && ancestry.trail.len() == 1 {
+                    ancestry.choose_anchor();
+                }
             } else {
                 ancestry.descend(node..node + 1, levels);
             }
         }
-        (path, marks)
+        path
     }
 
     #[test]
     fn a_thin_ancestry_and_its_base_give_the_whole_one() {
         let levels = Levels { salt: 7 };
         for mean_stay in [1, 3, 20] {
-            let (path, _) = scattered_path(mean_stay, levels);
+            let path = scattered_path(mean_stay, levels);
             for (node, whole) in &path {
                 let (mut thin, mut bytes) = (whole.clone(), Vec::new());
                 thin.thin();
@@ -366,35 +348,6 @@ mod tests {
                 }
                 assert_eq!(&thin, whole);
             }
-        }
-    }
-
-    #[test]
-    fn anchors_are_further_apart_where_a_path_stays_long_in_its_blocks() {
-        let own = [(50, 400), (100, 7200), (1024, 16_384)].map(|case| (0, case));
-        let hopping = [(100, 800), (375, 15_000)].map(|case| (1 << 32, case));
-        for (hop, (stay, distance)) in own.into_iter().chain(hopping) {
-            let (levels, mut ancestry, mut marks) = (Levels { salt: 7 }, Ancestry::default(), Vec::new());
-            for depth in 0..100_000 {
-                let node = depth + depth / stay * hop;
-                if depth % stay == stay - 1 {
-                    marks.extend(ancestry.cross(node, levels, SPACING));
-                } else {
-                    ancestry.descend(node..node + 1, levels);
-                }
-            }
-            let distances = marks.iter().tuple_windows().map(|(a, b)| b.depth - a.depth);
-            assert_eq!(distances.dedup().collect_vec(), [distance]);
-        }
-    }
-
-    #[test]
-    fn an_anchor_is_marked_once_and_one_trail_later() {
-        let (path, marks) = scattered_path(1, Levels { salt: 7 });
-        assert!(marks.iter().map(|anchor| anchor.depth).eq((64..2990).step_by(64)));
-        for (_, ancestry) in &path[73..] {
-            let anchor = ancestry.marked_anchor().unwrap();
-            assert!(marks.contains(&anchor) && (9..=72).contains(&(ancestry.depth - anchor.depth)));
         }
     }
 }

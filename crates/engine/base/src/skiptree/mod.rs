@@ -44,7 +44,7 @@ mod stored;
 mod tag;
 mod topology;
 
-pub use ancestry::{Ancestry, Link, Spacing};
+pub use ancestry::{Ancestry, Link};
 pub use coverage::Coverage;
 pub use descent::{Descent, Lookup};
 pub use packed::{PackedBlock, Packer};

@@ -308,12 +308,10 @@ fn take_word(rest: &mut &[u8], length: usize) -> Option<u64> {
 mod tests {
     use super::*;
     use crate::base::id::mix;
-    use crate::skiptree::Spacing;
 
     #[test]
     fn a_packed_block_gives_every_node_the_ancestry_that_its_topology_does() {
-        let (levels, spacing, mut outside) =
-            (Levels { salt: 7 }, Spacing { least: 64, dense_trail: 512 }, Ancestry::default());
+        let (levels, mut outside) = (Levels { salt: 7 }, Ancestry::default());
         let (mut packed, mut unpacked) = (Vec::new(), Ancestry::default());
         for seed in 0..200 {
             let mut topology = Topology::starting_at(mix(seed) >> 2);
@@ -323,7 +321,10 @@ mod tests {
                     0 => topology.push_child(topology.ids().start + mix(random) % topology.len() as u64),
                     1 => topology.push_sibling(),
                     2 => {
-                        outside.cross(mix(random) >> (1 + random % 63), levels, spacing);
+                        outside.cross(mix(random) >> (1 + random % 63), levels);
+                        if outside.trail.len() == 1 && seed % 3 == 0 {
+                            outside.choose_anchor();
+                        }
                         let mut entry = outside.clone();
                         if seed % 2 == 1 {
                             entry.thin();

@@ -29,11 +29,6 @@ impl StoredLevels {
         self.levels.of(id) >= self.numbers[level]
     }
 
-    /// Whether a copy of so many `nodes` is a third of the level's usual span, and so serves it as it is.
-    pub fn is_long(self, level: usize, nodes: usize) -> bool {
-        3 * nodes >= 1 << self.numbers[level]
-    }
-
     pub fn highest(self, id: NodeId) -> usize {
         (1..STORED_LEVELS).take_while(|&level| self.reaches(level, id)).count()
     }

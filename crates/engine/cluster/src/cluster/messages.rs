@@ -82,8 +82,6 @@ pub enum Request {
         nudge: Nudge,
         load: usize,
     },
-    /// From a compact node to another: do this part of my job in the levels.
-    Task(Bytes),
     /// From a compact node to any member: hand these trees on when I am gone.
     AtWork(std::collections::BTreeSet<String>),
     /// From an owner that merges its own log, to the keeper.
@@ -369,8 +367,6 @@ pub enum Reply {
     Tail(Tail),
     Attendance(Attendance),
     Turn(Turn),
-    /// To a task.
-    Task(Bytes),
     /// To a request to call a node.
     Reached(bool),
     /// Since 1970, unless it is only a guess.

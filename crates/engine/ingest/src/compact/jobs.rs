@@ -19,7 +19,7 @@ use crate::format::names::{self, FileName};
 use crate::format::rows;
 use crate::format::tally::KindCount;
 use crate::jobs::{Root, collect};
-use crate::lsm::table::{self, Files, Merge, MergeTable, ReadTable, Reading, Row, Table, Writer};
+use crate::lsm::table::{self, Files, Merge, MergeTable, ReadTable, Row, Table, Writer};
 use crate::lsm::{Partition, View};
 
 pub enum Output {
@@ -122,8 +122,7 @@ impl Root for PartitionJobs {
 /// Whether the file belongs to an archived run.
 pub async fn is_archived(archive: &Archive, files: &Files, name: u64) -> Outcome<bool> {
     let job = names::job_of(name);
-    let found =
-        archive.pointers.get(files, &[(Target::Job(job), None)], Reading::Pages, &Trace::default()).await?;
+    let found = archive.pointers.get(files, &[(Target::Job(job), None)], &Trace::default()).await?;
     Ok(found.iter().flatten().any(|kept| name < names::data_file(job, kept.len as usize)))
 }
 

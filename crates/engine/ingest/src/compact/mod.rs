@@ -21,7 +21,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, stream};
 use inherited::Inherited;
@@ -33,7 +32,6 @@ use parking_lot::Mutex;
 pub use policy::has_no_jobs;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
-use rootline_macros::boxed;
 use rootline_protocol::{Result, Role};
 use sweep::{SWEEP_PACE, Sweeps};
 use tokio::time::{Instant, sleep};
@@ -47,7 +45,6 @@ use crate::format::descriptor::{Descriptor, Incarnation, State};
 use crate::format::life::Appends;
 use crate::format::names::{self, LogId, PartitionKey};
 use crate::jobs::{Chores, Driver, Interrupted, Load, Outbox, Requests, collect};
-use crate::levels::{Builder, Task};
 use crate::lsm::Storage;
 use crate::runs;
 use crate::store::is_full;
@@ -71,7 +68,7 @@ pub struct Compactor {
     /// The partitions in work whose owners have last said that they merge the log themselves.
     left_to_owners: Mutex<BTreeSet<PartitionKey>>,
     load: Arc<Load>,
-    levels: Builder,
+    memory_of_levels: Arc<Budget>,
     runs: runs::write::Builder,
     /// Of each partition in work, when the oldest slot that it has not taken in was written.
     waiting_since_ms: Mutex<BTreeMap<PartitionKey, (String, u64)>>,
@@ -139,7 +136,7 @@ impl Compactor {
         outbox: Arc<Outbox>,
         shares: &Shares,
     ) -> Arc<Self> {
-        let levels = Builder::new(membership.clone(), shares.levels);
+        let memory_of_levels = Arc::new(Budget::new(shares.levels));
         Arc::new(Compactor {
             chores: Chores::new(storage.store.clone()),
             budgets: Arc::new(Budgets::new(shares.merges, storage.runtime.cores())),
@@ -148,8 +145,8 @@ impl Compactor {
             stuck_logs: Mutex::default(),
             inherited: Inherited::new(storage.clone()),
             left_to_owners: Mutex::default(),
-            runs: runs::write::Builder::new(membership.clone(), outbox.clone(), levels.memory.held.clone()),
-            levels,
+            runs: runs::write::Builder::new(membership.clone(), outbox.clone(), memory_of_levels.clone()),
+            memory_of_levels,
             load: Load::new(storage.runtime.cores()),
             storage,
             catalog,
@@ -160,7 +157,7 @@ impl Compactor {
     }
 
     pub fn memory_of_levels(&self) -> Arc<Budget> {
-        self.levels.memory.held.clone()
+        self.memory_of_levels.clone()
     }
 
     /// Says of each nudge whether it was taken on. The sender repeats the others.
@@ -242,17 +239,6 @@ impl Compactor {
         }
     }
 
-    /// Does a part of another node's job in the levels.
-    #[boxed]
-    pub async fn perform(self: &Arc<Self>, task: Bytes) -> Result<Bytes> {
-        let task = Task::decode(task, &self.storage.runtime).await?;
-        let tree = self.open_recent(&task.tree, task.incarnation).await?;
-        // The job may have ended long before, or its tree. Then only this node knows that there are files to collect.
-        let chore = Chore::Levels { tree: tree.name.clone(), id: tree.id };
-        let _then = scopeguard::guard(chore, |chore| self.request(chore));
-        self.levels.perform(tree, task).await
-    }
-
     pub fn collect_own_logs(self: &Arc<Self>) {
         self.storage.logs.writers().iter().for_each(|writer| self.request(Chore::Log(writer.id)));
     }
@@ -270,7 +256,7 @@ impl Compactor {
         };
         let mut waiting: Vec<_> = self.waiting_since_ms.lock().values().cloned().collect();
         report(&waiting, &metrics.tree_merge_lag_milliseconds, &metrics.merge_lag_milliseconds);
-        waiting.extend(self.levels.behind_since_ms().into_iter().chain(self.runs.behind_since_ms()));
+        waiting.extend(self.runs.behind_since_ms());
         report(&waiting, &metrics.tree_pack_lag_milliseconds, &metrics.pack_lag_milliseconds);
     }
 
@@ -340,21 +326,13 @@ impl Compactor {
             }
             Chore::Levels { tree, id } => {
                 let tree = self.open_recent(tree, *id).await?;
-                let result = if tree.has_cells() {
-                    self.runs.build(&tree, requests, interrupted).await.map(|()| None)
-                } else {
-                    let driver = Driver::new(tree.clone(), None, self.outbox.clone(), requests);
-                    self.levels.build(&tree, driver, interrupted).await
-                };
+                let result = self.runs.build(&tree, requests, interrupted).await;
                 if !tree.is_still_live().await? {
                     // guard levels-of-dropped-trees: `tree.id` -> `!$`
                     let key = PartitionKey { tree: tree.id, number: 0 };
                     self.request(Chore::RetireAgain { tree: tree.name.clone(), key });
-                } else if let Ok(Some(pause)) = result {
-                    let (compactor, chore) = (self.clone(), chore.clone());
-                    self.storage.runtime.spawn(sleep(pause).map(move |()| compactor.request(chore)));
                 }
-                result.map(drop)
+                result
             }
             Chore::Log(log) => self.collect_log(*log).boxed().await,
             Chore::Packs(key) => collect::collect_packs(&self.storage, *key).await,

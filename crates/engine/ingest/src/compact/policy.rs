@@ -36,7 +36,7 @@ pub fn is_open(view: &View, work: &Work) -> bool {
 }
 
 /// A job on the runs or the tables that is due and not claimed.
-pub fn upkeep(manifest: &Manifest, held_from: u64, settings: &Settings) -> Option<Work> {
+pub fn upkeep(manifest: &Manifest, settings: &Settings) -> Option<Work> {
     let after_a_full_run =
         manifest.runs.iter().position(|run| run.is_full(settings)).map(|at| &manifest.runs[at + 1..]);
     let has_old_run = after_a_full_run.is_some_and(|runs| {
@@ -48,14 +48,14 @@ pub fn upkeep(manifest: &Manifest, held_from: u64, settings: &Settings) -> Optio
         return None;
     }
     (archive_oldest(manifest, settings).filter(|_| has_old_run))
-        .or_else(|| run_merge(manifest, held_from, settings).map(Work::Merge))
+        .or_else(|| run_merge(manifest, settings).map(Work::Merge))
         .or_else(|| archive_oldest(manifest, settings).filter(|_| is_stuck()))
         .or_else(|| table_merge(manifest, settings).filter(|_| manifest.jobs.claims.len() < MOST_CLAIMS))
 }
 
 /// Whether no job is claimed, and none is due but perhaps a merge of the log.
 pub fn has_no_jobs(manifest: &Manifest, settings: &Settings) -> bool {
-    manifest.jobs.claims.is_empty() && upkeep(manifest, u64::MAX, settings).is_none()
+    manifest.jobs.claims.is_empty() && upkeep(manifest, settings).is_none()
 }
 
 /// Whether the compact nodes are not keeping up with [`upkeep`].
@@ -197,20 +197,12 @@ pub fn first_slots(view: &View, room: u64) -> Range<u64> {
 ///
 /// Runs are tiered by size. Only neighbours merge, so each run stays one window of time, and a stream's
 /// ids rise from run to run. Smaller runs that lie between those of a tier are taken along.
-///
-/// Runs that end after slot `held_from` wait for the levels, which take small ones in the order of time.
-/// They wait no longer once they would soon stop the appends, and even then are kept apart from the earlier ones.
-pub fn run_merge(manifest: &Manifest, held_from: u64, settings: &Settings) -> Option<Range<u64>> {
+pub fn run_merge(manifest: &Manifest, settings: &Settings) -> Option<Range<u64>> {
     let tier = |run: &Run| match run.bytes() / settings.smallest_tier_bytes {
         0 => 0,
         multiple => 1 + multiple.ilog(settings.merge_fan_in as u64),
     };
-    let is_crowded = is_crowded(manifest, settings);
-    let is_free = |run: &Run| {
-        !run.is_full(settings)
-            && (run.slots.end <= held_from || is_crowded && run.slots.start > held_from)
-            && !manifest.is_claimed(&run.slots)
-    };
+    let is_free = |run: &Run| !run.is_full(settings) && !manifest.is_claimed(&run.slots);
     let highest = manifest.runs.iter().map(tier).max()?;
     (0..=highest).find_map(|top| {
         manifest.runs.split(|run| !is_free(run) || tier(run) > top).find_map(|neighbours| {
@@ -243,7 +235,7 @@ mod tests {
             let bytes = 1 + crate::base::id::mix(slot) % (1 << (10 + slot / 7 % 15));
             appended += bytes;
             manifest.runs.push(run(slot..slot + 1, bytes));
-            while let Some(slots) = run_merge(&manifest, u64::MAX, &settings) {
+            while let Some(slots) = run_merge(&manifest, &settings) {
                 let bytes = manifest.runs_in(&slots).map(Run::bytes).sum();
                 rewritten += bytes;
                 manifest.replace_runs(run(slots, bytes));

@@ -29,7 +29,6 @@ use crate::catalog::Tree;
 use crate::format::jobs::Claim;
 use crate::format::manifest::{Manifest, Work};
 use crate::jobs::{Driver, Pause, Planner, is_light};
-use crate::levels;
 use crate::lsm::{Partition, View};
 
 /// A partition that wakes up has this many merges before a light log has to wait longer.
@@ -282,7 +281,7 @@ impl<'a> Visit<'a> {
         let settings = &self.tree.storage.settings;
         self.compactor.own_logs.lock().are_few()
             || manifest.runs.last().is_some_and(|run| run.is_full(settings))
-            || policy::upkeep(manifest, u64::MAX, settings).is_some()
+            || policy::upkeep(manifest, settings).is_some()
     }
 
     /// Until when a light log is left for its owner to ask about. The owner may have died.
@@ -332,13 +331,6 @@ impl<'a> Visit<'a> {
         let (compactor, tree, partition) = (self.compactor, self.tree, self.partition.clone());
         let (settings, me, roster) =
             (&tree.storage.settings, compactor.membership.me.id, compactor.membership.roster());
-        let held_from = match duty {
-            Duty::Owner => u64::MAX,
-            // A window finds its slots in any run, by their stamps.
-            _ if tree.has_cells() => u64::MAX,
-            _ if policy::run_merge(&view.manifest, u64::MAX, settings).is_none() => 0,
-            _ => levels::cursor(tree, view.key.number).await,
-        };
         let is_awaited = |claim: &Claim<Work>| self.is_awaited(duty, view, claim);
         let is_stuck = |claim| is_awaited(claim) && driver.is_overdue(&view.manifest, claim);
         let may_take = self.may_take_large_job || view.manifest.jobs.claims.iter().any(is_stuck);
@@ -354,7 +346,7 @@ impl<'a> Visit<'a> {
         let next = |manifest: &Manifest| {
             let does_upkeep =
                 duty != Duty::Owner || compact_nodes == 0 || policy::is_behind(manifest, settings);
-            let upkeep = || policy::upkeep(manifest, held_from, settings).filter(|_| does_upkeep);
+            let upkeep = || policy::upkeep(manifest, settings).filter(|_| does_upkeep);
             let work = log_merge(manifest).or_else(upkeep).filter(|_| !manifest.is_frozen())?;
             let is_new = |claim: &&Claim<Work>| claim.holder == me && claim.job >= view.manifest.jobs.next;
             let has_taken =

@@ -13,8 +13,8 @@ use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::block::Block;
 use crate::format::file::Item;
-use crate::format::rows::{Term, mark};
-use crate::skiptree::{Ancestry, PackedBlock, Packer, Spacing, Tag, Topology};
+use crate::format::rows::Term;
+use crate::skiptree::{Ancestry, PackedBlock, Packer, Tag, Topology};
 
 /// About how much smaller a topology that is full of entries gets when it is stored thin.
 const THINNING: usize = 3;
@@ -44,9 +44,6 @@ pub fn build(
 ) -> Result<Draft> {
     let (settings, levels) = (&tree.storage.settings, tree.levels());
     let mut labeller = Labeller::new(tree, batch, crowds);
-    // Only spans need anchors, and the marks that those get.
-    let least = if tree.has_cells() { u32::MAX } else { settings.anchor_spacing };
-    let spacing = Spacing { least, dense_trail: settings.dense_trail };
     let (mut draft, mut blocks, mut packed) = (Draft::default(), Vec::new(), Vec::new());
     let begin = |id| {
         let (entries, nodes) = entries_ahead(batch, id, settings.block_nodes);
@@ -63,7 +60,7 @@ pub fn build(
             || packer.byte_len() >= THINNING * settings.block_topology_bytes
             || batch.payloads.bytes_of(position - topology.len()..position + 1).len() > settings.block_bytes;
         if is_full && !topology.is_empty() {
-            blocks.push(draft.add_block(topology, &mut packer, labeller.as_mut()));
+            blocks.push(draft.add_block(topology, &mut packer, &mut labeller));
             ((topology, is_thin), entered_from) = (begin(id), None);
         }
 
@@ -96,12 +93,9 @@ pub fn build(
                         None => draft.lacking_bases.push(base),
                     }
                 }
-                if let Some(labeller) = &mut labeller {
-                    labeller.set_parent(Some((parent, &ancestry)));
-                }
+                labeller.set_parent(Some((parent, &ancestry)));
                 ancestry.tag = None;
-                let marked = ancestry.cross(parent, levels, spacing);
-                draft.entry.rows.extend(marked.map(mark));
+                ancestry.cross(parent, levels);
                 packer.push_entry(&ancestry);
                 if is_thin || ancestry.is_thin {
                     ancestry.thin();
@@ -112,16 +106,12 @@ pub fn build(
             None => {
                 topology.push_entry(&Ancestry::default());
                 packer.push_entry(&Ancestry::default());
-                if let Some(labeller) = &mut labeller {
-                    labeller.set_parent(None);
-                }
+                labeller.set_parent(None);
                 entered_from = None;
                 0
             }
         };
-        if let Some(labeller) = &mut labeller
-            && batch.parents[position].is_none_or(|parent| !(topology.ids().start..id).contains(&parent))
-        {
+        if batch.parents[position].is_none_or(|parent| !(topology.ids().start..id).contains(&parent)) {
             labeller.enter(id, topology.len() - 1);
         }
         if depth >= limits::PATH_NODES {
@@ -131,7 +121,7 @@ pub fn build(
         depths.push(depth);
         draft.entry.tally.count_nodes(levels.of(id) as usize, 1);
     }
-    blocks.push(draft.add_block(topology, &mut packer, labeller.as_mut()));
+    blocks.push(draft.add_block(topology, &mut packer, &mut labeller));
     draft.entry.blocks = blocks.into();
     draft.entry.tally.max_depth = depths.into_iter().max().unwrap_or(0);
     Ok(draft)
@@ -155,13 +145,8 @@ pub struct Draft {
 }
 
 impl Draft {
-    fn add_block(
-        &mut self,
-        topology: Topology,
-        packer: &mut Packer,
-        labeller: Option<&mut Labeller>,
-    ) -> PackedBlock {
-        let tags = labeller.map(|labeller| std::mem::take(&mut labeller.tags)).unwrap_or_default();
+    fn add_block(&mut self, topology: Topology, packer: &mut Packer, labeller: &mut Labeller) -> PackedBlock {
+        let tags = std::mem::take(&mut labeller.tags);
         let packed = packer.finish(&topology, &tags);
         self.topologies.push((topology, tags));
         packed
@@ -184,10 +169,8 @@ impl Draft {
                 entry.rows.extend(term.map(|term| term.row(id)));
             }
             let (packed, parents) = (batch.packed_events(&nodes), &batch.parents[nodes.clone()]);
-            let mut block = Block::encode_with(packed, topology, parents, &batch.payloads, nodes);
-            if !tags.is_empty() {
-                block = block.with_labels(tags.iter().map(|tag| (tag.at, tag.label)));
-            }
+            let block = Block::encode_with(packed, topology, parents, &batch.payloads, nodes)
+                .with_labels(tags.iter().map(|tag| (tag.at, tag.label)));
             for kind in block.head.contents.kinds() {
                 entry.tally.count_events(kind.name, kind.events);
             }

@@ -1,4 +1,4 @@
-//! Gives the entries of a batch their labels, in a tree whose levels are sorted by cell. The crate `cells` has the rules.
+//! Gives the entries of a batch their labels. The crate `cells` has the rules.
 
 use std::sync::{OnceLock, Weak};
 
@@ -10,7 +10,7 @@ use crate::runs::cells::label::{Crowds, Entry, Parent};
 use crate::runs::labels::rules;
 use crate::skiptree::{Ancestry, Tag};
 
-/// A node's, for all its trees. They take no memory until one has cells.
+/// A node's, for all its trees. They take no memory until it has an append.
 pub type LazyCrowds = OnceLock<Crowds>;
 
 pub struct Labeller<'a> {
@@ -26,16 +26,15 @@ pub struct Labeller<'a> {
 }
 
 impl<'a> Labeller<'a> {
-    /// `None` for a tree that has no labels.
-    pub fn new(tree: &Tree, batch: &Batch, crowds: &'a LazyCrowds) -> Option<Self> {
-        let rules = tree.has_cells().then(|| rules(tree))?;
+    pub fn new(tree: &Tree, batch: &Batch, crowds: &'a LazyCrowds) -> Self {
+        let rules = rules(tree);
         let members = tree.storage.membership.get().and_then(Weak::upgrade);
         let owners = members.map_or(1, |members| members.roster().count(Role::Ingest));
         let owners = owners.clamp(1, tree.partition_count().max(1).into()) as u32;
         let is_entry = |parent: &&Option<NodeId>| {
             parent.is_none_or(|id| !(batch.first_id..batch.end_id()).contains(&id))
         };
-        Some(Labeller {
+        Labeller {
             crowds: crowds.get_or_init(Crowds::default),
             rules: Rules {
                 crowd: rules.crowd / owners,
@@ -47,7 +46,7 @@ impl<'a> Labeller<'a> {
                 .min(tree.storage.settings.block_nodes) as u32,
             parent: None,
             tags: Vec::new(),
-        })
+        }
     }
 
     /// The next entries are children of this node, or roots.

@@ -12,7 +12,6 @@ use crate::cluster::Cluster;
 use crate::model::{Model, TREE, TRUNK};
 
 const STEPS: usize = 150;
-const ANCHOR_SPACING: u32 = 32;
 const UNTIL_SETTLED: Duration = Duration::from_secs(20);
 
 fn settings() -> Settings {
@@ -21,7 +20,6 @@ fn settings() -> Settings {
         block_bytes: 64 << 10,
         block_topology_bytes: 8 << 10,
         file_bytes: 16 << 10,
-        anchor_spacing: ANCHOR_SPACING,
         ..Settings::tiny()
     }
 }

@@ -37,12 +37,12 @@ use crate::catalog::Tree;
 use crate::format::cell_runs::RunsManifest;
 use crate::format::names::is_value_file;
 use crate::format::spine::{SpineRow, TrunkPage};
-use crate::levels::usable;
 use crate::runs::cells::Rules;
 use crate::runs::cells::format::Address;
 use crate::runs::cells::label::{Cell, Label, Loose};
 use crate::runs::climber::{Climbed, Climber};
 use crate::runs::read::{Opened, Wanted};
+use crate::runs::span::usable;
 use crate::runs::{labels, place, spine};
 use crate::skiptree::{Ancestry, Coverage, Link};
 

@@ -12,15 +12,15 @@ use crate::base::Trace;
 use crate::base::fault::Fault;
 use crate::catalog::{Cut, Tree};
 use crate::cluster::Roster;
-use crate::format::cell_runs::{self, CellFile, RunsManifest};
+use crate::format::cell_runs::{CellFile, RunsManifest, Work};
 use crate::format::file::SlotKind;
-use crate::format::jobs::Claim;
-use crate::format::levels::{Level, LevelsManifest, Work};
+use crate::format::levels::LevelsManifest;
 use crate::format::life::{Appends, KeptKinds, Sizes, Step};
 use crate::format::roster::Member;
 use crate::format::tally::Tally;
-use crate::levels;
 use crate::lsm::View;
+use crate::runs::span::usable;
+use crate::runs::write::behind_since_ms;
 
 pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Result<TreeDescription> {
     let admission = queries.limits.admission(Class::Scan);
@@ -33,13 +33,11 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         }
         _ => (false, None),
     };
-    let (views, levels) = prove_with_levels(&tree, trace).await?;
+    let (views, runs, spans) = prove_with_levels(&tree, trace).await?;
     tree.check_ties(&views, &Cut::of(&views), trace).await?;
     let (views, kinds) = kinds::count(&admission, &tree, &views, trace).await?;
     let merge_lag_s = views.iter().map(|view| merge_lag_s(&tree, view)).fold(0.0, f64::max);
-    let pack_lag_s = lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?);
-    // That has read it anew.
-    let runs = tree.runs_manifest.known();
+    let pack_lag_s = lag_s(&tree, behind_since_ms(&tree, &runs, &views, trace).await?);
     let tally = total(&views);
     // An append has started the time anew, even if the keeper has not noticed yet.
     let due_for =
@@ -49,8 +47,8 @@ pub async fn describe(queries: &Queries, tree: Arc<Tree>, trace: &Trace) -> Resu
         max_depth: tally.max_depth,
         nodes_by_level: (0..tally.levels.len()).map(|level| tally.levels[level..].iter().sum()).collect(),
         partitions: tree.partition_count(),
-        files: levels.files() + runs.file_count() + views.iter().map(|view| stored(view).0).sum::<u64>(),
-        bytes: levels.bytes() + runs.bytes() + views.iter().map(|view| stored(view).1).sum::<u64>(),
+        files: spans.files() + runs.file_count() + views.iter().map(|view| stored(view).0).sum::<u64>(),
+        bytes: spans.bytes() + runs.bytes() + views.iter().map(|view| stored(view).1).sum::<u64>(),
         state: match life.appends {
             Appends::Open => TreeState::Open,
             Appends::Closing => TreeState::Closing,
@@ -100,41 +98,23 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
         log_slots: view.tail.len() as u64,
         merge_lag_s: merge_lag_s(&tree, view),
     };
-    let (views, levels) = prove_with_levels(&tree, trace).await?;
+    let (views, runs, spans) = prove_with_levels(&tree, trace).await?;
     let partitions = views.iter().map(status).collect();
-    let holder = |claim: &Claim<Work>| roster.serving().iter().find(|member| member.id == claim.holder);
-    let level_status = |(index, level): (usize, &Level)| {
-        let claims = levels.jobs.claims.iter().filter(|claim| claim.work.level() == index);
-        LevelStatus {
-            level: tree.stored_levels().numbers[index],
-            spans: level.table.rows(),
-            files: level.files(),
-            bytes: level.bytes(),
-            builders: claims.filter_map(holder).map(|member| member.url.clone()).collect(),
-        }
-    };
-    let pack_lag_s = lag_s(&tree, levels::behind_since_ms(&tree, &levels, &views, trace).await?);
-    // That has read it anew.
-    let runs = tree.runs_manifest.known();
-    let packer =
-        levels.jobs.claims.iter().find_map(holder).or_else(|| builders(&runs, roster, |_| true).next());
-    let packer = packer.or(tree.keeper(roster, Role::Compact, 0));
     let [lowest, _, top_level, _] = tree.storage.settings.stored_levels;
     // All the old spans show as the lowest of their levels.
-    let old = levels.has_begun().then(|| LevelStatus {
+    let old = spans.has_begun().then(|| LevelStatus {
         level: lowest,
-        spans: levels.levels.iter().map(|level| level.table.rows()).sum(),
-        files: levels.files(),
-        bytes: levels.bytes(),
+        spans: spans.levels.iter().map(|level| level.table.rows()).sum(),
+        files: spans.files(),
+        bytes: spans.bytes(),
         builders: Vec::new(),
     });
+    let pack_lag_s = lag_s(&tree, behind_since_ms(&tree, &runs, &views, trace).await?);
+    let packer = builders(&runs, roster, |_| true).next().or(tree.keeper(roster, Role::Compact, 0));
     Ok(TreeStatus {
         partitions,
         recoveries: views.iter().filter_map(|view| view.last_recovery()).collect(),
-        levels: match tree.has_cells() {
-            true => tiers(&runs, top_level, roster).into_iter().chain(old).collect(),
-            false => levels.levels.iter().enumerate().map(level_status).collect(),
-        },
+        levels: tiers(&runs, top_level, roster).into_iter().chain(old).collect(),
         packer: packer.map(|member| member.url.clone()),
         pack_lag_s,
     })
@@ -143,7 +123,7 @@ pub async fn status(tree: Arc<Tree>, roster: &Roster, trace: &Trace) -> Result<T
 fn builders<'a>(
     manifest: &RunsManifest,
     roster: &'a Roster,
-    does: impl Fn(&cell_runs::Work) -> bool,
+    does: impl Fn(&Work) -> bool,
 ) -> impl Iterator<Item = &'a Member> {
     let claims = manifest.jobs.claims.iter().filter(move |claim| does(&claim.work));
     claims.filter_map(|claim| roster.serving().iter().find(|member| member.id == claim.holder))
@@ -152,9 +132,9 @@ fn builders<'a>(
 /// Each tier of runs shows as a level, and then the spine as the skiptree's level of its tops.
 fn tiers(manifest: &RunsManifest, top_level: u32, roster: &Roster) -> Vec<LevelStatus> {
     let tier_above = |inputs: &[u64]| inputs.iter().filter_map(|&id| Some(manifest.run(id)?.tier + 1)).max();
-    let tier_made_by = |work: &cell_runs::Work| match work {
-        cell_runs::Work::Window(_) | cell_runs::Work::History(_) => Some(0),
-        cell_runs::Work::Merge { inputs, .. } => tier_above(inputs),
+    let tier_made_by = |work: &Work| match work {
+        Work::Window(_) | Work::History(_) => Some(0),
+        Work::Merge { inputs, .. } => tier_above(inputs),
         _ => None,
     };
     let urls = |tier| {
@@ -186,13 +166,24 @@ fn tiers(manifest: &RunsManifest, top_level: u32, roster: &Roster) -> Vec<LevelS
     tiers.into_iter().map(of_tier).chain([spine]).collect()
 }
 
-async fn prove_with_levels(tree: &Tree, trace: &Trace) -> Result<(Vec<Arc<View>>, Arc<LevelsManifest>)> {
-    let [of_partitions, of_levels] = [trace.fork(), trace.fork()];
-    let levels = async {
-        let read = tree.levels_manifest.reload(&of_levels).await.map_err(Fault::from);
-        Ok(levels::usable(tree, read)?.unwrap_or_default())
+/// With the manifests of the runs and of the old spans. One that is damaged counts as empty.
+async fn prove_with_levels(
+    tree: &Tree,
+    trace: &Trace,
+) -> Result<(Vec<Arc<View>>, Arc<RunsManifest>, Arc<LevelsManifest>)> {
+    let [of_partitions, of_runs, of_spans] = [(); 3].map(|()| trace.fork());
+    let runs = async {
+        let read = tree.runs_manifest.reload(&of_runs).await.map_err(Fault::from);
+        Ok(usable(tree, read)?.unwrap_or_default())
     };
-    tokio::try_join!(tree.prove_all(&of_partitions), levels)
+    let spans = async {
+        if !tree.may_have_spans() {
+            return Ok(Arc::default());
+        }
+        let read = tree.levels_manifest.reload(&of_spans).await.map_err(Fault::from);
+        Ok(usable(tree, read)?.unwrap_or_default())
+    };
+    tokio::try_join!(tree.prove_all(&of_partitions), runs, spans)
 }
 
 /// A partition's files and their bytes. Fences hold nothing, so they count no more in the log than once merged.

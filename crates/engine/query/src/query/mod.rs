@@ -39,7 +39,6 @@ use self::path::part::{Encoded, PartKey};
 use crate::admission::{Admission, Class, Limits, in_time};
 use crate::base::{Flights, Overdue, Runtime, Shares, Stage, Trace};
 use crate::catalog::Tree;
-use crate::levels;
 use crate::lsm::Storage;
 use crate::runs::read::Reader;
 use crate::store::Cache;
@@ -48,7 +47,7 @@ const NARROWING: &str = "narrow it to fewer kinds, one subtree (`under`), a rang
 /// The most that is read of a tree's archives before a path asks for it. It holds all pointers of about 100 million nodes.
 const OPENED_BYTES: u64 = 8 << 20;
 
-type Spans = crate::levels::Spans<PartKey>;
+type Spans = old_spans::Spans<PartKey>;
 
 /// What a node's queries share.
 pub struct Queries {
@@ -115,11 +114,9 @@ impl Queries {
             self.runtime.spawn(open_archives(tree.clone(), leaf, trace.shared()));
         }
         tree.renew_manifests(trace);
-        if tree.has_cells() {
-            by_cell::read_ahead(self, tree, trace);
-        }
+        by_cell::read_ahead(self, tree, trace);
         if tree.may_have_spans() {
-            levels::read_ahead(tree, trace);
+            old_spans::read_ahead(tree, trace);
         }
     }
 

@@ -6,9 +6,9 @@ use std::sync::Arc;
 use rootline_protocol::{NodeId, Result};
 
 use crate::base::fault::broken_links;
-use crate::levels::Span;
 use crate::runs::climber::PagePiece;
 use crate::runs::read::StoredPage;
+use crate::runs::span::Span;
 use crate::skiptree::{IdRuns, Link};
 
 #[derive(Clone)]

@@ -17,11 +17,11 @@ use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::format::spine::SpineRow;
-use crate::levels::{Span, SpanName};
 use crate::lsm::{BlockCache, WithHead};
 use crate::runs::cells::format::Address;
 use crate::runs::cells::label::Cell;
 use crate::runs::read::Opened;
+use crate::runs::span::{Span, SpanName};
 use crate::skiptree::SpanKey;
 use crate::store::Cache;
 

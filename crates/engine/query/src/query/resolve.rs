@@ -26,8 +26,8 @@ use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
-use crate::levels::Span;
 use crate::lsm::{BodyPart, WithHead};
+use crate::runs::span::Span;
 use crate::skiptree::{Ancestry, Coverage, Descent, IdRuns, Link, Lookup, STORED_LEVELS};
 
 /// A node that is known to exist.
@@ -90,14 +90,10 @@ impl<'a> Path<'a> {
     ///
     /// For a single path with an admission they may be only the deepest ones, where their spans' heads are very large.
     pub async fn resolve(self, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {
-        if self.tree.has_cells() && self.tree.may_have_spans() {
-            return old_spans::resolve(self, depths, trace).await;
-        } else if self.tree.has_cells() {
-            return by_cell::resolve(self, depths, trace).boxed().await;
+        match self.tree.may_have_spans() {
+            true => old_spans::resolve(self, depths, trace).await,
+            false => by_cell::resolve(self, depths, trace).boxed().await,
         }
-        let entry = self.leaf.head.topology.climb(self.leaf.link.id);
-        let trunk_end = entry.and_then(|(entry, _)| entry.marked_anchor());
-        Resolver::new(self, depths, trunk_end, trace.clone()).run().await
     }
 
     /// The same from blocks alone, for depths whose span cannot be used.

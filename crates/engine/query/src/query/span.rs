@@ -13,7 +13,7 @@ use crate::base::Trace;
 use crate::base::fault::Outcome;
 use crate::catalog::Tree;
 use crate::format::span_row::Place;
-use crate::levels::{FrameName, Span};
+use crate::runs::span::{FrameName, Span};
 
 /// The frames that a question needs.
 pub struct SpanNeeds<'a> {

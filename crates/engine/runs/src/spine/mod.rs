@@ -27,7 +27,7 @@ use crate::format::cell_runs::RunsManifest;
 use crate::format::names::Folder;
 use crate::format::spine::SpineRow;
 use crate::format::table::{Row, Segment, Table};
-use crate::lsm::table::{Files, ReadTable, Reading};
+use crate::lsm::table::{Files, ReadTable};
 use crate::span::usable;
 
 /// A row ends at a node that is so many levels higher than a top need be. So it has about 32 exits.
@@ -55,7 +55,7 @@ pub async fn rows(
     let is_later = known.version > manifest.version && spine_of(&known) == spine_of(manifest);
     let manifest = if is_later { &known } else { manifest };
     let keys = cells.iter().map(|cell| (cell.0, Some(cell.0.into()))).collect_vec();
-    let found = manifest.spine.get(&files(tree), &keys, Reading::Pages, trace).await;
+    let found = manifest.spine.get(&files(tree), &keys, trace).await;
     Ok(usable(tree, found)?.unwrap_or_else(|| vec![None; cells.len()]))
 }
 
@@ -79,7 +79,7 @@ impl Reader {
             let (name, trace) = (segment.name, trace.fork());
             let alone = Table::<SpineRow> { runs: vec![vec![segment.clone()]], merging: Vec::new() };
             async move {
-                let found = usable(tree, alone.get(files, keys, Reading::Pages, &trace).await)?;
+                let found = usable(tree, alone.get(files, keys, &trace).await)?;
                 if found.is_none() {
                     self.unreadable.lock().insert(name);
                 }

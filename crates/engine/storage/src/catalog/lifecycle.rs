@@ -52,7 +52,7 @@ pub async fn create(storage: &Arc<Storage>, name: &str, wanted: Option<u16>) -> 
                 descriptor.salt = descriptor.current.id;
                 descriptor.restores.clear();
                 descriptor.series = 0;
-                descriptor.level_design = storage.settings.level_design;
+                descriptor.never_had_spans = true;
                 descriptor.life = Life {
                     created_ms: Some(storage.runtime.unix_ms()),
                     is_sized: wanted.is_some(),

@@ -23,7 +23,7 @@ use super::used_names::load_descriptor;
 use super::written::Written;
 use crate::base::fault::broken_links;
 use crate::base::metrics::tree_label;
-use crate::base::{LevelDesign, Trace, id};
+use crate::base::{Trace, id};
 use crate::cluster::{Roster, WantedHead};
 use crate::format::block::Head;
 use crate::format::cell_runs::RunsManifest;
@@ -48,7 +48,7 @@ pub struct Tree {
     pub salt: u64,
     pub first_stream: u32,
     restores: Vec<Vec<u64>>,
-    /// Whether it was created with spans.
+    /// Whether an earlier format created it, which kept spans under this manifest.
     pub is_old: bool,
     pub levels_manifest: Arc<Latest<LevelsManifest>>,
     pub runs_manifest: Arc<Latest<RunsManifest>>,
@@ -105,7 +105,7 @@ impl Tree {
         let runs = Folder::Runs(descriptor.current.id).manifest();
         Arc::new_cyclic(|me| Tree {
             me: me.clone(),
-            is_old: descriptor.level_design == LevelDesign::Spans,
+            is_old: !descriptor.never_had_spans,
             runs_manifest: Latest::new(storage.store.clone(), runs, storage.settings.manifest_refresh),
             levels_manifest: Latest::new(storage.store.clone(), levels, storage.settings.manifest_refresh),
             storage,
@@ -145,20 +145,15 @@ impl Tree {
         Levels { salt: self.salt }
     }
 
-    /// Whether its levels are runs that are sorted by cell, and not spans.
-    pub fn has_cells(&self) -> bool {
-        !self.is_old || self.storage.settings.level_design == LevelDesign::Cells
-    }
-
     /// False once this node has seen that its spans are deleted.
     pub fn may_have_spans(&self) -> bool {
         let are_deleted = |runs: Arc<RunsManifest>| runs.has_begun() && runs.history.is_none();
         self.is_old && !are_deleted(self.runs_manifest.known())
     }
 
-    /// Of either design, as of the last reads.
+    /// As of the last read.
     pub fn has_no_levels_manifest(&self) -> bool {
-        self.levels_manifest.known().version == 0 && self.runs_manifest.known().version == 0
+        self.runs_manifest.known().version == 0
     }
 
     pub fn stored_levels(&self) -> StoredLevels {
@@ -240,7 +235,7 @@ impl Tree {
             life: Life::clone(&life),
             written: Default::default(),
             series: self.series(),
-            level_design: if self.is_old { LevelDesign::Spans } else { LevelDesign::Cells },
+            never_had_spans: !self.is_old,
         }
     }
 
@@ -387,12 +382,12 @@ impl Tree {
     pub fn renew_manifests(&self, trace: &Trace) {
         let all = Some(0..self.partition_count()).filter(|all| all.len() <= READ_TOGETHER && self.is_cold());
         all.into_iter().flatten().for_each(|number| self.partition(number).renew_manifest(trace));
-        if self.has_cells() { self.runs_manifest.renew(trace) } else { self.levels_manifest.renew(trace) }
+        self.runs_manifest.renew(trace);
     }
 
     /// Whether this node has not lately read a path of it.
     pub fn is_cold(&self) -> bool {
-        if self.has_cells() { self.runs_manifest.is_stale() } else { self.levels_manifest.is_stale() }
+        self.runs_manifest.is_stale()
     }
 
     /// As [`Partition::read_if_small`], for each partition.

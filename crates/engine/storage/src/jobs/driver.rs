@@ -67,8 +67,7 @@ impl<T: Root> Driver<T> {
         outbox: Arc<Outbox>,
         requests: Arc<Requests>,
     ) -> Self {
-        let levels = if tree.has_cells() { Folder::Runs(tree.id) } else { Folder::Levels(tree.id) };
-        let folder = partition.map_or(levels, |number| tree.key(number).folder());
+        let folder = partition.map_or(Folder::Runs(tree.id), |number| tree.key(number).folder());
         let (storage, me) = (&tree.storage, outbox.membership.me.id);
         Driver {
             worker: Worker::new(storage.clone(), folder, me),

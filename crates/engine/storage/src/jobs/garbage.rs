@@ -115,28 +115,14 @@ async fn delete<T: Root>(files: Files, version: u64, garbage: Vec<Garbage>) -> R
             }
             Garbage::Job(job) => {
                 delete_series::<T>(&files, &gate, names::data_file(job, 0)).await?;
-                if matches!(folder, Folder::Levels(_)) {
+                if matches!(folder, Folder::Runs(_)) {
                     delete_series::<T>(&files, &gate, names::data_file(job, names::FIRST_VALUE_FILE)).await?;
-                    delete_attempts::<T>(&files, &gate, job).await?;
                 }
             }
-            Garbage::Attempt(first) => drop(delete_series::<T>(&files, &gate, first).await?),
+            Garbage::Attempt(_) => {}
         }
     }
     gate.delete_files::<T>(named, |root, file| root.jobs().has_discarded(file)).await
-}
-
-/// Until several in a row have written nothing. The search for orphans finds any after those.
-async fn delete_attempts<T: Root>(files: &Files, gate: &Gate<T::Record>, job: u64) -> Result<()> {
-    for start in (0..).step_by(FILES_IN_FLIGHT) {
-        let attempts =
-            (start..start + FILES_IN_FLIGHT).filter_map(|number| names::files_of_attempt(job, number));
-        let deletes = attempts.map(|names| delete_series::<T>(files, gate, names.start)).collect_vec();
-        if !try_join_all(deletes).await?.contains(&true) {
-            break;
-        }
-    }
-    Ok(())
 }
 
 /// A writer numbers its files from `start`, and has only so many in flight. So a longer gap is its end. Says whether

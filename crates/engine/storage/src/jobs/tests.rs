@@ -21,9 +21,9 @@ use crate::format::jobs::{Claim, HasJobs, Jobs};
 use crate::format::names::{FileName, Folder};
 use crate::format::record::{Record, Versioned};
 use crate::lsm::Storage;
-use crate::lsm::table::{Files, Merge, MergeTable, Merged, ReadTable, Reading, Row, Segment, Table, Writer};
+use crate::lsm::table::{Files, Merge, MergeTable, Merged, ReadTable, Row, Segment, Table, Writer};
 
-const FOLDER: Folder = Folder::Levels(1);
+const FOLDER: Folder = Folder::Runs(1);
 const BATCHES: u64 = 300;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -212,9 +212,9 @@ async fn check(files: Files) {
     let keys: BTreeSet<u64> = (0..BATCHES).flat_map(batch).collect();
     let sought = keys.iter().rev().flat_map(|&key| [(key, Some(key)), (key + 1, None)]).collect_vec();
     let expected = sought.iter().map(|&(key, _)| keys.contains(&key).then_some(Number(key))).collect_vec();
-    assert_eq!(table.get(&files, &sought, Reading::Groups, &trace).await.unwrap(), expected);
+    assert_eq!(table.get(&files, &sought, &trace).await.unwrap(), expected);
     let warm = Trace::default();
-    table.get(&files, &sought[..50], Reading::Pages, &warm).await.unwrap();
+    table.get(&files, &sought[..50], &warm).await.unwrap();
     assert_eq!(warm.cost().reads, 0);
 
     for (start, end, pages) in [(0, u64::MAX, 1), (1 << 31, (1 << 31) + 9001, 3), (77, 1 << 29, 1000)] {
@@ -244,7 +244,7 @@ async fn many_lookups_in_one_file_take_a_read_for_each_group_of_pages() {
     table.add_run(Writer::new(files.clone(), 1).run((0..rows).map(Number).collect()).await.unwrap());
     for share in 0..8 {
         let keys = (256 * share..rows).step_by(2048).map(|key| (key, Some(key))).collect_vec();
-        let found = table.get(&files, &keys, Reading::Groups, &trace).await.unwrap();
+        let found = table.get(&files, &keys, &trace).await.unwrap();
         assert_eq!(found, keys.iter().map(|&(key, _)| Some(Number(key))).collect_vec());
     }
     assert_eq!(trace.cost().reads, 1 + 16);

@@ -140,7 +140,6 @@ fn many_tiny_files_on_a_slow_store_are_verified_in_time() {
             block_nodes: 2,
             file_bytes: 1024,
             full_run_bytes: 500,
-            anchor_spacing: 1,
             stored_levels: [0, 1, 2, 3],
             table: TableSettings { file_rows: 2, ..tiny.table },
             ..tiny

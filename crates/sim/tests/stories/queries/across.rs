@@ -643,8 +643,7 @@ fn a_node_with_hardly_any_cache_counts_what_is_preceded_in_time() {
             lookups_in_flight: 2,
             ..Settings::tiny()
         };
-        let settings =
-            Settings { block_nodes: 2, anchor_spacing: 1, stored_levels: [12, 13, 14, 17], ..starved };
+        let settings = Settings { block_nodes: 2, stored_levels: [12, 13, 14, 17], ..starved };
         let (tree, mut pens) = two_partitions(&world, settings).await;
         for turn in 0..100 {
             pens[turn % 2].tip = pens[1 - turn % 2].tip.filter(|_| turn % 10 > 0);
@@ -727,12 +726,7 @@ fn streams_of_large_nodes_take_turns_and_a_stalled_one_holds_up_none() {
 #[test]
 fn paths_whose_spans_list_megabytes_of_kinds_are_resolved_a_stretch_at_a_time() {
     stories(0..1, |world| async move {
-        let sizes = Settings {
-            block_bytes: 1 << 20,
-            largest_span_bytes: 1 << 20,
-            file_bytes: 1 << 20,
-            ..Settings::tiny()
-        };
+        let sizes = Settings { block_bytes: 1 << 20, file_bytes: 1 << 20, ..Settings::tiny() };
         let settings = Settings { page_rows: 1024, table: Settings::for_memory(0).table, ..sizes };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
         let mut pen = Pen::start(&tree, 1).await;

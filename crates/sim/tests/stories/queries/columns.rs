@@ -21,8 +21,6 @@ fn settings() -> Settings {
         file_bytes: 256 << 10,
         slot_bytes: 64 << 10,
         stored_levels: [6, 7, 8, 11],
-        dense_trail: 4096,
-        largest_span_bytes: 4 << 20,
         memory_bytes: 4 << 30,
         most_cache_bytes: 64 << 20,
         ..Settings::tiny()

@@ -53,8 +53,7 @@ async fn zigzag(tree: &Tree, pens: &mut [Pen], seconds: usize) -> f64 {
 #[test]
 fn a_deep_path_reads_few_pages_and_few_blocks() {
     stories(0..2, |world| async move {
-        let settings =
-            Settings { stored_levels: [3, 6, 9, 12], largest_span_bytes: 1 << 20, ..Settings::tiny() };
+        let settings = Settings { stored_levels: [3, 6, 9, 12], ..Settings::tiny() };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
         let mut pen = Pen::open(&tree, "query-0").await;
         for _ in 0..30 {
@@ -340,10 +339,9 @@ fn a_builder_with_little_memory_gets_through_a_large_backlog() {
 #[test]
 fn thin_branches_do_not_each_copy_the_trunk_above_their_forks() {
     stories(0..2, |world| async move {
-        let (stored_levels, largest_span_bytes) = ([3, 20, 21, 22], 1 << 20);
+        let stored_levels = [3, 20, 21, 22];
         let (block_nodes, block_bytes) = (100, 1 << 20);
-        let settings =
-            Settings { block_nodes, block_bytes, stored_levels, largest_span_bytes, ..Settings::tiny() };
+        let settings = Settings { block_nodes, block_bytes, stored_levels, ..Settings::tiny() };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
         let tip = Pen::start(&tree, 1600).await.leaf();
         for fork in tip - 40..tip {
@@ -400,10 +398,9 @@ fn lineages_from_one_hot_snapshot_share_its_trunk() {
 #[test]
 fn a_path_that_stays_long_in_its_blocks_is_copied_once_and_its_branches_use_that_copy() {
     stories(0..2, |world| async move {
-        let (stored_levels, largest_span_bytes) = ([3, 5, 9, 12], 1 << 20);
+        let stored_levels = [3, 5, 9, 12];
         let table = Settings::for_memory(0).table;
-        let settings =
-            Settings { dense_trail: 16, table, stored_levels, largest_span_bytes, ..Settings::tiny() };
+        let settings = Settings { table, stored_levels, ..Settings::tiny() };
         let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
         let (mut pen, body) =
             (Pen::open(&tree, "query-0").await, || world.dice.roll(0..u128::MAX).to_le_bytes());

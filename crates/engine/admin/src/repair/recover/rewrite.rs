@@ -16,7 +16,7 @@ use crate::base::fault::broken_links;
 use crate::catalog::Tree;
 use crate::format::epoch::{Epoch, LoggedEpoch};
 use crate::format::file::{File, FileWriter, Item, SlotHeader};
-use crate::format::rows::{Children, Row, Term, cut_epoch, mark};
+use crate::format::rows::{Children, Row, Term, cut_epoch};
 use crate::format::ties::Tie;
 use crate::partition::PIECES_IN_FLIGHT;
 use crate::retention::{Indexed, thin_unstamped};
@@ -114,7 +114,7 @@ impl<'a> Rewriter<'a> {
         let (tree, own, epoch) = (self.tree, sequel.ending.view.key.number, sequel.epoch);
         let mut blocks = blocks_of_stranded(&tree.partition(own), old).await?.into_iter();
         let mut index = Indexed::of(self.survivors.openings_of(old).map(|id| Term::STREAM.row(id)).collect());
-        let (mut file, mut ties, mut marks) = (FileWriter::default(), Vec::new(), BTreeSet::new());
+        let (mut file, mut ties) = (FileWriter::default(), Vec::new());
         for ids in self.survivors.entries_of(old) {
             if ids.is_empty() {
                 file.push_item(Item::Seal(ids.start));
@@ -128,9 +128,6 @@ impl<'a> Rewriter<'a> {
             let block = block.filter(|block| index.add(block, tree.levels()).is_some());
             let block = block.ok_or_else(|| broken_links(ids.start))?;
             let topology = &block.head.topology;
-            marks.extend(
-                topology.entry_ids().filter_map(|id| topology.climb(id)?.0.marked_anchor()).map(mark),
-            );
             let parents = topology.entry_parents().filter_map(|entry| entry?.1);
             ties.extend(
                 parents.filter(|&id| tree.known_partition_of(id) != Some(own)).map(|id| self.tie_to(id)),
@@ -141,7 +138,6 @@ impl<'a> Rewriter<'a> {
         kinds.events.iter().for_each(|(kind, &events)| tally.count_events(kind, events));
         // The merge makes those.
         rows.retain(|row| Children::of(row).is_none());
-        rows.extend(old.marks.iter().filter(|&row| marks.contains(row)));
         if number == epoch.start + 1 {
             let cut = sequel.cut_epochs.iter().filter(|_| sequel.loses_anything());
             rows.extend(

@@ -16,7 +16,7 @@ use crate::format::file::{Extent, Index, SlotHeader, SlotKind};
 use crate::format::manifest::{Manifest, is_of_a_recovery};
 use crate::format::names::{FileKey, FileName, LogId};
 use crate::format::old::log_end::LogEnd;
-use crate::format::rows::{Row, Term, decode_page, is_cut_epoch, is_mark};
+use crate::format::rows::{Row, Term, decode_page, is_cut_epoch};
 use crate::format::slot::Entry;
 use crate::partition::{PIECES_IN_FLIGHT, Partition, View};
 use crate::repair::cuts::place_before;
@@ -40,7 +40,6 @@ pub struct StrandedPiece {
     pub standing: Standing,
     pub index: Index,
     pub heads: Vec<Head>,
-    pub marks: Vec<Row>,
     /// An earlier recovery's rows.
     pub cut_epochs: Vec<Row>,
     /// The first ids of the streams that it has opened.
@@ -235,16 +234,14 @@ async fn read_stranded(
         let entries = index.blocks.iter().filter(|entry| !entry.is_seal());
         let heads = Option::from_iter(entries.map(|entry| Head::decode(&entry.head.within(&bytes, 0)?)))?;
         let pages = index.pages.iter().map(|page| decode_page(&page.extent.within(&bytes, 0)?));
-        let rows = Option::<Vec<_>>::from_iter(pages)?.into_iter().flatten();
-        let (marks, others): (Vec<_>, Vec<_>) = rows.partition(is_mark);
-        let openings = others.iter().filter(|row| Term::of(row) == Term::STREAM).map(|row| row[2]).collect();
+        let rows = Option::<Vec<_>>::from_iter(pages)?.concat();
+        let openings = rows.iter().filter(|row| Term::of(row) == Term::STREAM).map(|row| row[2]).collect();
         Some(StrandedPiece {
             header: index.slot.take()?,
             standing,
             index,
             heads,
-            marks,
-            cut_epochs: others.into_iter().filter(is_cut_epoch).collect(),
+            cut_epochs: rows.into_iter().filter(is_cut_epoch).collect(),
             openings,
             file,
             extent,

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, NodeId, Result};
+use rootline_protocol::{Code, Result};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::merged_orphans::MergedLoss;
@@ -16,14 +16,13 @@ use crate::backup::data_files;
 use crate::base::fault::broken_links;
 use crate::base::{Trace, id};
 use crate::catalog::Tree;
-use crate::format::block::{Block, Head};
+use crate::format::block::Head;
 use crate::format::file::Item;
 use crate::format::manifest::{Manifest, Run, Work};
 use crate::format::names::FileName;
-use crate::format::rows::{MARKS, Row, cut_epoch, indexed_node, is_mark, marked_anchor};
+use crate::format::rows::{Row, cut_epoch, indexed_node};
 use crate::format::soundness::if_sound;
 use crate::format::tally::{KindCount, are_few};
-use crate::levels::read_marks;
 use crate::lsm::run_writer::RunWriter;
 use crate::lsm::table::Writer;
 use crate::lsm::{Source, View, scan};
@@ -146,8 +145,6 @@ impl Thinning<'_> {
         }
         let mut writer =
             RunWriter::new(storage.clone(), view.key, tree.levels(), job, storage.settings.rare_kinds_share);
-        let anchors = read_marks(storage, view.run_sources_with_rows(run, &MARKS)).await?;
-        let mut unpassed = BTreeSet::from_iter(anchors.iter().map(|anchor| anchor.id));
         // A block that is cut gets new rows. This has its first id, by its stream.
         let (mut index, mut cut_blocks) = (Indexed::of(new_rows), BTreeMap::new());
         let mut items = scan::items(storage, view.run_sources(run));
@@ -168,13 +165,12 @@ impl Thinning<'_> {
                     }
                     _ => continue,
                 };
-                strike_passed_anchors(&block, &mut unpassed).ok_or_else(|| broken_links(first))?;
                 writer.push_item(Item::Block(block)).await?;
             }
         }
         let stays = |row: &Row| match indexed_node(row) {
             Some(id) => id < cut_blocks.get(&id::stream_start(id)).copied().unwrap_or(loss.ends.of(id)),
-            None => !(is_mark(row) && unpassed.contains(&marked_anchor(row).id)),
+            None => true,
         };
         let (mut added, mut rows) =
             (BTreeSet::from_iter(index.rows), scan::rows(storage, view.run_sources(run)));
@@ -243,17 +239,4 @@ impl Thinning<'_> {
         let number = |name| if let FileName::Data(number) = name { Some(number) } else { None };
         Ok(files.iter().filter_map(|file| number(file.name)).collect())
     }
-}
-
-/// A mark stays only with a path that has passed its anchor, since only that path has marked the anchor before. An entry names
-/// such an anchor, unless a merge has joined their blocks.
-fn strike_passed_anchors(Block { head, .. }: &Block, unpassed: &mut BTreeSet<NodeId>) -> Option<()> {
-    for id in head.topology.entry_ids() {
-        head.topology.climb(id)?.0.anchors.iter().for_each(|anchor| _ = unpassed.remove(&anchor.id));
-    }
-    if unpassed.range(head.ids()).next().is_some() {
-        let parents = head.topology.parents()?.into_iter().flatten();
-        parents.filter(|parent| head.ids().contains(parent)).for_each(|parent| _ = unpassed.remove(&parent));
-    }
-    Some(())
 }

@@ -5,6 +5,7 @@
 
 mod pages;
 mod rows;
+mod sums;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,13 +15,16 @@ use rootline_protocol::Result;
 
 pub use self::rows::{Spine, check as check_spine};
 use super::as_problem;
-use super::levels::files::has_sound_checksum;
 use crate::base::Trace;
+use crate::base::fault::Outcome;
+use crate::base::wire::unframe;
 use crate::catalog::Tree;
 use crate::format::cell_runs::Slots;
+use crate::format::file::Extent;
 use crate::format::names::Folder;
 use crate::runs::labels;
 use crate::skiptree::Link;
+use crate::store::Fetched;
 
 pub enum Checked {
     /// One that has a sound checksum was written by a later version.
@@ -80,4 +84,19 @@ pub async fn check(tree: &Arc<Tree>) -> Result<Checked> {
 fn describe(folder: Folder, left_out: &Slots) -> Option<String> {
     let slots: u64 = left_out.0.iter().flat_map(|own| own.iter()).map(|slots| slots.end - slots.start).sum();
     (slots > 0).then(|| format!("{} leaves out {slots} commits whose blocks were damaged", folder.manifest()))
+}
+
+/// Then a later version wrote the manifest, and it must stay.
+async fn has_sound_checksum(tree: &Tree, folder: Folder) -> Result<bool> {
+    let (path, is_sound) = (folder.manifest(), |read: Fetched| unframe(&read.bytes).map(drop));
+    let read = tree.storage.store.read(&path, Extent::first(u32::MAX), &Trace::default(), is_sound).await;
+    Ok(damage(read)?.is_ok())
+}
+
+/// Tells damage, which is a finding, from a check that could not be made.
+fn damage<T>(read: Outcome<T>) -> Result<Outcome<T>> {
+    match read {
+        Err(fault) if !fault.is_damage() => Err(fault.into()),
+        read => Ok(read),
+    }
 }

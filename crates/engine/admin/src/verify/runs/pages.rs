@@ -8,6 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::Result;
 
+use super::damage;
+use super::sums;
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
 use crate::catalog::Tree;
@@ -21,8 +23,6 @@ use crate::runs::cells::label::Cell;
 use crate::runs::{labels, read};
 use crate::skiptree::{IdRuns, Link};
 use crate::store::Fetched;
-use crate::verify::levels::files::damage;
-use crate::verify::levels::sums;
 
 /// A page or the routes of a file are read together with their neighbours up to about this size.
 const READ_BYTES: u32 = 4 << 20;

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use rootline_protocol::Result;
 
+use super::damage;
 use super::pages::check_trunks;
 use crate::base::Trace;
 use crate::base::fault::Outcome;
@@ -19,7 +20,6 @@ use crate::lsm::table::{Files, ReadTable};
 use crate::runs::cells::label::Cell;
 use crate::runs::spine;
 use crate::skiptree::Link;
-use crate::verify::levels::files::damage;
 use crate::verify::links::are_on_path;
 
 const ROWS_IN_FLIGHT: usize = 64;

@@ -38,14 +38,16 @@ impl Path {
             let (parent, mut ancestry) = (path.ids[depth - 1], path.ancestries[depth - 1].clone());
             let crosses = dice.random_ratio(1, mean_stay);
             if crosses {
-                path.anchors.extend(ancestry.cross(
-                    parent,
-                    stored.levels,
-                    crate::skiptree::Spacing {
-                        least: 1 << numbers[0].saturating_sub(2),
-                        dense_trail: u32::MAX,
-                    },
-                ));
+                ancestry.cross(parent, stored.levels);
+                if depth > 1 && ancestry.trail.len() == 1 {
+                    let nearest = ancestry.anchors.last().copied();
+                    path.anchors.extend(nearest);
+                    let distance = ancestry.trail[0].depth - nearest.map_or(0, |anchor| anchor.depth);
+                    match distance >= 1 << numbers[0].saturating_sub(2) {
+                        true => ancestry.choose_anchor(),
+                        false => ancestry.anchors = nearest.into_iter().chain(nearest).collect(),
+                    }
+                }
             } else {
                 ancestry.descend(parent..parent + 1, stored.levels);
             }

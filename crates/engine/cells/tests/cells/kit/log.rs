@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 
 use rootline_engine_base::base::wire::Reader;
 use rootline_engine_base::format::block::Block;
-use rootline_engine_base::skiptree::{Ancestry, Spacing, Topology};
+use rootline_engine_base::skiptree::{Ancestry, Topology};
 use rootline_engine_cells::Rules;
 use rootline_engine_cells::label::{Crowds, Entry, Label, Labels, Parent};
 use rootline_protocol::{Batch, NodeId};
-
-const SPACING: Spacing = Spacing { least: 64, dense_trail: 512 };
 
 pub struct Logged {
     pub block: Block,
@@ -44,7 +42,7 @@ impl Log {
             }
             let mut ancestry = parent.map_or(Ancestry::default(), |parent| {
                 let mut ancestry = self.ancestry(parent);
-                ancestry.cross(parent, self.rules.levels, SPACING);
+                ancestry.cross(parent, self.rules.levels);
                 ancestry
             });
             if stay_nodes < 8 {

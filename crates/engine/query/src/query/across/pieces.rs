@@ -10,13 +10,13 @@ use super::survey::Survey;
 use crate::admission::Need;
 use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
-use crate::levels::{self, Span};
 use crate::query::allowance::Allowance;
 use crate::query::block::{StoredBlock, Wants};
 use crate::query::piece::{Nodes, Piece};
 use crate::query::resolve::{Found, Path, find};
 use crate::query::select::Selector;
 use crate::query::span::SpanNeeds;
+use crate::runs::span::{Span, usable};
 use crate::skiptree::IdRuns;
 
 impl Survey {
@@ -71,7 +71,7 @@ impl Survey {
                 (Box::pin(self.rows_of_page(piece, selector)).await, piece.id_at(piece.depths.end - 1))
             }
         };
-        if let Some(rows) = levels::usable(&self.tree, rows)? {
+        if let Some(rows) = usable(&self.tree, rows)? {
             return Ok(rows);
         }
         let below = below.ok_or_else(|| broken_links(0))?;

@@ -23,12 +23,12 @@ use super::unsent::{Planned, Unsent};
 use crate::base::fault::broken_links;
 use crate::base::{Trace, chunks};
 use crate::catalog::Tree;
-use crate::levels::Span;
 use crate::query::piece::{Nodes, Piece};
 use crate::query::recall::Recall;
 use crate::query::resolve::{Found, find_for};
 use crate::query::select::Selector;
 use crate::query::{Queries, keys};
+use crate::runs::span::Span;
 use crate::skiptree::Link;
 
 /// A union of so few needs a place only if it proves heavy.

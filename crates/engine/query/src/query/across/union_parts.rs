@@ -13,13 +13,13 @@ use rootline_protocol::{Format, PathQuery, Result};
 use super::kept_parents::KeptParents;
 use super::survey::Survey;
 use crate::base::Trace;
-use crate::levels::Span;
 use crate::query::path::Question;
 use crate::query::path::load::{self, Loaded};
 use crate::query::path::step::{Source, Step};
 use crate::query::piece::{Nodes, Piece};
 use crate::query::resolve::Found;
 use crate::query::select::Selector;
+use crate::runs::span::Span;
 
 pub struct Encoder {
     survey: Arc<Survey>,

@@ -13,9 +13,9 @@ use super::step::{Source, Stay, Step};
 use crate::admission::{Need, Permit, ReadAhead, Room};
 use crate::base::Trace;
 use crate::base::fault::broken_links;
-use crate::levels;
 use crate::lsm::WithHead;
 use crate::query::block::{StoredBlock, Wants};
+use crate::runs::span::usable;
 use crate::store::Cached;
 
 pub enum Loaded {
@@ -138,7 +138,7 @@ async fn encode(
 ) -> Result<Option<Encoded>> {
     Ok(match (recipe.part(), &read) {
         (Some(encoded), _) => Some(encoded),
-        (None, Read::Span(_)) => levels::usable(&question.tree, recipe.encode(read, memory).await)?,
+        (None, Read::Span(_)) => usable(&question.tree, recipe.encode(read, memory).await)?,
         (None, Read::Blocks(_) | Read::Pages(_)) => Some(recipe.encode(read, memory).await?),
     })
 }
@@ -146,7 +146,7 @@ async fn encode(
 async fn read(question: &Question, recipe: &mut Recipe, trace: &Trace) -> Result<Option<Read>> {
     match recipe.step().source.clone() {
         Source::Span(span) => {
-            Ok(levels::usable(&question.tree, recipe.read_span(&span, trace).await)?.map(Read::Span))
+            Ok(usable(&question.tree, recipe.read_span(&span, trace).await)?.map(Read::Span))
         }
         Source::Stays { stays, .. } => {
             let reads = stays.iter().map(|stay| read_stay(question, stay, recipe.wants(), trace.fork()));
@@ -156,7 +156,7 @@ async fn read(question: &Question, recipe: &mut Recipe, trace: &Trace) -> Result
             let Question { queries, tree, .. } = question;
             let decode = async |page, trace: Trace| queries.runs.decode(tree, page, &trace).await;
             let pages = Vec::from_iter(chains.iter().map(|chain| decode(chain.page, trace.fork())));
-            Ok(levels::usable(tree, try_join_all(pages).await)?.map(Read::Pages))
+            Ok(usable(tree, try_join_all(pages).await)?.map(Read::Pages))
         }
         Source::Segment(_) | Source::Forgotten { .. } => unreachable!("neither is loaded"),
     }

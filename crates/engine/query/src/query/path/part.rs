@@ -7,9 +7,9 @@ use rootline_protocol::reply::Group;
 use rootline_protocol::{Format, Keys, NodeId};
 
 use crate::admission::{Permit, Room};
-use crate::levels::FrameName;
 use crate::query::select::Fingerprint;
 use crate::runs::read::RunPart;
+use crate::runs::span::FrameName;
 use crate::store::Cached;
 
 /// The nodes at some depths on the path to a node. They never change, however they are stored.

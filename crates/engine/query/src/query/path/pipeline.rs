@@ -136,12 +136,7 @@ impl Pipeline {
             Source::Span(span) if matches!(span.folder, Folder::Runs(_)) => {
                 by_cell::resolve_without(path, &[span.body.file], depths, trace).await?
             }
-            Source::Span(span) => {
-                // guard damaged-spans-are-forgotten: `self.question.queries.spans.forget(&span)`
-                //   -> `drop(span)`
-                self.question.queries.spans.forget(&span);
-                path.resolve_without_spans(depths, trace.clone()).await?
-            }
+            Source::Span(_) => path.resolve_without_spans(depths, trace.clone()).await?,
             _ => Box::pin(path.resolve(depths, trace)).await?,
         };
         let mut later = self.steps.split_off(position);

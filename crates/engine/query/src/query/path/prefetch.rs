@@ -20,8 +20,9 @@ use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::names::Folder;
 use crate::format::span_row::SpanCopy;
-use crate::levels::{FrameName, Span, is_long};
 use crate::lsm::BodyPart;
+use crate::query::old_spans::is_long;
+use crate::runs::span::{FrameName, Span};
 
 /// Nothing larger is read on a guess.
 const GUESSED_BYTES: usize = 128 << 10;
@@ -60,9 +61,7 @@ impl Prefetch {
     pub fn beside_span_head(&self, copy: &SpanCopy, trace: &Trace) {
         let (question, body, trace) = (self.question.clone(), copy.body, trace.shared());
         // Only the head of a long copy says where its frames of events are.
-        if self.guess.lock().is_some()
-            && !is_long(question.tree.stored_levels(), copy.held.len(), copy.weight as usize)
-        {
+        if self.guess.lock().is_some() && !is_long(question.tree.stored_levels(), copy) {
             let frame = FrameName(Folder::Levels(question.tree.id), body);
             let read = async move {
                 frame.read(&question.queries.parts, &question.tree.storage.store, &trace).await

@@ -17,10 +17,10 @@ use crate::admission::Permit;
 use crate::base::Trace;
 use crate::base::fault::{Outcome, broken_links};
 use crate::format::span_row::Place;
-use crate::levels::{Frame, FrameName, Span};
 use crate::query::block::{StoredBlock, Wants};
 use crate::query::span::{SpanFrames, SpanNeeds};
 use crate::runs::read::DecodedPage;
+use crate::runs::span::{Frame, FrameName, Span};
 
 /// Events exist this many times while they are encoded: decoded, selected, and as they are sent.
 const COPIES: usize = 4;

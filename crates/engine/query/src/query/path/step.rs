@@ -10,10 +10,10 @@ use smallvec::SmallVec;
 use super::Question;
 use super::part::Encoded;
 use crate::catalog::Tree;
-use crate::levels::Span;
 use crate::query::block::StoredBlock;
 use crate::query::piece::{Nodes, Piece};
 use crate::runs::read::PagePlace;
+use crate::runs::span::Span;
 use crate::skiptree::{IdRuns, STORED_LEVELS};
 
 /// A step's blocks decode to about this many times the usual block...

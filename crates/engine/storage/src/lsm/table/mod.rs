@@ -29,7 +29,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 pub use merge::{MergeTable, Merged};
 pub use ranges::{PAGES_A_READ, ReadRanges};
-pub use read::{ReadTable, Reading};
+pub use read::ReadTable;
 pub use write::Writer;
 
 use super::Storage;

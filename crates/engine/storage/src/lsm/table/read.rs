@@ -16,7 +16,6 @@ use serde::de::DeserializeOwned;
 use super::{Files, Row, Run, Segment, Table, in_order, owner};
 use crate::base::Trace;
 use crate::base::fault::{Fault, Outcome};
-use crate::base::wire::detached;
 use crate::format::file::Extent;
 use crate::format::table::{
     Body, FileIndex, LABEL_BYTES, Label, decode_file, decode_list, decode_page, is_sound,
@@ -27,17 +26,6 @@ use crate::store::{Cached, Fetched, Stored};
 const MOST_PAGES: usize = 32;
 /// Of a run with more, a few lookups would leave most unused.
 const FEW_SEGMENTS: usize = 4;
-/// A full file has 16 such groups.
-const PAGES_IN_A_GROUP: usize = 32;
-
-/// How a lookup reads a file of which it needs several pages.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Reading {
-    Pages,
-    /// For files in which many nodes will each come to need most pages. A store serves one object only about a
-    /// thousand times a second.
-    Groups,
-}
 
 pub struct Scanned<R: Row> {
     /// Every row of the range before `rest`, in order. With a hash, rows that lack it may be left out.
@@ -57,7 +45,6 @@ pub trait ReadTable<R: Row> {
         &self,
         files: &Files,
         keys: &[(R::Key, Option<u64>)],
-        reading: Reading,
         trace: &Trace,
     ) -> Outcome<Vec<Option<R>>>;
 
@@ -103,12 +90,10 @@ impl<R: Row> ReadTable<R> for Table<R> {
         &self,
         files: &Files,
         keys: &[(R::Key, Option<u64>)],
-        reading: Reading,
         trace: &Trace,
     ) -> Outcome<Vec<Option<R>>> {
         let sought = keys.iter().enumerate().sorted_by(|a, b| a.1.0.cmp(&b.1.0)).collect_vec();
-        let lookups =
-            self.all_runs().map(|run| files.get_in::<R>(run, &sought, reading, trace.fork())).collect_vec();
+        let lookups = self.all_runs().map(|run| files.get_in::<R>(run, &sought, trace.fork())).collect_vec();
         let mut rows = vec![None::<R>; keys.len()];
         for (place, row) in try_join_all(lookups).await?.into_iter().flatten() {
             match &mut rows[place] {
@@ -145,8 +130,7 @@ impl<R: Row> ReadTable<R> for Table<R> {
         let in_run = async |run, trace| {
             let mut scan = Scan { range, hash, room: most_pages.max(1), pages: Vec::new(), rest: None };
             files.plan_scan(run, &mut scan, &trace).await?;
-            let read =
-                |(file, page): (Arc<Opened<_>>, _)| files.page::<R>(file, page, Reading::Pages, trace.fork());
+            let read = |(file, page): (Arc<Opened<_>>, _)| files.page::<R>(file, page, trace.fork());
             Outcome::Ok((try_join_all(scan.pages.into_iter().map(read).collect_vec()).await?, scan.rest))
         };
         let runs = try_join_all(self.all_runs().map(|run| in_run(run, trace.fork())).collect_vec()).await?;
@@ -335,7 +319,6 @@ impl Files {
         &self,
         file: Arc<Opened<R::Key>>,
         page: usize,
-        reading: Reading,
         trace: Trace,
     ) -> Outcome<Arc<Page<R>>> {
         let extent = file.index.pages[page];
@@ -343,30 +326,11 @@ impl Files {
         if let Some(page) = indexes.get(&key) {
             return Ok(page);
         }
-        let bytes = match (&file.whole, reading) {
-            (Some(whole), _) => extent.within(whole, 0),
-            (None, Reading::Groups) => self.page_from_group(&file, page, &trace).await?,
-            (None, Reading::Pages) => None,
-        };
+        let bytes = file.whole.as_ref().and_then(|whole| extent.within(whole, 0));
         match bytes.and_then(|bytes| decode_page(&bytes)) {
             Some(rows) => Ok(indexes.insert(key, Page(rows))),
             None => self.cached(file.name, extent, &trace, |read| decode_page(&read.bytes).map(Page)).await,
         }
-    }
-
-    /// It is not verified yet.
-    async fn page_from_group<K>(
-        &self,
-        file: &Opened<K>,
-        page: usize,
-        trace: &Trace,
-    ) -> Outcome<Option<Bytes>> {
-        let (pages, first) = (&file.index.pages, page - page % PAGES_IN_A_GROUP);
-        let group = pages[first].through(pages[pages.len().min(first + PAGES_IN_A_GROUP) - 1]);
-        // The cache knows values by where they start, so it begins a byte before its first page.
-        let group = Extent { start: group.start - 1, len: group.len + 1 };
-        let bytes = self.cached(file.name, group, trace, |read| Some(detached(read.bytes))).await?;
-        Ok(pages[page].within(&bytes, group.start))
     }
 
     async fn cached<T: Cached>(
@@ -384,7 +348,6 @@ impl Files {
         &'a self,
         run: &'a [Segment<R::Key>],
         mut sought: &'a [Sought<'a, R::Key>],
-        reading: Reading,
         trace: Trace,
     ) -> BoxFuture<'a, Outcome<Vec<(usize, R)>>> {
         let mut lookups = Vec::new();
@@ -394,7 +357,7 @@ impl Files {
             let (up_to_last, rest) = sought.split_at(sought.partition_point(|at| at.1.0 <= segment.last));
             let inside = &up_to_last[up_to_last.partition_point(|at| at.1.0 < segment.first)..];
             if !inside.is_empty() {
-                let found = self.get_in_segment(segment, inside, reading, trace.fork());
+                let found = self.get_in_segment(segment, inside, trace.fork());
                 lookups.push(found.map(|found| self.forgive(found)));
             }
             sought = rest;
@@ -406,19 +369,17 @@ impl Files {
         &self,
         segment: &Segment<R::Key>,
         sought: &[Sought<'_, R::Key>],
-        reading: Reading,
         trace: Trace,
     ) -> Outcome<Vec<(usize, R)>> {
         if segment.is_list() {
             let list = self.list(segment, &trace).await?;
-            return self.get_in(&list.0, sought, reading, trace).await;
+            return self.get_in(&list.0, sought, trace).await;
         }
         let file = self.open(segment, &trace).await?;
         let likely = sought.iter().filter(|(_, (_, hash))| file.index.may_hold(*hash));
         let likely = likely.map(|(place, (key, _))| (file.page_of(key), *place, key)).collect_vec();
         let pages = likely.chunk_by(|a, b| a.0 == b.0).collect_vec();
-        let reading = if pages.len() > 1 { reading } else { Reading::Pages };
-        let reads = pages.iter().map(|keys| self.page::<R>(file.clone(), keys[0].0, reading, trace.fork()));
+        let reads = pages.iter().map(|keys| self.page::<R>(file.clone(), keys[0].0, trace.fork()));
         let read = try_join_all(reads.collect_vec()).await?;
         let found = pages.iter().zip(&read).flat_map(|(keys, page)| {
             keys.iter().filter_map(|&(_, place, key)| {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use rootline_macros::boxed;
-use rootline_protocol::{Code, Result};
+use rootline_protocol::Result;
 use tokio::sync::Semaphore;
 
 use super::{Files, Row, Run};
@@ -23,7 +23,6 @@ pub struct Writer {
     /// The next names.
     numbered: AtomicU64,
     values_numbered: AtomicU64,
-    end: u64,
     turns: Semaphore,
 }
 
@@ -40,26 +39,8 @@ impl Writer {
             job,
             numbered: names::data_file(job, written).into(),
             values_numbered: names::data_file(job, names::FIRST_VALUE_FILE).into(),
-            end: u64::MAX,
             turns: Semaphore::new(FILES_IN_FLIGHT),
         }
-    }
-
-    /// For a task that a job has given these names, for files of one sort. It gets `too_large` when they run out.
-    pub fn within(files: Files, Range { start, end }: Range<u64>) -> Self {
-        let (numbered, values_numbered) = (start.into(), start.into());
-        Writer { numbered, values_numbered, end, ..Writer::new(files, names::job_of(start)) }
-    }
-
-    /// The names of so many files that others write for this job.
-    pub fn name_files(&self, count: u64) -> Range<u64> {
-        let first = self.numbered.fetch_add(count, Ordering::Relaxed);
-        first..first + count
-    }
-
-    /// All so far, but for those that rows will point into.
-    pub fn files_named(&self) -> Range<u64> {
-        names::data_file(self.job, 0)..self.name_files(0).end
     }
 
     /// Writes the bytes that `encode` makes for a new file's name, which is about `bytes` of work.
@@ -89,9 +70,6 @@ impl Writer {
         let Files { storage, folder, .. } = &self.files;
         let _turn = self.turns.acquire().await;
         let name = numbered.fetch_add(1, Ordering::Relaxed);
-        if name >= self.end {
-            return Err(Code::TooLarge.error("a task has run out of names for its files"));
-        }
         let (value, file) = storage.runtime.compute(bytes, move || encode(name)).await;
         storage.store.upload(&folder.data(name).path(), file).await?;
         Ok(value)

@@ -1,122 +1,28 @@
-//! Order-free checksums of a span's nodes, each with its parent and payload: from its copy, and from the blocks.
+//! Order-free checksums of nodes, each with its parent and payload: from a copy, and from the blocks.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_protocol::{EventFilter, Keys, NodeId, Payloads, Result};
-use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::files::damage;
 use crate::base::Budget;
-use crate::base::fault::{Fault, Outcome};
 use crate::base::id::mix;
-use crate::base::wire::unframe;
 use crate::catalog::Tree;
 use crate::format::block::Head;
 use crate::format::contents::decode_body;
-use crate::format::names::Folder;
 use crate::format::span::SpanHead;
-use crate::format::span_row::{Place, SpanCopy, SpanRow};
+use crate::format::span_row::{Place, SpanCopy};
 use crate::format::tally::Sum;
 use crate::lsm::{Section, Visit, Visitor};
 use crate::skiptree::IdRuns;
-use crate::store::{self, BULK_GAP_BYTES};
 
-const READS_IN_FLIGHT: usize = 128;
 const BUFFER_BYTES: u64 = 256 << 20;
-
-pub struct Summary {
-    pub ids: IdRuns,
-    pub sum: Sum,
-}
-
-/// By the span's last node. Each fault comes with the frame that has it.
-pub type Read = FxHashMap<NodeId, Result<Summary, Vec<(Place, Fault)>>>;
 
 /// A whole copy's ids, and for each position the sum of the nodes before it.
 type Checked = (IdRuns, Vec<Sum>);
-
-/// Reads the spans of those rows that are no holes. A copy that disagrees with itself or its row is damaged.
-pub async fn read(tree: &Arc<Tree>, rows: impl Iterator<Item = &SpanRow>) -> Result<Read> {
-    let (rows, at) =
-        (rows.filter(|row| !row.is_hole()).collect_vec(), |copy: &SpanCopy| (copy.body, copy.head));
-    let mut copies =
-        rows.iter().flat_map(|row| &row.copies).sorted_unstable_by_key(|copy| at(copy)).collect_vec();
-    copies.dedup_by_key(|copy| at(copy));
-    let check = async |copies: &[&SpanCopy]| {
-        let places = copies.iter().flat_map(|copy| copy.places()).sorted_unstable().dedup();
-        let (frames, folder) = (read_frames(tree, &places.collect_vec()).await?, Folder::Levels(tree.id));
-        let check = move |copy: SpanCopy| {
-            let fault = |place| Some((place, frames[&place].clone().err()?));
-            let faults = copy.places().filter_map(fault).collect_vec();
-            let checked = match faults.is_empty() {
-                true => check(&copy, |place| frames[&place].as_ref().ok()).ok_or_else(|| {
-                    vec![(copy.body, Fault::Damaged(folder.data(copy.body.file).path().into()))]
-                }),
-                false => Err(faults),
-            };
-            (at(&copy), checked)
-        };
-        let (work, copies) = (
-            copies.iter().map(|copy| copy.weight as usize).sum(),
-            copies.iter().copied().cloned().collect_vec(),
-        );
-        let checks = move || copies.into_iter().map(check).collect::<FxHashMap<_, _>>();
-        Result::<_>::Ok(tree.storage.runtime.compute(work, checks).await)
-    };
-    let requests = store::neighbours(&copies, BULK_GAP_BYTES, |copy| (copy.body.file, copy.body.extent));
-    let checked = stream::iter(requests.map(check).collect_vec())
-        .buffer_unordered(READS_IN_FLIGHT)
-        .try_concat()
-        .await?;
-    let join = |row: &SpanRow| {
-        let (mut whole, mut faults) = (Summary { ids: IdRuns::default(), sum: Sum::default() }, Vec::new());
-        for copy in &row.copies {
-            let used = copy.used.start - copy.held.start..copy.used.end - copy.held.start;
-            match &checked[&at(copy)] {
-                Ok((ids, sums)) => {
-                    whole.sum += Sum(sums[used.end as usize].0.wrapping_sub(sums[used.start as usize].0));
-                    whole.ids.0.extend(ids.slice(used).0);
-                }
-                Err(more) => faults.extend_from_slice(more),
-            }
-        }
-        if faults.is_empty() { Ok(whole) } else { Err(faults) }
-    };
-    Ok(rows.into_iter().map(|row| (row.key.node.id, join(row))).collect())
-}
-
-/// `places` are in order. Where a read meets damage, its frames are read apart to find it.
-async fn read_frames(tree: &Tree, places: &[Place]) -> Result<FxHashMap<Place, Outcome<Bytes>>> {
-    let requests = store::neighbours(places, BULK_GAP_BYTES, |place| (place.file, place.extent));
-    Ok(try_join_all(requests.map(|places| read_together(tree, places)).collect_vec())
-        .await?
-        .into_iter()
-        .concat())
-}
-
-async fn read_together(tree: &Tree, places: &[Place]) -> Result<FxHashMap<Place, Outcome<Bytes>>> {
-    let (mut pending, mut frames) = (vec![places], FxHashMap::default());
-    while let Some(places) = pending.pop() {
-        let (file, extents) =
-            (Folder::Levels(tree.id).data(places[0].file), places.iter().map(|place| place.extent));
-        let verify = |frame: Bytes| unframe(&frame).is_some().then_some(frame);
-        match damage(tree.storage.store.read_frames(file, extents.collect(), verify).await)? {
-            Ok(read) => frames.extend(places.iter().copied().zip(read.into_iter().map(Ok))),
-            Err(Fault::Damaged(_)) if places.len() > 1 => {
-                pending.extend(places.chunks(places.len().div_ceil(4)))
-            }
-            Err(fault) => frames.extend(places.iter().map(|&place| (place, Err(fault.clone())))),
-        }
-    }
-    Ok(frames)
-}
 
 pub fn check<'a>(copy: &SpanCopy, frame: impl Fn(Place) -> Option<&'a Bytes>) -> Option<Checked> {
     let (head, keys) = (SpanHead::decode(frame(copy.head)?)?, |keys| copy.keys(keys).and_then(&frame));

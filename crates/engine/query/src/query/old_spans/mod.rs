@@ -1,11 +1,24 @@
-//! Finds the pieces of a path in a tree whose history still has the spans of an earlier release.
+//! Finds the pieces of a path in a tree whose history still has the spans of formats 3 to 10. Nothing builds those any more.
 //!
-//! Every entry below an old node inherits that node's marked anchor. So the leaf's block says how deep the spans reach, and
-//! both parts of the path are found side by side.
+//! A node's **span** in a level is its path up to the next ancestor in that level. Each level is a table with a row for each
+//! span, which lists the copies that hold it and links to the spans above it. `read` finds rows and copies.
+//!
+//! ```text
+//! level 14   [root ........................ c]
+//! level 10   [root ..... a][....... b][.... c][....... d]
+//! level 8    [..][..][.. a][..][... b][..][ c][...][.. d][.. e][.. f]
+//! blocks     ||||||||||||||||||||||||||||||||||||||||||||||||||||||||||||||||||||| leaf
+//! ```
+//!
+//! The leaf's block names `f`, its **marked anchor**, even if the leaf was appended long after. So the path above `f` is found in
+//! the spans, and meanwhile the rest in the runs.
+
+mod read;
 
 use std::ops::Range;
 
 use futures::future::try_join;
+pub use read::{Spans, is_long, read_ahead};
 use rootline_macros::boxed;
 use rootline_protocol::Result;
 
@@ -14,7 +27,7 @@ use super::piece::{Piece, check_gap_free};
 use super::resolve::Path;
 use crate::base::Trace;
 use crate::base::fault::Fault;
-use crate::levels::usable;
+use crate::runs::span::usable;
 
 #[boxed]
 pub async fn resolve(path: Path<'_>, depths: Range<u32>, trace: &Trace) -> Result<Vec<Piece>> {

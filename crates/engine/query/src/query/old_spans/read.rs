@@ -1,33 +1,31 @@
-//! Finds the rows, the heads and the other frames of spans. No merge empties their caches.
+//! Finds the rows, the heads and the other frames of spans.
 
-use std::collections::VecDeque;
 use std::hash::Hash;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt};
 use itertools::Itertools;
-use parking_lot::RwLock;
 use rootline_macros::boxed;
-use rootline_protocol::{Keys, NodeId, Result};
+use rootline_protocol::{Keys, NodeId, Result, Rows};
 use rustc_hash::FxHashMap;
 
-use super::span::{Frame, FrameName, Span, SpanName, usable};
 use crate::base::fault::{Fault, Outcome};
 use crate::base::{Runtime, Trace};
 use crate::catalog::Tree;
 use crate::format::names::Folder;
 use crate::format::span_row::{Place, SpanCopy, SpanRow};
 use crate::format::table::Table;
-use crate::lsm::table::{Files, ReadTable, Reading};
-use crate::skiptree::SpanKey;
+use crate::lsm::table::{Files, ReadTable};
+use crate::runs::span::{Frame, FrameName, Span, SpanName, usable};
+use crate::skiptree::{STORED_LEVELS, SpanKey, StoredLevels};
 use crate::store::{self, Cache, Fetched, JOB_GAP_BYTES};
 
 /// Of the memory for spans, rows get one part in this many.
 const ROWS_SHARE: u64 = 8;
-const DAMAGED_FILES: usize = 256;
 /// One path's heads may take one part in this many of that memory, or what those of any usual path take.
 const PATH_SHARE: u64 = 16;
+const USUAL_NODE_BYTES: usize = 100;
 const USUAL_PATH_BYTES: u64 = 4 << 20;
 
 pub struct Spans<K> {
@@ -36,8 +34,6 @@ pub struct Spans<K> {
     heads: Cache<SpanName>,
     /// Shared with whatever its user makes of the frames.
     frames: Arc<Cache<K>>,
-    /// By tree, the files that were last found damaged. A repair replaces the rows that name them.
-    damaged: RwLock<VecDeque<(u64, u64)>>,
 }
 
 /// Is told of each span whose head had to be read, as soon as that has come.
@@ -56,40 +52,22 @@ enum Opened {
     Keys(Frame),
 }
 
-pub fn files(tree: &Tree) -> Files {
+fn files(tree: &Tree) -> Files {
     Files { storage: tree.storage.clone(), folder: Folder::Levels(tree.id), is_lossy: false }
 }
 
-#[derive(Clone, Copy, PartialEq)]
-pub enum Reach {
-    /// Only the rows of the last minutes, which takes no more reads as a tree ages.
-    Recent,
-    All,
-}
-
-/// The rows with these keys, as of a recent manifest. Damage reads as absence.
-pub async fn rows(
-    tree: &Tree,
-    level: usize,
-    keys: &[SpanKey],
-    reach: Reach,
-    trace: &Trace,
-) -> Result<Vec<Option<SpanRow>>> {
-    let (files, keys) = (files(tree), keys.iter().map(|key| (*key, Some(key.node.id))).collect_vec());
+/// As of a recent manifest. Damage reads as absence.
+async fn row(tree: &Tree, level: usize, key: SpanKey, trace: &Trace) -> Result<Option<SpanRow>> {
+    let (files, keys) = (files(tree), [(key, Some(key.node.id))]);
     let find = async {
         let mut manifest = tree.levels_manifest.recent(trace).await?;
-        let get = async |table: &Table<SpanRow>, files: &Files| match reach {
-            Reach::Recent => {
-                table.recent(&tree.storage.settings.table).get(files, &keys, Reading::Groups, trace).await
-            }
-            Reach::All => table.get(files, &keys, Reading::Pages, trace).await,
-        };
+        let get = async |table: &Table<SpanRow>, files: &Files| table.get(files, &keys, trace).await;
         loop {
             let found = get(&manifest.levels[level].table, &files).await;
             if !found.as_ref().is_err_and(Fault::is_unreadable) {
                 return found;
             }
-            // A merge may have replaced the file.
+            // The spans may have been deleted.
             let tried = std::mem::replace(&mut manifest, tree.levels_manifest.reload(trace).await?);
             if manifest.levels[level].table == tried.levels[level].table {
                 tree.storage.metrics.unusable_packs.inc();
@@ -97,7 +75,14 @@ pub async fn rows(
             }
         }
     };
-    Ok(usable(tree, find.await)?.unwrap_or_else(|| vec![None; keys.len()]))
+    Ok(usable(tree, find.await)?.and_then(|mut rows| rows.pop()?))
+}
+
+/// Whether a copy was stored as columns: it has a third of the nodes of a usual span of the highest level, or their bytes.
+pub fn is_long(stored: StoredLevels, copy: &SpanCopy) -> bool {
+    let (nodes, weight) = (copy.held.len(), copy.weight as usize);
+    let payloads = weight.saturating_sub(Rows::ROW_BYTES * nodes);
+    3 * nodes.max(payloads / USUAL_NODE_BYTES) >= 1 << stored.numbers[STORED_LEVELS - 1]
 }
 
 /// Reads, on a node that has just met the tree, what any lookup starts with. Otherwise it does nothing.
@@ -120,7 +105,6 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
             rows: Cache::new(rows, runtime.clone()),
             heads: Cache::new(bytes - rows, runtime.clone()),
             frames,
-            damaged: RwLock::default(),
         }
     }
 
@@ -135,12 +119,11 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
         let highest = tree.stored_levels().highest(key.node.id);
         for level in (0..=highest).rev() {
             let name = (tree.id, level, key.node.id);
-            let row = match self.rows.get::<SpanRow>(&name).filter(|row| self.trusts(tree, row)) {
+            let row = match self.rows.get::<SpanRow>(&name) {
                 Some(row) => Some(row),
                 None => {
                     let key = if level == highest { key } else { SpanKey { cell: key.node.id, ..key } };
-                    let row = rows(tree, level, &[key], Reach::All, trace).await?.pop().flatten();
-                    // A repair may fill a hole.
+                    let row = row(tree, level, key, trace).await?;
                     row.filter(|row| !row.is_hole()).map(|row| self.rows.insert(name, row))
                 }
             };
@@ -190,27 +173,6 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
             *span = read.get(&SpanName::of(tree, copy)).cloned();
         }
         Ok(spans)
-    }
-
-    /// For a span whose body or keys are damaged, since a repair gives it another place.
-    pub fn forget(&self, span: &Span) {
-        self.heads.remove(&span.name);
-        self.distrust(span.name.tree, span.front_file);
-        self.distrust(span.name.tree, span.body.file);
-    }
-
-    fn distrust(&self, tree: u64, file: u64) {
-        let mut damaged = self.damaged.write();
-        if !damaged.contains(&(tree, file)) {
-            damaged.truncate(DAMAGED_FILES - 1);
-            damaged.push_front((tree, file));
-        }
-    }
-
-    fn trusts(&self, tree: &Tree, row: &SpanRow) -> bool {
-        let files = row.copies.iter().flat_map(|copy| [copy.head.file, copy.body.file]);
-        let damaged = self.damaged.read();
-        damaged.is_empty() || files.dedup().all(|file| !damaged.contains(&(tree.id, file)))
     }
 
     /// With one request, or none if other queries are reading them all. Gives the spans of the heads.
@@ -263,11 +225,7 @@ impl<K: From<FrameName> + Hash + Eq + Clone + Send + Sync + 'static> Spans<K> {
                     self.frames.get_or_load(name.into(), &trace, load).await.map(|_| None)
                 }
             };
-            let opened = usable(tree, opened)?;
-            if opened.is_none() {
-                self.distrust(tree.id, first.file);
-            }
-            Ok(opened.flatten())
+            Ok(usable(tree, opened)?.flatten())
         };
         try_join_all(frames.iter().enumerate().map(|frame| open(frame, trace.fork())).collect_vec()).await
     }
