@@ -773,4 +773,5 @@ No second reader has checked this yet.
 | the unit tests of the crate `levels`, and two in `ancestry.rs` of where anchors are chosen | deleted with the builder of spans |
 | the other tests of ancestries, packed blocks and descents | choose their anchors themselves |
 | `jobs/tests.rs` | reads a table by pages only, since reading by groups is gone, and works in the folder of runs |
+| `many_lookups_in_one_file_take_a_read_for_each_group_of_pages` | deleted: only the builder of spans read tables by groups |
 | `v2.rs`, `abandoned.rs`, and any story or plan of seeds that still set a setting of spans | no longer sets it. A plan still makes their draws |

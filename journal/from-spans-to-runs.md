@@ -87,9 +87,6 @@ second, and no lag. A tree that keeps its spans needs less. 10,000 trees were no
 
 ## What remains
 
-- **Delete the builder of spans.** It is still in the engine, and runs only with `ROOTLINE_LEVELS=spans`. [The patch](from-spans-to-runs/delete-the-builder.patch) applies to 94bc12c0, and removes
-  about 5,500 lines. Clippy passed on nearly the same code. On an earlier base it passed the buckets and the stories of damage, restores and retention. Ten stories of queries and appends failed there,
-  probably for that base's own faults. So run all stories and seeds before landing it.
 - **Giant cells,** before conversion can be the default and the spans' reader can go. A climb could read a file's routes whole once it comes back to that file. A window could promote old crowds itself.
   A restored tree of 0.9.0 has no spans, so it has this weakness today.
 - One lost file of spans has the whole history sorted. That is slow for a large tree, and its paths may be slower afterwards.

@@ -7,7 +7,7 @@ would go on applying, so it is kept by its commits.
 |---|---|
 | the last release that had only spans | commit `f67a216a` |
 | both designs in one program | the parent of the commit "Give new trees levels that are sorted by cell" |
-| the builder's last state, and all that went with it | [the patch that deletes it](../from-spans-to-runs/delete-the-builder.patch), reversed |
+| the builder's last state, and all that went with it | the parent of the commit "Delete the builder of spans" |
 
     git worktree add ../both "$(git log -1 --format=%H --grep='^Give new trees levels that are sorted by cell')^"
     cd ../both && cargo build --release --no-default-features

@@ -8,6 +8,7 @@
 //! | `record` | the record of acknowledgements shows a loss, and a stall's repeated writes do a copy no harm |
 //! | `hand_over` | a takeover loses nothing that either owner has acknowledged |
 //! | `parents` | no child is acknowledged on a lost parent, and no orphan is merged |
+//! | `pruning` | a pass over a tree that is still written removes no ancestor of a fork |
 //!
 //! In all of them a request that was sent may land at any later time, also twice, and the store goes back at most once.
 //! They leave out collection, drops, recoveries and liveness, and share no code with the engine. A change of the protocol
@@ -28,4 +29,5 @@ mod hand_over;
 mod look;
 mod parents;
 mod place;
+mod pruning;
 mod record;

@@ -1,7 +1,7 @@
 """Forty cold path queries share a query node's link to the store, which would carry them all in 20 s. Not one is ever answered: each gets 503 or 429,
 and its retries fare the same, while the link stays full of reads that are given up. Two at a time, all forty are answered.
 
-Promise B13 and B9 (many cold queries at once cause no stampede), and docs/internals/architecture.md: slowness is never answered with more load.
+Promise B13 and B9 (many cold queries at once cause no stampede), and docs/internals/overload.md: slowness is never answered with more load.
 
 Cause: store/traffic/link.rs holds back only the classes that can wait, and large commits. Every `Lookup` is sent at once, so all get an even
 share, and all pass the store's deadline of 7 s together (store/traffic/mod.rs, run_in_turn). The bytes that had come are thrown away.

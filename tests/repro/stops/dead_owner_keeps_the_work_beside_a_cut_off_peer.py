@@ -1,4 +1,4 @@
-"""F3, and docs/internals/architecture.md: if the last of a role is dead, its work "goes to any other of the role whose heartbeats arrive".
+"""F3, and docs/internals/ownership.md: if the last of a role is dead, its work "goes to any other of the role whose heartbeats arrive".
 
 Of two ingest nodes, the coordinator cannot call one, which is suspended. All others reach it. Then the second is killed.
 Every append gets 503 until a minute after the cut, when the first has lost its seat and asks for one as a newcomer.

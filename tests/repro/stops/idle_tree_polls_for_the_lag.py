@@ -1,6 +1,6 @@
 """With no compact node and the default `--replica-lag`, an owner merges its logs, and the tree then falls silent.
 
-Promise L9, docs/internals/architecture.md: "An idle tree makes no requests, unless it is damaged."
+Promise L9, docs/internals/compaction.md: "An idle tree makes no requests, unless it is damaged."
 
 Cause: compact/visit.rs. An owner's visit lasts until its garbage is collected, and each turn renews the manifest. Only a keeper rests.
 

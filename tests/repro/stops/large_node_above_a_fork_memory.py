@@ -1,6 +1,6 @@
 """A root with one 4 MiB event has 300 branches of 200 small nodes: 60,000 nodes, 200 KB in the store. --memory 512MiB, no fault.
 
-Promises: M1 (a node keeps to --memory, and a quarter more is enough for a hard limit), and docs/internals/architecture.md#building-them
+Promises: M1 (a node keeps to --memory, and a quarter more is enough for a hard limit), and docs/internals/levels.md#building-them
 ("Many branches of one fork share a copy of the trunk above it").
 Expected: the compact node stays under 640 MiB. Instead it takes twice the root for each branch, about 2.4 GiB. Under a hard
 limit that is a kill, and the next compact node takes the same job. The levels also store the root once for each branch (419 MB for 100 branches of an incompressible root).

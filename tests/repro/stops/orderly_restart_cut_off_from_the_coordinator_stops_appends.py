@@ -2,7 +2,7 @@
 
 Every append then gets 503 "no ingest node is running", for as long as that one link is cut.
 
-Promise F6, and architecture.md: the last of its role is left its work, and "so is its next life at that address".
+Promise F6, and ownership.md: the last of its role is left its work, and "so is its next life at that address".
 Cause: a node that leaves gives up its seat, and coordinator.rs, `seat_newcomers`, seats a node that it cannot call only as the heir of a seat.
 
 Expected: appends resume after the restart. --control kills the node instead.

@@ -1,7 +1,7 @@
 """The store refuses only the owner's uploads of runs. Its claim on the log's merge stands for about two minutes, and appends get 429 beside a
 sound and idle compact node. Then the owner may claim it again.
 
-Promise F1, and docs/internals/architecture.md: an owner leaves the log to the keeper when "a merge was slower than the log". The same fault on a compact
+Promise F1, and docs/internals/log.md: an owner leaves the log to the keeper when "a merge was slower than the log". The same fault on a compact
 node is handled after 14 s.
 
 Cause: compact/visit.rs, update: only an owner revokes the claim of a member that serves, and only a compact node's (`is_stuck`). The owner's upload

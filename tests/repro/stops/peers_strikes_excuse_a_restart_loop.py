@@ -2,7 +2,7 @@
 
 Life after life of it is given partitions, and their appends wait for a takeover each time. They have paused for 7.4 s.
 
-Promise: F5 (architecture.md: a restarted node is given work at once only the first time, so a restart loop gets none).
+Promise: F5 (ownership.md: a restarted node is given work at once only the first time, so a restart loop gets none).
 Cause: cluster/coordinator.rs, `seat_newcomers`, subtracts the strikes that all its peers have, although it did not share their restarts.
 
 Expected: at most two of its five lives are given work. --control leaves the peers' restarts out.

@@ -1,7 +1,7 @@
 """An ingest node that has lost the store keeps its partitions, for up to 5 minutes, if a healthy peer happens to be on probation.
 
 Promise F3: "A node that is unreachable, cut off one way or very slow loses its partitions within 5 s" (CHANGELOG.md). F5, and
-docs/internals/architecture.md: a member that is "well, while a third of its role that answers is suspended already" is "given work at once".
+docs/internals/ownership.md: a member that is "well, while a third of its role that answers is suspended already" is "given work at once".
 
 Of three ingest nodes, one has paused three times for 4 s, and is well again. Then another loses its way to the store. A third of all streams
 take no append until the first one's probation ends (32 s here; 128 s after four pauses and 5 minutes after five), though two nodes are healthy.

@@ -233,19 +233,3 @@ async fn check(files: Files) {
         files.storage.store.list(&FOLDER.path()).await.unwrap().into_iter().map(|object| object.location);
     assert_eq!(stored.collect_vec(), named.chain([FOLDER.manifest()]).sorted().collect_vec());
 }
-
-#[tokio::test]
-async fn many_lookups_in_one_file_take_a_read_for_each_group_of_pages() {
-    let settings = Settings::for_memory(1 << 30);
-    let storage = Storage::new(&testing::environment(Arc::new(InMemory::new()), 0), settings, Role::Compact);
-    let (rows, files) =
-        (storage.settings.table.file_rows as u64, Files { storage, folder: FOLDER, is_lossy: false });
-    let (mut table, trace) = (Table::<Number>::default(), Trace::default());
-    table.add_run(Writer::new(files.clone(), 1).run((0..rows).map(Number).collect()).await.unwrap());
-    for share in 0..8 {
-        let keys = (256 * share..rows).step_by(2048).map(|key| (key, Some(key))).collect_vec();
-        let found = table.get(&files, &keys, &trace).await.unwrap();
-        assert_eq!(found, keys.iter().map(|&(key, _)| Some(Number(key))).collect_vec());
-    }
-    assert_eq!(trace.cost().reads, 1 + 16);
-}
