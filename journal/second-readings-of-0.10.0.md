@@ -171,3 +171,20 @@ changes to `cell_jobs.rs`, to the snapshot in `crates/sql/tests`, or to the test
 | The seeds | The first hundred now run with cells, which is more than the 70 before. But the seeds in `failed-seeds.txt` no longer replay their faults |
 | `restart_beside_damage_stops_the_levels` | **Weaker.** It asked that the middle level grow. Windows alone now satisfy it, so merges may stand still |
 | The others of "Cells as the default" that were read | As strict, or demanded. The two stories that asked for a repair are as strict as with spans again |
+
+## Old spans, the archive and the deleted builder
+
+Another tester, a model that had written none of them, read the changes to existing tests from e8c7b9df to the deletion of the spans' builder. It ran none of them.
+
+| tests | verdict |
+|---|---|
+| `a_swap_that_loses_to_others_in_the_copy_…` | Demanded, since the levels have no seals. A partition's lost file still fails it. But it now also restarts every node before the audit, which its entry leaves out. So the nodes that lived through the rollback are no longer audited |
+| The buckets' `found.spans > 0` | **Weaker,** as listed. `verify` no longer finds an old span that is wrong and has a fitting checksum. Queries still check its ids, but not its events |
+| `a_tiny_tree_only_begins_its_levels…` | Looser by one swap than a bound that was an hour old, and could not hold. In 0.9.0 the tiny tree had exactly two, and now has at most two |
+| `head_of` | As strict. It only picks the bytes to damage |
+| `the_status_of_a_tree_shows_every_file_…` | As strict. Only its set-up changed |
+| `runs_of_which_a_dead_owner_…`, the stories of `spread.rs` | As strict. Their trees are now large enough for what they assert |
+| `merged_trunk` in `repairs.rs`, which is not listed | Its five users' assertions stay. But their tables now have the shipped sizes, so those repairs meet only small files of the spine |
+| `v1.rs`, `v2.rs`, `v11_cells.rs`, `abandoned.rs`, the seeds' plans and the stories that set sizes of spans | As strict. The plans make the same draws in the same order |
+| The unit tests of `levels`, and the two of anchors | Rightly deleted with their code. The other tests of ancestries still meet anchors, which they choose themselves |
+| `many_lookups_in_one_file_take_a_read_for_each_group_of_pages` | It still demanded reading by groups, which was deleted with the builder. It has nothing left to test |
