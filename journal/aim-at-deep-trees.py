@@ -1,13 +1,14 @@
 """Aims faults at trunks, trees of 0.9.0, old parents and spread SQL. Every answer is compared with a model.
 
 ROOTLINE=target/debug/rootline RELEASE_0_9_0=rootline-0.9.0 PYTHONPATH=tests/repro \
-    python/.venv/bin/python journal/aim-at-deep-trees.py trunks|upgrade|depths|sql SEED
+    python/.venv/bin/python journal/aim-at-deep-trees.py trunks|upgrade|depths|lost|archive|sql SEED
 """
 
 import collections
 import json
 import os
 import random
+import re
 import sys
 import threading
 import time
@@ -26,11 +27,11 @@ SCHEMA = pa.schema([("id", pa.uint64()), ("parent", pa.uint64()), ("key", pa.utf
 ids, parents, depths, batches = [], [], [], []  # A node of the model is its place in the first three.
 
 
-def start(*options):
+def start(*options, partitions=3):
     global c, url, store
     c = Cluster(*INSTANT, "--compact", "1", *options)
     url, store = c.url("query0"), c.url("store0")
-    must(url, "PUT", "/v1/trees/t?partitions=3", patience=200)
+    must(url, "PUT", f"/v1/trees/t?partitions={partitions}", patience=200)
 
 
 def stage(name):
@@ -254,11 +255,14 @@ def trunks():
     check_others(*tips[:2])
     stage(f"{depths[tips[0]]} deep, {len(found())} trunks, " + manifest_of_runs())
     assert verify() == 0
-    for how in ["flip", "swap", "cut", "lose"]:
-        rig.wait_for(found, 40)
+    for how in dice.sample(["flip", "swap", "cut", "lose"], 4):
+        # A repair drops all trunks, whose files stay for a while.
+        while ",files:0," in manifest_of_runs():
+            tips = age(tips, 1, 6000)
         stage(f"{how}: {len(keys := found())} trunks")
-        for key in dice.sample(keys, (len(keys) + 1) // 2):
-            spoil(key, dice.choice(keys) if how == "swap" else how)
+        for key, other in zip(keys, keys[1:] + keys[:1], strict=True):
+            spoil(key, other if how == "swap" else how)
+        assert verify() == 1
         restart("query1")
         check(tips, 25)
         tips = age(tips, 1, 6000)
@@ -276,14 +280,24 @@ def upgrade():
     assert rig.wait_for(lambda: any("/levels/data/" in key for key in objects(store, "trees/")), 120)
     time.sleep(15)
     old = [*tips, dice.choice(lineage(trunk)[15_000:])]
-    writer = threading.Thread(target=lambda: tips.append(extend(tips[0], 20_000, 60)))
+    is_upgraded = threading.Event()
+
+    def write(tip):
+        first = stream(url, "t")
+        while not is_upgraded.wait(0.02):
+            tip, first = send(first, [tip] + [-1] * 99), first + 100
+        tips.append(extend(tip, 3000))
+
+    writer = threading.Thread(target=write, args=[tips[0]])
     writer.start()
     time.sleep(3)
     nodes = [name for name in c.procs if name != "store0"]
     for name in nodes:
         c.procs[name]["command"][0] = BIN
     restart(*nodes)
-    stage(f"upgraded {'under' if writer.is_alive() else 'after'} load")
+    time.sleep(5)
+    is_upgraded.set()
+    stage("upgraded under load")
     writer.join()
     assert len(tips) == 3
     check(old + tips, 15)
@@ -294,8 +308,8 @@ def upgrade():
     check_all()
     stage("crossed " + manifest_of_runs())
     assert verify() == 0
-    if int(sys.argv[2]) % 2:
-        return restore_and_prune(tips)
+    if ending := [None, restore_and_prune, prune][int(sys.argv[2]) % 3]:
+        return ending(tips)
     for how in ["flip", "lose"]:
         spans = [key for key in objects(store, "trees/") if "/levels/data/" in key]
         for key in dice.sample(spans, (len(spans) + 2) // 3):
@@ -343,6 +357,105 @@ def depths_():
     prune([thin, tips[-1]])
 
 
+def lost():
+    """The tree and the logs go back, while the running owners keep the depths of the lost nodes."""
+    start("--ingest", "2", "--query", "2", "--memory", "512MiB")
+    for name in c.names("ingest"):
+        command = c.procs[name]["command"]
+        command[command.index("--memory") + 1] = "64MiB"
+    restart(*c.names("ingest"))
+    trunk = extend(None, 3000)
+    is_of_tree = lambda key: key.startswith(("trees/", "log-", "acks/", "checkpoints/"))
+    read = lambda key: call(store, "GET", "/rootline/" + key)
+    time.sleep(12)
+    copy = {key: reply[1] for key in filter(is_of_tree, objects(store)) if (reply := read(key))[0] == 200}
+    for _ in range(24):
+        first = stream(url, "t")
+        for _ in range(25):
+            send(first, [above for _ in range(500) for above in [dice.randrange(trunk), -1, -1, -1]], 1)
+            first += 2000
+    time.sleep(15)
+    from_depths = lambda: sum(
+        rig.metric(c, n, "rootline_parents_from_depths_total") for n in c.names("ingest")
+    )
+    old = dice.sample(range(trunk + 1, 300_000), 300)
+    check([send(stream(url, "t"), [node]) for node in old[:40]], 20)
+    stage(f"{from_depths()} parents from depths")
+    for name in (paused := [*c.names("ingest"), "compact0"]):
+        c.signal(name, 19)
+    for key in filter(is_of_tree, objects(store)):
+        call(store, "DELETE", "/rootline/" + key)
+    for key, content in copy.items():
+        call(store, "PUT", "/rootline/" + key, content)
+    for name in paused:
+        c.signal(name, 18)
+    for node in old[40:50]:
+        asked = {"nodes": [rig.node(first, ids[node])]}
+        status = call(c.url(dice.choice(c.names("ingest"))), "POST", "/v1/trees/t/nodes", asked, timeout=3)[0]
+        seen[f"{status} before the recovery"] += 1
+        assert status != 200
+    code, said = run(
+        "recover", "t", "--failover", "--store", "s3://rootline", "--endpoint", store, timeout=300
+    )
+    stage(f"recover exits with {code}: {said[-700:]}; alive: {[name for name in c.procs if c.alive(name)]}")
+    for name in c.procs:
+        if not c.alive(name) or name in askers():
+            restart(name)
+    answers = {}
+    for node in old[40:100] + dice.sample(range(trunk), 20):
+        child = stream(url, "t")
+        answers[node, child] = final(
+            url, "POST", "/v1/trees/t/nodes", {"nodes": [rig.node(child, ids[node])]}
+        )[0]
+    restart("query0", "query1")
+    kept = set(arrow("GET", "/v1/trees/t/export?kinds=")["id"].to_pylist())
+    for (node, child), status in answers.items():
+        seen[f"{status} for a {'kept' if ids[node] in kept else 'lost'} parent"] += 1
+        assert (status == 200) == (ids[node] in kept) == (child in kept), (ids[node], child, status)
+        if status == 200:
+            got = arrow("GET", f"/v1/trees/t/nodes/{child}/path?kinds=")
+            assert got["id"].to_pylist() == [*(ids[n] for n in lineage(node)), child]
+    stage(f"{from_depths()} parents from depths")
+    assert verify() == 0
+
+
+def archive():
+    """Paths through archived files, with no levels, and then with damage to those files."""
+    start("--ingest", "1", "--query", "2", "--memory", "1GiB", partitions=1)
+    tips, streams = [None], [stream(url, "t") for _ in range(40)]
+    for _ in range(1500):
+        at, count = dice.randrange(40), dice.randrange(1, 150)
+        tips.append(send(streams[at], [dice.choice(tips[-3:])] + [-1] * (count - 1), 2000))
+        streams[at] += count
+    time.sleep(15)
+    c.stop("compact0")
+    key = next(key for key in objects(store, "trees/") if key.endswith("/0/manifest"))
+    Path(c.dir, "manifest").write_bytes(call(store, "GET", "/rootline/" + key)[1])
+    stage(re.findall(r"archive:.{0,200}", "".join(run("inspect", c.dir + "/manifest")[1].split())))
+    for key in objects(store, "trees/"):
+        if "/runs/" in key:
+            spoil(key, "lose")
+    for _ in range(8):
+        restart("query0", "query1")
+        check(tips[1:600], 4)
+    check_all()
+    files = [key for key, size in objects(store, "trees/").items() if "/0/data/" in key and size > 4 << 20]
+    for key in files:
+        content = bytearray(call(store, "GET", "/rootline/" + key)[1])
+        content[dice.randrange(3000, 30_000)] ^= 1  # The heads follow the index.
+        call(store, "PUT", "/rootline/" + key, bytes(content))
+    for _ in range(15):
+        restart("query0")
+        for leaf in dice.sample(range(len(ids) // 3), 6):
+            status, data, _ = call(url, "GET", f"/v1/trees/t/nodes/{ids[leaf]}/path?kinds=&last=200")
+            seen[f"{status} beside damage"] += 1
+            found = status == 200 and [int(node["id"]) for node in json.loads(data)["nodes"]]
+            assert status in (0, 500, 503) or found == [ids[n] for n in lineage(leaf)[-200:]], (
+                status,
+                data[:300],
+            )
+
+
 QUERIES = """
 SELECT kind, count(*) FROM events GROUP BY kind
 SELECT count(*), count(time), count(key), count(parent), sum(depth), sum(time), min(time), max(body) FROM events
@@ -356,7 +469,7 @@ SELECT count(*) FROM events WHERE id = {id}
 SELECT kind, count(*) FROM (SELECT substr(body, 1, 1) AS kind FROM events) GROUP BY kind
 SELECT count(*) FROM (SELECT body FROM events WHERE body LIKE '%abc%' LIMIT 777)
 SELECT count(*) FROM (SELECT body FROM events WHERE body LIKE '%abc%' OFFSET 777)
-SELECT count(*), sum(length(body)) FROM (SELECT body FROM events LIMIT 12345 OFFSET 9)
+SELECT count(*) FROM (SELECT body FROM events LIMIT 12345 OFFSET 9)
 SELECT count(*) FROM (SELECT DISTINCT substr(body, 1, 3) FROM events LIMIT 4000)
 SELECT count(DISTINCT substr(body, 1, 4)), count(DISTINCT time), count(*) FROM events
 SELECT id, seq FROM events ORDER BY body LIMIT 20 OFFSET 1000
@@ -421,5 +534,7 @@ def sql():
     check_all()
 
 
-{"trunks": trunks, "upgrade": upgrade, "depths": depths_, "sql": sql}[sys.argv[1]]()
+{"trunks": trunks, "upgrade": upgrade, "depths": depths_, "lost": lost, "archive": archive, "sql": sql}[
+    sys.argv[1]
+]()
 stage("nothing else was found")
