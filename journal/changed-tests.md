@@ -653,7 +653,7 @@ With the guard `late-parents-move-nothing` broken, the old story fails and so do
 
 ## Two stories of damage, told with cells
 
-No second reader has checked this yet.
+[A second reader](second-readings-of-0.10.0.md#two-stories-of-damage-told-with-cells) has checked this.
 
 8daebb38 gave two stories of `queries/levels.rs` a further telling with cells. Both demand that work is put off and tried again, which only spans do.
 Cells leave damaged blocks out until a repair, as that commit's [own entry](repairs-by-cell.md) and the known issues say. The tellings with spans are unchanged.
@@ -743,15 +743,16 @@ Every story and seed now runs with cells, and none with spans. [cells-by-default
 
 ## A window's file that a rollback loses
 
-No second reader has checked this yet.
+[A second reader](second-readings-of-0.10.0.md#old-spans-the-archive-and-the-deleted-builder) has checked this.
 
 With cells, `a_swap_that_loses_to_others_in_the_copy_publishes_no_lost_file` failed with seed 0. A window uploaded its file between the copy and
 the rollback, and was published afterwards. The levels have no seals on purpose, so that is allowed, but the audit counts their files too. The story
 now asks one cold path before `assert_intact`, which makes the levels heal. Its faults and seeds are the same, and a partition's lost file
 would make that path `corrupt`.
+
 ## With runs beside old spans
 
-No checker has read these yet. No bound, seed or workload of a fault test was changed.
+[A second reader](second-readings-of-0.10.0.md#old-spans-the-archive-and-the-deleted-builder) has checked these. No bound, seed or workload of a fault test was changed.
 
 | test | change |
 |---|---|
@@ -759,17 +760,25 @@ No checker has read these yet. No bound, seed or workload of a fault test was ch
 | `v1.rs` | its check of `unusable_packs` moved to `answers.rs` |
 | `v11_cells.rs` | names no design, and its bucket is written again |
 | `a_tiny_tree_only_begins_its_levels…` | allows the tiny tree two swaps again, as before cells. Beginning a manifest takes two, so the bound of one could not hold |
+
 ## Rounds in the archive
 
-No second reader has checked this yet.
+[A second reader](second-readings-of-0.10.0.md#old-spans-the-archive-and-the-deleted-builder) has checked this.
 
 - `head_of` in `damage/damage.rs` took a cold query's last read of a run for the head. An archived file's index is now read beside the head, so it passes over reads from a file's start. The assertions are the same.
 
 ## The merge at rest
 
-No second reader has checked this yet.
+[A second reader](second-readings-of-0.10.0.md#old-spans-the-archive-and-the-deleted-builder) has checked this.
 
 - `the_status_of_a_tree_shows_every_file_…` wants a run in every tier, and a merge at rest now empties the lowest. It has a larger `merge_bytes`, so that none is due. The assertions are the same.
+
+## With the deletion of the spans' builder
+
+[A second reader](second-readings-of-0.10.0.md#old-spans-the-archive-and-the-deleted-builder) has checked these.
+
+| test | change |
+|---|---|
 | the unit tests of the crate `levels`, and two in `ancestry.rs` of where anchors are chosen | deleted with the builder of spans |
 | the other tests of ancestries, packed blocks and descents | choose their anchors themselves |
 | `jobs/tests.rs` | reads a table by pages only, since reading by groups is gone, and works in the folder of runs |

@@ -187,4 +187,5 @@ Another tester, a model that had written none of them, read the changes to exist
 | `merged_trunk` in `repairs.rs`, which is not listed | Its five users' assertions stay. But their tables now have the shipped sizes, so those repairs meet only small files of the spine |
 | `v1.rs`, `v2.rs`, `v11_cells.rs`, `abandoned.rs`, the seeds' plans and the stories that set sizes of spans | As strict. The plans make the same draws in the same order |
 | The unit tests of `levels`, and the two of anchors | Rightly deleted with their code. The other tests of ancestries still meet anchors, which they choose themselves |
-| `many_lookups_in_one_file_take_a_read_for_each_group_of_pages` | It still demanded reading by groups, which was deleted with the builder. It has nothing left to test |
+| `many_lookups_in_one_file_take_a_read_for_each_group_of_pages` | Rightly deleted. It demanded reading by groups, which only the builder used |
+| `stored/slow_twin_of_a_slot_hides_a_failover`, an earlier change | As strict. Its writers send a batch again until the failover, and every acknowledged node is still counted |
