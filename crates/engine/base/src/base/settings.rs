@@ -275,7 +275,8 @@ impl Settings {
                 least_window_bytes: 16 * MIB,
                 longest_wait: Duration::from_secs(300),
                 fan_in: 16,
-                merge_bytes: 192 * MIB,
+                // A job holds the file that it writes, and about twice as much that it reads and decodes.
+                merge_bytes: (bytes / 16).clamp(4 * MIB, 192 * MIB),
                 has_tiny_cells: false,
             },
             stored_levels: [8, 10, 14, 17],
