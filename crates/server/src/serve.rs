@@ -21,8 +21,10 @@ use crate::transport::parse_http_url;
 use crate::{Config, Limits, Server, StoreArgs, TlsArgs, host, memory, output, panics};
 
 const MIN_MEMORY: ByteSize = ByteSize::mib(64);
-/// What an ingest node holds whatever its budget: the program, and thousands of writers' sockets.
+/// What an ingest node holds whatever its budget, for the sockets of thousands of writers that wait for their refusals.
 const INGEST_OVERHEAD: u64 = 48 << 20;
+/// The pages of its own program that a busy ingest node touches.
+const PROGRAM_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, clap::Args)]
 pub struct Args {
@@ -105,7 +107,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config()?;
     let stores = args.store.connect(config.limits.store_reads)?;
     let overhead = if args.role == Role::Ingest { INGEST_OVERHEAD.min(config.memory / 4) } else { 0 };
-    let for_the_engine = config.memory - overhead;
+    let for_the_engine = args.memory_for_data() - overhead;
     let settings = Settings {
         one_write_a_second: args.store.limits_rewrites(),
         commit_interval: Duration::from_millis(args.commit_interval),
@@ -165,6 +167,12 @@ impl Args {
         self.memory.unwrap_or_else(memory::default_budget)
     }
 
+    /// A budget of up to twice the program would have too little left for appends, so it does not cover the program.
+    fn memory_for_data(&self) -> u64 {
+        let program = (self.memory().saturating_sub(2 * PROGRAM_BYTES) / 2).min(PROGRAM_BYTES);
+        self.memory() - if self.role == Role::Ingest { program } else { 0 }
+    }
+
     fn config(&self) -> anyhow::Result<Config> {
         let files = rlimit::increase_nofile_limit(u64::MAX).context("raising the limit on open files")?;
         let memory = self.memory();
@@ -173,7 +181,8 @@ impl Args {
             "a node needs at least {MIN_MEMORY}; raise its cgroup's limit"
         );
         let cpu_wait = Duration::from_millis(self.max_cpu_wait);
-        let mut limits = Limits { cpu_wait, ..Limits::for_memory(memory) }.within_files(files as usize);
+        let mut limits =
+            Limits { cpu_wait, ..Limits::for_memory(self.memory_for_data()) }.within_files(files as usize);
         limits.queries = self.max_queries.unwrap_or(limits.queries);
         tracing::info!(memory, open_files = files, ?limits, "starting");
         Ok(Config {
