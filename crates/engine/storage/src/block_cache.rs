@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rootline_protocol::NodeId;
 use rustc_hash::FxHashMap;
 
@@ -106,6 +106,8 @@ pub struct BlockCache<T> {
     capacity: u64,
     /// The blocks' first ids. One for all shards: they fill unevenly, so evicting from each in turn would empty some.
     clock: Mutex<VecDeque<Key>>,
+    /// Is read from a block's eviction until the block is handed on.
+    evictions: RwLock<()>,
 }
 
 /// By [`id::stream_start`], each stream's blocks in order.
@@ -121,7 +123,13 @@ struct Entry<T> {
 impl<T: OfBlock> BlockCache<T> {
     pub fn new(capacity: u64) -> Self {
         let shards = (0..SHARDS).map(|_| Mutex::default()).collect();
-        BlockCache { shards, bytes: 0.into(), capacity, clock: Mutex::default() }
+        BlockCache {
+            shards,
+            bytes: 0.into(),
+            capacity,
+            clock: Mutex::default(),
+            evictions: RwLock::default(),
+        }
     }
 
     pub fn get(&self, tree: u64, id: NodeId) -> Option<T> {
@@ -179,7 +187,7 @@ impl<T: OfBlock> BlockCache<T> {
         while self.bytes().saturating_add(taken) > self.capacity && self.advance_clock(&evicted) {}
     }
 
-    /// Their places on the clock are freed as it comes round.
+    /// None of their blocks is handed on afterwards. Their places on the clock are freed as it comes round.
     pub fn forget(&self, is_forgotten: impl Fn(u64) -> bool) {
         for shard in &self.shards {
             for (_, entries) in shard.lock().extract_if(|&(tree, _), _| is_forgotten(tree)) {
@@ -187,10 +195,12 @@ impl<T: OfBlock> BlockCache<T> {
                 self.bytes.fetch_sub(blocks + STREAM_BYTES, Relaxed);
             }
         }
+        drop(self.evictions.write());
     }
 
     /// False if there is nothing to evict.
     fn advance_clock(&self, evicted: &impl Fn(u64, T)) -> bool {
+        let _until_handed_on = self.evictions.read();
         let Some((tree, first_id)) = self.clock.lock().pop_front() else { return false };
         let (mut shard, stream) = (self.shard(tree, first_id).lock(), (tree, id::stream_start(first_id)));
         let (mut freed, mut removed) = (ENTRY_BYTES, None);
@@ -268,6 +278,25 @@ mod tests {
         }
         assert!((390..=400).flat_map(newest).all(|id| cache.get(7, id).is_some()));
         assert!(newest(370).all(|id| cache.get(7, id).is_none()));
+    }
+
+    #[test]
+    fn a_tree_is_forgotten_only_once_its_evicted_blocks_are_handed_on() {
+        let (cache, next) = (&BlockCache::new(u64::MAX), &BlockCache::new(u64::MAX));
+        cache.insert(7, block(0..1));
+        std::thread::scope(|threads| {
+            let hand_on = |tree, evicted| {
+                let (done, is_done) = std::sync::mpsc::channel();
+                threads.spawn(move || {
+                    [cache, next].iter().for_each(|cache| cache.forget(|tree| tree == 7));
+                    done.send(())
+                });
+                let _unless_it_waits = is_done.recv_timeout(std::time::Duration::from_millis(200));
+                next.insert(tree, evicted);
+            };
+            assert!(cache.advance_clock(&hand_on));
+        });
+        assert!(!next.holds(7, 0));
     }
 
     #[test]
