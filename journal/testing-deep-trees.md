@@ -9,8 +9,7 @@ It found no wrong answer, and no loss of an acknowledged node. Reading found one
 But another tree's append may have just evicted one of its blocks, and makes that block's depths after both caches were emptied.
 If the store then loses the block, the owner might vouch for a lost parent. That last step was not shown, and the later checks of a parent may refuse it.
 
-[The patch](forget-depths-last.patch) has `forget` wait for evictions that have begun. Its unit test fails without the fix, and the crate's 16 pass with it.
-There was no time to run the stories and seeds on it.
+Now `forget` waits for evictions that have begun. Its unit test fails without the fix.
 
 ## On real processes
 

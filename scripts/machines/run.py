@@ -23,7 +23,7 @@ from sampling import Sample, machine_sample
 START_PATIENCE_S = 120
 # Buckets and the series of single trees would be most of the record.
 METRIC = re.compile(r"^rootline_(?!tree_|\w+_bucket)(\S+) (\S+)$", re.MULTILINE)
-JOBS = "rootline_engine_storage::jobs::worker=debug,rootline_engine_levels::levels=debug"
+JOBS = "rootline_engine_storage::jobs::worker=debug"
 REQUESTS = "rootline_server::telemetry::requests=debug"
 # An ingest node has too many requests to log each.
 LOGGED = {"ingest": JOBS, "query": REQUESTS, "compact": f"{JOBS},{REQUESTS}"}
