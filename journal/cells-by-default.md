@@ -50,6 +50,8 @@ None was measured against its alternative.
 
 With one of three builders hanging, the lag reached 36 s in the story, since that node takes new jobs again. A member that has lost a job could rest, but it does not always see that it has.
 
+That explanation was half wrong, as a lag of 51 s then showed. A stand-in revoked a window, but could not claim it: its survey of the partitions' runs began after that window's slots. So the hanging node often took the same slots again, for another 14 s. A stand-in now surveys those slots first, and revokes and claims in one swap. Over nine seeds, the worst lag fell from between 21.7 and 51.5 s to between 21.3 and 21.7 s. The hanging node still takes new jobs, and resting was not tried.
+
 ## Wrong guesses
 
 - *A stand-in may revoke all jobs of over 14 s.* On many machines merges took 27 to 70 s, and two idle stand-ins would have revoked them in turn for ever. Now each takes one. No test shows that.

@@ -1,5 +1,6 @@
 //! Claims a tree's jobs, and starts them. Any number of compact nodes do this side by side.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -63,6 +64,8 @@ struct Shift<'a> {
     builder: &'a Builder,
     tree: &'a Arc<Tree>,
     place: history::Place,
+    /// Another member's job, which the next turn takes over.
+    overdue: Option<u64>,
 }
 
 struct Survey {
@@ -125,7 +128,7 @@ impl Builder {
         tree.storage.store.doubt_damage_for(tree.storage.settings.damage_patience);
         let place = history::Place::new(self.turns.clone(), requests.clone());
         let driver = Driver::<RunJobs>::new(tree.clone(), None, self.outbox.clone(), requests);
-        let result = driver.run(&mut Shift { builder: self, tree, place }, interrupted).await;
+        let result = driver.run(&mut Shift { builder: self, tree, place, overdue: None }, interrupted).await;
         self.behind.lock().remove(&tree.id);
         result
     }
@@ -137,14 +140,19 @@ impl Builder {
         (fitting as usize).min(tree.storage.runtime.cores()).clamp(1, MOST_MERGES_AT_ONCE)
     }
 
-    async fn survey(&self, tree: &Tree) -> Result<Survey> {
+    /// The slots of the job that is to be `taken_over` count as free.
+    async fn survey(&self, tree: &Tree, taken_over: Option<u64>) -> Result<Survey> {
         let trace = &Trace::default();
         let (views, manifest) = tokio::try_join!(tree.manifests(), tree.runs_manifest.reload(trace))?;
+        let mut revoked = Cow::Borrowed(&*manifest);
+        if let Some(job) = taken_over {
+            revoked.to_mut().jobs.claims.retain(|claim| claim.job != job);
+        }
         let runs = async |view: &Arc<View>| {
             if needs_no_runs(tree, &manifest, &views) {
                 return Ok((false, Vec::new()));
             }
-            let first_free = free_slots(&manifest, view.key.number.into()).start;
+            let first_free = free_slots(&revoked, view.key.number.into()).start;
             let most = if first_free < view.manifest.archive.end { FIRST_RUNS } else { usize::MAX };
             let runs = tree.partition(view.key.number).runs_from(first_free, most, trace).await?;
             Result::<_>::Ok((runs.len() == most, runs))
@@ -218,7 +226,8 @@ impl Planner<RunJobs> for Shift<'_> {
         let Shift { builder, tree, .. } = *self;
         let (storage, settings) = (&tree.storage, &tree.storage.settings);
         driver.take_requests();
-        let Survey { manifest, runs, is_far_behind } = builder.survey(tree).await?;
+        let taken_over = self.overdue.take();
+        let Survey { manifest, runs, is_far_behind } = builder.survey(tree, taken_over).await?;
         if !manifest.has_begun() {
             let history = history::find(tree).await?;
             let begin = |manifest: &mut RunsManifest| {
@@ -312,6 +321,11 @@ impl Planner<RunJobs> for Shift<'_> {
         });
         let overdue = of_builders.filter(|claim| stands_in && driver.is_overdue(&manifest, claim));
         let oldest = overdue.map(|claim| claim.job).min();
+        // The swap that revokes a window must claim its slots too, or their holder would. That needs a survey of them.
+        if oldest.is_some() && oldest != taken_over {
+            self.overdue = oldest;
+            return Ok(Some(Pause::of(Duration::ZERO)));
+        }
         let is_awaited = |claim: &Claim<Work>| Some(claim.job) == oldest;
         if let Some(swapped) = driver.update(&manifest, is_awaited, next, start).await? {
             if schedule.has_work(&swapped) || history::has_work(&swapped) {
