@@ -190,10 +190,16 @@ fn a_run_that_a_merge_finds_lost_or_damaged_is_made_again() {
         stories(0..3, |world| async move {
             let (tree, mut pens) = spread(&world, Settings::tiny(), [1, 1, 2]).await;
             zigzag(&tree, &mut pens, 12).await;
-            while lag(&tree).await > 0.0 {
-                wait(0.1).await;
-            }
-            let victim = manifest(&tree).runs.into_iter().find(|run| run.tier == 0).unwrap().files.remove(0);
+            // The last windows may be merged at rest, and the next merge must meet one.
+            let victim = loop {
+                while lag(&tree).await > 0.0 {
+                    wait(0.1).await;
+                }
+                match manifest(&tree).runs.into_iter().find(|run| run.tier == 0) {
+                    Some(mut window) => break window.files.remove(0),
+                    None => zigzag(&tree, &mut pens, 1).await,
+                };
+            };
             let key = folder(&tree).data(victim.number).path();
             let mut bytes = world.store.bucket.lock().get(key.as_ref()).unwrap().1.to_vec();
             world.lose(key.as_ref());

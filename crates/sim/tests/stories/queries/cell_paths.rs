@@ -1,9 +1,11 @@
 //! Paths from levels that are sorted by cell: the right answers, in few rounds, whatever is missing.
 
 use std::collections::BTreeSet;
+use std::iter::successors;
 use std::sync::Arc;
 
 use futures::future::join_all;
+use itertools::Itertools;
 use rootline_engine::Settings;
 use rootline_engine_base::format::cell_runs::RunsManifest;
 use rootline_engine_base::format::names::is_value_file;
@@ -16,6 +18,7 @@ use rootline_sim::layout::Object;
 use rootline_sim::workload::{ask_every_question, fall_silent, inputs};
 use rootline_sim::world::{Request, World};
 
+use crate::cell_jobs::stored_nodes;
 use crate::kit::*;
 
 fn settings() -> Settings {
@@ -152,27 +155,35 @@ fn a_path_that_was_promoted_often_comes_from_trunks_and_does_without_them() {
     });
 }
 
+/// A climb reads the path's pages in each cell that the depths touch, and one cell can have a fifth of this path.
 #[test]
-fn the_last_nodes_of_a_path_cost_a_small_part_of_the_whole() {
+fn the_last_nodes_of_a_path_cost_a_small_part_of_the_whole_and_others_cost_their_cells() {
     stories(0..2, |world| async move {
         let (tree, trunk) = bush(&world, settings(), 80, 1000).await;
-        let whole = cold_cost(&tree, trunk[70]).await.0.bytes;
-        let depth = tree.model.lock().node(trunk[70]).unwrap().depth;
-        for depths in [depth - 100..depth, 500..600] {
+        let whole = cold_cost(&tree, trunk[70]).await.0.bytes as f64;
+        let share_from = async |first: usize| {
             tree.cluster.restart("query-0").await;
-            let query = PathQuery {
-                from_depth: Some(depths.start),
-                to_depth: Some(depths.end),
-                ..PathQuery::default()
-            };
-            let part = tree
-                .narrowed_path("query-0", trunk[70], &query, Default::default())
-                .await
-                .unwrap()
-                .cost
-                .bytes;
-            assert!(part < whole / 3, "{part} of {whole} bytes");
+            let (from_depth, to_depth) = (Some(first as u32), Some(first as u32 + 100));
+            let query = PathQuery { from_depth, to_depth, ..PathQuery::default() };
+            let reply = tree.narrowed_path("query-0", trunk[70], &query, Default::default()).await;
+            reply.unwrap().cost.bytes as f64 / whole
+        };
+        let nodes = stored_nodes(&tree);
+        let upwards = successors(Some(trunk[70]), |&id| tree.model.lock().node(id).unwrap().parent);
+        let mut cells = upwards.map(|id| nodes.get(&id).map(|&(cell, _)| cell)).collect_vec();
+        cells.reverse();
+
+        let last = share_from(cells.len() - 101).await;
+        assert!(last < 1.0 / 3.0, "the last nodes cost {last:.2} of the whole");
+        let mut shares = Vec::new();
+        for first in (0..cells.len() - 101).step_by(100) {
+            let touched = BTreeSet::from_iter(&cells[first..=first + 100]);
+            let in_those = cells.iter().filter(|cell| touched.contains(cell)).count();
+            let (share, of_cells) = (share_from(first).await, in_those as f64 / cells.len() as f64);
+            assert!(share < of_cells + 0.1, "from {first}: {share:.2}, in cells of {of_cells:.2}");
+            shares.push(share);
         }
+        assert!(shares.iter().sum::<f64>() < shares.len() as f64 / 5.0, "{shares:.2?}");
     });
 }
 
