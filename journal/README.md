@@ -129,6 +129,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The roster stores the placement](stored-placement.md)
 - [Slow owners, and moves that start jobs](slow-owners.md)
 - [The fleet's table](fleet-table.md)
+- [Owners that pass their load on](passing-the-load-on.md)
 - [Checkpoints bound what an heir reads](checkpoints.md)
 - [Admission: what a node takes on, and from whom](admission.md)
 - [Overload: what answered slowness with more load](overload.md)

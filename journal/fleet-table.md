@@ -67,7 +67,7 @@ The large trees have partitions at every owner, so all their writers went at its
 
 The first cause was inferred from the samples and the code, since the coordinator does not log its votes. A story shows it: two slow owners kept 113 partitions for 24 s beside a third that was back, and now keep none. **None of the cures has run on separate machines.**
 
-For 10 s after the cut the survivors had under a quarter of their cores idle, and read up to 9,000 parents a second from the store. Most takeovers ended within 5 s. Why some appends waited 19 s was not traced. A client needs 0.9 to 2.5 s to give up each silent node, which may also be why a pause costs more than a kill.
+For 10 s after the cut the survivors had under a quarter of their cores idle, and read up to 9,000 parents a second from the store. Most takeovers ended within 5 s. [Owners that pass their load on](passing-the-load-on.md) traces why some appends waited 19 s. A client needs 0.9 to 2.5 s to give up each silent node, which may also be why a pause costs more than a kill.
 
 Of the bill, writes are $31,000, reads $31,000 and listings $11,000, in a period that has the faults. Nothing was made cheaper.
 
