@@ -9,6 +9,7 @@ mod stalls;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -56,9 +57,19 @@ pub struct Writer {
     slot_bytes: usize,
     full_bytes: usize,
     stalls: Stalls,
-    confirmations: Refresher<()>,
+    confirmations: Confirmations,
     state: Mutex<State>,
     woken: Notify,
+}
+
+/// The looks that other nodes have asked for.
+#[derive(Default)]
+struct Confirmations {
+    looks: Refresher<()>,
+    /// The numbers of the last that has begun, and of the last that has passed.
+    begun: AtomicU64,
+    passed: AtomicU64,
+    has_passed: Notify,
 }
 
 struct State {
@@ -225,7 +236,10 @@ impl Writer {
             checkpoints,
             slot_bytes: settings.slot_bytes,
             full_bytes: (settings.slot_bytes / 2).min(settings.memory_bytes as usize / MEMORY_IN_SLOTS),
-            confirmations: Refresher::with_patience(CONFIRMATION_PATIENCE),
+            confirmations: Confirmations {
+                looks: Refresher::with_patience(CONFIRMATION_PATIENCE),
+                ..Confirmations::default()
+            },
             state: Mutex::new(state),
             woken: Notify::new(),
         });

@@ -1,6 +1,7 @@
 //! The requests of one slot: its two copies, and the reads after them.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,7 @@ use rootline_macros::boxed;
 use rootline_protocol::{Error, Result};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use super::{Filled, Marks, Recheck, Writer};
+use super::{Confirmations, Filled, Marks, Recheck, Writer};
 use crate::base::Trace;
 use crate::format::checkpoint::Start;
 use crate::format::slot::{Body, Directory, Replica};
@@ -136,13 +137,33 @@ impl Writer {
         let look = |_| {
             let writer = self.clone();
             async move {
-                match writer.keys.has_mark(&writer.mark()).await? {
-                    true => Ok(()),
-                    false => Err(Error::unavailable("the store lacks the last slots of a log").into()),
+                let Confirmations { begun, passed, has_passed, .. } = &writer.confirmations;
+                let number = begun.fetch_add(1, SeqCst) + 1;
+                if !writer.keys.has_mark(&writer.mark()).await? {
+                    return Err(Error::unavailable("the store lacks the last slots of a log").into());
                 }
+                passed.fetch_max(number, SeqCst);
+                has_passed.notify_waiters();
+                Ok(())
             }
         };
-        self.confirmations.fresh(self.keys.store.runtime(), &Trace::default(), look).await
+        let Confirmations { looks, begun, passed, has_passed } = &self.confirmations;
+        let (earlier, trace) = (begun.load(SeqCst), &Trace::default());
+        // A commit waits for the slowest of many logs, so any look that began after the call will do.
+        let is_overtaken = async {
+            loop {
+                let news = has_passed.notified();
+                if passed.load(SeqCst) > earlier {
+                    break;
+                }
+                news.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = looks.fresh(self.keys.store.runtime(), trace, look) => outcome,
+            () = is_overtaken => Ok(()),
+        }
     }
 
     pub(super) async fn read(self: Arc<Self>, read: Read) -> Result<()> {
