@@ -23,8 +23,8 @@ use crate::format::span_row::{Place, SpanCopy};
 use crate::span::{Frame, FrameName, Span, usable};
 use crate::store::{self, Cache, Cached, Fetched, JOB_GAP_BYTES};
 
-/// A tree with more has only the indexes read that a climb asks for.
-const FEW_FILES: usize = 48;
+/// A tree with more has only the indexes read that a climb asks for, since a path seldom needs most of them.
+const FEW_FILES: usize = 16;
 
 /// What a climb reads. Each sort is in the order of its addresses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -34,7 +34,7 @@ pub struct Costs {
 struct Traffic {
     requests: f64,
     listings: f64,
-    span_reads: f64,
+    level_reads: f64,
     read_bytes: f64,
     written_bytes: f64,
 }
@@ -49,7 +49,7 @@ impl Traffic {
         for request in requests.iter().filter(is_counted) {
             self.requests += share(1);
             self.listings += share((request.verb == Verb::List).into());
-            self.span_reads += share(request.reads(Object::Spans).into());
+            self.level_reads += share(request.reads(Object::Cells).into());
             if request.key.filename() == Some("manifest") {
                 continue;
             }
@@ -140,7 +140,7 @@ impl Costs {
         assert_within(1.25, "a path's reads", &|costs| costs.path.requests);
         assert_within(2.0, "a path's bytes", &|costs| costs.path.read_bytes);
         assert_within(1.3, "a path's rounds, at worst", &|costs| costs.path_rounds);
-        assert_within(1.25, "a path's reads of spans", &|costs| costs.path.span_reads);
+        assert_within(1.25, "a path's reads of the levels", &|costs| costs.path.level_reads);
         for node in 0..NODES.len() {
             assert_within(1.25, "memory", &|costs| costs.memory[node] as f64);
         }

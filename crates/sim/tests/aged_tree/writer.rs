@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_128;
 pub const TREE: &str = "aged";
 /// The first of them has a crash.
 const RUN_NODES: u64 = 128;
-/// Enough for spans in every stored level.
+/// Enough for a path to pass through several cells.
 const LINEAGE_NODES: u64 = 2048;
 /// Streams take turns at being replaced, after this many nodes each.
 const STREAM_NODES: u64 = 1 << 16;
@@ -43,7 +43,7 @@ impl Writer {
             streams: Vec::new(),
             appends: 0,
             largest_manifests: [0; 2],
-            manifests: ["0", "levels"].map(|folder| format!("trees/{incarnation:016x}/{folder}/manifest")),
+            manifests: ["0", "runs"].map(|folder| format!("trees/{incarnation:016x}/{folder}/manifest")),
         };
         writer.root = writer.open().await;
         let mut payloads = Payloads::default();
