@@ -289,16 +289,26 @@ fn open(path: &std::path::Path) -> io::Result<File> {
     File::options().read(true).custom_flags(libc::O_NOFOLLOW | libc::O_NONBLOCK).open(path)
 }
 
-#[test]
-fn queries_at_once_share_the_open_files() {
+#[tokio::test]
+async fn queries_at_once_share_the_open_files() {
+    use super::content;
+
     let folder = tempfile::tempdir().unwrap();
-    let disk = DiskCache { folder: folder.path().join("paths"), most_bytes: 1000 };
+    let disk = DiskCache { folder: folder.path().join("paths"), most_bytes: 10_000 };
     let (sort, tag) =
         (Sort::new("", "t", &Default::default()), PathTag { leaf: 1, commit: 0, end: 0, epoch: 0 });
+    let mut rows = rootline_protocol::Rows { depths: vec![0], ids: vec![1], ..Default::default() };
+    rows.payloads.push(None, [rootline_protocol::Event { kind: "log", time: None, body: b"node" }]);
+    let path = vec![Arc::new(rows)];
     disk.list(&sort).unwrap();
-    disk.write(&sort, 1, tag, &["nodes".into()]).unwrap();
-    let entry = disk.list(&sort).unwrap().remove(0);
+    disk.write(&sort, 1, tag, &content::encode(&path).await.unwrap()).unwrap();
+    let mut entry = disk.list(&sort).unwrap().remove(0);
     let files = [(); 2].map(|()| disk.open(&entry).unwrap());
     assert!(Arc::ptr_eq(&files[0], &files[1]));
-    assert_eq!(io::read_to_string(&*files[1]).unwrap(), "nodes");
+    for file in &files {
+        let messages = content::find_messages(file, disk.length_of(file).unwrap()).unwrap();
+        let (read, sum) = content::decode(file, messages).await.unwrap();
+        disk.confirm(&mut entry, file, Some(sum), tag).unwrap();
+        assert_eq!(read, path);
+    }
 }

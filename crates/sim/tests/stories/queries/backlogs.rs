@@ -12,6 +12,7 @@ use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, Trap, World};
 
+use crate::cell_jobs::watch_publishing;
 use crate::kit::*;
 
 const PENS: usize = 16;
@@ -131,6 +132,7 @@ fn a_backlog_is_shared_among_the_builders_and_a_slow_one_does_less() {
         for (builder, speed) in builders.iter().zip([100_000, 1_000_000, 1_000_000, 1_000_000]) {
             world.network.links.limit(builder, Some(speed));
         }
+        let was_published = watch_publishing(&tree);
         stuck.release();
         let requests = world.store.requests_during(until_built(&tree)).await;
         builders.iter().for_each(|builder| world.network.links.limit(builder, None));
@@ -146,6 +148,11 @@ fn a_backlog_is_shared_among_the_builders_and_a_slow_one_does_less() {
         let all: u64 = written.iter().sum();
         assert!(written[1..].iter().all(|&own| own > written[0] && own < all / 2), "{written:?}");
         assert_built(&tree, &tips).await;
+
+        let files = uploads.unique_by(|file| &file.key);
+        let bytes = files.map(|file| (was_published(file), file.uploaded_bytes)).into_grouping_map().sum();
+        let (kept, wasted) = (bytes[&true], bytes.get(&false).copied().unwrap_or(0));
+        assert!(wasted <= kept / 4, "{kept} bytes were published, and {wasted} were not");
     });
 }
 

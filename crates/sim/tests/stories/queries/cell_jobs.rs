@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use itertools::Itertools;
+use parking_lot::Mutex;
 use rootline_engine::{RunSettings, Settings};
 use rootline_engine_base::format::cell_runs::{RunsManifest, Work};
 use rootline_engine_base::format::descriptor::Descriptor;
@@ -16,7 +17,7 @@ use rootline_engine_cells::label::Cell;
 use rootline_protocol::NodeId;
 use rootline_sim::layout::{Object, partition_at};
 use rootline_sim::workload::fall_silent;
-use rootline_sim::world::{Mishap, Request, SlowKeys, World};
+use rootline_sim::world::{Mishap, Request, SlowKeys, Verb, World};
 use rootline_sim::{Cluster, Tree};
 
 use crate::kit::*;
@@ -39,6 +40,25 @@ pub fn key_of(tree: &Tree, file: u64) -> String {
 
 pub fn manifest(tree: &Tree) -> RunsManifest {
     record(tree.world(), folder(tree).manifest().as_ref())
+}
+
+/// Says whether an upload's file is stored, or else was in the manifest at some time from now on. A merge may have replaced it.
+pub fn watch_publishing(tree: &Arc<Tree>) -> impl Fn(&Request) -> bool + use<> {
+    let (tree, named) = (tree.clone(), Arc::new(Mutex::new(BTreeSet::new())));
+    let (watched, noted) = (Arc::downgrade(&tree), named.clone());
+    // It catches nothing, and sees each manifest that is about to be replaced.
+    tree.world().store.trap_all(Mishap::Error, move |request| {
+        if let Some(tree) =
+            watched.upgrade().filter(|_| request.verb == Verb::Swap && request.writes(Object::RunsManifest))
+        {
+            let manifest = manifest(&tree);
+            let of_spine = manifest.spine.segments().map(|file| file.name);
+            let files = manifest.files().map(|file| file.number).chain(of_spine);
+            noted.lock().extend(files.map(|file| key_of(&tree, file)));
+        }
+        false
+    });
+    move |upload| exists(tree.world(), &upload.key) || named.lock().contains(upload.key.as_ref())
 }
 
 /// The cell and the parent of each node in the runs. None may be there twice.

@@ -13,7 +13,7 @@ use rootline_sim::layout::Object;
 use rootline_sim::workload::{assert_verified, fall_silent, read_back};
 use rootline_sim::world::{Mishap, Request, World};
 
-use crate::cell_jobs::{key_of, manifest};
+use crate::cell_jobs::{key_of, manifest, watch_publishing};
 use crate::kit::*;
 
 const SORTS: [Object; 2] = [Object::Cells, Object::RunsManifest];
@@ -51,12 +51,6 @@ async fn merged_trunk(world: &Arc<World>) -> (Arc<Tree>, Pen) {
 /// The newest, which is merged soonest.
 fn file_of_spine(tree: &Tree) -> String {
     key_of(tree, manifest(tree).spine.segments().map(|segment| segment.name).max().expect("there are rows"))
-}
-
-/// Whether a job's file is stored, or else has been merged.
-fn was_published(world: &World, upload: &Request) -> bool {
-    let is_merge = |read: &Request| read.is_from("compact-0") && !read.is_write() && read.key == upload.key;
-    exists(world, &upload.key) || world.store.history.lock().iter().any(is_merge)
 }
 
 /// `verify` names the damage and writes nothing, and `--repair` mends it.
@@ -329,6 +323,7 @@ fn a_repair_that_dies_leaves_no_claim_and_no_file() {
 fn busy_builders_let_a_slow_repair_finish() {
     stories(0..2, |world| async move {
         let (tree, mut pen) = merged_trunk(&world).await;
+        let was_published = watch_publishing(&tree);
         spoil(&world, &file_of_spine(&tree), true);
         let upload = hold(&world, "verify", |request| request.writes(Object::Cells));
         let keep_busy = async {
@@ -340,7 +335,7 @@ fn busy_builders_let_a_slow_repair_finish() {
         let (found, first) = futures::join!(tree.cluster.repair("main"), keep_busy);
         assert_eq!(found.unwrap().level_problems, [""; 0]);
         assert_intact(&tree).await;
-        assert!(was_published(&world, &first), "its first job was revoked");
+        assert!(was_published(&first), "its first job was revoked");
     });
 }
 
@@ -348,6 +343,7 @@ fn busy_builders_let_a_slow_repair_finish() {
 fn two_repairs_leave_each_others_jobs_alone() {
     stories(0..2, |world| async move {
         let (tree, pen) = merged_trunk(&world).await;
+        let was_published = watch_publishing(&tree);
         spoil(&world, &file_of_spine(&tree), true);
         let is_first = AtomicBool::new(true);
         let upload = world.store.trap_all(Mishap::SlowRequest, move |request| {
@@ -362,7 +358,7 @@ fn two_repairs_leave_each_others_jobs_alone() {
         let (found, first) = futures::join!(tree.cluster.repair("main"), overtake);
         assert_eq!(found.unwrap().level_problems, [""; 0]);
         fall_silent(&tree.cluster).await;
-        assert!(was_published(&world, &first), "its job was revoked");
+        assert!(was_published(&first), "its job was revoked");
         assert_served_by_levels(&tree, pen.leaf()).await;
         assert_intact(&tree).await;
     });
@@ -371,6 +367,7 @@ fn two_repairs_leave_each_others_jobs_alone() {
 /// The second begins while a job of the first waits for its upload and for each hedge of that.
 async fn overlapping_repairs(world: &Arc<World>) -> Arc<Tree> {
     let (tree, pen) = merged_trunk(world).await;
+    let was_published = watch_publishing(&tree);
     spoil(world, &file_of_spine(&tree), true);
     let first = std::sync::OnceLock::new();
     let upload = world.store.trap_all(Mishap::SlowRequest, move |request| {
@@ -386,7 +383,7 @@ async fn overlapping_repairs(world: &Arc<World>) -> Arc<Tree> {
         futures::join!(repair(), release);
     });
     fall_silent(&tree.cluster).await;
-    assert!(was_published(world, &upload.sprung().await), "its job was revoked");
+    assert!(was_published(&upload.sprung().await), "its job was revoked");
     assert_served_by_levels(&tree, pen.leaf()).await;
     tree
 }

@@ -139,11 +139,12 @@ fn four_nodes_share_each_question_and_answer_as_one_does() {
 fn a_helper_that_dies_pauses_or_is_cut_off_costs_time_and_never_a_row() {
     story(|world| async move {
         let (scene, dice) = (Scene::new(&world).await, &world.dice);
-        let cluster = &scene.tree.cluster;
+        let (cluster, mut helpers) = (&scene.tree.cluster, HELPERS.map(String::from));
         for (question, fault) in
             (0..QUESTIONS).flat_map(|question| (0..4).map(move |fault| (question, fault)))
         {
-            let (helper, delay) = (dice.pick(&HELPERS), dice.roll(0..40) as f64 / 1000.0);
+            let (place, delay) = (dice.roll(0..helpers.len()), dice.roll(0..40) as f64 / 1000.0);
+            let helper = &helpers[place];
             let at_work = hold(&world, helper, |request| request.reads(Object::Data));
             let strike = async {
                 at_work.sprung().await;
@@ -170,8 +171,9 @@ fn a_helper_that_dies_pauses_or_is_cut_off_costs_time_and_never_a_row() {
                 3 => world.network.mend("query-0", helper),
                 _ => {}
             }
-            // A new life has no strikes, so it serves at once.
-            cluster.restart(helper).await;
+            // An address that fails again and again is on probation for minutes, and a new one serves at once.
+            cluster.kill(helper);
+            helpers[place] = cluster.add(Role::Query).await;
             wait_until_presumed_dead().await;
         }
     });
