@@ -25,12 +25,39 @@ files should name a list of them. That changes every reader of `CellRun::files`,
 
 **Also open:**
 
-- `an_owner_among_many_makes_few_calls_and_reads_for_parents` fails, with a p99 of 422 to 432 ms in three seeds where 420 is allowed. It has no compact node. Nine other tellings with cells gave 376 to 402, and eight with spans 380 to 406. It has not been traced.
-- `a_helper_that_dies_pauses_or_is_cut_off_costs_time_and_never_a_row` fails with "no request fell into the trap", and no wrong answer. It sticks at question 1, which asks under a root, and which a leader probably answers alone by walking the subtree. Restarting the helper, the leader or both did not help. `subtree_rounds: 0` was not tried.
 - A sweep of 360 new seeds was cut off after 13 minutes. It had printed no failure, and no count.
-- A builder that is only slow loses a job to each stand-in once, which wastes that work.
+- A builder that is only slow loses a job to each stand-in once, which wastes that work. In `a_backlog_is_shared_…`, merges of 21 and 31 s began again until the 68th second.
+- A merge of one cell is still cut into 64 jobs. In that story's tree each of the 63 empty ones read 420 KB.
 - Two short runs at 250,000 and 400,000 nodes/s did not show the slow rows of a large tree, whose heads outgrow the cache. A window's 230 tops had 460 exits there, and took under 0.4 s. Rows now have 256 tops in flight for 64, and no gain is shown.
   In the second run, windows took 9 to 27 s beside a first merge, on a compact node with 2 GiB and a machine with a load of 140.
+
+## The stories that failed last
+
+**Many owners.** `an_owner_among_many_…` had a p99 of 422 to 432 ms in three of its four seeds, where 420 is allowed. I found nothing that cells add to an append's wait: the story has no
+compact node, labelling takes no request, and a build that only woke its tasks in another order passed. The p99 is that of a few slots in one second, and the bound was within its spread.
+
+Each slot there waits for 31 other owners to look at their logs. An asker used to wait for its own look, even if a later one had passed. Any look that began after the call proves as much, so
+the first to pass now answers. That takes no further request. Each row is 24 tellings, in simulated ms:
+
+| build | mean p50 | mean p99 | worst p99 | reads a second for each owner |
+|---|---|---|---|---|
+| before | 270 | 397 | 432 | |
+| the new code, with the early answer switched off | 270 | 392 | 416 | 176 |
+| **the new code** | 259 | 380 | 397 | 177 |
+
+Starting the second look after 8 ms in place of 20 gained nothing more in four tellings. Sending each read twice would raise the story's bill by about a sixth, and was not tried.
+
+**A helper that dies.** The trap caught nothing because the story restarted the same three addresses, whose new lives inherit strikes and sit out a probation of minutes. The walk of a subtree was a wrong guess.
+
+**The aged tree** had never run with cells. A cold path's reads grew from 40.5 after a day to 55.1 after a week, where a quarter more is allowed. A new node read ahead the indexes of up to 48 files, 8 and 20 here,
+of which a path needs two or three. It now does so for up to 16. A tree of 17 to 48 files may take one more round for a node's first paths.
+
+**The backlogs** were slowed by the merge at rest of a single cell, which is one job. The windows alone took 52, 29, 18.5 and 11 s on 1, 2, 4 and 8 nodes.
+
+**Merges stop after a restart beside damage.** A new story shows it in two of four seeds. A merge makes rows, a row needs a damaged block, and a new life doubts damage for five minutes, so the merge
+fails that long. Once three merges wait, windows stop too. [merges-beside-damage.patch](merges-beside-damage.patch) has the story and a fix, with which the other stories have not been run.
+
+**Seed 500000000002** passes again by a change of timing. Its failure on a link of 20 kB/s was not traced.
 
 ## The decisions
 

@@ -791,3 +791,15 @@ No second reader has checked this yet.
 
 - `a_run_that_a_merge_finds_lost_or_damaged_is_made_again` damages a window's run, and with seed 2 none was left unmerged. It now appends until there is one. The assertions are the same.
 - `the_last_nodes_of_a_path_cost_a_small_part_of_the_whole` wanted under a third of the whole path's bytes for the last 100 nodes, and for depths 500 to 600. With seed 0 those depths came to touch two cells that have 39% of the path, and cost 34.5%. A route has no depths, so a climb reads the path's pages in all of a cell. The bound on the last nodes stays. Every hundred depths of the path now has to cost under its cells' share of the path plus a tenth, and their mean under a fifth. That is stricter where the cells have under 23% of the path, and looser elsewhere. Four seeds gave at most 0.075 over the share, and means of 0.13 to 0.17. Its name now ends with `and_others_cost_their_cells`.
+## The last stories with cells
+
+No second reader has checked these yet. None of the new checks was seen to fail against a broken engine.
+
+| test | change |
+|---|---|
+| `a_helper_that_dies_pauses_or_is_cut_off_…` | The test was wrong: a restarted address is on probation, so it was never invited. Each struck helper is now replaced by one at a new address. The faults, seeds and checks stay |
+| `aged_tree` | It inspects the manifest of the runs, where it named that of the spans. Its bounds stay |
+| `a_backlog_is_shared_…` | Stricter: files that are never published may hold a quarter as many bytes as the others. As with spans, that does not count a job that is revoked before it uploads |
+| `was_published` | Stricter: the file must be stored, or have been in a manifest. A read no longer counts |
+| `restart_beside_damage_stops_the_levels` | It waited seven minutes for a merge, which its light tree gets only after 17. It now waits for a window, and measures 70 s for 60, since windows are a minute apart. It was not run after that edit. A story that demands merges found a fault, and is in [merges-beside-damage.patch](merges-beside-damage.patch) with a fix |
+| `queries_at_once_share_the_open_files` | Stricter: both queries read the shared file as the client does, and check its sum and rows |
