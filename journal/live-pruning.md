@@ -56,9 +56,9 @@ The count has a record of its own. In the descriptor it would make every long sc
 | a stream whose last nodes are removed | Its seal stays, and the rows of saved ids give its next id. No path is kept for that |
 | a resend of removed nodes | It gets `removed`, or 200 while a cache has them |
 | ties | A tie to a removed parent holds by those rows |
-| followers | Slots keep their numbers and epochs, and blocks their stamps, so a token means what it did. One that starts before a later horizon must get `removed`, which is not built |
+| followers | Slots keep their numbers and epochs, and blocks their stamps, so a cursor or a `since` means what it did. Only an export's parts are refused after a verdict, since they must all lack the same nodes |
 | paths | A kept leaf's ancestors are all there at every moment. A removed leaf gets `removed` once the node has read the descriptor |
-| scans | **Not built.** Runs are thinned one by one, so for a while a condemned child may outlast its parent. Scans must leave out what the verdict lacks |
+| scans | Runs are thinned one by one, so for a while a condemned child may outlast its parent. A scan therefore leaves out what its verdict lacks, and gets 503 if it meets a later one |
 
 ### What shrinks
 
@@ -66,11 +66,11 @@ The count has a record of its own. In the descriptor it would make every long sc
 |---|---|
 | runs | A job thins one run with today's gaps, and makes its index rows anew. It publishes only if it has met every marked node, and has dropped as many as the marks count |
 | the archive's tables | They cannot lose rows. So the archive's runs return to the manifest, as in a recovery, and are archived again |
-| levels | Their runs that overlap thinned slots are forgotten, with the spine, and those slots are taken again |
+| levels | Their runs and their spine are forgotten, and all slots are taken again |
 | marks | Each pass deletes those of earlier ones |
 | backups | **Not built;** such a tree is refused. A backup should copy the verdict's marks, never span a removal, and drop the files that its record no longer names. It then holds what the tree held at its last run |
 
-The second and third rows are the simplest that is right, and will not do at full size. Six hours are about 1,250 runs a partition, by estimate, and all return to the manifest. And without its spine a deep path is slow until the rows are back.
+The second and third rows are the simplest that is right, and will not do at full size. Six hours are about 1,250 runs a partition, by estimate, and all return to the manifest. And every path is slow until the levels are back.
 
 ## The model
 
@@ -81,6 +81,13 @@ Each of 17 variants lacks one rule, and fails. It leaves out ages, marking itsel
 
 **It changed the design once.** I had put the seal before the second marking, and let a withdrawal lift the bar until the verdict. But then an owner can send a fork after the withdrawal, the store can go back to the seal, and both the fork and the late verdict land in the copy.
 So the seal now comes last, and cannot be withdrawn. A recovery still lifts a sealed bar, so a recovery that a failover then loses is outside the model.
+
+## The patch's stories
+
+There are twelve, in `retention/passes.rs`. At each delete of a run's file they look for its needed nodes in the other files. A node is needed if it lies on the path to a saved crash or to a young node.
+They hold forks at each step, owners that cannot read the descriptor, dead leaders, a clock that jumps by a year, and random forks beside failing nodes, followers and exports. All pass with ten sets of seeds. One tree goes through ten passes, at 15 nodes a step.
+
+Thirteen rules were taken out one at a time, with seed 0, and eleven made a story fail. **No story notices** a step that does not compare the stored passes, or a scan that goes on past a later verdict.
 
 ## Options
 
@@ -101,3 +108,6 @@ None of the others was built.
 - *A removed parent is absent.* It may lie in a block's gap, and the append then got `corrupt`. A story found that.
 - *A cached parent has its slot.* The cache of depths has that of its chain's first node, which may be on another page of marks. So a refusal is confirmed by the parent's head.
 - *A pass can reach its verdict beside an owner that cannot read the descriptor.* It waits, since every member is asked before the seal. Two stories had counted on that.
+- *Only merges of the log change the counts of kinds.* A merge stored the totals that it had begun with, and so undid a removal's. A story found 24 events too many.
+- *It is enough to forget the levels' runs that had removed nodes.* The spine goes too, and the other runs' cells got no rows again. `verify` found that in one seed.
+- *Today's check of the kinds refuses a typo.* In a thinned tree any kind may have been removed, so none counts as unknown. A pass now needs an event of each kind in the totals.
