@@ -69,7 +69,7 @@ impl Rules {
             copied_chain: 2048,
             repeats_kinds: true,
             route_page_bytes: 32 << 10,
-            whole_routes_bytes: 512 << 10,
+            whole_routes_bytes: 8 << 20,
             dead_end_blocks: 8,
             giant_nodes: 3_000_000,
             giant_tips: 4096,
