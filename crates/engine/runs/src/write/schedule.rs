@@ -23,6 +23,10 @@ const LAST_TIER: u8 = 2;
 const CROWDED_TIER: usize = 4;
 /// The jobs of a merge that is not large.
 const FEW_JOBS: u64 = 64;
+/// A node with 2 GiB can hold such a cell whole.
+const SMALL_CELL_BYTES: u64 = 32 << 20;
+/// Where jobs are tiny, it is no larger than so many of them.
+const SMALL_CELL_JOBS: u64 = 16;
 /// A partition's run that is older than this is cut into slices, of which a window has about so many of each partition.
 const OLD_RUN: Duration = Duration::from_secs(60);
 const SLICES_IN_A_WINDOW: u64 = 8;
@@ -236,7 +240,7 @@ fn merge_of(runs: &[CellRun], tier: u8, settings: &Settings) -> Option<Merging> 
     let inputs = &runs[..=*own.get(fan_in - 1)?];
     let needed = if tier >= LAST_TIER && jobs_for(inputs, settings) > FEW_JOBS {
         CROWDED_TIER * fan_in
-    } else if tier == 0 && has_giant(inputs, settings) {
+    } else if tier == 0 && largest_cell(inputs) > giant_nodes(settings) {
         // A giant keeps only a sample of its newest paths, so the merge must see which of them last.
         2 * fan_in
     } else {
@@ -253,18 +257,30 @@ pub fn merge_at_rest(manifest: &RunsManifest, settings: &Settings) -> Option<Mer
     let bytes = windows.iter().map(CellRun::bytes).sum::<u64>();
     let is_usual =
         bytes > merge_bytes.max(fan_in as u64 * least_window_bytes) && bytes <= FEW_JOBS * merge_bytes;
-    let is_due = manifest.merges.is_empty() && windows.len() > 1 && is_usual && !has_giant(windows, settings);
-    is_due.then(|| merging(windows, settings))
+    let is_due = manifest.merges.is_empty() && windows.len() > 1 && is_usual;
+    (is_due && has_only_small_cells(windows, settings)).then(|| merging(windows, settings))
+}
+
+/// A cell is never divided among jobs, so a large one keeps a single node busy while the others idle. And a node with little
+/// memory would thin it as a giant, with no run ahead to show which of its paths last.
+fn has_only_small_cells(inputs: &[CellRun], settings: &Settings) -> bool {
+    let nodes = inputs.iter().flat_map(|run| &run.files).map(|file| file.nodes).sum::<u64>();
+    let (bytes, largest) = (inputs.iter().map(CellRun::bytes).sum::<u64>(), largest_cell(inputs));
+    let most_bytes = SMALL_CELL_BYTES.min(SMALL_CELL_JOBS * settings.runs.merge_bytes);
+    largest <= giant_nodes(settings) && largest * (bytes / nodes.max(1)) <= most_bytes
 }
 
 fn jobs_for(inputs: &[CellRun], settings: &Settings) -> u64 {
     inputs.iter().map(CellRun::bytes).sum::<u64>().div_ceil(settings.runs.merge_bytes)
 }
 
-fn has_giant(inputs: &[CellRun], settings: &Settings) -> bool {
-    let cells = inputs.iter().map(|run| run.largest_cell).into_grouping_map().sum();
-    let giant_nodes = rules_for(settings, Levels { salt: 0 }).giant_nodes as u64;
-    cells.values().any(|&nodes| nodes > giant_nodes)
+/// About how many nodes it has.
+fn largest_cell(inputs: &[CellRun]) -> u64 {
+    inputs.iter().map(|run| run.largest_cell).into_grouping_map().sum().into_values().max().unwrap_or(0)
+}
+
+fn giant_nodes(settings: &Settings) -> u64 {
+    rules_for(settings, Levels { salt: 0 }).giant_nodes as u64
 }
 
 fn merging(inputs: &[CellRun], settings: &Settings) -> Merging {
