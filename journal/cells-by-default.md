@@ -55,7 +55,7 @@ of which a path needs two or three. It now does so for up to 16. A tree of 17 to
 **The backlogs** were slowed by the merge at rest of a single cell, which is one job. The windows alone took 52, 29, 18.5 and 11 s on 1, 2, 4 and 8 nodes.
 
 **Merges stop after a restart beside damage.** A new story shows it in two of four seeds. A merge makes rows, a row needs a damaged block, and a new life doubts damage for five minutes, so the merge
-fails that long. Once three merges wait, windows stop too. [merges-beside-damage.patch](merges-beside-damage.patch) has the story and a fix, with which the other stories have not been run.
+fails that long. Once three merges wait, windows stop too. Now a merge puts such a row off, if the manifest already records damage.
 
 **Seed 500000000002** passes again by a change of timing. Its failure on a link of 20 kB/s was not traced.
 

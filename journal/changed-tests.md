@@ -801,5 +801,5 @@ No second reader has checked these yet. None of the new checks was seen to fail 
 | `aged_tree` | It inspects the manifest of the runs, where it named that of the spans. Its bounds stay |
 | `a_backlog_is_shared_…` | Stricter: files that are never published may hold a quarter as many bytes as the others. As with spans, that does not count a job that is revoked before it uploads |
 | `was_published` | Stricter: the file must be stored, or have been in a manifest. A read no longer counts |
-| `restart_beside_damage_stops_the_levels` | It waited seven minutes for a merge, which its light tree gets only after 17. It now waits for a window, and measures 70 s for 60, since windows are a minute apart. It was not run after that edit. A story that demands merges found a fault, and is in [merges-beside-damage.patch](merges-beside-damage.patch) with a fix |
+| `restart_beside_damage_stops_the_levels` | It waited seven minutes for a merge, which its light tree gets only after 17. It now waits for a window, and measures 70 s for 60, since windows are a minute apart. It was not run after that edit. A story that demands merges found a fault, which is fixed |
 | `queries_at_once_share_the_open_files` | Stricter: both queries read the shared file as the client does, and check its sum and rows |

@@ -5,7 +5,7 @@ The levels of the whole tree stand still for another five minutes, and so after 
 Promise: what a job cannot read, it puts off, and all other work goes on.
 Cause: store/suspects.rs keeps the patience in memory, so each try of what is put off fails for five minutes.
 Expected: the levels gain nodes from the 30th to the 100th second after the restart. This light tree gets one window a minute,
-and no merge. The story in journal/merges-beside-damage.patch checks those.
+and no merge. A story in `queries/levels.rs` checks those.
 --control damages no file. CORES sets the compact node's cores."""
 
 # By hand: it waits out the builders' patience of five minutes.

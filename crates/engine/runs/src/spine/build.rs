@@ -48,7 +48,13 @@ pub async fn rows_for(tree: &Tree, manifest: &RunsManifest, tops: &[Link]) -> Re
                 Ok(Vec::new())
             }
         };
-        Result::<_>::Ok(usable(tree, rows.await.map_err(Fault::from))?.ok_or(top))
+        match usable(tree, rows.await.map_err(Fault::from)) {
+            // A node that has just started doubts known damage anew, and its merges must not wait for that.
+            Err(Fault::Other(error)) if error.is_retryable() && !manifest.put_off.tops.is_empty() => {
+                Ok(Err(top))
+            }
+            rows => Result::<_>::Ok(rows?.ok_or(top)),
+        }
     };
     let built: Vec<_> = stream::iter(lacking).map(build).buffered(TOPS_IN_FLIGHT).try_collect().await?;
     tracing::debug!(tops = tops.len(), lacking = built.len(), exits = job.hops.lock().len(), took = ?began.elapsed(), "made rows");

@@ -664,6 +664,33 @@ fn the_levels_go_on_without_any_one_file_and_gain_its_nodes_when_it_comes_back()
 }
 
 #[test]
+fn merges_go_on_after_a_restart_beside_damage_that_stays() {
+    stories(0..4, |world| async move {
+        let (tree, _) = unbuilt_trunk(&world).await;
+        let is_runs = |key: &String| world.inspect(key).contains(" entries (");
+        let files = Vec::from_iter(world.stored(Object::Data).into_iter().filter(is_runs));
+        world.store.bucket.lock().damage(&world.dice.pick(&files), |bytes| bytes.fill(0));
+        tree.cluster.restart("compact-0").await;
+        wait(30.0).await;
+        let manifest = || crate::cell_jobs::manifest(&tree);
+        assert!(manifest().left_out.0.iter().any(|slots| !slots.is_empty()), "nothing is put off");
+
+        // The new life has not seen the damage, and doubts it for longer than the story lasts.
+        tree.cluster.settings.lock().damage_patience = Settings::for_memory(0).damage_patience;
+        tree.cluster.restart("compact-0").await;
+        let merged =
+            || manifest().runs.iter().filter(|run| run.tier > 0).map(|run| run.appended).sum::<u64>();
+        let (before, mut other) = (merged(), Pen::open(&tree, "query-0").await);
+        for _ in 0..30 {
+            other.write_alike(20, None, b"step").await;
+            wait(2.0).await;
+        }
+        assert!(merged() >= before + 300, "of 600 new nodes, merged runs went from {before} to {}", merged());
+        tree.path("query-0", other.leaf()).await.unwrap();
+    });
+}
+
+#[test]
 fn branches_of_a_trunk_that_is_unreadable_for_long_keep_the_levels_manifest_small() {
     stories(0..2, |world| async move {
         let (tree, pen) = unbuilt_trunk(&world).await;
