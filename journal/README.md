@@ -26,6 +26,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Checking and repairing the levels that are sorted by cell](repairs-by-cell.md), and the plan for a tree of 0.9.0.
 - [Making cells the default](cells-by-default.md): what the spans' tests found, and how the runs heal.
 - [A tree of 0.9.0 goes on with runs](from-spans-to-runs.md): keeping its spans against converting it.
+- [Cells that are too large](large-cells.md): a merge with one worker, rebuilt trees of 0.9.0, and the size of the manifest.
 - [The builder of spans](rivals/spans.md), and how to run it.
 - [Jobs count decoded bytes](jobs-count-decoded-bytes.md)
 - [Checking and repairing the levels](repair.md)

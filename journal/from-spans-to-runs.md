@@ -2,6 +2,7 @@
 
 **An old tree keeps its spans for its old nodes, and only new appends get runs.** Converting the whole tree is built and tested too, but it made cold paths
 take 22 to 28 rounds where the spans took 3 to 7. So it is used only as the repair, or when `ROOTLINE_REPLACE_SPANS` asks for it.
+[large-cells.md](large-cells.md) has since traced those rounds, and removed them for trees of this size.
 
 ## The problem
 

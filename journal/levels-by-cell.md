@@ -94,7 +94,7 @@ to store about 100 bytes in an entry (estimated).
 
 But promotions bound a cell, and so its routes in one run are small. A climb reads them whole from every run, side by side, and
 follows them in memory. It takes the model's 4 rounds, and **ingest knows nothing of runs**. A window may be any set of slots, and a
-parent may even come a window after its child. Routes of over 512 KiB are read a page at a time, at a round for each run.
+parent may even come a window after its child. Routes of over 512 KiB ([now 8 MiB](large-cells.md)) are read a page at a time, at a round for each run.
 
 ### A cell that outgrows a job
 
