@@ -11,3 +11,69 @@ Each question was written here before its cluster was started. The machines are 
 
 **The question.** Does a tree of 30 billion nodes with keys load with the new levels, and is the main job's p99 there within 1.5 times a small tree's? [The last attempt](where-the-time-goes.md) reached half of that size, with the old levels.
 One machine cannot say, since the tree takes about 3 TB. That needs 150 stores for their disks alone.
+
+**It loaded, and the main job keeps the brief's 5 s beside 1.5M nodes a second.** It misses the next targets of 1 s warm and 2 s cold, and paths are slower than they were with spans at half the size.
+Every path that the benchmark asked for was checked, and none was wrong. The tree was not verified.
+
+The build was `96d6e4e2` with the commits that landed as `7c775b23` and as `1c41d283` to `655bcd65`, and without SQL. Later commits changed how indexes and large cells' routes are read, and were not run here.
+
+| phase | took | the limit | half, 90%, last machine | typical request, slowest 1% | computing, sending, disk, stolen, waiting, in % | waiting for | why the last were last |
+|---|---|---|---|---|---|---|---|
+| load of 30.16 billion nodes | 2,330 s, paced at 13M nodes/s; the levels 85 s more | 1,380 s on the compact machines' cores | ingest 2,331, 2,331, 2,333 s; compact 2,398, 2,414, 2,414 s | a commit 265 ms on average | ingest 11, 17, 0, 11, 61; compact 29, 31, 0, 9, 32; stores 2, 26, 1, 10, 61 | the pace | Ingest has no tail. The levels' last 85 s were not traced; the merge at rest is my guess |
+| appends | 1.50, 1.50 and 1.51M of 1.5M nodes/s | 0.04 s, and 0.2 s for the slowest 1%; about 2.9M nodes/s | | 0.26, 0.24 and 0.26 s; **0.54**, 0.44 and **0.89** s | ingest 27, 25, 0, 13, 35 | A commit's 219 ms: 45 for its slot, 5 encoding, 91 the write, 8 earlier slots, 57 the look, 14 the record | The owners differ by under a tenth, so it is the store's slowest writes. The third run's 0.89 s was not traced |
+| queries, warm | 0.46, 0.53 and 0.50 s on average | 0.26 s by the links, and 0.30 s by the cores at today's work | | 0.44, 0.46 and 0.46 s; **1.2, 2.4 and 1.7 s** | query 26, 38, 0, 6, 30 | The first byte takes 0.20 s and three rounds. The links are 61% full | More bytes: the slowest 1% have 14 MB against 9, and eight rounds. In the second run, two machines that lost 33 and 46% to their hosts had 59 of the 96 slowest |
+| queries, cold: 200 at once | 3.0, 2.8 and 3.1 s | 0.27 s; 1.5 s by the cores at today's work | 2.2, 2.6, 3.0 s; then 2.0, 2.4, 2.9 s and 2.5, 2.9, 3.0 s | 2.0, 1.8 and 1.6 s; **3.0, 2.6 and 2.9 s** | query, up to the 90%: 22, 36, 0, 9, 33 | 12 rounds, with 380 reads and 15 MB from the store for each path | Twice the machine that had lost most to its host, 30 and 24%. Once none stood out |
+
+The shares and stages are the first run's, which measured 60 s. The other two measured 25 s. They are counted [as before](where-the-time-goes.md#how-it-was-counted), and [machines-of-0.10.0/](machines-of-0.10.0) has the script's whole output.
+The rates are those of the warm phases. In the ten seconds or so of each cold phase, which begin with new streams, the rate was 1.44, 1.28 and 0.90M.
+
+| | 15 billion, spans | 30 billion, cells | 20 million, cells |
+|---|---|---|---|
+| nodes a second, in millions | 1.53, 1.33, 0.87 | 1.50, 1.50, 1.51 | 1.52 |
+| acknowledgement p99, s | 3.2, 4.1, 12.9 | 0.54, 0.44, 0.89 | 0.86 |
+| warm p99, s | 0.98, 1.02, 0.90 | 1.23, 2.35, 1.68 | 1.35 |
+| queries a second | 563, 552, 609 | 432, 375, 400 | 482 |
+| cold p99, s | 2.9, 1.6, 1.6 | 3.0, 2.6, 2.9 | 2.2 |
+| a cold path's median rounds and reads | 11 or 12, about 120 | 12, about 330 | 10, 29 |
+
+So the large tree's p99 is 0.9 to 1.7 times the small one's when warm, and 1.2 to 1.3 times when cold. **That flatters it.** The small tree ran once, and one of its query machines lost 77% to its host in the burst. The cold medians differ by 1.8 to 2.4 times.
+The first column had other hosts and more generator cores, 42 against 36.
+
+### What stands in the way
+
+1. **A cold path makes 330 reads, and a warm one 42 on average.** The small tree's make 29 and about 2. The tree ended with 16 runs of the second tier, each in 512 files, since large runs are merged only at four times the usual number. A path has a part in each. That this causes the reads is a guess, and the first thing to trace.
+2. **Query machines compute for 29 ms a path,** against 11 on the small tree. With the tunnels that fills two thirds of their cores.
+3. **The levels keep 16 bytes for each node,** 480 GB in all, and the whole tree takes 97 bytes a node. Spans took about 91.
+4. **The levels' lag was flat, but its median was 28 s in the load and 18 to 21 s in the main job.** The target is 15. The log's merge alone lagged by 11 to 13 s.
+5. Three stores were written 140 to 150 GB, and the median one 50. They probably held the manifests, and the levels' one names all 8,500 of their files.
+
+### Other calls
+
+Each was one call to a cluster with 12 query nodes and no other load, about 301,588 crashes. `bugs` and `counts` agree on that number.
+
+| call | seconds |
+|---|---|
+| `bugs`, twice | 0.91, 0.72 |
+| `counts --kinds crash` | 15 |
+| a search of the crashes for a text that none has | 24 |
+
+### The machines and commands
+
+| | load | main job |
+|---|---|---|
+| stores | 150 with 2 cores | the same |
+| ingest | 36 with 4 cores | 6 of those |
+| query | | 12 with 4 cores |
+| compact | 26 with 4 cores | 6 of those |
+| generators | 12 with 3 cores | the same |
+
+    run.py --role bench ... -- --shard I/12 --compress --tree big --nodes 28.6G --writer-changes 500 --partitions 72 --load-rate 13M --phases load
+    run.py --role bench ... -- --shard I/12 --compress --tree big --phases burst-mixed,mixed --warmup 15 --seconds 60
+
+A path changes writer 500 times, and not 4,000. The query nodes were restarted before each run. The stores held 3.4 TB with their garbage, so old files of each were moved to a second volume, behind links. It all took 500 core-hours.
+
+### The trial that came first
+
+Before that, 16 stores, 30 owners and 15 compact machines were offered 11M nodes a second for 950 million nodes, at `c25fba9f`. They took 7.5M, probably because the stores were too few.
+The levels' lag rose to 66 s, and went on rising after the load. [Rows held the merges up](rows-held-merges-up.md). With that fix a merge's median job took 6 s in place of 27, and made 300 requests for a million nodes in place of 1,700. The two runs also differ in their machines.
+No test on one machine had shown this, so two minutes of a trial saved the large load.
