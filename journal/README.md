@@ -140,6 +140,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Ten times the rate, with the shared log](ten-times-the-rate.md)
 - [A third of the machines lost](a-third-lost.md)
 - [The final design on separate machines](separate-machines.md)
+- [The figures of 0.10.0](figures-of-0.10.0.md): nine shapes, links and a rolling restart on one machine, against 0.9.0.
 - [0.10.0 on separate machines](machines-of-0.10.0.md)
 - [Where the time goes](where-the-time-goes.md)
 

@@ -23,7 +23,7 @@ The machine has 32 AMD EPYC cores. 1,000 trees with 2,000 batches a second had 1
 | more requests for each takeover: kill; cold start | 40 | **68**; 61 | 37; 32 |
 
 - The machine waited 97 s for its host's CPUs in the run with the pause and the stall, and 19 s in the others.
-- The rolling restart outlasted the load, and the script hung before its summary. The rate was 98% or more in every 5 s but the last. The script is mended.
+- The rolling restart outlasted the load, and the script hung before its summary. The rate was 98% or more in every 5 s but the last. The script is mended, and [a later run](figures-of-0.10.0.md#a-rolling-restart) has the figures.
 - One of twelve owners that stood still four times for 1 s cost 11% more requests in 25 s, against a target of 10. Nothing moved, and the longest wait was 1.8 s. Half of those requests were merges and compact nodes, which the calm before had not begun.
 - A third that stood still for 0.3 s in each 0.6 s moved nothing, and the longest wait was 1.1 s.
 - A return moves 15 to 20 partitions a second, so with 10,000 trees it takes over three minutes.

@@ -1,0 +1,111 @@
+# The figures of 0.10.0
+
+**The question.** Most changes of this release had not been timed. Does it meet its targets, and is it faster than 0.9.0?
+
+Most targets are missed. A cold burst reads half as often, and in `relay` it is a third to a half shorter. The warm p99 of `search` cannot be told from that of 0.9.0.
+Three things are worse: `search` answers 6% fewer queries a second, `old-forks` 14 to 19% fewer, and in the quieter pair of runs `relay` took fewer appends. **No answer was wrong.**
+
+## Method
+
+The machine is a virtual one with 32 AMD EPYC cores, and ran nothing else. *Stolen* is how long its cores waited for their host during a run.
+The builds are `cargo build --release --locked --no-default-features --bin rootline`. 0.9.0 is f67a216a. 0.10.0 is 4676fe27 for `search`, and b0be02a4 for the rest.
+So the fixes up to bda63852 are not in these runs. They change when a tree merges at rest, how many indexes a query reads ahead, and when a log's check is answered.
+
+Each run loads 20 million nodes with keys, 400,000 deep. Then 4,000 writers offer 1.5M nodes/s beside 200 queriers whose caches are off, and one cold burst follows.
+Each program ran its own benchmark, so the load's generator differs too. Every run is listed, in the order in which its table's runs were made. Misses of 0.10.0 are bold.
+
+## Against 0.9.0
+
+    ROOTLINE_PATH_CACHE=off PHASES=mixed,burst-mixed journal/compare-reads target/release/rootline 5381 search
+
+`search` was measured for 15 s. The others ran as `relay,--seconds,20` and `old-forks,--seconds,20`, and time allowed only two pairs of each.
+Times are in seconds. CPU is the query nodes' for one query. Cold reads are those of one query.
+
+| `search` | stolen | M/s | ack median, p99 | warm median, p99 | queries/s | CPU ms | cold p99 | cold reads | ack p99 in the burst | worst lag |
+|---|---|---|---|---|---|---|---|---|---|---|
+| target | | 1.5 | 0.12, 0.25 | p99 0.3 | | 7 | 0.5 | | | 15 |
+| 0.9.0 | 29 | 1.5 | 0.24, 0.42 | 0.23, 0.53 | 797 | 9.5 | 0.64 | 25 | 1.00 | 12 |
+| 0.10.0 | 45 | **1.4** | **0.25, 1.75** | 0.25, **0.48** | 745 | **9.9** | **0.59** | 11 | 2.41 | 13 |
+| 0.9.0 | 49 | 1.5 | 0.24, 0.40 | 0.23, 0.55 | 794 | 9.5 | 0.64 | 26 | 0.96 | 12 |
+| 0.10.0 | 27 | 1.5 | **0.22, 0.37** | 0.25, **0.49** | 753 | **9.9** | **0.57** | 11 | 0.40 | 15 |
+| 0.9.0 | 24 | 1.5 | 0.23, 0.39 | 0.22, 0.38 | 870 | 9.3 | 0.62 | 27 | 1.30 | 12 |
+| 0.10.0 | 15 | 1.5 | **0.23, 0.41** | 0.25, **0.43** | 774 | **9.7** | **0.50** | 11 | 0.42 | 15 |
+
+The medians of the warm p99 are 0.48 against 0.53, which lies inside the range of 0.9.0. The cold p99, the warm median and the rate of queries lie outside it.
+The compact nodes used 1.2 to 1.4 cores, against 0.7 to 0.8, and the ingest nodes 7.0 to 7.3, against 6.8 to 7.4.
+
+| `relay` | stolen | M/s | ack median, p99 | warm median, p99 | queries/s | CPU ms | cold p99 | cold reads | ack p99 in the burst | worst lag |
+|---|---|---|---|---|---|---|---|---|---|---|
+| target | | 1.5 | 0.12, 0.25 | p99 0.5 | | 7 | 0.8 | | | 15 |
+| 0.9.0 | 1 | 1.4 | 2.1, 3.7 | 0.33, 0.63 | 582 | 17 | 2.27 | 72 | 4.91 | 14 |
+| 0.10.0 | 1 | **1.2** | **1.5, 6.0** | 0.29, **0.55** | 659 | **12** | **1.12** | 34 | 0.34 | 13 |
+| 0.9.0 | 219 | 1.0 | 4.7, 8.3 | 0.50, 0.95 | 387 | 17 | 2.12 | 71 | 2.75 | 12 |
+| 0.10.0 | 17 | **1.1** | **1.4, 6.3** | 0.35, **0.66** | 579 | **13** | **1.47** | 40 | 0.50 | 13 |
+
+The second run of 0.9.0 lost so much time to the host that it shows nothing in favour of 0.10.0. So [committing sooner](heavy-slots.md) has not brought `relay` to the rate.
+Its queries ran beside fewer appends than in the first run of 0.9.0. The levels of its load cost 2.7 and 3.0 µs a node, against 8.8 and 6.3.
+
+| `old-forks` | stolen | M/s | ack median, p99 | warm median, p99 | queries/s | CPU ms | cold p99 | cold reads | ack p99 in the burst | worst lag |
+|---|---|---|---|---|---|---|---|---|---|---|
+| target, as for `search` | | 1.5 | 0.12, 0.25 | p99 0.3 | | 7 | 0.5 | | | 15 |
+| 0.9.0 | 9 | 1.5 | 0.23, 0.42 | 0.22, 0.41 | 857 | 10 | 0.52 | 19 | 0.34 | 11 |
+| 0.10.0 | 27 | 1.5 | **0.22, 0.38** | 0.28, **0.48** | 694 | **11** | **0.59** | 10 | 0.75 | 11 |
+| 0.9.0 | 38 | 1.5 | 0.27, 2.09 | 0.25, 0.64 | 718 | 11 | 0.57 | 19 | 0.36 | 12 |
+| 0.10.0 | 48 | 1.5 | **0.24, 0.41** | 0.31, **0.58** | 617 | **11** | **0.52** | 11 | 0.39 | 11 |
+
+0.9.0 holds the rate too, since these parents fit in memory. So the runs **do not test** the [table of old parents](old-parents.md), and show only the costs of this release in that shape.
+Ingest took 7.8 and 7.9 cores, against 6.8 and 7.2. The load's levels took 1.4 µs a node, against 0.17, and the tree 1.5 to 1.6 bytes for each byte of its bodies, against 1.1.
+
+## Other shapes
+
+    journal/compare-levels target/release/rootline cells shuffle --seed 5381 --seconds 25 --phases mixed,burst-mixed
+
+**Each row is one run** of 0.10.0. The targets are those of `relay` for the first two, and of `search` for the rest. The levels' target is 2 µs a node. Dollars are for all requests, the queries' too.
+
+| | stolen | M/s | ack median, p99 | warm median, p99 | queries/s | CPU ms | cold p99 | cold rounds, median and p99 | lag by quarter | levels, µs | $ an hour |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `shuffle` | 16 | **1.11** | **5.0, 8.1** | 0.37, **0.71** | 522 | **13** | **1.17** | 5, 8 | 7, 12, 10, 12 | 1.3 | 10 |
+| `beam` | 9 | **1.12** | **1.9, 7.3** | 0.34, **0.90** | 553 | **15** | **1.21** | 7, 10 | 8, 11, 13, 13 | 1.5 | 13 |
+| `late` | 13 | 1.50 | **0.26, 2.1** | 0.26, **0.58** | 719 | **10** | **0.53** | 6, 8 | 7, 13, 11, 14 | 0.82 | 6.9 |
+| `slow` | 1 | **1.27** | **0.77, 4.7** | 0.22, **0.42** | 872 | **9.3** | **0.58** | 8, 13 | 8, 13, 13, **16** | 0.88 | 5.3 |
+| `best` | 4 | 1.50 | **0.23, 1.9** | 0.23, **0.44** | 821 | **9.3** | **0.52** | 8, 11 | 8, 13, 11, 12 | 0.93 | 5.5 |
+| `comb` | 36 | 1.50 | **0.22, 0.37** | 0.28, **0.46** | 696 | **11** | **0.55** | 7, 9 | 6, 8, 8, 8 | 0.04 | 5.7 |
+
+- The runs end before the levels' larger merges. So they show neither a flat lag nor the levels' whole cost. In `beam`'s cold burst the lag reached 18 s.
+- The hard shapes `late`, `slow` and `best` are read about as fast as `search`. The 35 rounds that `late` [once took](cells-against-spans.md#other-shapes) did not recur.
+- **Slow acknowledgements go with slow writes of slots.** Those took 96 ms on average in `comb`, 129 in `best`, 141 in `late` and 227 in `slow`, which lost almost no time to the host. Whether the stand-in store or the owners held them up was not traced. Look at that first.
+- In `comb`'s cold burst, appends fell to 0.25M nodes/s with a p99 of 1.6 s, and in `shuffle`'s to 0.68M and 2.2 s. A burst lasts only about a second.
+- The nodes logged 6 to 36 warnings a run. Only each run's last was read. It was of a peer that did not answer or was unavailable, as the burst's restart would cause.
+
+## New clients, the command line and an import
+
+This is one run of `journal/time-new-clients`, with 27 s stolen.
+
+| | measured | target |
+|---|---|---|
+| 200 new clients that share a cache on disk, at 1 Gbit/s | median 0.48 s, p99 **8.6 s**; 217 queries a second | p99 0.3 s |
+| `rootline path --kinds log` at 100 Mbit/s and 30 ms, nothing held | 0.60, 0.60, 0.59, 0.56 s | |
+| the same four leaves with the cache, which the first one fills | 0.62, then **0.22**, **0.21** and 0.15 s | 0.15 s |
+| an import of 3,102,840 nodes from Parquet | 8.3 s, or **375,000** nodes/s; 23 s of the importer's CPU | 2M nodes/s |
+
+**The script is too short to show a filled cache.** The folder starts empty, and the warm-up lasts 4 s. The link carried 1.04 MB for each of 1,761 queries, or 1.8 GB, which takes it 15 s.
+That equals 200 whole replies. So the p99 is probably that of the first fetches, and the median that of queries beside them on a full link. A warm-up of 20 s would tell, and was not run.
+
+## A rolling restart
+
+    ROOTLINE=target/release/rootline WORK=/dev/shm journal/fleet-table/table.sh 2
+
+A third of nine owners are restarted in turn, as in [the fleet's table](fleet-table.md). It is one run, with both sizes side by side, and **680 s were stolen** in its 188 s. Every answer and count was right.
+
+| trees | longest wait, s; the target is 1.5 | p99 in the calm, s | share of the rate | takeovers | more requests for each; the target is 40 |
+|---|---|---|---|---|---|
+| 1,000 | **1.6** | 0.35 | 100% | 986 | **82** |
+| 10,000 | 1.2 | 0.38 | 99% | 4,251 | **55** |
+
+No second had a p99 over 1.5 s. With 10,000 trees, partitions were still moving back when the load ended, 75 s after the first restart.
+
+## Not measured
+
+- The lag over 12 minutes, and the monthly bill of appends and compaction alone.
+- `old-forks` with parents that outgrow memory.
+- `hubs` and `islands`, clients that hold nothing over a link, Python against other systems, and backups.
