@@ -116,6 +116,9 @@ pub struct Args {
     /// Send compact batches, as the Rust writer does, and not Arrow, as the Python writer does
     #[arg(long, help_heading = TRAFFIC)]
     pub(crate) compress: bool,
+    /// Requests that a live writer may have in flight, each on its own connection. The clients allow 8 [default: those of 0.75 s]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=16), help_heading = TRAFFIC)]
+    pub(crate) in_flight: Option<u8>,
     /// Measured seconds of each phase with steady traffic
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u32).range(1..), help_heading = TRAFFIC)]
     pub(crate) seconds: u32,

@@ -31,6 +31,7 @@ pub struct Target {
     /// For watching the tree's lags: the nodes that `--url` names, or a local cluster's ingest nodes.
     pub watcher: Client,
     pub compress: bool,
+    pub in_flight: Option<u8>,
     ingest_urls: Vec<String>,
     /// Over the link, if there is one.
     pub query_urls: Vec<String>,
@@ -81,6 +82,7 @@ impl Target {
             ingest,
             watcher,
             compress: args.compress,
+            in_flight: args.in_flight,
             ingest_urls,
             query_urls,
             link,
@@ -98,6 +100,7 @@ impl Target {
             ingest: self.ingest.clone(),
             watcher: self.watcher.clone(),
             compress: self.compress,
+            in_flight: self.in_flight,
             ingest_urls: self.ingest_urls.clone(),
             query_urls: self.query_urls.clone(),
             link: self.link.clone(),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use rootline_client::{Client, EncodedBatch};
-use rootline_protocol::{Format, NodeId};
+use rootline_client::{Client, EncodedBatch, WriterOptions};
+use rootline_protocol::{Batch, Format, NodeId};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 
 use crate::target::Target;
@@ -99,9 +99,22 @@ impl Streams {
 
     pub fn make(&self, slice: Slice) -> Made {
         let (batch, needs) = self.tree.batch(&slice);
-        let format = if self.compress { Format::Compact } else { Format::Arrow };
-        let body = EncodedBatch::new(format, &batch);
-        Made { slice, body, needs }
+        Made { slice, body: self.encode(&batch), needs }
+    }
+
+    fn encode(&self, batch: &Batch) -> EncodedBatch {
+        EncodedBatch::new(if self.compress { Format::Compact } else { Format::Arrow }, batch)
+    }
+
+    /// Adds the stream's next slices, which have these `ends`, as a client's writer gathers what comes while it cannot send.
+    /// Returns how many it has added.
+    pub fn gather(&self, ready: &mut Ready, ends: impl Iterator<Item = u64>) -> u32 {
+        let is_saved = |stream, count| self.acknowledged(stream) >= count;
+        let Some((batch, added)) = gathered(&self.tree, &ready.slice, ends, is_saved) else { return 0 };
+        ready.slice.sequences.end = ready.slice.sequences.start + batch.len() as u64;
+        ready.body = self.encode(&batch);
+        self.streams[ready.slice.stream].released.send_replace(ready.slice.sequences.end);
+        added
     }
 
     /// Waits until the batch may be sent.
@@ -139,6 +152,30 @@ impl Streams {
     }
 }
 
+/// The `first` slice and at least one more, up to a client's usual limits, or to one that has a parent which is not saved yet.
+fn gathered(
+    tree: &Tree,
+    first: &Slice,
+    ends: impl Iterator<Item = u64>,
+    is_saved: impl Fn(usize, u64) -> bool,
+) -> Option<(Batch, u32)> {
+    let WriterOptions { batch_nodes, batch_bytes, .. } = WriterOptions::default();
+    let (mut whole, mut added, mut start) = (None, 0, first.sequences.end);
+    for end in ends {
+        let (next, needs) = tree.batch(&Slice { sequences: start..end, ..first.clone() });
+        let whole = whole.get_or_insert_with(|| tree.batch(first).0);
+        let fits = whole.len() + next.len() <= batch_nodes
+            && whole.payloads.byte_len() + next.payloads.byte_len() <= batch_bytes;
+        if !fits || !needs.into_iter().all(|(stream, count)| is_saved(stream, count)) {
+            break;
+        }
+        whole.payloads.extend_from(&next.payloads, 0..next.len());
+        whole.parents.extend(next.parents);
+        (added, start) = (added + 1, end);
+    }
+    whole.filter(|_| added > 0).map(|whole| (whole, added))
+}
+
 /// Waits until `counter` is at least `count`, and says whether it had to.
 async fn reach(counter: &watch::Sender<u64>, count: u64) -> bool {
     let is_behind = *counter.borrow() < count;
@@ -146,4 +183,26 @@ async fn reach(counter: &watch::Sender<u64>, count: u64) -> bool {
         counter.subscribe().wait_for(|&now| now >= count).await.expect("the sender is borrowed");
     }
     is_behind
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tree::{Shape, live_grid};
+
+    #[test]
+    fn a_writer_that_is_behind_gathers_all_that_fits_and_has_its_parents() {
+        let first_ids = (1000..1050).map(|stream| stream << 32).collect();
+        let tree = Tree::example(Shape::Search, 400_000, 2000, 20)
+            .with_live(live_grid(Shape::Search, 50, 100.0), first_ids);
+        let slice = |end| Slice { segment: tree.segments.len() - 1, stream: 3, sequences: 0..end };
+        let gather = |due: u64, saved: u64| {
+            gathered(&tree, &slice(100), (2..=due).map(|number| 100 * number), |_, count| count <= saved)
+        };
+        assert_eq!(gather(1, u64::MAX), None);
+        assert_eq!(gather(7, u64::MAX), Some((tree.batch(&slice(700)).0, 6)));
+        // Two generations of 240 nodes fork only from the history.
+        assert_eq!(gather(7, 0), Some((tree.batch(&slice(400)).0, 3)));
+        assert_eq!(gather(1000, u64::MAX).unwrap().0.len(), 16_300);
+    }
 }

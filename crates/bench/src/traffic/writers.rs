@@ -1,5 +1,8 @@
 //! The live writers. Each has a stream of a new segment, and a schedule that no slow reply changes.
+//!
+//! As in the clients, what falls due while a writer cannot send goes into its next request.
 
+use std::mem::take;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
@@ -49,6 +52,8 @@ pub struct Writers {
     segment: usize,
     crew: Crew,
     batch_nodes: f64,
+    /// For each writer.
+    in_flight: usize,
 }
 
 impl Writers {
@@ -74,8 +79,9 @@ impl Writers {
         let opening = THREADS.spawn(async move { open_streams(&client, &name, count as u64, at_once).await });
         let (first_ids, clients) = AbortOnDropHandle::new(opening).await??;
         let (tree, segment) = (Arc::new(history.with_live(grid, first_ids)), history.segments.len());
-        let streams = Streams::new(target, clients, tree, crew.in_flight(), crew.in_flight() * count);
-        Ok(Arc::new(Writers { streams, segment, crew, batch_nodes }))
+        let in_flight = target.in_flight.map_or(crew.in_flight(), usize::from);
+        let streams = Streams::new(target, clients, tree, in_flight, in_flight * count);
+        Ok(Arc::new(Writers { streams, segment, crew, batch_nodes, in_flight }))
     }
 
     /// The history and this live segment.
@@ -120,31 +126,39 @@ impl Writers {
         start: Instant,
         stop: CancellationToken,
     ) -> Result<()> {
-        let ready = stream::iter(0u32..).then(|number| async move {
-            let sequence = |number: u32| (f64::from(number) * self.batch_nodes) as u64;
-            let stagger = if self.crew.is_sudden { 0.0 } else { stream as f64 / self.streams.count() as f64 };
+        let sequence = move |number: u32| (f64::from(number) * self.batch_nodes) as u64;
+        let stagger = if self.crew.is_sudden { 0.0 } else { stream as f64 / self.streams.count() as f64 };
+        let scheduled = move |number: u32| {
             let due_s = self.crew.life_s.start + (f64::from(number) + stagger) * self.crew.interval_s;
-            let due = match self.crew.pace {
-                Pace::FlatOut if number > 0 => Instant::now(),
-                _ => start + Duration::from_secs_f64(due_s),
-            };
+            start + Duration::from_secs_f64(due_s)
+        };
+        let is_paced = self.crew.pace != Pace::FlatOut;
+        let ready = stream::unfold(0, |first| async move {
+            let due = if is_paced || first == 0 { scheduled(first) } else { Instant::now() };
             sleep_until(due).await;
             let slice =
-                Slice { segment: self.segment, stream, sequences: sequence(number)..sequence(number + 1) };
-            (due, self.streams.release(self.streams.make(slice)).await)
+                Slice { segment: self.segment, stream, sequences: sequence(first)..sequence(first + 1) };
+            let mut ready = self.streams.release(self.streams.make(slice)).await;
+            let overdue = (first + 1..).take_while(|&next| is_paced && scheduled(next) <= Instant::now());
+            let end = first + 1 + self.streams.gather(&mut ready, overdue.map(|next| sequence(next + 1)));
+            Some(((due, first..end, ready), end))
         });
-        let sent = ready.take_until(stop.cancelled()).boxed().map(|(due, ready)| async move {
-            let retries = self.streams.send(&ready).await?;
-            let done_s = start.elapsed().as_secs_f64();
-            let sequences = ready.slice.sequences;
-            let newest_first = sequences.clone().rev().map(|sequence| self.node(stream, sequence));
+        let sent = ready.take_until(stop.cancelled()).boxed().map(|(due, numbers, ready)| async move {
+            let mut retries = self.streams.send(&ready).await?;
+            let (writer, done_s) = (self.crew.writers.start + stream, start.elapsed().as_secs_f64());
+            let newest_first = ready.slice.sequences.rev().map(|sequence| self.node(stream, sequence));
             leaves.offer(self.tree(), newest_first);
-            let (due_s, nodes) = ((due - start).as_secs_f64(), sequences.end - sequences.start);
-            let writer = self.crew.writers.start + stream;
-            tally.lock().add(Ack { writer, due_s, done_s, nodes, retries, was_held: ready.was_held });
+            // Batches that went together each count from their own time.
+            for number in numbers.clone() {
+                let was_gathered = number > numbers.start;
+                let due_s = (if was_gathered { scheduled(number) } else { due } - start).as_secs_f64();
+                let (nodes, retries) = (sequence(number + 1) - sequence(number), take(&mut retries));
+                let was_held = ready.was_held || was_gathered;
+                tally.lock().add(Ack { writer, due_s, done_s, nodes, retries, was_held });
+            }
             Ok(())
         });
-        let in_flight = if matches!(self.crew.pace, Pace::FlatOut) { 1 } else { self.crew.in_flight() + 1 };
+        let in_flight = if is_paced { self.in_flight + 1 } else { 1 };
         sent.buffer_unordered(in_flight).try_collect().await
     }
 
