@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 import trustme
 from cluster import Cluster
-from proxy import Answer, Call, Proxy
+from proxy import Answer, Call, Proxy, refusal
 
 import rootline
 from rootline import Client, Tree, Writer
@@ -76,6 +76,18 @@ def test_a_member_gets_the_appends_until_a_stranger_has_its_address(
         appended += append_until(w, lambda: len(hinted.calls) >= 2)
     assert not any("Authorization" in call.headers or call.body for call in hinted.calls)
     assert tree.describe().nodes == appended
+
+
+def test_the_writers_of_a_failed_owner_do_not_all_go_to_the_first_url(
+    tree: Tree, proxy: Proxy, hinted: Proxy
+) -> None:
+    point(proxy, hinted.url, hinted.node)
+    hinted.rule = lambda call: refusal(503, "unavailable")
+    for _ in range(30):
+        with Client([proxy.url, hinted.url, proxy.node]).tree(tree.name).writer() as w:
+            w.append(None)
+    assert count(hinted, "/nodes") == tree.describe().nodes == 30
+    assert 0 < count(proxy, "/nodes") < 30
 
 
 def test_a_foreign_hint_gets_no_token_and_no_nodes(tree: Tree, proxy: Proxy, hinted: Proxy) -> None:

@@ -235,10 +235,12 @@ class Transport:
     def _choose(self, route: str | None) -> tuple[str, Pool]:
         """The first node that has not failed lately, or else the one that failed longest ago."""
         connections = self._connections()
-        candidates = list(connections.given.items())
+        candidates, forgiven = list(connections.given.items()), time.monotonic() - SHUN_S
+        # All of an owner's writers leave it together, and one node could not forward for them all.
+        if route and self._failed_at.get(route, forgiven) > forgiven:
+            candidates.sort(key=lambda _: os.urandom(2))
         if route and (pool := connections.given.get(route) or connections.hints.proven.get(route)):
             candidates.insert(0, (route, pool))
-        forgiven = time.monotonic() - SHUN_S
         return min(candidates, key=lambda node: max(self._failed_at.get(node[0], forgiven), forgiven))
 
     def _is_frozen(self, url: str, pool: Pool, seconds: float) -> bool:

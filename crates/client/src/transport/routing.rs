@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use http::Uri;
 use parking_lot::Mutex;
+use rand::seq::IteratorRandom;
 use rootline_protocol::{Code, Error, Result};
 use tokio::time::Instant;
 
@@ -162,12 +163,30 @@ impl Router {
         state.hint.clone().filter(|owner| owner.standing.lock().begin_attempt())
     }
 
-    /// Makes the next attempt go to the URL after this node's, and forgets the node as a hint.
+    /// Makes the next attempt go to the URL after this node's, and forgets the node as a hint. All of an owner's writers
+    /// leave it together, and one node could not forward for them all, so each draws another.
     pub fn leave(&self, node: &Arc<Node>) {
         let mut state = self.state.lock();
-        state.hint.take_if(|owner| Arc::ptr_eq(owner, node));
-        if let Some(position) = self.cluster.given.iter().position(|given| Arc::ptr_eq(given, node)) {
-            state.detour = Some((position + 1, Instant::now() + DETOUR));
-        }
+        let was_owner = state.hint.take_if(|owner| Arc::ptr_eq(owner, node)).is_some();
+        let given = &self.cluster.given;
+        let Some(position) = given.iter().position(|given| Arc::ptr_eq(given, node)) else { return };
+        let others = (0..given.len()).filter(|&other| was_owner && other != position && given[other].is_up());
+        let start = others.choose(&mut rand::rng()).unwrap_or(position + 1);
+        state.detour = Some((start, Instant::now() + DETOUR));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_writers_of_a_failed_owner_spread_over_the_nodes_that_are_up() {
+    let urls = Vec::from_iter((0..6).map(|number| format!("http://node-{number}.invalid")));
+    let cluster = Cluster::new(&urls.join(","), &Options::default()).unwrap();
+    let (owner, mut writers) = (&cluster.given[1], HashMap::<String, usize>::new());
+    [1, 4].into_iter().for_each(|down| cluster.given[down].failed());
+    for _ in 0..2000 {
+        let router = Router::new(cluster.clone());
+        router.follow(&owner.url, owner);
+        router.leave(owner);
+        *writers.entry(router.choose(true).url.clone()).or_default() += 1;
+    }
+    assert!(writers.len() == 4 && writers.values().all(|count| (350..650).contains(count)), "{writers:?}");
 }
