@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use rootline_protocol::Role;
+use tokio::time::Instant;
 
 use super::balance::Balancer;
 use super::detector::{Detector, Health, Watch, keeping_up, most, peers};
-use super::load::Pace;
+use super::load::{Pace, WINDOW};
 use super::messages::Plan;
 use super::mover::{Mover, Owner};
 use super::placement::{bequeath, site_of};
@@ -26,12 +27,16 @@ use crate::format::roster::{Member, MemberId, Seat, StoredRoster};
 const ONE_SUSPENDED_IN: usize = 3;
 /// Where most peers keep stalling, chance decides who is suspended most often. That earns no more strikes than this.
 const MOST_SHARED_STRIKES: u8 = 2;
+/// Heirs lag while they take over and their writers catch up. Only after this long does each report a whole window since.
+const INHERITING: Duration = WINDOW.saturating_mul(2);
 
 pub struct Coordinator {
     pub detector: Detector,
     mover: Mover,
     balancer: Balancer,
     rescues: Rescues,
+    /// When an owner was last found to have failed.
+    owner_failed: Option<Instant>,
 }
 
 impl Coordinator {
@@ -41,6 +46,7 @@ impl Coordinator {
             mover: Mover::new(),
             balancer: Balancer::new(),
             rescues: Rescues::default(),
+            owner_failed: None,
         }
     }
 
@@ -59,11 +65,14 @@ impl Coordinator {
         let has_twin = |member: &Member| {
             self.detector.all().any(|at| at.member.url == member.url && at.member != *member && at.answers())
         };
+        // guard heirs-may-lag: `at.elapsed() < INHERITING` -> `$ && false`
+        let are_inheriting = self.owner_failed.is_some_and(|at| at.elapsed() < INHERITING);
         let slow = serving.clone().filter(|Watch { member, health, .. }| {
             // Those that are only on probation would take its place.
             let stays_out = |peer: &Watch| !peer.has_been_well_for(Duration::ZERO);
             let is_relieved = self.mover.has_been_empty_for(site_of(member), Duration::ZERO);
-            (matches!(health, Health::Late | Health::Slow) || *health == Health::Lagging && !is_relieved)
+            let lags = *health == Health::Lagging && !is_relieved && !are_inheriting;
+            (matches!(health, Health::Late | Health::Slow) || lags)
                 && !has_twin(member)
                 && self.can_spare(roster, member, stays_out)
         });
@@ -84,6 +93,9 @@ impl Coordinator {
             announced.extend((!is_waited_for).then_some(watch.member.id));
             !is_waited_for
         });
+        if failed.iter().any(|watch| watch.member.role == Role::Ingest) {
+            self.owner_failed = Some(Instant::now());
+        }
         self.mover.relieve(late);
         failed.into_iter().chain(slow).collect()
     }
@@ -154,10 +166,16 @@ impl Coordinator {
         suspended.for_each(|seat| self.mover.end_rest(site_of(&seat.member)));
         let ingest = roster.serving().filter(|member| member.role == Role::Ingest);
         let mut watches = ingest.map(|member| self.detector.of(member)).collect_vec();
+        let prompt = keeping_up(&watches);
+        let is_behind = |watch: &Watch| {
+            let is_timed = watch.report.as_ref().is_some_and(|report| report.first_copy.is_some());
+            matches!(watch.health, Health::Lagging | Health::Late)
+                || is_timed && !prompt.contains(&watch.member.id)
+        };
         let owners = Vec::from_iter(watches.iter().map(|watch| Owner {
             site: site_of(&watch.member),
             is_leaving: watch.plan() != Plan::Stay,
-            is_late: matches!(watch.health, Health::Lagging | Health::Late),
+            is_behind: is_behind(watch),
             partitions: watch.partitions(),
             busy: watch.report.as_ref().map_or(0.0, |report| report.busy),
         }));

@@ -5,8 +5,9 @@
 //! | step | moves | when |
 //! |---|---|---|
 //! | from an owner that is leaving | a sixth of its shares, or the budget if that is more | at once, since it will not wait |
-//! | from one owner that answers or commits late | the budget | while it is late |
+//! | from one owner that answers or commits late, to all that keep up | the budget | while it is late |
 //! | to an owner that is back, or new | three quarters of the budget | while appends are prompt |
+//! | to an owner that has been relieved | a sixth of its shares, within that | while it also keeps up |
 //! | the balancer's pins | the budget | while appends are prompt |
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,14 +18,16 @@ use rootline_protocol::Role;
 use tokio::time::Instant;
 
 use super::detector::FULL;
-use super::placement::{hand_on, shares_of, site_of};
+use super::placement::{hand_on, shares_of, site_of, spread};
 use super::timing::{FORGIVEN_AFTER, STEADY_AFTER};
-use crate::format::placement::{Placement, Share, Site};
+use crate::format::placement::{BUCKETS, Placement, Share, Site};
 use crate::format::roster::StoredRoster;
 
 /// About so many partitions that are in use move in one step.
 pub const BUDGET: usize = 32;
 const LEAVING_STEPS: usize = 6;
+/// An owner that has been relieved gets so many shares back in a step, so that it can show its limit before it lags again.
+const TRIAL_SHARES: usize = (BUCKETS as usize).div_ceil(6);
 /// Appends that are still late so long after the last step are not late for its sake. One more is made, or a slow
 /// store would keep a node from its work for good.
 const LONGEST_PAUSE: Duration = STEADY_AFTER;
@@ -36,8 +39,8 @@ const LONGEST_REST: Duration = STEADY_AFTER.saturating_mul(4);
 pub struct Owner {
     pub site: Site,
     pub is_leaving: bool,
-    /// It answers or commits late, whether or not it is its turn to be relieved.
-    pub is_late: bool,
+    /// It answers late, or its commits do not keep up with its peers'. That need not be bad enough for it to be relieved.
+    pub is_behind: bool,
     /// The partitions that it has lately had commands for, if it has said.
     pub partitions: Option<usize>,
     pub busy: f64,
@@ -46,7 +49,7 @@ pub struct Owner {
 pub struct Mover {
     /// The owner that is being relieved now.
     late: Option<Site>,
-    /// When each was last that one, and for how long it then gets no work. That is remembered for longer.
+    /// When each was last that one, and for how long it then gets no work. That is remembered until it is forgiven.
     rests: BTreeMap<Site, (Instant, Duration)>,
     /// Since when each owner that is on its way out has had no share.
     emptied: BTreeMap<Site, Instant>,
@@ -72,12 +75,12 @@ impl Mover {
 
     /// Names the owner to relieve, after each judgement.
     pub fn relieve(&mut self, late: Option<Site>) {
-        self.rests.retain(|_, (was_late, rest)| was_late.elapsed() < *rest + LONGEST_REST);
+        self.rests.retain(|_, (was_late, _)| was_late.elapsed() < FORGIVEN_AFTER);
         if let Some(site) = late {
             let rest = match self.rests.get(&site) {
-                None => STEADY_AFTER,
                 Some(&(_, rest)) if self.is_resting(site) => rest,
-                Some(&(_, rest)) => LONGEST_REST.min(2 * rest),
+                Some(&(at, rest)) if at.elapsed() < rest + LONGEST_REST => LONGEST_REST.min(2 * rest),
+                _ => STEADY_AFTER,
             };
             self.rests.insert(site, (Instant::now(), rest));
         }
@@ -129,14 +132,15 @@ impl Mover {
         let held_by = |site, most| placement.shares().filter(move |&(_, owner)| owner == site).take(most);
         let leaving = owners.iter().filter(|owner| owner.is_leaving);
         let least = (placement.shares().count() / owners.len().max(1)).div_ceil(LEAVING_STEPS);
-        let mut given = leaving.flat_map(|owner| held_by(owner.site, budget.max(least))).collect_vec();
-        if let Some(late) = self.late.filter(|late| given.is_empty() && !takers.contains(late)) {
-            given.extend(held_by(late, budget));
-        }
-        if !given.is_empty() {
-            // What went to another late owner would have to move again.
-            let prompt = &takers - &owners.iter().filter(|it| it.is_late).map(|it| it.site).collect();
-            hand_on(placement, given, if prompt.is_empty() { &takers } else { &prompt });
+        let left = leaving.flat_map(|owner| held_by(owner.site, budget.max(least))).collect_vec();
+        let late = self.late.filter(|late| left.is_empty() && !takers.contains(late));
+        let shed = late.into_iter().flat_map(|late| held_by(late, budget)).collect_vec();
+        let prompt = &takers - &owners.iter().filter(|it| it.is_behind).map(|it| it.site).collect();
+        if !left.is_empty() || !shed.is_empty() {
+            // What went to an owner that is behind would have to move again.
+            let heirs = if prompt.is_empty() { &takers } else { &prompt };
+            hand_on(placement, left, heirs);
+            spread(placement, shed, heirs);
             self.stepped = Instant::now();
             return false;
         }
@@ -151,9 +155,16 @@ impl Mover {
         let changes = self.way_home(placement, &takers);
         // The budget assumes shares of the average size, and some hold far more. These moves can wait, so they leave room for that.
         let budget = budget - budget / 4;
+        let trial = |&site| (site, if prompt.contains(&site) || is_uneven { TRIAL_SHARES } else { 0 });
+        let mut trials: BTreeMap<_, _> = self.rests.keys().map(trial).collect();
+        let is_due = |&&(share, owner): &&(Share, Option<Site>)| {
+            let is_return = owner.is_some() && placement.owner(share).is_some();
+            let trial = trials.get_mut(&share.home).filter(|_| is_return);
+            trial.is_none_or(|left| left.checked_sub(1).map(|fewer| *left = fewer).is_some())
+        };
         // guard budget-of-moves: `budget` -> `budget.max(usize::MAX)`
-        changes.iter().take(budget).for_each(|&(share, owner)| placement.set(share, owner));
-        if !changes.is_empty() {
+        for &(share, owner) in changes.iter().filter(is_due).take(budget).collect_vec() {
+            placement.set(share, owner);
             self.stepped = Instant::now();
         }
         changes.is_empty()
@@ -201,7 +212,7 @@ mod tests {
             let owners = Vec::from_iter(roster.serving().map(|member| Owner {
                 site: site_of(member),
                 is_leaving: leaving == Some(member.id),
-                is_late: false,
+                is_behind: false,
                 partitions: Some(before.iter().filter(|&&id| id == member.id).count()),
                 busy: 0.5,
             }));
@@ -245,7 +256,7 @@ mod tests {
             let owner = |member| Owner {
                 site: site_of(member),
                 is_leaving: false,
-                is_late: false,
+                is_behind: false,
                 partitions: Some(partitions),
                 busy: 0.5,
             };

@@ -73,6 +73,16 @@ pub fn hand_on(placement: &mut Placement, shares: Vec<(Share, Site)>, takers: &B
     }
 }
 
+/// The same for an owner that is too slow for its shares, and releases them. A few heirs would be the next to lag, so all take turns.
+pub fn spread(placement: &mut Placement, shares: Vec<(Share, Site)>, takers: &BTreeSet<Site>) {
+    let held = placement.shares().map(|(_, owner)| owner).counts();
+    let mut heirs = takers.iter().copied().sorted_by_key(|taker| held.get(taker)).cycle();
+    for (share, giver) in shares {
+        let heir = takers.get(&share.home).copied().or_else(|| heirs.next());
+        placement.set(share, heir.or(Some(giver)));
+    }
+}
+
 /// One for each of so many shares. Those with the least are filled up to the average. They take turns, so that
 /// the partitions of one tree are spread over them too.
 fn heirs(placement: &Placement, giver: Site, mut left: usize, takers: &BTreeSet<Site>) -> Vec<Site> {

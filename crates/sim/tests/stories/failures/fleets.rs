@@ -145,6 +145,26 @@ impl Fleet {
         self.pens.iter().map(|pen| pen.owner.clone()).collect()
     }
 
+    /// Goes on for so many `rounds` of appends, in which each owner's link holds its slots up by the `delay` for its partitions.
+    /// Returns the takeovers.
+    async fn watch_limits(&mut self, rounds: usize, delay: impl Fn(&str, usize) -> f64) -> usize {
+        let (world, mut takeovers) = (self.cluster.world.clone(), 0);
+        for _ in 0..rounds {
+            let owned = self.owners().into_iter().counts();
+            let crawl = async |(node, &count): (&String, &usize)| {
+                let (delay, began) = (delay(node, count), Instant::now());
+                while delay > 0.0 && began.elapsed().as_secs_f64() + delay <= INTERVAL {
+                    let slots = hold(&world, node, |request| request.writes(Object::Slot));
+                    wait(delay).await;
+                    slots.release();
+                }
+            };
+            let crawls = join_all(owned.iter().sorted().map(crawl));
+            takeovers += self.watch(INTERVAL, async { drop(crawls.await) }).await.takeovers;
+        }
+        takeovers
+    }
+
     /// The `fault` takes the zone out.
     async fn assert_lost_zone(&mut self, fault: impl Future<Output = ()>) {
         let lost = self.owned_by(&ZONE);
@@ -336,6 +356,27 @@ fn owners_whose_commits_are_slow_release_their_partitions_although_a_third_is_ba
         let seen =
             fleet.watch(24.0, async { drop(tokio::join!(biased; join_all(slow.map(crawl)), back)) }).await;
         assert_eq!((fleet.owned_by(&slow), seen.fenced_logs), (0, 0), "{seen:?}");
+    });
+}
+
+#[test]
+fn an_heir_that_lags_only_while_it_takes_over_keeps_its_partitions() {
+    fleet_story(async |mut fleet, cluster| {
+        let lost = fleet.owned_by(&ZONE);
+        ZONE.iter().for_each(|node| cluster.kill(node));
+        let takeovers = fleet.watch_limits(4, |node, _| f64::from(node == "ingest-1")).await;
+        assert_eq!(takeovers + fleet.watch(10.0, async {}).await.takeovers, lost);
+    });
+}
+
+#[test]
+fn the_work_of_a_lagging_owner_makes_no_heir_lag() {
+    fleet_story(async |mut fleet, _| {
+        let (before, owned) = (fleet.owners().into_iter().counts(), fleet.owned_by(&["ingest-3"]));
+        // Together the others have room for twice its work.
+        let delay = |node: &str, count| f64::from(node == "ingest-3" || count > before[node] + owned / 4);
+        let takeovers = fleet.watch_limits(9, delay).await;
+        assert_eq!((fleet.owned_by(&["ingest-3"]), takeovers), (0, owned));
     });
 }
 
