@@ -7,6 +7,23 @@ Each question was written here before its cluster was started. The machines are 
 **The question.** Do 45 machines of four cores take 5M nodes a second in 1,000 trees, and survive the loss and the return of a third of them? No append may wait over 5 s, and no healthy owner may be suspended.
 0.9.0 [failed this](separate-machines.md#one-run-of-090). One machine cannot say: it carries a tenth of that rate, has no real partitions, and no host takes its cores from one process alone.
 
+**Both runs failed.** Neither had a wrong answer or a lasting storm. They had [0.9.0's command](separate-machines.md#one-run-of-090), 30 ingest, 6 query and 9 compact machines, 16 stores and 12 generators. A third of each role was cut off for 40 s, at about 160 s.
+
+| | 0.9.0 | [first run](machines-of-0.10.0/fleet-1.txt), `c25fba9f` | [second run](machines-of-0.10.0/fleet-2.txt), with [the cures of the first](passing-the-load-on.md) |
+|---|---|---|---|
+| nodes a second, in the last 190 s | 2.68M | 4.44M | 4.95M |
+| acknowledgement p99 before the cut, s | 0.6 to 159 | 0.9 to 4.6 | 0.45 to 1.3 |
+| longest wait at the cut, s | over 100 | 19 | **8.8** |
+| longest wait after the return, s | over 90 | 71 | **17**, and **21** at the end |
+| takeovers, with those of the start and the end | over 5,500 | 3,685 | 3,029 |
+| suspended, but not cut off | up to 20 at once | one compact node | **two owners**, and up to ten members as the load ended |
+| appends and compaction, a month | $157,000 | $72,500 | $62,900 |
+
+**The last column is not all the engine's gain.** Its benchmark's writers gather what is overdue, as the clients do, and the earlier ones could not catch up. Its hosts also took less: 8 to 16 cores of the owners' 120, against 7 to 22.
+
+The return is now worse than the cut. For 40 s after it there are 12 to 26 takeovers a second, while hosts take over 70% of some owner. The wait of 15 s at about 265 s came with hardly any takeover, and was not traced.
+Nor was the last wait, or the wave of suspensions that began as the load ended and lasted 28 s. No store's disk was full.
+
 ## The brief's tree
 
 **The question.** Does a tree of 30 billion nodes with keys load with the new levels, and is the main job's p99 there within 1.5 times a small tree's? [The last attempt](where-the-time-goes.md) reached half of that size, with the old levels.

@@ -2,7 +2,7 @@
 
 **The question.** In [the run on separate machines](fleet-table.md#on-separate-machines), the cut machines were suspended within 1.2 s. Why did appends wait 19 s, and why did some writers then fall 70 s behind? And what do a calm fleet's CPU and reads go to?
 
-All causes were read from that run's logs and samples, and from the code. **The cures are [patches](#the-patches), and none has run on separate machines.** Times count from the cut. A server logs only a few slow requests a second, so those are a sample.
+All causes were read from that run's logs and samples, and from the code. Times count from the cut. A server logs only a few slow requests a second, so those are a sample.
 
 ## The first 19 seconds
 
@@ -37,7 +37,7 @@ Later the machines 18, 27 and 35 got their work back within a few seconds after 
 | A relieved owner's shares go to all owners that keep up, in turn | It releases them, so heirs need not be few | `the_work_of_a_lagging_owner_makes_no_heir_lag` passes: each partition moves once |
 | For 10 s after a failure, lagging relieves nobody | A move from a slow heir stopped appends for 3 to 5 s, and its slow commits for one. The loads that the verdict compares are of before the failure until then | `an_heir_that_lags_only_while_it_takes_over…` passes: no second move |
 | An owner that was relieved gets a sixth of its shares back in a step, and only while it keeps up | It should stop at about what it can carry. The mover remembers it for ten minutes | **[Its story](passing-the-load-on/failing-story.patch) fails:** the owner got all 41 partitions back |
-| A writer that leaves its owner draws the next URL, in both clients | It halves the forwards of the busiest survivors. Python's all went to the first URL | none; its two tests have not run |
+| A writer that leaves its owner draws the next URL, in both clients | It halves the forwards of the busiest survivors. Python's all went to the first URL | none; each client has a test |
 
 The third change is too quick for its evidence, by my reading. Six steps took about 7 s, and it takes nine slow slots of twelve, each at least 0.2 s apart, to show that an owner is behind. Its first slots, with little work, were fast.
 A step should probably wait 4 s for the verdict on the one before. That must apply only to owners that lagged, since one that merely answered late has to get its work back within its story's 36 s.
@@ -81,16 +81,10 @@ By the code, an owner that is asked to confirm its log reads the four or five sl
 
 One owner was the generators' only `--url`, and so described twelve large trees every 2 s. That took 1,700 reads and 105 listings a second, which is 60% of all owners' listings. Some descriptions took 76 s. That was not traced.
 
-## The patches
+## What has run
 
-They apply in this order. The machine had no time left for their tests, so none is in the product.
-
-| patch | what has run |
-|---|---|
-| [Writers that gather](passing-the-load-on/1-gathering-writers.patch) | Nothing. The compiler had found no error when it was stopped |
-| [Writers that spread](passing-the-load-on/2-spread-writers.patch) | The same for Rust. For Python, nothing |
-| [The three changes of relief](passing-the-load-on/3-relief.patch) | All 14 earlier stories of `fleets.rs`, and all stories of damage, restores and retention, pass. About half of the other stories and of the seeds had run. Three failed, all of the levels, and they fail without it too. The new stories were not seen to fail without it. The mover's unit tests and clippy have not run |
-| [The changelog](passing-the-load-on/4-changelog.patch) | |
+All four changes and the benchmark's are in the product. They ran only together, [once on separate machines](machines-of-0.10.0.md#the-fleet), so no gain is known by itself.
+The new stories were not seen to fail without their changes. The story of the gradual return still fails, and is only a patch.
 
 ## What is left
 

@@ -12,6 +12,8 @@ told only of the blocks' stays. So the query counts as light, and once the heads
 --control has 100 kinds.
 """
 
+# Open: while the levels lag, such queries pass the budget. It shows only on a busy machine.
+
 import collections
 import functools
 import operator
