@@ -12,7 +12,7 @@ labels:
 images:
   - name: rootline
     newName: registry.example.com/rootline
-    newTag: 0.9.0
+    newTag: 0.10.0
 
 configMapGenerator:
   - name: rootline
