@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{ready, try_join, try_join_all};
 use itertools::Itertools;
 use object_store::path::Path;
 use rootline_macros::boxed;
@@ -90,6 +90,24 @@ impl Keys {
             slot = end;
         }
         Ok(slot)
+    }
+
+    /// Writes the keys from this place's section on again, with nothing changed but their versions. The writer's next write to
+    /// one of them then fails, and it gives the log up. It turns to a resting key every few slots, so it cannot outrun this.
+    ///
+    /// That proves nothing. It only lets a fence catch up.
+    #[boxed]
+    pub(super) async fn halt_writer(&self, Place { log, slot }: Place) -> Result<()> {
+        let touch = async |(_, key): (u64, Path)| {
+            let held = self.store.hold::<Acks>(&key).await?;
+            // A key that is lost or damaged must not pass for a blank.
+            if held.record.version > 0 {
+                self.store.offer_record(&key, held, || ready(Ok(()))).await?;
+            }
+            Ok(())
+        };
+        let keys = self.list_acks(log).await?.into_iter().filter(|&(first, _)| first >= section_of(slot));
+        try_join_all(keys.map(touch).collect_vec()).await.map(drop)
     }
 
     /// For a log whose slots before this one are collected. The first section goes last, since format 9 has no other.

@@ -52,8 +52,11 @@ const LEAST_READ: u32 = 2 << 10;
 /// A second copy that takes longer is written by the reader. Most come within a few reads.
 const COPY_PATIENCE: Duration = Duration::from_millis(400);
 const COPY_PAUSE: Duration = Duration::from_millis(10);
-/// A busy writer may win every race for the next place, until it learns that it should stop.
+/// A writer with several slots in flight wins every race for the next place. It is halted once it has won so many in a row.
+const RACES_BEFORE_A_HALT: u64 = 3;
+/// A fence is given up after this long and so many attempts. Time alone may only show that the store is slow.
 const FENCE_PATIENCE: Duration = Duration::from_secs(10);
+const FENCE_ATTEMPTS: u32 = 16;
 /// So many places are listed or read at once near a log's end. A writer seldom has more in flight.
 const NEAR_SLOTS: u64 = 12;
 
@@ -224,14 +227,14 @@ impl Reader {
     #[boxed]
     async fn begin_fence(self: &Arc<Self>) -> Result<End> {
         let fence = |trace| {
-            let (reader, began) = (self.clone(), Instant::now());
+            let (reader, began, mut attempts) = (self.clone(), Instant::now(), 0);
             async move {
                 loop {
                     // The writer may be dead, so nobody waits for its second copies.
                     let end = reader.find_distant_end(Duration::ZERO, &trace).await?;
                     if end.is_fenced {
                         return Ok(end);
-                    } else if began.elapsed() > FENCE_PATIENCE {
+                    } else if began.elapsed() > FENCE_PATIENCE && attempts >= FENCE_ATTEMPTS {
                         return Err(Error::unavailable("another node keeps writing to its log").into());
                     } else if let Some(slot) = reader.offer_fences(end.slot).await? {
                         let third_key =
@@ -241,6 +244,7 @@ impl Reader {
                             ..reader.end_at(slot, true)
                         });
                     }
+                    attempts += 1;
                 }
             }
         };
@@ -277,6 +281,10 @@ impl Reader {
                 (Prelude::Fence, Prelude::Fence) => return Ok(Some(slot)),
                 (Prelude::Slot { .. }, Prelude::Slot { .. }) => {}
                 _ => break,
+            }
+            // guard busy-writers-are-halted: if $ && false
+            if slot + 1 == from + RACES_BEFORE_A_HALT {
+                self.keys.halt_writer(self.log.at(slot)).await?;
             }
         }
         Ok(None)
@@ -332,6 +340,9 @@ impl Reader {
                 if end.is_fenced || !self.goes_on_after(end.slot, slots).await? {
                     return Ok(end);
                 }
+            } else if is_near && patience.is_zero() {
+                // The writer has passed all those places since the listing, so no fence would ever be offered.
+                self.keys.halt_writer(self.log.at(self.counted.load(SeqCst))).await?;
             }
         }
     }

@@ -1,13 +1,15 @@
 //! A restore or a recovery ends every stream of a tree that may have lost appends, so that no id is given out twice.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use rootline_engine::{Node, Settings, are_nodes_running, end_streams};
 use rootline_protocol::{Batch, Code, Error, NodeId, Result, copies_tree};
 use rootline_sim::layout::{Object, partition_at};
-use rootline_sim::workload::fall_silent;
-use rootline_sim::world::Mishap;
+use rootline_sim::workload::{assert_verified, fall_silent, read_back};
+use rootline_sim::world::{Mishap, SlowKeys};
 use rootline_sim::{Cluster, Tree, persist};
 
 use crate::kit::*;
@@ -259,6 +261,41 @@ fn running_owners_learn_at_once_that_a_failover_has_ended_their_streams() {
         wait(1.0).await;
         assert!(!cluster.command("recover", are_nodes_running).await.unwrap());
     });
+}
+
+/// The owner always has several slots in flight, so it takes each place before a fence can. Only another tree keeps it busy.
+#[test]
+fn a_failover_stops_an_owner_that_wins_every_race_for_its_logs_next_place() {
+    for (delay_ms, commands_link) in [(200, None), (1500, None), (60, Some(10_000))] {
+        let delay = Duration::from_millis(delay_ms);
+        story(|world| async move {
+            let (cluster, tree) = scene_with(&world, [1, 1, 1], Settings::for_memory(256 << 20)).await;
+            let (pen, busy) = (Pen::start(&tree, 3).await, Tree::create(&cluster, "busy", 1).await);
+            let (is_over, mut writers) = (Arc::new(AtomicBool::new(false)), Vec::new());
+            for _ in 0..40 {
+                let (mut pen, is_over) = (Pen::start(&busy, 1).await, is_over.clone());
+                writers.push(world.spawn(async move {
+                    while !is_over.load(Relaxed) {
+                        tokio::time::sleep(delay.mul_f64(pen.tree.dice().roll(0.0..4.0))).await;
+                        pen.write(1).await;
+                    }
+                }));
+            }
+            world.store.faults.lock().slow_keys = Some(SlowKeys { one_in: 1, salt: 0, delay });
+            world.network.links.limit("recover", commands_link);
+            wait(10.0).await;
+
+            let end = |environment| async move { end_streams(environment, &["main".into()], false).await };
+            assert_eq!(cluster.command("recover", end).await.unwrap(), ["main"]);
+            refusal(&tree, one_node(pen.leaf() + 1, None), Code::Conflict).await;
+            is_over.store(true, Relaxed);
+            world.store.faults.lock().slow_keys = None;
+            futures::future::try_join_all(writers).await.unwrap();
+            cluster.restart_all().await;
+            read_back(&busy).await;
+            assert_verified(&busy).await;
+        });
+    }
 }
 
 #[test]
