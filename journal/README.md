@@ -217,6 +217,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Aimed faults at the checkpoints, the search for orphans and the agent](testing-checkpoints-and-the-agent.md)
 - [Aimed faults at the import, trunks, spread scans and the backup's checks](testing-imports-trunks-and-scans.md)
 - [Aimed faults at trunks, old trees, old parents, the archive and spread SQL](testing-deep-trees.md)
+- [The upgrade from 0.9.0, and the last changes to 0.10.0](testing-the-upgrade.md)
 - [Judging an owner by its real work](judging-by-real-work.md)
 - [Telling twins apart in an import or a copy](telling-twins-apart.md)
 - [A node is known by its birth](births.md)

@@ -1,10 +1,11 @@
 """Aims faults at trunks, trees of 0.9.0, old parents and spread SQL. Every answer is compared with a model.
 
 ROOTLINE=target/debug/rootline RELEASE_0_9_0=rootline-0.9.0 PYTHONPATH=tests/repro \
-    python/.venv/bin/python journal/aim-at-deep-trees.py trunks|upgrade|depths|lost|archive|sql SEED
+    python/.venv/bin/python journal/aim-at-deep-trees.py trunks|upgrade|depths|lost|archive|sql|behind|midway|hanging SEED
 """
 
 import collections
+import functools
 import json
 import os
 import random
@@ -19,7 +20,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import rig
 from rig import ARROW, BIN, INSTANT, Cluster, call, final, must, run, stream
-from rig_store import objects
+from rig_store import Proxy, objects, s3_error
 
 dice, seen, lock = random.Random(int(sys.argv[2])), collections.Counter(), threading.Lock()
 EVENTS = pa.list_(pa.struct([("kind", pa.utf8()), ("time", pa.int64()), ("body", pa.binary())]))
@@ -29,7 +30,7 @@ ids, parents, depths, batches = [], [], [], []  # A node of the model is its pla
 
 def start(*options, partitions=3):
     global c, url, store
-    c = Cluster(*INSTANT, "--compact", "1", *options)
+    c = Cluster(*INSTANT, *([] if "--compact" in options else ["--compact", "1"]), *options)
     url, store = c.url("query0"), c.url("store0")
     must(url, "PUT", f"/v1/trees/t?partitions={partitions}", patience=200)
 
@@ -534,7 +535,140 @@ def sql():
     check_all()
 
 
-{"trunks": trunks, "upgrade": upgrade, "depths": depths_, "lost": lost, "archive": archive, "sql": sql}[
-    sys.argv[1]
-]()
+def start_old(refuses, partitions=3):
+    """A cluster of 0.9.0, whose compact node may not write the keys that `refuses` picks."""
+    rig.BIN = os.environ["RELEASE_0_9_0"]
+    start("--ingest", "2", "--query", "2", "--memory", "1GiB", partitions=partitions)
+    rig.BIN = BIN
+    answer = lambda verb, key, _: s3_error(503, "SlowDown", "") if verb == "PUT" and refuses(key) else None
+    command = c.procs["compact0"]["command"]
+    command[command.index("--endpoint") + 1] = Proxy(store, answer).url
+    for name in c.names("ingest"):
+        c.procs[name]["command"] += ["--commit-interval", "3"]
+    restart("compact0", *c.names("ingest"))
+
+
+def replace_nodes(number=9):
+    nodes = [name for name in c.procs if name != "store0"]
+    for name in nodes:
+        c.stop(name, number)
+        command = c.procs[name]["command"]
+        command[0], command[command.index("--endpoint") + 1] = BIN, store
+    for name in nodes:
+        c.start(name, wait=False)
+    must(url, "GET", "/v1/trees/t")
+
+
+def spans():
+    return [key for key in objects(store, "trees/") if "/levels/data/" in key]
+
+
+def behind():
+    """The old levels stand still for thousands of slots. Compact nodes are killed while they sort the history."""
+    is_stuck = threading.Event()
+    start_old(lambda key: is_stuck.is_set() and "/levels/" in key, partitions=2)
+    tips = [extend(extend(None, 20_000, 20), 20_000, 20) for _ in "ab"]
+    assert rig.wait_for(spans, 120)
+    time.sleep(15)
+    is_stuck.set()
+    old, firsts = list(tips), [stream(url, "t") for _ in tips]
+    for step in range(1500):
+        tips = [send(first + 20 * step, [tip] + [-1] * 19) for first, tip in zip(firsts, tips, strict=True)]
+    time.sleep(70)
+    stage(f"{len(spans())} files of spans; {must(url, 'GET', '/v1/trees/t/status')}")
+    replace_nodes()
+    old += tips
+    for _ in range(12):
+        tips = [extend(tip, 900) for tip in tips]
+        check(old + tips, 8)
+        stage(f"{len(spans())} files of spans, " + manifest_of_runs())
+        restart(dice.choice(["compact0", "query1"]))
+        time.sleep(dice.uniform(0, 5))
+    while spans():
+        check(old + tips, 3)
+        time.sleep(1)
+    restart("query1")
+    check(old + tips, 60)
+    check_others(tips[0], old[0])
+    check_all()
+    stage("the spans are gone, " + manifest_of_runs())
+    assert verify() == 0
+    prune(tips)
+
+
+def midway():
+    """0.9.0 is stopped within a pruning: in its copy, before the copy's levels, or within those. Or it has finished."""
+    original, written, case = [], set(), int(sys.argv[2]) % 4
+
+    def refuses(key):
+        if not original or original[0] in key or "/trees/" not in key:
+            return False
+        written.add(key)
+        has_spans = any("/levels/data/" in key for key in written)
+        return ["/1/manifest" in key, "/levels/" in key, has_spans and "/levels/manifest" in key, False][case]
+
+    start_old(refuses)
+    trunk = extend(None, 30_000, 30)
+    tips = [extend(extend(trunk, 30_000, 30), 10, 1, last="crash") for _ in "ab"]
+    extend(trunk, 20_000)
+    original.append(next(iter(objects(store, "trees/"))).split("/")[1])
+    must(url, "POST", "/v1/trees/t/close")
+    must(url, "POST", "/v1/trees/t/prune", {"keep": {"kinds": ["crash"]}})
+    assert rig.wait_for(lambda: written, 200)
+    time.sleep(30)
+    stage(f"before: {must(url, 'GET', '/v1/trees/t/prune')}, {len(written)} keys")
+    replace_nodes(15)
+    while must(url, "GET", "/v1/trees/t")["state"] != "pruned":
+        check(tips, 2)
+        stage(str(must(url, "GET", "/v1/trees/t/prune")))
+        time.sleep(3)
+    kept = sorted(ids[n] for n in {*lineage(tips[0]), *lineage(tips[1])})
+    where = ["--store", "s3://rootline", "--endpoint", store, "--backups", "s3://rootline/safe"]
+    for _ in "restored", "or not":
+        time.sleep(15)
+        restart("query1")
+        check(tips, 40)
+        assert sorted(arrow("GET", "/v1/trees/t/export")["id"].to_pylist()) == kept
+        stage(
+            str(must(url, "GET", f"/v1/trees/t/nodes/{ids[tips[0]]}/path?kinds=crash&nodes=matching"))[-300:]
+        )
+        assert verify() == 0
+        assert (said := run("backup", "t", *where))[0] == 0, said
+        assert final(url, "DELETE", "/v1/trees/t")[0] == 200
+        assert (said := run("restore", "t", *where))[0] == 0, said
+
+
+def hanging():
+    """Three compact nodes of very different sizes. Their uploads hang by turns, and land after others have taken the jobs."""
+    start("--ingest", "2", "--query", "2", "--memory", "1GiB", "--compact", "3")
+    slow = {}
+
+    def answer(name, verb, key, _):
+        if verb == "PUT" and "/runs/" in key and slow.get(name, "none") in key:
+            seen["held writes"] += 1
+            time.sleep(dice.uniform(12, 25))
+
+    for name, memory in zip(c.names("compact"), ["64MiB", "128MiB", "4GiB"], strict=True):
+        command = c.procs[name]["command"]
+        command[command.index("--endpoint") + 1] = Proxy(store, functools.partial(answer, name)).url
+        command[command.index("--memory") + 1] = memory
+    restart(*c.names("compact"))
+    tips = [extend(None, 6000)] * 3
+    for _ in range(8):
+        slow.clear()
+        slow[dice.choice(c.names("compact"))] = dice.choice(["/runs/data/", "/runs/data/", "/runs/manifest"])
+        end = time.time() + 30
+        while time.time() < end:
+            tips = [extend(dice.choice([tip, parents[tip]]), 900, body_bytes=600) for tip in tips]
+            check_path(dice.choice(tips))
+        restart("query1")
+        stage(f"{slow}: {must(url, 'GET', '/v1/trees/t/status')['levels']}")
+    slow.clear()
+    time.sleep(40)
+    check(tips, 30)
+    check_all()
+    assert verify() == 0
+
+
+globals()[{"depths": "depths_"}.get(sys.argv[1], sys.argv[1])]()
 stage("nothing else was found")

@@ -787,13 +787,14 @@ would make that path `corrupt`.
 
 ## Where cells and merges happen to end
 
-No second reader has checked this yet.
+[A second reader](second-readings-of-0.10.0.md#the-last-stories-with-cells) has checked this.
 
 - `a_run_that_a_merge_finds_lost_or_damaged_is_made_again` damages a window's run, and with seed 2 none was left unmerged. It now appends until there is one. The assertions are the same.
 - `the_last_nodes_of_a_path_cost_a_small_part_of_the_whole` wanted under a third of the whole path's bytes for the last 100 nodes, and for depths 500 to 600. With seed 0 those depths came to touch two cells that have 39% of the path, and cost 34.5%. A route has no depths, so a climb reads the path's pages in all of a cell. The bound on the last nodes stays. Every hundred depths of the path now has to cost under its cells' share of the path plus a tenth, and their mean under a fifth. That is stricter where the cells have under 23% of the path, and looser elsewhere. Four seeds gave at most 0.075 over the share, and means of 0.13 to 0.17. Its name now ends with `and_others_cost_their_cells`.
+
 ## The last stories with cells
 
-No second reader has checked these yet. None of the new checks was seen to fail against a broken engine.
+[A second reader](second-readings-of-0.10.0.md#the-last-stories-with-cells) has checked these. None of the new checks was seen to fail against a broken engine.
 
 | test | change |
 |---|---|

@@ -1,0 +1,46 @@
+# The upgrade from 0.9.0, and the last changes to 0.10.0
+
+A tester, a model that had written none of this code, read the last changes and tried the upgrade on real processes. The old program was the released 0.9.0.
+The new one was a release build from shortly before the version was numbered, or a development build where that is said. The machine's load was 20 to 60 on 32 cores.
+Each case ran once. **It found no wrong answer, and no loss of an acknowledged node.**
+
+## Found
+
+**The changelog had no step for the commands that read the store.** After the upgrade, 0.9.0's `backup` exits with 1, so scheduled backups stop. Its plain `verify` calls a sound tree
+damaged, and says to restore it. The changelog now has that step. It also lacked the new fields of Rust's `TreeDescription`, the last row of an old tree's status, and that a recovery can have old levels replaced.
+
+**No bucket of the fixtures is in format 9.** No release wrote that format: 0.8.0 wrote 8, and 0.9.0 wrote 10. The code that reads format 9's record of acknowledgements has no test.
+
+## The upgrade
+
+| case | script | what held |
+|---|---|---|
+| The changelog's steps, with a token for some trees, rules, marks and policies. Trees were open, closed, empty, copied, restored, and pruned once or twice | [aim-at-the-upgrade.py](aim-at-the-upgrade.py) | 147 answers of 0.9.0's command line were the same at six moments. Those include the way back to 0.9.0, and restores of the old backup and of the updated one. A policy of 20 s was held for 50 s, and acted once it was resumed |
+| Writers, readers, a follower and backups go on | `stored/upgrades_under_load` | 75,862 nodes, cursors, tokens and streams' names |
+| The old levels are about 1,500 slots behind. After the upgrade, a compact or query node is killed 12 times. Then a pruning | [`behind`](aim-at-deep-trees.py) | 196 paths with random filters, an export and `verify`. The spans were deleted |
+| 0.9.0 is stopped within a pruning: while it writes the copy, or the copy's spans. Then a backup, a drop and a restore | [`midway`](aim-at-deep-trees.py), seeds 0 and 2 | The new nodes finished it. 164 paths, the kept ids and `verify` |
+| After the upgrade, `recover` gives up 30,000 merged nodes of a tree with spans | not kept | They were unknown as leaves and as parents. The other chain stayed whole, and runs replaced the spans |
+| 0.9.0 is killed within four imports of 300,000 nodes with look-alike siblings, a `copy-paths`, a backup and two restores. A new import into 0.9.0's nodes is killed too | not kept | Each was finished after the upgrade, from old files or new ones. No node was doubled or merged |
+| `rootline bench` loads 2 million nodes of `relay` and of `hubs` with 0.9.0, and goes on with nodes of 256 MiB | its phases with kills, bursts and cold queries | Every answer passed its checks |
+| A striped cluster on two MinIO servers moves to one | `stored/striped_cluster_moves_to_one_store` | The same answers, from either release's backup |
+| 0.9.0's Python tests, with its client and command line, against new nodes | all but those of the web page, the package and the manual | 465 passed, and four failed as expected. One of the 465 needed a second run, since my wrapper had the wrong name |
+
+The OpenAPI file, the metrics' names and the commands' options lost nothing, except that `--source other` is hidden.
+The old pages on the API, limits, stores, deploying and the Rust client were compared with the new ones. The other pages were compared only by the names that they quote.
+
+## The last changes
+
+| change | reading | fault |
+|---|---|---|
+| A stand-in claims a window in the swap that revokes it, and a merge's jobs are sized by memory | Sound. An overdue window of an old tree's history is still only revoked | [`hanging`](aim-at-deep-trees.py), on a development build: compact nodes of 64 MiB, 128 MiB and 4 GiB had 155 writes held for 12 to 25 s. 322 paths, an export of 794,458 nodes and `verify` were right |
+| A check of a log takes the first look that passes | Sound. A look takes its number before it reads the mark, so it covers all that was acknowledged before the call | Only the kills above |
+| An ingest node's budget counts its program | It also lowers that node's limit on queries, by 32 at most | A batch of 60 MiB passes a node of 256 MiB, whose pool is now 48 |
+| Merges go on beside known damage | While some tops are put off, `verify` takes a failed read for a row that cannot be made. So it may not report missing rows of a tree that is damaged already | None |
+| Forgetting waits for evictions | Sound. The two caches have a lock each, and no eviction enters its own cache | None |
+| Whole routes, fewer indexes read ahead, and the merge at rest | They choose only what is read early, or when a merge is due | The benchmark's runs above |
+| Writers spread over the URLs, and slow owners are relieved | Sound. A bucket keeps a home while returns are put off. The Rust client spreads only if the failed owner is among its URLs | None |
+
+## Wrong guesses
+
+- *An export of 0.9.0 lacks a parent.* Its CSV gives a root as its own parent.
+- *A proxy in front of a node can stop an import halfway.* The writer follows the hint to the owner, and passes the proxy.
