@@ -17,7 +17,20 @@ A node gets a number once its parent is known, and is sent only after that is sy
 | Removing segments only in order | One waiting node in the oldest would pin a full disk for good, since its release needs a write |
 | Writing the map by rename | It needs room, so an agent that starts on a full disk could never open the stream that empties it. Two copies are overwritten in turn |
 
-One record is one sync, so a bad record with a whole one behind it is damage and not a tear. Damage to the very last record cannot be told from a tear.
+One record is one sync, so a bad record with a whole one behind it is damage and not a tear. Damage to the very last record shows by the index.
+
+### The index
+
+The first index was one file, overwritten in place, that listed the segments. A crash could tear it, so an absent or torn one had to ask for nothing. And it had no lengths, so a cut at a record's end did not show in the last segment, nor in one whose cut records held only waiting nodes.
+
+| option | verdict |
+|---|---|
+| Note the length without a sync | It costs no time, but lags by up to 30 s after a power loss, which is when files get cut |
+| Two copies, both written at each commit | Three syncs for each wait |
+| **Two files, written in turn, with a version** | Chosen. A wait for `spooled` takes two syncs, where it took one. A torn file falls back to a state that no wait has passed |
+| A length for each segment | It names the cut file, but outgrows its 4 KiB, and a full disk must not stop a removal. The earlier segments share one sum |
+
+The index is written before `streams.*`, so each shows the other's loss. Removing `index` was the way to give a file up, which made an accident look like consent. `--accept-loss` replaces that.
 
 ## What failed
 
@@ -47,7 +60,7 @@ A worker pays 2.0 to 3.0 µs for a node, and a branch of ten nodes takes at most
 
 - A scanner for lines of the usual shape, ahead of serde. I took parsing for about 500 ns, so that alone should have reached the target.
 - Waiting nodes are held in memory. In a long outage, a worker below another machine's parent is blocked at 256 MiB, although the spool has room.
-- No test has a path that is too deep, a proxy's 413, a stream's last id, `recover`, tokens or 4,096 connections. The power losses and full disks are those of a preloaded library, and the seed fixes the record and the faults but not their timing.
+- No test has a path that is too deep, a proxy's 413, a stream's last id, `recover` or tokens. The power losses and full disks are those of a preloaded library, and the seed fixes the record and the faults but not their timing.
 
 ## Another parser would not reach the target
 

@@ -806,3 +806,12 @@ would make that path `corrupt`.
 | `queries_at_once_share_the_open_files` | Stricter: both queries read the shared file as the client does, and check its sum and rows |
 
 `queries/many_kinds_path_queries_memory` is **marked open, which is weaker**. It failed in one of three whole runs with cells: its levels had not settled, and the query node then took 402 MiB of 256. The fault is real, and is neither traced nor fixed. The script and its limit are unchanged.
+
+## The agent's index has lengths
+
+No second reader has checked these yet.
+
+| test | change |
+|---|---|
+| `a_torn_last_record_is_dropped_and_other_damage_stops_the_agent` | It cut a record that a wait had confirmed, and demanded that the agent drop it. No crash leaves that. It now also puts back the index from before that record, and its checks are the same. `a_confirmed_last_record_that_is_cut_off_or_damaged_stops_the_agent` has the old input, and demands a refusal |
+| `any_lost_file_stops_an_agent_that_has_had_a_stream` | It gives a file up with `--accept-loss`, where it removed `index`. Stricter: it also empties a file that has only a waiting node |

@@ -55,6 +55,10 @@ pub struct Args {
     /// A line is skipped if it repeats one of so many latest nodes; fixed when the spool is made
     #[arg(long, value_name = "NODES", default_value_t = 2_000_000, value_parser = clap::value_parser!(u32).range(1..))]
     window: u32,
+    /// Start although the spool has lost its last files or records, or its index, and save what is left
+    // Off, since confirmed lines would vanish with only a warning. Use it once, after such a loss. See journal/agent.md.
+    #[arg(long)]
+    accept_loss: bool,
     /// Serve Prometheus metrics at this address, such as 127.0.0.1:7410
     #[arg(long, value_name = "ADDRESS")]
     metrics: Option<SocketAddr>,

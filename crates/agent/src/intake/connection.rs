@@ -155,7 +155,7 @@ impl Reader<'_> {
             self.wait(until).await;
         }
         self.pass_on().await;
-        self.intake.keeper.send(Message::Read(self.number)).ok();
+        self.intake.keeper.send(Message::Read).ok();
         outcome
     }
 

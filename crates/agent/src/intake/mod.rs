@@ -135,12 +135,19 @@ impl Intake {
         }
         fs::remove_file(path).ok();
         let listener = listener.into_std()?;
-        while let Ok((stream, _)) = listener.accept() {
+        loop {
+            let stream = match listener.accept() {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                accepted => {
+                    accepted.context("cannot accept the last connections, so their lines are unread")?.0
+                }
+            };
             stream.set_nonblocking(true)?;
             let slot = slots.clone().acquire_owned().await?;
             self.spawn(numbers.next(), tokio::net::UnixStream::from_std(stream)?, slot);
         }
         drop(listener);
+        self.keeper.send(Message::AllAccepted(numbers.start)).ok();
         Ok(slots.acquire_many(CONNECTIONS).await.map(drop)?)
     }
 

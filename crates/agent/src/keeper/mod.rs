@@ -28,7 +28,7 @@ use self::window::Window;
 use crate::intake::Chunk;
 use crate::line::{KeyHash, Node};
 use crate::metrics::Metrics;
-use crate::sender::{Demand, Numbering, Unsendable};
+use crate::sender::{Demand, Found, Numbering, Unsendable};
 use crate::spool::Spool;
 use crate::spool::record::Entry;
 use crate::{Args, note};
@@ -45,10 +45,12 @@ pub enum Message {
     // From the intake, in each connection's order.
     Opened(u64, watch::Sender<bool>),
     Lines(Chunk),
-    /// All its lines have come. Its waits may last.
-    Read(u64),
+    /// All lines of one have come. Its waits may last.
+    Read,
     /// With its place among the connections.
     Closed(u64, Option<OwnedSemaphorePermit>),
+    /// No connection is left waiting, and so many were accepted.
+    AllAccepted(u64),
     InputEnded(Result<()>),
     // From the sender.
     /// The nodes below this number are saved or refused.
@@ -60,7 +62,8 @@ pub enum Message {
     TreeClosed(String),
     /// Nothing can be saved until somebody acts.
     Stuck(Error),
-    Found(Vec<String>, Result<Vec<Vec<NodeId>>, Error>),
+    /// The parts of one look-up.
+    Found(Vec<Found>),
     /// A signal has come.
     Stop,
 }
@@ -87,6 +90,8 @@ pub struct Keeper {
     /// The intake's messages, while the spool has no room for the first.
     queue: VecDeque<Message>,
     connections: FxHashMap<u64, Connection>,
+    accepted_connections: Option<u64>,
+    read_connections: u64,
     waiting: FxHashSet<u64>,
     /// The connections that are blocked. One that has closed keeps its place, which bounds what such can add.
     held: FxHashMap<u64, Option<OwnedSemaphorePermit>>,
@@ -121,7 +126,7 @@ impl Keeper {
     ) -> Result<Keeper> {
         let mut window = Window::open(&args.spool, args.window)?;
         let (mut still_parked, mut next_ticket) = (BTreeMap::new(), 0);
-        let spool = Spool::open(&args.spool, args.spool_size.as_u64(), |number, entry| {
+        let spool = Spool::open(&args.spool, args.spool_size.as_u64(), args.accept_loss, |number, entry| {
             let ticket = match *entry {
                 Entry::Parked { node, ticket } => {
                     still_parked.insert(ticket, (node.parent_key.map(String::from), node.payload.to_vec()));
@@ -166,6 +171,8 @@ impl Keeper {
             closure: None,
             queue: VecDeque::new(),
             connections: FxHashMap::default(),
+            accepted_connections: None,
+            read_connections: 0,
             waiting: FxHashSet::default(),
             held: FxHashMap::default(),
             wanted_checks: 1,
@@ -257,9 +264,9 @@ impl Keeper {
             Message::Lost(numbers) => self.note_lost(numbers),
             Message::TreeClosed(cause) => self.closure = Some(cause),
             Message::Stuck(error) => self.give_up_waiting(error, false),
-            Message::Found(keys, found) => {
+            Message::Found(parts) => {
                 let saved = self.lookup.take().expect("it was asked for");
-                self.take_found(keys, found, saved);
+                parts.into_iter().for_each(|(keys, found)| self.take_found(keys, found, saved));
             }
             Message::Stop => self.stop_at = Some(Instant::now() + GRACE),
             from_intake => self.queue.push_back(from_intake),
@@ -279,7 +286,8 @@ impl Keeper {
         match message {
             Message::Opened(number, hold) => drop(self.connections.insert(number, Connection::new(hold))),
             Message::Lines(chunk) => self.take_lines(chunk),
-            Message::Read(number) => self.connection(number).is_read = true,
+            Message::Read => self.read_connections += 1,
+            Message::AllAccepted(count) => self.accepted_connections = Some(count),
             Message::Closed(number, place) => {
                 self.connections.remove(&number);
                 self.held.entry(number).and_modify(|held| *held = place);
@@ -420,7 +428,8 @@ impl Keeper {
             );
         }
         self.refusals.mark_told();
-        let is_read = self.input_outcome.is_some() || self.connections.values().all(|it| it.is_read);
+        let is_read =
+            self.input_outcome.is_some() || self.accepted_connections == Some(self.read_connections);
         if !is_spooled || !is_read {
             bail!(
                 "stopped while writers were blocked, so they must send their unconfirmed lines again. {backlog}"

@@ -219,20 +219,17 @@ impl Keeper {
                 Ok(ids @ [_, _, ..]) => {
                     self.refuse_below(key, &format!("the parent_key {text:?} names {} nodes", ids.len()));
                 }
+                Err(error) if error.code == Code::TooLarge => {
+                    self.refuse_below(key, &format!("the parent_key {text:?} cannot be looked up: {error}"));
+                }
                 outcome => {
                     // No other failure says anything about the parent.
-                    let saved =
-                        Some(saved).filter(|_| outcome.err().is_none_or(|it| it.code == Code::TooLarge));
-                    let missed_for = self.parked.miss(key, saved, now);
+                    let missed_for = self.parked.miss(key, outcome.is_ok().then_some(saved), now);
                     if let Some(cause) = self.closure.clone().filter(|_| missed_for.is_some()) {
                         self.refuse_below(key, &cause);
                     } else if missed_for.is_some_and(|time| time >= self.parent_wait) {
                         let wait = humantime::format_duration(self.parent_wait);
-                        let error = outcome.err().map(|error| format!(": {error}")).unwrap_or_default();
-                        self.refuse_below(
-                            key,
-                            &format!("the parent {text:?} has not come within {wait}{error}"),
-                        );
+                        self.refuse_below(key, &format!("the parent {text:?} has not come within {wait}"));
                     }
                 }
             }

@@ -68,8 +68,6 @@ struct Wait {
 pub struct Connection {
     /// While it is true, the intake passes nothing on.
     pub hold: watch::Sender<bool>,
-    /// The intake has passed all its lines on.
-    pub is_read: bool,
     waits: VecDeque<Wait>,
     latest: Stretch,
     /// A repeat was skipped since the last wait for `saved`.
@@ -78,13 +76,7 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(hold: watch::Sender<bool>) -> Connection {
-        Connection {
-            hold,
-            is_read: false,
-            waits: VecDeque::new(),
-            latest: Stretch::default(),
-            has_repeated: false,
-        }
+        Connection { hold, waits: VecDeque::new(), latest: Stretch::default(), has_repeated: false }
     }
 
     fn stretches(&mut self) -> impl Iterator<Item = &mut Stretch> {

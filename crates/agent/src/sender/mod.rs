@@ -269,7 +269,10 @@ impl Sender {
     }
 }
 
-/// Looks up the keys that the keeper asks for.
+/// Some keys, and the nodes that each names.
+pub type Found = (Vec<String>, Result<Vec<Vec<NodeId>>>);
+
+/// Looks up the keys that the keeper asks for. A look-up that is too large is halved, so only a single key fails so.
 pub async fn find_parents(
     client: Client,
     tree: String,
@@ -278,8 +281,16 @@ pub async fn find_parents(
     metrics: Arc<Metrics>,
 ) {
     while let Some(keys) = lookups.recv().await {
-        let found = client.find_keys(&tree, keys.clone()).await;
-        found.as_ref().map_or_else(|error| metrics.note_failure(error), |_| metrics.note_success());
-        keeper.send(Message::Found(keys, found)).ok();
+        let (mut unasked, mut parts) = (vec![keys], Vec::new());
+        while let Some(mut keys) = unasked.pop() {
+            let found = client.find_keys(&tree, keys.clone()).await;
+            found.as_ref().map_or_else(|error| metrics.note_failure(error), |_| metrics.note_success());
+            if keys.len() > 1 && found.as_ref().is_err_and(|error| error.code == Code::TooLarge) {
+                unasked.extend([keys.split_off(keys.len() / 2), keys]);
+            } else {
+                parts.push((keys, found));
+            }
+        }
+        keeper.send(Message::Found(parts)).ok();
     }
 }

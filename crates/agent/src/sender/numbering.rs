@@ -58,10 +58,13 @@ impl Numbering {
             }
         }
         ensure!(
-            found.is_some() || !spool::has_segments(folder)?,
+            found.is_some() || !spool::has_had_segments(folder)?,
             "both {} are lost or damaged",
             COPIES.join(" and ")
         );
+        if found.is_none() {
+            spool::create(folder)?;
+        }
         let (name, found) =
             found.unwrap_or(("", Numbering { tree: tree.into(), window, ..Numbering::default() }));
         ensure!(found.tree == tree, "it belongs to the tree {}", found.tree);

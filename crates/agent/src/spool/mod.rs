@@ -17,7 +17,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use rustc_hash::FxHashMap;
 
-use self::index::Index;
+use self::index::{Contents, Index};
 pub use self::reader::{Numbered, Reader};
 use self::record::{Entry, HEADER_BYTES};
 use crate::note;
@@ -44,8 +44,13 @@ pub fn sync_folder(folder: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-pub fn has_segments(folder: &Path) -> io::Result<bool> {
-    Ok(!list(folder)?.is_empty())
+pub fn has_had_segments(folder: &Path) -> io::Result<bool> {
+    Ok(!list(folder)?.is_empty() || index::names_segments(folder)?)
+}
+
+/// Begins a new spool, before any other of its files is written.
+pub fn create(folder: &Path) -> io::Result<()> {
+    Index::create(folder, Contents::default()).map(drop)
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -78,6 +83,8 @@ struct Segment {
     parked: usize,
     /// The segments whose parked nodes this one has numbered, refused or repeated.
     supersedes: BTreeSet<u64>,
+    /// Its removal has begun, so its file may be gone.
+    is_leaving: bool,
 }
 
 #[derive(Default)]
@@ -99,6 +106,11 @@ fn parking(entry: &Entry) -> Option<(u64, bool)> {
 impl Segments {
     fn last(&mut self) -> (u64, &mut Segment) {
         self.by_index.iter_mut().next_back().map(|(&index, last)| (index, last)).expect("the last one stays")
+    }
+
+    /// For the index.
+    fn lengths(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.by_index.iter().filter(|(_, it)| !it.is_leaving).map(|(&index, it)| (index, it.bytes))
     }
 
     fn add(&mut self, Name { index, first }: Name) {
@@ -138,16 +150,16 @@ pub struct Spool {
 
 impl Spool {
     /// Shows `replay` each entry, with the number that is next.
-    pub fn open(folder: &Path, limit: u64, mut replay: impl FnMut(u64, &Entry)) -> Result<Spool> {
-        let mut names = list(folder)?;
-        let mut index = Index::open(folder, names.iter().map(|name| name.index))?;
-        if names.is_empty() {
-            names.insert(Name { index: 0, first: 0 });
-        }
-        let (mut segments, mut last) = (Segments::default(), None);
-        for &name in &names {
+    pub fn open(
+        folder: &Path,
+        limit: u64,
+        accepts_loss: bool,
+        mut replay: impl FnMut(u64, &Entry),
+    ) -> Result<Spool> {
+        let mut names = Vec::from_iter(list(folder)?);
+        let (mut segments, mut whole, mut torn) = (Segments::default(), 0, 0);
+        for (place, &name) in names.iter().enumerate() {
             let path = name.path(folder);
-            let file = open_file(&path)?;
             let bytes = fs::read(&path).with_context(|| path.display().to_string())?;
             segments.add(name);
             let (mut rest, mut number) = (&bytes[..], name.first);
@@ -160,34 +172,40 @@ impl Spool {
                     parking(&entry).into_iter().for_each(|parking| segments.note_parking(parking));
                 }
             }
-            let whole = (bytes.len() - rest.len()) as u64;
-            if !rest.is_empty() {
-                ensure!(
-                    names.last() == Some(&name) && !record::has_whole(rest),
-                    "{} is damaged at byte {whole}, and nothing was changed",
-                    path.display()
-                );
-                note(format_args!(
-                    "the spool's last record is torn, so its {} bytes are dropped",
-                    rest.len()
-                ));
-                file.set_len(whole)?;
-            }
+            (whole, torn) = ((bytes.len() - rest.len()) as u64, rest.len());
+            ensure!(
+                torn == 0 || names.last() == Some(&name) && !record::has_whole(rest),
+                "{} is damaged at byte {whole}, and nothing was changed",
+                path.display()
+            );
             // A later segment begins where this one ended, so a cut between two records shows too.
-            let next = names.range(name..).nth(1).filter(|next| next.index == name.index + 1);
+            let next = names.get(place + 1).filter(|next| next.index == name.index + 1);
             ensure!(
                 next.is_none_or(|next| next.first == number),
                 "{} is cut off at byte {whole}, and nothing was changed",
                 path.display()
             );
             let segment = segments.last().1;
-            (segment.bytes, segment.numbers.end, last) = (whole, number, Some(file));
+            (segment.bytes, segment.numbers.end) = (whole, number);
         }
-        let last = last.expect("there is a name");
+        match index::check(folder, segments.lengths()) {
+            Err(loss) if accepts_loss => note(format_args!("warning: the spool may lack nodes: {loss:#}")),
+            Err(loss) => bail!("{loss:#}, and nothing was changed. Put it back, or see --accept-loss"),
+            Ok(()) => {}
+        }
+        if names.is_empty() {
+            names.push(Name { index: 0, first: 0 });
+            segments.add(names[0]);
+        }
+        let last = open_file(&names[names.len() - 1].path(folder))?;
+        if torn > 0 {
+            note(format_args!("the spool's last record is torn, so its {torn} bytes are dropped"));
+            last.set_len(whole)?;
+        }
         // A killed agent may have left its last record unsynced.
         last.sync_all()?;
         sync_folder(folder)?;
-        index.add(segments.last().0)?;
+        let index = Index::create(folder, segments.lengths().collect())?;
         let synced = segments.last().1.numbers.end;
         Ok(Spool {
             folder: folder.into(),
@@ -228,9 +246,13 @@ impl Spool {
 
     /// Syncs what was pushed. After an error all of it is written again, since a failed sync may forget its pages.
     pub fn commit(&mut self) -> io::Result<()> {
-        if self.pending_bytes() == 0 {
-            return Ok(());
+        if self.pending_bytes() > 0 {
+            self.write_pending()?;
         }
+        self.index.store(self.segments.lengths().collect())
+    }
+
+    fn write_pending(&mut self) -> io::Result<()> {
         if self.successor.is_some() || self.segments.last().1.bytes >= self.segment_bytes {
             self.begin_segment()?;
         }
@@ -262,7 +284,7 @@ impl Spool {
         let name = *self.successor.insert(Name { index: index + 1, first: self.synced });
         let file = open_file(&name.path(&self.folder))?;
         sync_folder(&self.folder)?;
-        self.index.add(name.index)?;
+        self.index.store(self.segments.lengths().chain([(name.index, 0)]).collect())?;
         (self.last, self.successor) = (file, None);
         self.segments.add(name);
         Ok(())
@@ -279,12 +301,14 @@ impl Spool {
             let (all, segment) = (&self.segments.by_index, &self.segments.by_index[&index]);
             if segment.parked == 0 && !segment.supersedes.iter().any(|older| all.contains_key(older)) {
                 before()?;
-                self.index.remove(index)?;
-                match fs::remove_file(Name { index, first: segment.numbers.start }.path(&self.folder)) {
+                let (name, bytes) = (Name { index, first: segment.numbers.start }, segment.bytes);
+                self.segments.by_index.entry(index).and_modify(|segment| segment.is_leaving = true);
+                self.index.store(self.segments.lengths().collect())?;
+                match fs::remove_file(name.path(&self.folder)) {
                     Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                     _ => sync_folder(&self.folder)?,
                 }
-                self.bytes -= segment.bytes;
+                self.bytes -= bytes;
                 self.segments.by_index.remove(&index);
             }
         }
@@ -312,13 +336,14 @@ mod tests {
         let node = Node { parent_key: Some("parent"), payload: &[] };
         let parked = |ticket| Entry::Parked { node, ticket };
         let numbered = Entry::Numbered { node, parent: Parent::Saved(7), ticket: Some(0), connection: None };
-        let mut spool = Spool::open(folder.path(), 1 << 20, |_, _| {}).unwrap();
+        create(folder.path()).unwrap();
+        let mut spool = Spool::open(folder.path(), 1 << 20, false, |_, _| {}).unwrap();
         // Returns the segments that are left, and the tickets that a restart would find parked.
         let mut write_segment = |entries: &[Entry]| {
             entries.iter().for_each(|entry| spool.push(entry));
             spool.commit().and_then(|()| spool.begin_segment()).unwrap();
             spool.trim(spool.synced, || Ok(())).unwrap();
-            let restarted = Spool::open(folder.path(), 1 << 20, |_, _| {}).unwrap().segments;
+            let restarted = Spool::open(folder.path(), 1 << 20, false, |_, _| {}).unwrap().segments;
             (Vec::from_iter(restarted.by_index.into_keys()), BTreeSet::from_iter(restarted.homes.into_keys()))
         };
         assert_eq!(write_segment(&[parked(0), parked(1)]), (vec![0, 1], [0, 1].into()));

@@ -67,6 +67,27 @@ async fn a_lineage_that_hops_between_machines_outlasts_the_wait_for_a_parent() {
 }
 
 #[tokio::test]
+async fn a_key_that_names_too_many_nodes_fails_no_other_parent() {
+    let world = world().await;
+    let there = Agent::start(&world, "there", &[]).await;
+    there.worker().await.send(&chain("remote", 2, 1), "saved").await;
+    let writer = rootline_client::Client::new(world.cluster.url()).unwrap().writer("t").await.unwrap();
+    for _ in 0..=rootline_protocol::limits::KEY_MATCHES {
+        writer.append(None, Some("common"), &[]).await.unwrap();
+    }
+    writer.close().await.unwrap();
+    // The first look-up may have only the first key, and the next then has the others.
+    let lines = [line("a", Some("remote-0")), line("refused", Some("common")), line("b", Some("remote-1"))];
+    let ended = pipe(&world, text_of(&lines), &["--parent-wait", "0s"]).await;
+    let kept = refused(&world.dir.path().join("piped"));
+    assert_eq!((ended.code, kept.len()), (Some(1), 1), "{kept:?}");
+    assert!(kept[0]["error"].as_str().unwrap().contains("\"common\" cannot be looked up"), "{kept:?}");
+    for key in ["a", "b"] {
+        world.program().ok(&["path", "t", key]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_refused_token_shows_no_lack_of_a_parent() {
     let mut world = world().await;
     let lines = [line("remote", None), line("local", None), line("child", Some("remote"))];

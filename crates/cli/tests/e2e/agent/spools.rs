@@ -7,6 +7,13 @@ fn last_segment(spool: &Path) -> PathBuf {
     paths.filter(|path| path.extension().is_some_and(|it| it == "spool")).max().unwrap()
 }
 
+const INDEX: [&str; 2] = ["index.0", "index.1"];
+
+async fn assert_stops(world: &World, cause: &str) {
+    let ended = pipe(world, "", &[]).await;
+    assert!(ended.code == Some(1) && ended.stderr.contains(cause), "{cause}: {}", ended.stderr);
+}
+
 #[tokio::test]
 async fn a_full_spool_blocks_its_writers_until_the_outage_ends() {
     let mut world = world().await;
@@ -59,6 +66,8 @@ async fn a_torn_last_record_is_dropped_and_other_damage_stops_the_agent() {
     let (mut worker, lines) = (agent.worker().await, chain("a", 3, 1));
     worker.send(&lines[..1], "spooled").await;
     let first_record = fs::metadata(last_segment(&agent.spool)).unwrap().len() as usize;
+    // A record can be torn only before the index has it.
+    let index = INDEX.map(|name| agent.spool.join(name)).map(|path| (fs::read(&path).unwrap(), path));
     worker.send(&lines[1..2], "spooled").await;
     assert_eq!(agent.end(Signal::SIGTERM).await, Some(75), "{}", agent.log());
     end_outage(&mut world).await;
@@ -73,6 +82,7 @@ async fn a_torn_last_record_is_dropped_and_other_damage_stops_the_agent() {
         assert_eq!(fs::read(&path).unwrap(), damaged);
     }
     for length in first_record..whole.len() {
+        index.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         fs::write(&path, [&whole[..length], &vec![0; length % 2 * 100]].concat()).unwrap();
         assert_eq!(pipe(&world, "", &[]).await.code, Some(0));
     }
@@ -129,12 +139,93 @@ async fn any_lost_file_stops_an_agent_that_has_had_a_stream() {
         assert!(ended.code == Some(1) && ended.stderr.contains("is missing"), "{}", ended.stderr);
         fs::rename(&aside, path).unwrap();
     }
+    // No number shows that this record is gone.
+    let whole = fs::read(&files[1]).unwrap();
+    fs::write(&files[1], "").unwrap();
+    assert_stops(&world, "before its last is cut off").await;
+    fs::write(&files[1], whole).unwrap();
     // The manual's way to give up a file and those after it.
-    for path in [&files[3], &agent.spool.join("index")] {
-        fs::remove_file(path).unwrap();
-    }
-    assert_eq!(pipe(&world, text_of(&late), &[]).await.code, Some(0));
+    fs::remove_file(&files[3]).unwrap();
+    assert_eq!(pipe(&world, text_of(&late), &["--accept-loss"]).await.code, Some(0));
     assert_tree(&world, &[&lines[..4], &late].concat()).await;
+}
+
+/// A spool of two confirmed records in one file. Returns that file, its bytes, and where its first record ends.
+async fn two_unsaved_records(world: &mut World, lines: &[Value]) -> (PathBuf, Vec<u8>, usize) {
+    begin_outage(world).await;
+    let mut agent = Agent::start(world, "piped", &[]).await;
+    let (mut worker, path) = (agent.worker().await, last_segment(&agent.spool));
+    worker.send(&lines[..1], "spooled").await;
+    let first_record = fs::read(&path).unwrap().len();
+    worker.send(&lines[1..], "spooled").await;
+    agent.end(Signal::SIGKILL).await;
+    end_outage(world).await;
+    (path.clone(), fs::read(path).unwrap(), first_record)
+}
+
+#[tokio::test]
+async fn a_confirmed_last_record_that_is_cut_off_or_damaged_stops_the_agent() {
+    let (mut world, lines) = (world().await, chain("a", 2, 1));
+    let (path, whole, first_record) = two_unsaved_records(&mut world, &lines).await;
+    let mut damaged = whole.clone();
+    *damaged.last_mut().unwrap() ^= 1;
+    for bytes in [&[][..], &whole[..first_record], &whole[..whole.len() - 1], &damaged] {
+        fs::write(&path, bytes).unwrap();
+        assert_stops(&world, "is cut off or damaged").await;
+        assert_eq!(fs::read(&path).unwrap(), bytes);
+    }
+    assert_eq!(pipe(&world, "", &["--accept-loss"]).await.code, Some(0));
+    assert_tree(&world, &lines[..1]).await;
+    assert_eq!(pipe(&world, text_of(&lines), &[]).await.code, Some(0));
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn a_file_that_is_lost_together_with_others_stops_the_agent() {
+    let (mut world, lines) = (world().await, chain("a", 2, 1));
+    let (path, ..) = two_unsaved_records(&mut world, &lines).await;
+    let (spool, segment) = (path.parent().unwrap(), path.file_name().unwrap().to_str().unwrap());
+    let files = fs::read_dir(spool).unwrap().map(|file| file.unwrap().path());
+    let files = Vec::from_iter(files.map(|path| (fs::read(&path).unwrap(), path)));
+    for lost in ["index", "index.0", "index.1", "streams"] {
+        for (_, path) in &files {
+            let name = path.file_name().unwrap().to_str().unwrap();
+            if name == segment || name.starts_with(lost) {
+                fs::remove_file(path).unwrap();
+            }
+        }
+        for _ in 0..2 {
+            assert_stops(&world, lost).await;
+        }
+        files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    }
+    // A crash may tear either file of the index.
+    for torn in INDEX {
+        fs::write(spool.join(torn), [0; 4096]).unwrap();
+        assert_eq!(pipe(&world, "", &[]).await.code, Some(0));
+    }
+    assert_tree(&world, &lines).await;
+}
+
+#[tokio::test]
+async fn a_stop_that_leaves_a_connection_unaccepted_does_not_say_that_the_spool_has_its_lines() {
+    const CONNECTIONS: usize = 4096;
+    rlimit::increase_nofile_limit(u64::MAX).unwrap();
+    let mut world = world().await;
+    begin_outage(&mut world).await;
+    let (mut agent, mut workers) = (Agent::start(&world, "spool", &[]).await, Vec::new());
+    for number in 0..=CONNECTIONS {
+        // The queue of waiting connections may be short.
+        if number % 64 == 0 {
+            agent.until("connections", number as u64).await;
+        }
+        let mut worker = agent.worker().await;
+        worker.write(format!("{}\n{{\"wait\": \"saved\"}}\n", line(&number.to_string(), None))).await;
+        workers.push(worker);
+    }
+    agent.until("taken_nodes_total", CONNECTIONS as u64).await;
+    assert_eq!(agent.end(Signal::SIGTERM).await, Some(1), "{}", agent.log());
+    assert!(agent.log().contains("must send their unconfirmed lines again"), "{}", agent.log());
 }
 
 /// The connection is blocked by its unanswered waits, so its last lines are still in the socket.
