@@ -55,4 +55,4 @@ A wrong guess was that four drives or more are safe. Of those tried, only four a
 Only the last was built. No client can be safe on a store that hides a key and ignores conditions, so the layout in which one drive at a time suffices is refused. Two drives have the same quorum and go with it, although they took no write in an outage.
 The script passes by that refusal, and its control still runs on four drives. `a_cluster_on_minio_with_too_few_drives_can_only_move` covers the commands.
 
-**Left:** five drives or more, as in the table; a gateway that hides the health check; and the backups' bucket.
+**Left:** five drives or more, as in the table, and a gateway that hides the health check. `backup` now checks the backups' bucket too.

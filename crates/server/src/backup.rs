@@ -83,6 +83,7 @@ pub async fn run_backup(BackupArgs { read_all, places: args }: BackupArgs) -> an
     let rereading = if read_all { Rereading::ALL } else { Rereading::USUAL };
     // Older nodes' own release could not restore what this one saves.
     let environment = args.store.environment_for(true).await?;
+    args.backups().admit_endpoints().await?;
     if let Some(tree) = &args.tree {
         return back_up(&args, tree, rereading).await;
     }

@@ -108,6 +108,13 @@ async fn a_cluster_on_minio_with_too_few_drives_can_only_move() {
         }
         assert!(success(rootline("verify t", &[]).args(&minio)).await.contains("t is sound: 3 nodes"));
         assert!(success(rootline(&words("backup"), &[]).args(&minio)).await.contains("t: 3 nodes"));
+
+        let [_, url] = as_minio(&backups, status, Some("2")).await;
+        let words = |verb| format!("{verb} --all --backups s3://bucket/kept --backups-endpoint {url}");
+        let said = failure(&mut rootline(&words("backup"), &[store])).await;
+        assert!(said.contains(&url) && said.contains("one drive, or at least four"), "{said}");
+        let empty = &super::store().await;
+        assert!(success(&mut rootline(&words("restore"), &[empty])).await.contains("t: 3 nodes"));
     }
 
     let mut node = Node::spawn(serve(&[]).args(as_minio(store, 503, None).await)).await;

@@ -21,7 +21,7 @@ pub async fn refuse_too_few_drives(endpoint: &Url) -> Result<()> {
     match reply.headers().get(WRITE_QUORUM) {
         Some(quorum) if quorum == OF_TOO_FEW_DRIVES => Err(Code::BadRequest.error(format!(
             "{endpoint} is a MinIO with two or three drives. With so few it can hide a tree, and let a new one replace it: \
-             give it one drive, or at least four. `rootline backup` still reads this store"
+             give it one drive, or at least four. `backup` and `restore` still read from it"
         ))),
         // MinIO is still starting, or a gateway cannot reach it.
         None if matches!(reply.status().as_u16(), 502..=504) => Err(outage(endpoint, reply.status())),
