@@ -71,6 +71,7 @@ The new key begins 1,024 versions ahead, so the older coordinator does not take 
 
 Only its own node reads a witness's count. So a node whose witness is refused writes a new one under a random name, checks the old one once more, and goes on with the new. The keys under `acks/` change with each section, and reach only limits far below 10,000.
 **A manifest still cannot move,** so the rule that counts versions is still needed beside busy partitions. The fix was not run on MinIO.
+The roster's way does not suit it. Once old versions expire, both keys take writes, which for the roster costs only time. But a manifest's swap decides who owns a partition and which files may be deleted, so two of them would lose nodes. An expected failure, `a_partition_whose_manifest_takes_no_more_versions_gets_a_new_owner`, shows the retryable error.
 
 ## The others
 

@@ -56,3 +56,20 @@ Only the last was built. No client can be safe on a store that hides a key and i
 The script passes by that refusal, and its control still runs on four drives. `a_cluster_on_minio_with_too_few_drives_can_only_move` covers the commands.
 
 **Left:** five drives or more, as in the table, and a gateway that hides the health check. `backup` now checks the backups' bucket too.
+
+
+## Can a create be made harmless?
+
+**It cannot be refused.** Whatever records a create writes, they may all be written while the same drives are away, and are then all hidden together. A record that is older does not help: the write that adds the name to it is hidden too, so it reads as its older version or as absent. Nodes keep nothing. So a store with a hidden tree answers as one without that tree, on which a create must succeed.
+
+**It deletes no node.** Only the descriptor and its second record are keyed by the name. All else lies under the incarnation's random id, and is collected only once a descriptor has retired that id. In `a_create_over_a_hidden_tree_deletes_none_of_its_nodes`, the hidden objects return, the cluster runs for ten minutes, and the tree reads back whole once those two objects are put back. That is one seed of the simulation, and was not tried on MinIO.
+
+**It could be reported once the drives are back, and is not.** So it stays a known issue.
+
+| option | why it was not built |
+|---|---|
+| A record for each first create, under a key of its own | It needs a listing for each read of a descriptor, and a way to settle two trees under one name |
+| Search `trees/` for open manifests that no descriptor names | It reads every descriptor, cannot tell the tree's name, and must tell this from each abandoned restore and pruning |
+| Refuse every MinIO in which two write quorums can share too few drives to read | That leaves only one drive and four, of the layouts that were tried |
+
+The first two are further mechanisms for a store that loses confirmed writes, which the fault model has closed.

@@ -514,6 +514,54 @@ fn what_the_store_lists_and_then_denies_is_not_taken_for_absent() {
     }
 }
 
+/// MinIO hides all that was written while some drives were away, the name is created again, and the drives return. Each key
+/// then has its later write. Returns the hidden tree, and the store as it had been.
+async fn create_over_a_hidden_tree(world: &Arc<World>) -> (Arc<Tree>, Bucket) {
+    let (cluster, tree) = scene(world, [1, 1, 1]).await;
+    Pen::start(&tree, 5).await.write_slowly(10).await;
+    cluster.named(|_| true).iter().for_each(|name| cluster.kill(name));
+    let of_tree = |key: &String| {
+        ["catalog/", "used-names/", "trees/", "acks/", "checkpoints/"].iter().any(|it| key.starts_with(it))
+            || is_log(key)
+    };
+    let mut hidden =
+        Vec::from_iter(world.store.bucket.lock().keys().map(|key| key.to_string()).filter(of_tree));
+    let sound = lose(world, &hidden);
+    cluster.restart_all().await;
+    wait_until_presumed_dead().await;
+    let create = |node: Node| async move { node.create_tree("main", None).await };
+    persist(|| cluster.call("query-0", create)).await.unwrap();
+    hidden.retain(|key| !exists(world, key));
+    put_back(world, &hidden, &sound);
+    cluster.restart_all().await;
+    wait(600.0).await;
+    (tree, sound)
+}
+
+#[test]
+fn a_create_over_a_hidden_tree_deletes_none_of_its_nodes() {
+    story(|world| async move {
+        let (tree, sound) = create_over_a_hidden_tree(&world).await;
+        tree.cluster.named(|_| true).iter().for_each(|name| tree.cluster.kill(name));
+        let replaced = [Object::Descriptor, Object::UsedName].map(|sort| world.stored(sort)).concat();
+        lose(&world, &replaced);
+        put_back(&world, &replaced, &sound);
+        tree.cluster.restart_all().await;
+        read_back(&tree).await;
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "nothing reports the hidden tree")]
+fn a_tree_that_was_replaced_while_it_was_hidden_is_reported() {
+    story(|world| async move {
+        let (tree, _) = create_over_a_hidden_tree(&world).await;
+        let found = tree.cluster.verify("main").await.unwrap();
+        assert!(!found.problems.is_empty(), "nothing reports the hidden tree");
+    });
+}
+
 /// The listing that would show the gap ends only after it is filled, and another reading has passed a part of the rest.
 #[test]
 fn a_gap_that_is_filled_during_a_proof_hides_no_node_that_was_shown() {

@@ -455,6 +455,22 @@ fn a_coordinator_that_goes_on_with_a_key_that_the_others_have_left_follows_them(
     });
 }
 
+/// A known issue: the manifest decides who owns a partition, so it cannot move as the roster does.
+#[test]
+#[should_panic(expected = "as many versions as the object store allows")]
+fn a_partition_whose_manifest_takes_no_more_versions_gets_a_new_owner() {
+    story(|world| async move {
+        let Writers { cluster, mut pens, .. } = Writers::start(&world, [2, 1, 1]).await;
+        let full = world.stored(Object::Manifest);
+        let _limit = world
+            .store
+            .trap_all(Mishap::OutOfVersions, move |it| it.is_write() && full.contains(&it.key.to_string()));
+        cluster.kill(&pens[0].owner);
+        wait(30.0).await;
+        pens[0].attempt("query-0", 1).await.unwrap().unwrap();
+    });
+}
+
 fn delete_all(world: &World, object: Object) {
     world.stored(object).iter().for_each(|key| world.store.bucket.lock().delete(key));
 }
