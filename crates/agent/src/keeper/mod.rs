@@ -2,6 +2,7 @@
 
 mod nodes;
 mod parked;
+mod recent;
 mod refusals;
 mod waits;
 mod window;

@@ -27,7 +27,7 @@ impl Keeper {
     pub(super) fn take_nodes(&mut self, nodes: &Nodes, from: u64) -> bool {
         let (mut rest, mut is_burden) = (nodes.iter(), false);
         for identities in nodes.identities.chunks(64) {
-            self.window.warm(self.spool.next_number, identities);
+            self.window.warm(identities);
             for (&identity, node) in identities.iter().zip(&mut rest) {
                 is_burden |= self.take_node(node, identity, from);
             }

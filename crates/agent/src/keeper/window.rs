@@ -8,9 +8,9 @@ use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use hashbrown::HashTable;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::recent::Recent;
 use crate::line::{Identity, KeyHash};
 use crate::spool::open_file;
 
@@ -48,8 +48,7 @@ impl Slot {
 pub struct Window {
     size: u64,
     ring: Vec<Slot>,
-    /// Places in the ring, by key.
-    index: HashTable<u32>,
+    index: Recent,
     file: File,
     file_slots: u64,
     /// The file has the nodes below this number.
@@ -69,28 +68,27 @@ impl Window {
             let is_sound = |slot: &Slot| slot.number < 1 << 48 && slot.number % size == place;
             ring.push(Some(Slot::decode(bytes)).filter(is_sound).unwrap_or(EMPTY));
         }
-        Ok(Window { size, ring, index: HashTable::new(), file, file_slots, stored: 0 })
+        Ok(Window { size, ring, index: Recent::new(size), file, file_slots, stored: 0 })
     }
 
-    fn slot(&mut self, number: u64) -> (u32, &mut Slot) {
+    fn slot(&mut self, number: u64) -> &mut Slot {
         let place = (number % self.size) as usize;
         if place >= self.ring.len() {
             self.ring.resize(place + 1, EMPTY);
         }
-        (place as u32, &mut self.ring[place])
+        &mut self.ring[place]
     }
 
     pub fn replay(&mut self, number: u64, Identity { key, content }: Identity) {
-        let (_, slot) = self.slot(number);
+        let slot = self.slot(number);
         if slot.number == EMPTY.number || slot.number <= number {
             *slot = Slot { key, content, number };
         }
     }
 
     pub fn resume(&mut self, next_number: u64) {
-        self.index = HashTable::with_capacity(self.size as usize * 5 / 4);
         for number in next_number.saturating_sub(self.size)..next_number {
-            let slot = std::mem::replace(self.slot(number).1, EMPTY);
+            let slot = std::mem::replace(self.slot(number), EMPTY);
             self.add(
                 number,
                 (slot.number == number).then_some(Identity { key: slot.key, content: slot.content }),
@@ -100,35 +98,20 @@ impl Window {
     }
 
     pub fn get(&self, key: KeyHash) -> Option<Slot> {
-        let place = self.index.find(key as u64, |&place| self.ring[place as usize].key == key)?;
-        Some(self.ring[*place as usize])
+        let slot = |number| self.ring[(number % self.size) as usize];
+        self.index.get(key, |number| slot(number).key == key).map(slot)
     }
 
-    /// Brings into the CPU's cache what adding these nodes will touch. In one short loop, the misses overlap.
-    pub fn warm(&self, next_number: u64, identities: &[Option<Identity>]) {
-        let leaving = self.ring.iter().skip((next_number % self.size) as usize).take(identities.len());
-        let keys =
-            identities.iter().flatten().map(|identity| identity.key).chain(leaving.map(|slot| slot.key));
-        std::hint::black_box(
-            keys.filter(|&key| self.index.find(key as u64, |&place| place != u32::MAX).is_some()).count(),
-        );
+    /// Brings into the CPU's cache what adding these nodes will touch.
+    pub fn warm(&self, identities: &[Option<Identity>]) {
+        self.index.warm(identities.iter().flatten().map(|identity| identity.key));
     }
 
     pub fn add(&mut self, number: u64, identity: Option<Identity>) {
-        let (place, slot) = self.slot(number);
         let new = identity.map_or(EMPTY, |Identity { key, content }| Slot { key, content, number });
-        let old = std::mem::replace(slot, new);
-        if old.number != EMPTY.number
-            && let Ok(found) = self.index.find_entry(old.key as u64, |&other| other == place)
-        {
-            found.remove();
-        }
-        if identity.is_some() {
-            let key_at = |&place: &u32| self.ring[place as usize].key;
-            self.index
-                .entry(new.key as u64, |at| key_at(at) == new.key, |at| key_at(at) as u64)
-                .insert(place);
-        }
+        *self.slot(number) = new;
+        let has_key = |other| self.ring[(other % self.size) as usize].key == new.key;
+        self.index.add(number, identity.map(|identity| identity.key), has_key);
     }
 
     /// Takes the disk's room for the nodes below this number, so that a full disk cannot stop [`Window::store`].

@@ -1,5 +1,7 @@
 //! The lines that workers send, and the nodes that they stand for.
 
+mod plain;
+
 use std::borrow::Cow;
 
 use base64::prelude::{BASE64_STANDARD, BASE64_STANDARD_NO_PAD, Engine};
@@ -100,8 +102,9 @@ impl Nodes {
         if !text.starts_with('{') {
             return Err("it is not a JSON object".into());
         }
-        let Line { key, parent_key, events, wait } =
-            serde_json::from_str(text).map_err(|error| error.to_string())?;
+        let Line { key, parent_key, events, wait } = plain::read(text)
+            .map_or_else(|| serde_json::from_str(text), Ok)
+            .map_err(|error| error.to_string())?;
         match (wait, key.is_some() || parent_key.is_some() || events.is_some()) {
             (Some(until), false) => return Ok(Some(until)),
             (Some(_), true) => return Err("\"wait\" needs a line of its own".into()),
@@ -130,11 +133,11 @@ impl Nodes {
 }
 
 /// Serde borrows a `Cow` only where it is a field's whole type.
-#[derive(Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 #[serde(transparent)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
-#[derive(Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Line<'a> {
     #[serde(borrow)]
@@ -144,7 +147,7 @@ struct Line<'a> {
     wait: Option<Until>,
 }
 
-#[derive(Deserialize)]
+#[derive(Debug, PartialEq, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "an event")]
 struct LineEvent<'a> {
     #[serde(borrow)]
