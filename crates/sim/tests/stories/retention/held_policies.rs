@@ -191,6 +191,25 @@ fn nor_does_a_store_that_goes_back_but_for_its_roster() {
     });
 }
 
+/// A keeper that has heard of the stop waits for another uptime, which only the coordinator can begin.
+#[test]
+fn a_stop_holds_the_policies_although_the_coordinator_is_not_told() {
+    story(|world| async move {
+        let (cluster, _) = scene_with_policy(&world, 100).await;
+        let earlier = [Object::Witness, Object::Birth].map(|sort| world.stored(sort)).concat();
+        let stopper = cluster.add(rootline_protocol::Role::Query).await;
+        wait(5.0).await;
+        world.network.cut(&stopper, "ingest-0");
+        let own = [Object::Witness, Object::Birth].map(|sort| world.stored(sort)).concat();
+        own.iter().filter(|key| !earlier.contains(key)).for_each(|key| world.lose(key));
+        let _may_fail = cluster.call(&stopper, |node| async move { node.describe_tree("main").await }).await;
+        wait(10.0).await;
+        assert!(cluster.has_stopped(&stopper));
+        cluster.kill(&stopper);
+        assert_held(&cluster, TreeState::Open).await;
+    });
+}
+
 #[test]
 fn a_node_that_slept_from_before_the_copy_does_not_vouch_for_it() {
     story(|world| async move {

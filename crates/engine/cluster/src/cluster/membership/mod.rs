@@ -358,6 +358,7 @@ impl Membership {
             state.last_client = Some(Instant::now());
         }
         self.ask_if_in_doubt(&mut state);
+        self.pass_on_a_stop(&state);
         let progress = state.probing.report(&self.store);
         let (stuck, has_failed_probes) = (self.failures.lock().stuck(), state.probing.has_lately_failed());
         let (pace, has_had_work) = (self.pace.lock().read(), self.has_had_work.load(Ordering::Relaxed));

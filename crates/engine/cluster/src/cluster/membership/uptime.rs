@@ -157,6 +157,17 @@ impl Membership {
         }
     }
 
+    /// At each beat. The member that stopped may not have reached the coordinator, which alone can begin another uptime.
+    pub(super) fn pass_on_a_stop(self: &Arc<Self>, state: &State) {
+        if let Some(up_since_ms) = state.ended_uptime.filter(|&ended| ended == state.stored.up_since_ms)
+            && let Some(coordinator) = state.stored.coordinator().filter(|&it| *it != self.me).cloned()
+        {
+            let (membership, stopped) = (self.clone(), Liveness::Stopped { up_since_ms });
+            self.runtime()
+                .spawn(async move { membership.messenger.ask_directly(&coordinator, stopped, PROMPT).await });
+        }
+    }
+
     /// For the roster that this node is about to write.
     pub(super) async fn next_up_since_ms(&self, next: &StoredRoster) -> u64 {
         let (has_followed, is_in_doubt, has_ended, has_same_seats) = {
