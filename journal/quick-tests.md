@@ -136,3 +136,11 @@ Single runs on 32 cores. 0.9.0 took 1,273 s from a fresh checkout. No run below 
 | all but the engine's upper crates and their users | for some minutes | 514 |
 
 The scripts take 390 s and the simulation 330 s, side by side. A fresh machine adds the installs, about 5 minutes of building, and SQL's stage.
+
+## Three rounds
+
+With all suites side by side, a fresh CI reached a load of 200 on 32 cores, and [a fault test failed](bugs/a-busy-log-outruns-its-fence.md). That was a real bug. But in that run the stand-in store also left writes unanswered past their deadline, with no fault injected, and any test could have failed by that.
+
+The simulation's idle priority protects less than it seems to. Stores and ingest nodes have [sessions of their own](acknowledgements.md), and Linux shares the cores among sessions first. All query nodes, compact nodes, commands and tests together then have the share of one store.
+
+So the simulation now runs first, then the Rust and Python tests, and then the scripts. Ten Rust tests run at once, where 16 did. No test's limits have changed. By the sums of the tests' times, that should add about eight minutes. A session for each test would be fairer still, but changes the conditions of every test, and was not tried.
