@@ -77,6 +77,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [Questions across the tree](across-the-tree.md)
 - [SQL with windows along paths](sql.md)
 - [Scans on all query nodes](spread-scans.md)
+- [The priority of scans](priority-of-scans.md)
 - [Every other call, timed](other-calls.md)
 - [When does a path show where a bug became likely?](turning-point.md)
 - [Signatures: from crashes to bugs](signatures.md)

@@ -132,6 +132,6 @@ four, probably since each helper fills its own caches. On a machine with a load 
    walked, and they now take another root. But the first failed with spans too, where the second passed, and that was not traced.
 2. **The low priority starves scans on a busy machine.** At a load of 190, the aggregates above got 2 CPU seconds in their
    process, and ran into the limit of 100 s. Measure the main job's p99 (`scans.py --main-job`), and then lower the niceness
-   as far as that allows. It was 4 for scans and 8 for SQL's process, and is 14.
+   as far as that allows. It was 4 for scans and 8 for SQL's process, and is 14. [Now it is so only beside paths](priority-of-scans.md).
 3. **Measure a large tree:** four nodes against one, and the search of 3M crashes.
 4. **Profile `sql.py`'s queries.** `SELECT 1` is a third of the search for a text, so a process that is started ahead would help.

@@ -12,12 +12,13 @@ use rootline_protocol::Role;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::scan_priority;
 use crate::store::Striped;
 
 /// Only this runtime's blocking pool is used: one queue, at most a thread a core, and none while idle.
 pub static COMPUTE: LazyLock<Runtime> = LazyLock::new(|| pool("compute", 4));
 static MATCHING: LazyLock<Runtime> = LazyLock::new(|| pool("matching", 4));
-static SCANNING: LazyLock<Runtime> = LazyLock::new(|| pool("scanning", 14));
+static SCANNING: LazyLock<Runtime> = LazyLock::new(|| pool("scanning", scan_priority::LEVEL));
 static MERGES: LazyLock<Runtime> = LazyLock::new(|| pool("merges", 6));
 static UPKEEP: LazyLock<Runtime> = LazyLock::new(|| pool("upkeep", 8));
 static DERIVED: LazyLock<Runtime> = LazyLock::new(|| pool("derived", 11));
@@ -103,7 +104,12 @@ impl Host for Machine {
             Rank::Upkeep => &UPKEEP,
             Rank::Derived => &DERIVED,
         };
-        pool.spawn_blocking(job);
+        pool.spawn_blocking(move || {
+            if matches!(rank, Rank::Scanning) {
+                scan_priority::yield_thread_if_due();
+            }
+            job()
+        });
     }
 
     /// The hook has logged and counted it.

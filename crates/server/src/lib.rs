@@ -14,6 +14,7 @@ mod panics;
 mod recover;
 mod reread;
 mod routes;
+mod scan_priority;
 mod serve;
 mod server;
 mod sql_process;

@@ -151,6 +151,7 @@ impl Args {
         // commits go first.
         if self.role == Role::Query {
             let _ = rustix::process::nice(8);
+            crate::scan_priority::yield_only_to_paths();
         }
         host::fit_into(self.memory(), self.role);
         if self.role == Role::Ingest {

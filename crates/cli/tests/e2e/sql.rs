@@ -1,7 +1,7 @@
 //! SQL through the route, the command and the Rust client, and the process that evaluates it.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rootline_client::Client;
@@ -185,6 +185,31 @@ async fn a_query_runs_in_a_confined_process_that_ends_with_its_caller_or_its_nod
         fs::read_to_string(folder.join("status")).ok().is_none_or(|status| status.contains("zombie"))
     };
     eventually("the process has ended with its node", has_ended).await;
+}
+
+/// Of the least favoured thread.
+fn niceness(process: &Path) -> i32 {
+    let of_thread = |thread: fs::DirEntry| {
+        let stat = fs::read_to_string(thread.path().join("stat")).ok()?;
+        stat.rsplit_once(") ")?.1.split(' ').nth(16)?.parse().ok()
+    };
+    fs::read_dir(process.join("task")).unwrap().flatten().filter_map(of_thread).max().unwrap()
+}
+
+#[tokio::test]
+async fn a_query_gets_the_lowest_priority_only_once_a_path_is_asked_for() {
+    let world = World::start().await;
+    let (http, asker) = (world.http(), world.http());
+    let first = http.open("t").await;
+    http.append("t", &chain(first..first + 2000, None)).await.assert_ok();
+    let _caller =
+        tokio::spawn(
+            async move { asker.try_send(asker.request("POST", "/v1/trees/t/sql").body(ENDLESS)).await },
+        );
+    let (process, _) = confined_child(&world).await;
+    assert_eq!(niceness(&process), (niceness(Path::new("/proc/self")) + 12).min(19));
+    http.assert_path("t", first..first + 2000).await;
+    assert_eq!(niceness(&process), 19);
 }
 
 #[tokio::test]

@@ -24,6 +24,8 @@ pub struct Start {
     /// In bytes.
     pub memory: u64,
     pub threads: usize,
+    /// By so many steps it lowers its priority.
+    pub niceness: i32,
 }
 
 #[derive(Serialize, Deserialize)]

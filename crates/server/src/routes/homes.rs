@@ -20,6 +20,7 @@ use super::call::Call;
 use super::queries::send_path;
 use super::refusal::Reply;
 use crate::admission::forwarded;
+use crate::scan_priority;
 use crate::tokens::Right;
 use crate::transport::body_error;
 use crate::transport::peers::HttpPeers;
@@ -137,6 +138,7 @@ pub async fn answer_peer(call: Call, body: Body) -> Reply<Response> {
     let Question { address, sender, leaf, held, format } =
         serde_json::from_slice(&body).map_err(|_| Code::BadRequest.error("the call names no path"))?;
     node.admit(address).await?;
+    scan_priority::note_path();
     let (caller, since) = forwarded::sender(&sender);
     call.take_place(caller)?;
     call.client.watch.note_relay();

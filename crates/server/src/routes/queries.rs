@@ -23,6 +23,7 @@ use super::homes::after_reads;
 use super::openapi::{ArrowStream, EventFilter, Narrowing, TreeName};
 use super::refusal::Reply;
 use crate::admission::{Permit, query_places};
+use crate::scan_priority;
 use crate::server::App;
 use crate::tokens::Right;
 use crate::transport::download::{Ticket, in_turns};
@@ -57,6 +58,7 @@ pub(super) const ID_BYTES: usize = 32;
 )]
 pub async fn path(call: Call) -> Reply<impl IntoResponse> {
     let (node, tree, leaf) = (call.node(Right::Read)?, call.tree()?, call.id("id")?);
+    scan_priority::note_path();
     let (format, held) = (call.streamed_format()?, Held::from_headers(&call.headers)?);
     let answer = async |query| {
         let (home, cost) = node.home_of_path(tree, leaf, &query, format).await?;

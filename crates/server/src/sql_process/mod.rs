@@ -18,13 +18,14 @@ use rootline_engine::{Evaluator, Tables};
 use rootline_protocol::sql::messages::{self, ARGUMENT, Ending, Reply, Request, Start, Task};
 use rootline_protocol::sql::{Finding, NARROW_IT, Scan};
 use rootline_protocol::{Code, Error, Format, Result};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use tokio::sync::Semaphore;
 
 pub use self::steps::start_reducing;
 use crate::host;
+use crate::scan_priority::ProcessPriority;
 
 /// Unlike the program's path, it still is this program after an upgrade has replaced the file.
 const OWN_PROGRAM: &str = "/proc/self/exe";
@@ -57,13 +58,14 @@ pub async fn evaluate(
     format: Format,
     hold: impl Fn(usize) -> Result<()>,
 ) -> Result<Option<Vec<Bytes>>> {
-    let (child, mut input, output) = start()?;
+    let (child, priority, mut input, output) = start()?;
     // A write fails only if the child has ended, which its silence shows.
     let _ = input
         .write_all(&messages::frame(&Start {
             task: Task::Query { text, format },
             memory,
             threads: threads_for(memory),
+            niceness: priority.niceness,
         }))
         .await;
 
@@ -125,7 +127,7 @@ fn threads_for(memory: u64) -> usize {
     host::cores().min((memory / MEMORY_PER_THREAD).max(1) as usize)
 }
 
-fn start() -> Result<(Child, ChildStdin, ChildStdout)> {
+fn start() -> Result<(Child, ProcessPriority, ChildStdin, ChildStdout)> {
     let mut child = Command::new(OWN_PROGRAM)
         .arg0("rootline")
         .arg(ARGUMENT)
@@ -133,6 +135,8 @@ fn start() -> Result<(Child, ChildStdin, ChildStdout)> {
         // The allocator would otherwise map a GiB as writable at once, which the limit on memory cannot take back.
         .env("MIMALLOC_ARENA_EAGER_COMMIT", "0")
         .current_dir("/")
+        // So that one call sets the priority of all its threads.
+        .process_group(0)
         .stdin(Stdio::piped())
         .stdout(Stdio::piped())
         .stderr(Stdio::piped())
@@ -140,7 +144,8 @@ fn start() -> Result<(Child, ChildStdin, ChildStdout)> {
         .spawn()
         .map_err(|error| Error::unavailable(format!("cannot start a process for SQL: {error}")))?;
     let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
-    Ok((child, input, output))
+    let pid = child.id().and_then(|id| Pid::from_raw(id as i32)).expect("it has not been waited for");
+    Ok((child, ProcessPriority::of(pid), input, output))
 }
 
 fn requests(output: ChildStdout) -> BoxStream<'static, Request> {

@@ -16,12 +16,14 @@ use tokio::process::{Child, ChildStdin};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use super::{requests, start, threads_for};
+use crate::scan_priority::ProcessPriority;
 
 /// The parts in hand, by their calls' numbers. `None` once the child is silent.
 type Parts = Mutex<Option<HashMap<u32, UnboundedSender<Request>>>>;
 
 /// Dropping it kills the child.
 struct Process {
+    _priority: ProcessPriority,
     _child: Child,
     /// With the first message, until that is sent.
     input: tokio::sync::Mutex<(ChildStdin, Option<Start>)>,
@@ -30,7 +32,7 @@ struct Process {
 }
 
 pub fn start_reducing(scan: &Scan, memory: u64) -> Result<Reduce> {
-    let (child, input, output) = start()?;
+    let (child, priority, input, output) = start()?;
     let parts = Arc::new(Parts::new(Some(HashMap::new())));
     let for_requests = parts.clone();
     tokio::spawn(async move {
@@ -42,9 +44,19 @@ pub fn start_reducing(scan: &Scan, memory: u64) -> Result<Reduce> {
         }
         for_requests.lock().take();
     });
-    let first = Start { task: Task::Steps(scan.clone()), memory, threads: threads_for(memory) };
-    let process =
-        Arc::new(Process { _child: child, input: (input, Some(first)).into(), parts, next_call: 0.into() });
+    let first = Start {
+        task: Task::Steps(scan.clone()),
+        memory,
+        threads: threads_for(memory),
+        niceness: priority.niceness,
+    };
+    let process = Arc::new(Process {
+        _priority: priority,
+        _child: child,
+        input: (input, Some(first)).into(),
+        parts,
+        next_call: 0.into(),
+    });
     Ok(Box::new(move |found| stream::once(process.clone().reduce(found)).boxed()))
 }
 

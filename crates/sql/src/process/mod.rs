@@ -26,9 +26,6 @@ use crate::{Error, Limits, query, render};
 /// The rest is for what DataFusion does not count, such as batches that are passing through.
 const COUNTED_PERCENT: u64 = 85;
 
-/// A thread gets a tenth as much of a busy core as one that computes paths, as the node's own scans do.
-const NICENESS: i32 = 14;
-
 /// Answers the query that comes on standard input.
 pub fn serve_parent() -> io::Result<()> {
     // A panic reaches the caller as an error, and nobody reads standard error until the process has ended.
@@ -39,9 +36,9 @@ pub fn serve_parent() -> io::Result<()> {
     evaluation.join().map_err(|_| io::Error::other("it panicked"))?
 }
 
-fn evaluate(Start { task, memory, threads }: Start) -> io::Result<()> {
+fn evaluate(Start { task, memory, threads, niceness }: Start) -> io::Result<()> {
     // The threads that it starts inherit this.
-    rustix::process::nice(NICENESS)?;
+    rustix::process::nice(niceness)?;
     let runtime = Builder::new_multi_thread().worker_threads(threads).enable_time().build()?;
     let (to_helper, parts) = unbounded_channel();
     let parent = Parent::listen(matches!(task, Task::Steps(_)).then_some(to_helper))?;
