@@ -50,7 +50,7 @@ The index is written before `streams.*`, so each shows the other's loss. Removin
 | all | 2,527 (2,342 to 2,655) | 2,231 (2,207 to 2,500) | about 1,500 |
 | nodes a second | 385,000 | 441,000 (386,000 to 443,000) | 670,000 |
 
-**The target of 500,000 is missed by 12%.** The second version also hashes in the intake, and sizes its table once. Those were not measured apart.
+**That missed the target of 500,000 by 12%.** The second version also hashes in the intake, and sizes its table once. Those were not measured apart.
 
 A profile on a busy machine gave 42% to the kernel's side of the read, and 24% to parsing. Each write is a buffer that one core allocates and another copies and frees, which no reader can batch, and the header may not buffer. I had guessed that a quiet machine would halve the busy one's 2,900 ns. It took off a quarter.
 
@@ -58,7 +58,6 @@ A worker pays 2.0 to 3.0 µs for a node, and a branch of ten nodes takes at most
 
 ## Left
 
-- A scanner for lines of the usual shape, ahead of serde. I took parsing for about 500 ns, so that alone should have reached the target.
 - Waiting nodes are held in memory. In a long outage, a worker below another machine's parent is blocked at 256 MiB, although the spool has room.
 - No test has a path that is too deep, a proxy's 413, a stream's last id, `recover` or tokens. The power losses and full disks are those of a preloaded library, and the seed fixes the record and the faults but not their timing.
 
@@ -73,3 +72,27 @@ A second profile, of a release build with LTO on a busy machine, gave serde_json
 | jiter, pulled field by field, building nothing | 157 |
 
 So my guess above, that a scanner alone would do, was wrong: the best library saves about 60 ns of the 230 that were missing, and gives up the derived errors. The parser stayed. Writing the spool into recycled segments would spare the new pages, but a stale record must then be told from a torn one.
+
+## A scanner, and a table without removals
+
+A third profile gave serde 13% and the window 11%. Of the keeper's own loop, two thirds sat behind a counter's `lock inc`, which waits for earlier stores. Those were the table's: the warming read a bucket's control bytes, but not the place that an insert writes. With its removals, hashbrown took four misses for a node.
+
+| change | what it is |
+|---|---|
+| [`line/plain.rs`](../crates/agent/src/line/plain.rs) | It reads only a node with its fields in the manual's order and no escapes, and leaves all else to serde. So the derived errors stay, and a line with escapes pays one more pass. A test compares the two on every small change of five lines |
+| [`keeper/recent.rs`](../crates/agent/src/keeper/recent.rs) | A bucket is one cache line of seven entries, each with its number, so an entry expires by itself. It takes 16 bytes a node, where hashbrown took 10 |
+
+The first is the intake's only change, and the second is the keeper's, but for the index's second sync. So the threads' times say what each gains. These are alternating runs of release builds with LTO, in ns of CPU time for a node. The agent was held to one core, which other programs shared: the load was 70 to 104 on 32 cores.
+
+| | before | after |
+|---|---|---|
+| intake, 16 workers | 1,609, 1,670, 1,309 | 1,308, 1,226, 1,143 |
+| keeper, 16 workers | 572, 620, 465 | 396, 406, 362 |
+| **all, 16 workers** | 2,476, 2,610, 2,013 | 1,986, 1,902, 1,755 |
+| **all, one worker** | 2,070, 1,973, 2,197 | 1,768, 1,693, 1,464 |
+| nodes a second by the clock, 16 workers | 330,000, 322,000, 353,000 | 383,000, 367,000, 407,000 |
+| the same, one worker | 344,000, 305,000, 218,000 | 327,000, 391,000, 365,000 |
+
+All six runs are within the target's 2,000 ns. The rates by the clock are those of a shared core, and say little. One worker cannot reach 500,000 anyway, since it needs 2.1 µs for a node itself.
+
+The kernel now has two thirds of the agent's time, and 54 of those 66 points are the reads of the sockets.
