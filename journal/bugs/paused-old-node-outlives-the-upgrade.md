@@ -22,3 +22,7 @@ A roster that it cannot read gives an error there, and no stop. One that it can 
 It reads a tree's descriptor beside its witness, so an unreadable witness does not reliably come first either.
 So no content of today's objects ends it on one store. What would is a new place for the roster, with another object to keep old nodes from starting, or new nodes that speak the old protocol. Both are code only for old programs.
 The node takes no partition, and its error says that the object may be in a newer format.
+
+## Deleted, and put back
+
+The fix was deleted as code for old programs, and a paused node of 0.9.0 then ended writers with `corrupt`. A final error for a sound tree is a wrong answer, so the half that lowers counts is back. It now goes by each witness's own bytes and not by the roster's format, since a witness from before format 8 stays for a week and may meet a second upgrade. Those are left as they are. `an_upgrade_sets_the_earlier_nodes_witnesses_back_unless_slots_vouch_for_them` checks both sorts.

@@ -2,12 +2,11 @@
 `/healthz`, and answers appends to a sound tree with the final error `corrupt`, which ends a writer.
 
 Promises U2 and F1: new nodes are not ready while an older one runs, and a pause costs time, but never a right answer.
-Cause: the upgrade only replaces the roster. That keeps old nodes from starting. One that runs takes the roster for damaged, and goes
-on with the last that it knew. 0.9.0 ended such a node of 0.8.0 by setting its witness back.
+Cause: the upgrade only replaced the roster. That keeps old nodes from starting. One that runs takes the roster for damaged, and goes
+on with the last that it knew. It exits if its witness is set back.
 Right: the old node exits or is not ready, or its answer is right or retryable.
 --control kills the old node, and starts a new one in its place."""
 
-# Open: a node of 0.9.0 that is paused through the upgrade calls newer trees `corrupt`
 # Needs: RELEASE_0_9_0
 
 import rig

@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use rootline_macros::boxed;
 use rootline_protocol::{Code, Error, Result, Role};
 use tokio::time::sleep;
 
-use super::{Examined, Store};
+use super::{DELETES_IN_FLIGHT, Examined, Store};
 use crate::base::{Environment, Runtime, Settings};
-use crate::format::names::ROSTER;
+use crate::format::names::{ROSTER, WITNESSES};
 use crate::format::record::Record;
 use crate::format::roster::StoredRoster;
+use crate::format::witness::StoredWitness;
 
 /// Twice the time after which any running node of those releases has taken an abandoned roster over.
 const ENDED_AFTER: Duration = Duration::from_millis(6400);
@@ -38,12 +40,39 @@ impl Store {
     #[boxed]
     pub async fn shut_earlier_releases_out(&self) -> Result<()> {
         while let Some((old, found)) = self.abandoned_roster(|refusal| Error::unavailable(refusal)).await? {
+            // A node of this format writes its witness only once the roster is replaced, so none is among these.
+            let witnesses = self.list(&WITNESSES.into()).await?;
+            if self.roster_of_earlier_format().await?.is_none_or(|(now, _)| now != old) {
+                continue;
+            }
             let (version, epoch) = (old.version + 1, old.epoch + 1);
             let empty =
                 StoredRoster { version, epoch, written_ms: old.written_ms, ..StoredRoster::default() };
             self.replace(&ROSTER.into(), found, empty.encode()).await?;
+            if self.roster_of_earlier_format().await?.is_none() {
+                let ends = Vec::from_iter(witnesses.iter().map(|it| self.end_earlier_node(&it.location)));
+                stream::iter(ends).buffer_unordered(DELETES_IN_FLIGHT).try_collect::<()>().await?;
+            }
         }
         Ok(())
+    }
+
+    /// It may only be paused, and would then take sound trees for damaged. It exits once its count has fallen.
+    ///
+    /// A witness from before format 8 has other bytes, and stays. Slots vouch for its count, and would pass for strays.
+    #[boxed]
+    async fn end_earlier_node(&self, witness: &Path) -> Result<()> {
+        loop {
+            let found = self.examine(witness, |bytes| Some((StoredWitness::decode(&bytes)?, bytes))).await?;
+            let Ok((mut stored, bytes)) = found.content.clone() else { return Ok(()) };
+            if stored.count <= 1 || stored.encode() != bytes {
+                return Ok(());
+            }
+            stored.count = 1;
+            if self.replace_unless_changed(witness, found, stored.encode()).await? {
+                return Ok(());
+            }
+        }
     }
 
     /// For a node that cannot read the roster. One that was paused through an upgrade would take sound trees for damaged.

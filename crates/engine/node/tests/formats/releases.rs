@@ -3,12 +3,15 @@
 //!
 //! In each tree, node N has the key `nN` and the parent N - 2, or else the root. Every tenth from the seventh on is a crash.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use rootline_engine::{Node, Settings, refuse_beside_another_release};
 use rootline_engine::{RestoreOptions, VerifyOptions, back_up, inspect, restore_with_records, verify};
+use rootline_engine_base::format::record::Record;
+use rootline_engine_base::format::witness::StoredWitness;
 use rootline_protocol::{Code, Event, Role, Rule, SearchQuery, Status, TreeState, Trees};
 use tokio::time::sleep;
 
@@ -124,6 +127,26 @@ async fn only_a_node_locks_that_release_out() {
         assert_eq!(format_of_roster().await, format);
         cluster.start(Role::Query).await;
         assert_eq!(format_of_roster().await, current);
+    }
+}
+
+/// A paused node of those releases exits once its witness's count has fallen. The slots of format 7 rely on the counts.
+#[tokio::test(start_paused = true)]
+async fn an_upgrade_sets_the_earlier_nodes_witnesses_back_unless_slots_vouch_for_them() {
+    for (bucket, are_set_back) in [("v7", false), ("v8-release", true), ("v10-release", true)] {
+        let cluster = Cluster::from_files(bucket).await;
+        let witnesses = async || {
+            let all = cluster.objects().await.into_iter().filter(|(key, _)| key.starts_with("witnesses/"));
+            BTreeMap::from_iter(all.map(|(key, bytes)| (key, StoredWitness::decode(&bytes).unwrap())))
+        };
+        let before = witnesses().await;
+        assert!(!before.is_empty() && before.values().all(|witness| witness.count > 1));
+        cluster.start(Role::Query).await;
+        let after = witnesses().await;
+        for (key, earlier) in before {
+            let count = if are_set_back { 1 } else { earlier.count };
+            assert_eq!((after[&key].count, &after[&key].log_ends), (count, &earlier.log_ends), "{bucket}");
+        }
     }
 }
 
