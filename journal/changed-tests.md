@@ -815,3 +815,18 @@ No second reader has checked these yet.
 |---|---|
 | `a_torn_last_record_is_dropped_and_other_damage_stops_the_agent` | It cut a record that a wait had confirmed, and demanded that the agent drop it. No crash leaves that. It now also puts back the index from before that record, and its checks are the same. `a_confirmed_last_record_that_is_cut_off_or_damaged_stops_the_agent` has the old input, and demands a refusal |
 | `any_lost_file_stops_an_agent_that_has_had_a_stream` | It gives a file up with `--accept-loss`, where it removed `index`. Stricter: it also empties a file that has only a waiting node |
+
+## Four fault tests, restored
+
+No second reader has checked these yet. The entries above that eased them no longer hold.
+
+| test | now | the change to the system |
+|---|---|---|
+| the stories with `busy_logs` | Their runs have the tiny sizes again | [A merge has no jobs for nothing](large-cells.md#jobs-for-nothing) |
+| `a_swap_that_loses_to_others_in_the_copy_…` | It audits at once again | A builder looks for the files of runs that it has just published, at one small read each. The story's timing no longer loses such a file, so the new `a_window_whose_file_the_copy_lacks_…` forces that. Files of the spine get no look |
+| `a_logs_collector_leaves_many_partitions_…` | The original is back, with silent writers. The changed one stays under a new name | A collector of over 64 epochs ends none for 28 s after the owners have changed. Unlike the first such wait, it makes its passes meanwhile |
+| `restart_beside_damage_stops_the_levels` | It measures 60 s again, and passed once, by hand | None. The middle level that it watched is gone, and its tree gets a merge every 17 minutes. `merges_go_on_after_a_restart_beside_damage_that_stays` demands merges in the same 60 s, with the shipped patience, but in the simulation |
+
+`the_last_nodes_of_a_path_cost_a_small_part_…` is a test of cost, and is **looser for some trees.** Its tree is drawn with the dice that time the requests, and the builder's look changed the draw. One cell then had over a third of the path,
+and the mean came to 0.215, where a fifth is allowed. A climb reads whole cells, so no merge could meet that. The mean may now be the cells' own mean share plus 0.025, if that is more than a fifth. Its other bounds stay, and they too depend on the draw:
+one of six other rounds of seeds failed the bound for each hundred depths, by 0.01.

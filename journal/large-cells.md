@@ -1,7 +1,7 @@
 # Cells that are too large
 
-**A rebuilt tree of 0.9.0 with 12 million nodes takes 3 to 7 cold rounds again, and eight compact nodes build a backlog 4.4 times as fast as one.** Both faults came from large cells.
-Neither remedy divides such a cell, so [a larger tree still has both](#what-remains).
+**A rebuilt tree of 0.9.0 with 12 million nodes takes 4 to 7 cold rounds again, also where [a merge is due](#a-merge-that-is-due), and eight compact nodes build a backlog 4.4 times as fast as one.** Both faults came from large cells.
+No remedy divides such a cell, so [some costs remain](#what-remains).
 
 ## A backlog that more nodes did not build sooner
 
@@ -41,16 +41,53 @@ There were two causes.
 2. **The merge at rest thinned the roots' cell.** The schedule calls a cell giant at 3 million nodes, but a job does so as soon as it could not hold it: at about 40 MB on such a node. The run kept 9.9 of 12.0 million nodes,
    and 192,000 in that cell, although all its lineages last. Queries read the rest from blocks. The bound of 32 MiB avoids that.
 
+## A merge that is due
+
+The same tree of `relay` has such a merge if its nodes have 1 GiB, since its windows are then smaller. These are single runs of `MEMORY=1GiB measure … relay FOLDER converted`, at a load of 50 to 95.
+The first is a release build and the second a test build, so only the counts compare.
+
+| | cold rounds | cold reads | warm reads | bytes that merges read | that they wrote |
+|---|---|---|---|---|---|
+| before | 35 / 31 | 4,390 / 4,200 | 2,870 | 325 MB | 402 MB |
+| after | 7 / 4 | 169 / 108 | 83 | 34 MB | 0 |
+
+The sweep had three faults. They were mended together, and each has a test in `cells/tests/cells/costs.rs`.
+
+| fault | now |
+|---|---|
+| It took every giant for dead ends, and kept what its sample and its memory allowed | It counts the long branches that the sample finds. With over one for eight samples, some are probably missed. Then, or if the paths do not fit, it gives up, and the runs become final |
+| It lost a path whose parent was in a later run than its child | It first surveys only ids, and keeps a table of the last runs' stays, at 24 bytes each. Then it reads the chosen pages again |
+| It sampled only the newest run, which may be the ragged end of the one before | The sample goes back to a run of at least half the mean size |
+
+The giant's job is first in its merge, so little other work is lost when it gives up.
+
+| option | why not |
+|---|---|
+| Smaller cells for blocks with no labels | It changes the spine and every climb. Nor would it help a labelled crowd that grows too slowly to be split |
+| Several files for one cell in a run | It would merge the other cells of those runs, and is the better end. But every reader takes one file for a cell, and a path would have as many pieces of the giant as it has now |
+| Leave all runs with a giant unmerged, with no sweep | A tree whose cells are all giants of dead ends would never be merged |
+| Sample the merged runs too, and so find long branches that end in them | A tree of long episodes from one root would never be merged. A query would then read every run's index, which costs more than the episode's blocks |
+
+None of those was built or measured.
+
+## Jobs for nothing
+
+A merge was cut into equal ranges by its bytes alone. With few cells, most jobs had none: 942 of 1,150 jobs in the story of a quarter of an hour with no compact node were such tiny merges.
+The first guess was that merges were too serial. But a file's entry in the manifest now has its true first and last cell, and a range is halved only while it has a job's bytes besides its
+largest cell. With no more merges at once than before, the stories with `busy_logs` pass at their first sizes.
+
+The same estimate gives a large job more time before a stand-in takes it: 14 s for each usual job's worth of bytes, up to eight.
+
+The merge at rest had an upper bound that depended on a node's memory, so nodes could disagree on whether the levels lag. It is now 32 full windows.
+
 ## What remains
 
-- **A merge that is due still thins a giant whose lineages all last.** A rebuilt tree has such a merge from 17 windows on, or 32 if the schedule sees the giant. Expect the third row above for the part of a path that is in that cell.
-  The remedy is smaller cells for blocks with no labels. Their towers could give tops of a lower level, if a label said so, and trunks would join those cells up. It was not built.
-- **A sweep can lose a path where windows meet.** It takes the runs from the newest back and expects children before parents, but a parent may be in a later run than its child. That was read in `sweep.rs`, and no test shows it.
-  It would explain why the sweep above kept so little. It could keep the last run's outlines, and go on from the first ancestor that it has not passed.
-- **`late`** took 35 rounds and 5,700 reads while its levels lagged. That looks like the third row, but it was not run again.
-- **One cell is still one job** in a merge that is due, and stand-ins begin a healthy job of over 14 s again. The story has 16 windows, which is one too few for such a merge.
-  Deriving `Rules::crowd` from a job's size would split cells wherever jobs are small, and change nothing in production. That was not run.
-- `merge_at_rest` reads `merge_bytes`, which depends on a node's memory below 3 GiB. So a query node could show a lag for a merge that no compact node finds due. That was read in the code.
+- **Final runs stay as they are,** with all their other cells. By an estimate, 4,000 lineages from one root leave up to 32 full windows so. A million would leave most of the tree.
+- **A giant of dead ends loses the long branches that end within the merge.** And its sweep still loses a path whose parent comes later than its table reaches, which is at least one run.
+- **`late`** took 35 rounds and 5,700 reads while its levels lagged. That looks like a lost path, but it was not run again.
+- **One cell is still one job.**
+- **Stand-ins go by size, and not by progress.** A job of the usual size that takes over 14 s may still begin again twice.
+- **A node whose uploads hang keeps taking jobs.** It could rest once it has lost one, as with partitions. But after an outage of all uploads every node would rest, so that needs a rule for standing in. It was not built.
 
 ## The manifest's size
 

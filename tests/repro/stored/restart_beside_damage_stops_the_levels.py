@@ -4,8 +4,8 @@ The levels of the whole tree stand still for another five minutes, and so after 
 
 Promise: what a job cannot read, it puts off, and all other work goes on.
 Cause: store/suspects.rs keeps the patience in memory, so each try of what is put off fails for five minutes.
-Expected: the levels gain nodes from the 30th to the 100th second after the restart. This light tree gets one window a minute,
-and no merge. A story in `queries/levels.rs` checks those.
+Expected: the levels gain nodes from the 30th to the 90th second after the restart. This light tree gets one window a minute,
+and no merge. The story `merges_go_on_after_a_restart_beside_damage_that_stays` demands those in the same minute.
 --control damages no file. CORES sets the compact node's cores."""
 
 # By hand: it waits out the builders' patience of five minutes.
@@ -59,7 +59,7 @@ compact.wait()
 start()
 time.sleep(30)
 before = size()
-time.sleep(70)
+time.sleep(60)
 after = size()
 print(before, after)
-verdict(after <= before, f"in 70 s of appends the levels went from {before} to {after} bytes")
+verdict(after <= before, f"in a minute of appends the levels went from {before} to {after} bytes")

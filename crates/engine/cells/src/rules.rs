@@ -45,7 +45,7 @@ pub struct Rules {
     pub giant_nodes: usize,
     /// ...and to about so many of its newest.
     pub giant_tips: usize,
-    /// It keeps no further node once it has so many bytes.
+    /// Its runs are not merged if those paths have more bytes, or are a giant themselves.
     pub giant_bytes: usize,
     /// A merge reads about so many bytes at a time.
     pub step_bytes: usize,

@@ -77,7 +77,7 @@ pub struct CellRun {
     pub seconds: RangeInclusive<u64>,
     /// The nodes of its slots, of which it keeps only some.
     pub appended: u64,
-    /// The cell with the most nodes, and about how many.
+    /// The cell with the most nodes, and about how many. `u64::MAX` means [too many to merge](Self::is_final).
     pub largest_cell: (u32, u64),
     /// In the order of their cells, which do not overlap. There is at least one.
     pub files: Vec<CellFile>,
@@ -210,6 +210,15 @@ impl CellRun {
 
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(CellFile::bytes).sum()
+    }
+
+    /// Whether it is never merged, since that would drop long branches from a giant cell.
+    pub fn is_final(&self) -> bool {
+        self.largest_cell.1 == u64::MAX
+    }
+
+    pub fn make_final(&mut self) {
+        self.largest_cell.1 = u64::MAX;
     }
 
     pub fn file_of(&self, cell: u32) -> Option<&CellFile> {

@@ -1,4 +1,4 @@
-//! Joins consecutive runs into one, for a range of cells. It reads each page once, and holds few at a time.
+//! Joins consecutive runs into one, for a range of cells. It holds few pages at a time.
 //!
 //! The caller does the reading:
 //!
@@ -57,10 +57,10 @@ struct Step {
 enum Work {
     /// The cells with these numbers are whole once the pages are held. There may be none, next to a giant.
     Cells(Range<u64>),
-    Giant {
-        giant: Giant,
-        is_last: bool,
-    },
+    /// Some of a giant's pages in one run.
+    Survey { giant: Giant, ends_run: bool, is_last: bool },
+    /// Some of those that its survey has chosen.
+    Keep { cell: Cell, is_last: bool },
 }
 
 pub struct Merge {
@@ -72,6 +72,9 @@ pub struct Merge {
     held: Vec<(Input, Page)>,
     forest: Forest,
     sweep: Sweep,
+    /// The pages of the giant that is being surveyed.
+    surveyed: Vec<Input>,
+    has_given_up: bool,
     writer: FileWriter,
 }
 
@@ -90,13 +93,14 @@ impl Merge {
         let bytes = pages.iter().map(|page| page.address.extent.len as usize).sum::<usize>().min(MOST_ROOM);
         let mut steps = steps(pages, plan.cells.clone(), &rules);
         steps.reverse();
-        let (held, forest, sweep) = Default::default();
-        Merge { rules, runs, steps, held, forest, sweep, writer: FileWriter::new(rules, plan.copies, bytes) }
+        let (held, forest, sweep, surveyed, has_given_up) = Default::default();
+        let writer = FileWriter::new(rules, plan.copies, bytes);
+        Merge { rules, runs, steps, held, forest, sweep, surveyed, has_given_up, writer }
     }
 
     /// A giant keeps only a sample of its newest paths. So if there is one, look as far ahead as is bearable.
     pub fn has_giant(&self) -> bool {
-        self.steps.iter().any(|step| matches!(step.work, Work::Giant { .. }))
+        self.steps.iter().any(|step| matches!(step.work, Work::Survey { .. }))
     }
 
     /// What to read next, or `None` once it has read all. Those of one file mostly lie side by side.
@@ -104,9 +108,16 @@ impl Merge {
         Some(self.steps.last()?.pages.iter().map(|page| page.address).collect())
     }
 
-    /// What it will want from now on, step by step.
-    pub fn all_wants(&self) -> Vec<Vec<Address>> {
-        self.steps.iter().rev().map(|step| step.pages.iter().map(|page| page.address).collect()).collect()
+    /// What it will want, step by step, as far as it knows. That is to the end of the next giant's survey.
+    pub fn next_wants(&self) -> Vec<Vec<Address>> {
+        let is_known = |step: &&Step| !matches!(step.work, Work::Survey { is_last: true, .. });
+        let steps = self.steps.iter().rev().take_while_inclusive(is_known);
+        steps.map(|step| step.pages.iter().map(|page| page.address).collect()).collect()
+    }
+
+    pub fn largest_step_bytes(&self) -> u64 {
+        let bytes = |step: &Step| step.pages.iter().map(|page| u64::from(page.address.extent.len)).sum();
+        self.steps.iter().map(bytes).max().unwrap_or(0)
     }
 
     /// Takes the bytes of all that it [`Self::wants`], in that order. After an error it is of no further use.
@@ -122,28 +133,71 @@ impl Merge {
                 self.merge_cells(&cells)?;
                 self.held.retain(|(input, _)| u64::from(input.fence.last.0) >= cells.end);
             }
-            Work::Giant { giant, is_last } => {
+            Work::Survey { giant, ends_run, is_last } => {
+                let Merge { sweep, surveyed, forest, runs, rules, .. } = self;
                 for page in pages {
-                    let (Input { run, address, .. }, page) = page?;
-                    let source = (run, run < self.runs.merged);
-                    self.sweep
-                        .take(&page, giant, source, &mut self.forest, &self.rules)
-                        .ok_or(Damaged(address))?;
+                    let (input, page) = page?;
+                    sweep.survey((input.address, &page.outline), giant, input.run, forest, rules);
+                    surveyed.push(input);
+                }
+                if let Some(last) = surveyed.last().filter(|_| ends_run) {
+                    sweep.end_run((last.run, runs.merged), forest, rules);
+                }
+                if !self.give_up_with_sweep() && is_last {
+                    self.plan_keeping(giant.cell);
+                }
+            }
+            Work::Keep { cell, is_last } => {
+                for page in pages {
+                    let (input, page) = page?;
+                    self.sweep.keep(&page, cell, &mut self.forest).ok_or(Damaged(input.address))?;
+                    if self.give_up_with_sweep() {
+                        return Ok(());
+                    }
                 }
                 if is_last {
                     let payloads = std::mem::take(&mut self.sweep).payloads;
-                    let Merge { forest, writer, runs, rules, .. } = self;
-                    write(giant.cell, forest, &[Holder::Decoded(&payloads)], writer, *runs, rules)
-                        .expect("they are decoded");
+                    let Merge { forest, writer, rules, .. } = self;
+                    // As in a window, all that the forest has is kept.
+                    write(
+                        cell,
+                        forest,
+                        &[Holder::Decoded(&payloads)],
+                        writer,
+                        Runs { merged: 1, all: 1 },
+                        rules,
+                    )
+                    .expect("they are decoded");
                 }
             }
         }
         Ok(())
     }
 
-    pub fn finish(self) -> Written {
+    /// `None` if a giant cell has too many long branches. Then the runs must stay as they are.
+    pub fn finish(self) -> Option<Written> {
         assert!(self.steps.is_empty(), "it wants more");
-        self.writer.finish()
+        (!self.has_given_up).then(|| self.writer.finish())
+    }
+
+    fn give_up_with_sweep(&mut self) -> bool {
+        self.has_given_up = self.sweep.gives_up(&self.rules);
+        if self.has_given_up {
+            self.steps.clear();
+        }
+        self.has_given_up
+    }
+
+    fn plan_keeping(&mut self, cell: Cell) {
+        let (chosen, mut pages) = (self.sweep.end_survey(), std::mem::take(&mut self.surveyed));
+        pages.retain(|page| chosen.contains(&page.address));
+        let mut reads = reads(&pages, self.rules.step_bytes, |_, _| false).collect_vec();
+        reads.extend(reads.is_empty().then_some(&[][..]));
+        let step = |(later, pages): (usize, &[Input])| Step {
+            pages: pages.to_vec(),
+            work: Work::Keep { cell, is_last: later == 0 },
+        };
+        self.steps.extend(reads.into_iter().rev().enumerate().map(step));
     }
 
     fn merge_cells(&mut self, cells: &Range<u64>) -> Result<(), Damaged> {
@@ -209,7 +263,7 @@ fn write(
     Ok(())
 }
 
-/// Plans all the reads, from the `pages` of each run in turn. A page that a giant shares with other cells is read twice.
+/// Plans the reads, from the `pages` of each run in turn. A page that a giant shares with other cells is read for both.
 fn steps(mut pages: Vec<Input>, cells: RangeInclusive<Cell>, rules: &Rules) -> Vec<Step> {
     let only_cell = |page: &Input| (page.fence.first == page.fence.last).then_some(page.fence.first);
     let mut giants = BTreeMap::new();
@@ -222,16 +276,13 @@ fn steps(mut pages: Vec<Input>, cells: RangeInclusive<Cell>, rules: &Rules) -> V
     for &cell in giants.keys() {
         let own = pages.iter().rev().filter(|page| (page.fence.first..=page.fence.last).contains(&cell));
         let own = own.copied().collect_vec();
-        let newest =
-            own.iter().take_while(|page| page.run == own[0].run).map(|page| page.fence.nodes as usize);
-        let stride = (newest.sum::<usize>() / rules.giant_tips).max(1) as u64;
-        let giant = Giant { cell, newest_run: own[0].run, stride };
-        let mut reads = reads(&own, rules.step_bytes, |_, _| false).peekable();
+        let runs = own.chunk_by(|a, b| a.run == b.run);
+        let giant = sample(cell, &runs.clone().collect_vec(), rules);
+        let mut reads = runs.flat_map(|run| reads(run, rules.step_bytes, |_, _| false)).peekable();
         while let Some(pages) = reads.next() {
-            steps.push(Step {
-                pages: pages.to_vec(),
-                work: Work::Giant { giant, is_last: reads.peek().is_none() },
-            });
+            let next_run = reads.peek().map(|next| next[0].run);
+            let (ends_run, is_last) = (next_run != Some(pages[0].run), next_run.is_none());
+            steps.push(Step { pages: pages.to_vec(), work: Work::Survey { giant, ends_run, is_last } });
         }
     }
 
@@ -254,9 +305,19 @@ fn steps(mut pages: Vec<Input>, cells: RangeInclusive<Cell>, rules: &Rules) -> V
     }
     steps.sort_by_key(|step| match &step.work {
         Work::Cells(cells) => (cells.start, cells.end),
-        Work::Giant { giant, .. } => (giant.cell.0.into(), u64::MAX),
+        Work::Survey { giant: Giant { cell, .. }, .. } | Work::Keep { cell, .. } => (cell.0.into(), u64::MAX),
     });
     steps
+}
+
+/// From a giant's pages in each run, newest first. The newest may be only the ragged end of the one before, and lack most
+/// branches. So the sample goes back to a run of about the usual size.
+fn sample(cell: Cell, runs: &[&[Input]], rules: &Rules) -> Giant {
+    let nodes = runs.iter().map(|run| run.iter().map(|page| page.fence.nodes as usize).sum()).collect_vec();
+    let mean = nodes.iter().sum::<usize>() / runs.len();
+    let last = nodes.iter().position(|&own| 2 * own >= mean).expect("some run has the mean");
+    let stride = (nodes[..=last].iter().sum::<usize>() / rules.giant_tips).max(1) as u64;
+    Giant { cell, first_sampled_run: runs[last][0].run, stride }
 }
 
 /// Cuts pages into reads of about so many bytes, but never between two that `belong_together`.

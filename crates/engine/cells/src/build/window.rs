@@ -1,6 +1,6 @@
 //! Sorts the blocks of a few seconds by cell. It holds their decoded nodes, and keeps all that are neither loose nor huge.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
 use itertools::Itertools;
 use rootline_protocol::{NodeId, Payload, Payloads};
@@ -113,11 +113,9 @@ impl Window {
         let Some(rules) = windows.first().map(|window| window.rules) else { return Vec::new() };
         let buckets_each = (1 << BUCKET_BITS) / parts.next_power_of_two().min(1 << BUCKET_BITS);
         let mut windows = windows.into_iter().map(|window| window.buckets.into_iter()).collect_vec();
-        let part = |first: usize| {
+        let part = |_| {
             let next_of_each = |_| windows.iter_mut().filter_map(Iterator::next).collect();
-            let [start, end] = [first, first + buckets_each].map(|at| (at as u64) << (32 - BUCKET_BITS));
-            let cells = Cell(start as u32)..=Cell((end - 1) as u32);
-            Part { rules, cells, buckets: (0..buckets_each).map(next_of_each).collect() }
+            Part { rules, buckets: (0..buckets_each).map(next_of_each).collect() }
         };
         (0..1 << BUCKET_BITS).step_by(buckets_each).map(part).collect()
     }
@@ -135,7 +133,6 @@ impl Bucket {
 /// The nodes of a range of cells, which become one file.
 pub struct Part {
     rules: Rules,
-    pub cells: RangeInclusive<Cell>,
     /// Each bucket of the range, from each window.
     buckets: Vec<Vec<Bucket>>,
 }

@@ -79,6 +79,46 @@ fn a_giant_cell_is_merged_in_small_reads_and_keeps_its_trunk() {
     assert!(work.most_held < 3 * rules.step_bytes && work.read > 30 * rules.step_bytes);
 }
 
+/// Lineages from one root, each of which gains a block five times in each of nine windows. Returns their tips.
+fn grow_side_by_side(tree: &mut Grower, lineages: usize, dead_ends: usize) -> Vec<u64> {
+    let mut tips = vec![tree.rollout(1, None); lineages];
+    for _ in 0..9 {
+        for _ in 0..5 {
+            tips.iter_mut().for_each(|tip| *tip = tree.rollout(3, Some(*tip)));
+            tree.append(dead_ends + 1, |at, _, _| Some(tips[at % lineages]));
+        }
+        tree.window();
+    }
+    tree.is_ragged = false;
+    tree.window();
+    tips
+}
+
+#[test]
+fn a_giant_cell_keeps_its_long_branches_however_many_they_are() {
+    // Too many nodes to hold, and then too many branches for the sample.
+    for (seed, (lineages, giant_tips)) in itertools::iproduct!(0..3, [(40, 1000), (100, 16)]) {
+        let rules = Rules { top_level: 30, giant_nodes: 3000, giant_tips, ..small_rules(seed) };
+        let mut tree = Grower::new(rules);
+        let tips = grow_side_by_side(&mut tree, lineages, 0);
+        tree.runs.merge(0, 2, &[], Form::Rows, rules);
+        assert!(tips.iter().all(|&tip| tree.ask(tip).blocks == 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_giant_cell_keeps_paths_that_go_back_and_forth_between_its_runs() {
+    for seed in 0..10 {
+        let rules = Rules { top_level: 30, giant_nodes: 3000, giant_tips: 200, ..small_rules(seed) };
+        let mut tree = Grower::new(rules);
+        tree.is_ragged = true;
+        let tips = grow_side_by_side(&mut tree, 3, 200);
+        let work = tree.runs.merge(0, 2, &[], Form::Rows, rules);
+        assert!((250..600).contains(&work.kept), "seed {seed}: {}", work.kept);
+        assert!(tips.iter().all(|&tip| tree.ask(tip).blocks == 0), "seed {seed}");
+    }
+}
+
 #[test]
 fn a_lineage_that_pauses_stays_whole_and_ends_up_in_copies() {
     let (mut tree, mut tips) = (Grower::new(Rules { top_level: 60, ..small_rules(2) }), [None; 2]);

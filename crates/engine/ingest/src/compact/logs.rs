@@ -26,6 +26,7 @@ use tokio::time::{Instant, sleep};
 
 use self::survey::Survey;
 use super::Compactor;
+use crate::base::limits::COMMAND_DEADLINE;
 use crate::base::{Settings, Stage, Trace};
 use crate::cluster::Request;
 use crate::format::acks::section_of;
@@ -356,8 +357,12 @@ impl Collector<'_> {
         let (partition, trace) = (&tracked.partition, &Trace::default());
         let is_left_open = tracked.read_manifest().await?.log.is_open(key.id) && !tracked.is_open;
         // The heir's takeover will end it. To do so here would break that one's seal, and start a merge.
+        // Where many have moved, the writers of some may come back although they had fallen silent.
+        let is_amid_moves = self.epochs.len() > READS_IN_FLIGHT
+            && self.compactor.membership.owners_changed().elapsed() < COMMAND_DEADLINE;
+        // guard collectors-wait-for-moves: `!is_amid_moves` -> `($ || true)`
         // guard moved-epochs-await-their-heirs: `self.compactor.outbox.awaits_heir(key.partition)` -> `$ && false`
-        if is_left_open && !self.compactor.outbox.awaits_heir(key.partition) {
+        if is_left_open && !is_amid_moves && !self.compactor.outbox.awaits_heir(key.partition) {
             partition.end_epoch(key.id).await?;
         }
         let manifest = partition.known().manifest.clone();

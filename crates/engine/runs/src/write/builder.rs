@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use rootline_macros::boxed;
@@ -18,13 +18,15 @@ use super::progress::needs_no_runs;
 use super::root::{Output, Rows, RunJobs};
 use super::schedule::{Schedule, free_slots, merge_at_rest};
 use super::{behind_since_ms, history, merge, most_job_bytes, repair, retry, window};
+use crate::base::fault::Fault;
 use crate::base::{Budget, Trace};
 use crate::catalog::Tree;
 use crate::cluster::Membership;
 use crate::format::cell_runs::{RunsManifest, Work};
+use crate::format::file::Extent;
 use crate::format::jobs::Claim;
 use crate::format::manifest::Run;
-use crate::format::names::Folder;
+use crate::format::names::{Folder, job_of};
 use crate::jobs::{Driver, Interrupted, Outbox, Pause, Planner, Requests};
 use crate::lsm::View;
 use crate::lsm::table::{Files, MergeTable, Writer};
@@ -115,6 +117,20 @@ impl Builder {
             tree.storage.store.swap(&Folder::Runs(tree.id).manifest(), doubt).await?;
         }
         Ok(rehearsal != *known)
+    }
+
+    /// Looks for the files of runs that this member has just published, and says whether it doubts any. A store that has
+    /// gone back may have a job's claim without its files. If it goes back later, it loses that swap too.
+    async fn doubt_published(&self, tree: &Tree, before: &RunsManifest, after: &RunsManifest) -> bool {
+        let own = before.jobs.claims.iter().filter(|claim| claim.holder == self.membership.me.id);
+        let jobs = own.map(|claim| claim.job).collect_vec();
+        let look = async |file: u64| {
+            let (path, trace) = (Folder::Runs(tree.id).data(file).path(), &Trace::default());
+            let read = tree.storage.store.read(&path, Extent::first(1), trace, |_| Some(())).await;
+            matches!(read, Err(Fault::Missing(_))) && self.doubt(tree.id, file)
+        };
+        let files = after.files().map(|file| file.number).filter(|&file| jobs.contains(&job_of(file)));
+        join_all(files.map(look).collect_vec()).await.contains(&true)
     }
 
     /// Takes jobs until the runs hold all that the partitions have merged, or the tree is dropped.
@@ -333,7 +349,11 @@ impl Planner<RunJobs> for Shift<'_> {
                     roster.serving().iter().filter(|other| other.role == Role::Compact && other.id != me);
                 builder.outbox.remind(tree, None, others.map(|other| other.id).collect());
             }
-            tree.runs_manifest.install(swapped);
+            tree.runs_manifest.install(swapped.clone());
+            // guard published-runs-are-looked-for: if $ && false
+            if builder.doubt_published(tree, &manifest, &swapped).await {
+                return Ok(Some(Pause::of(Duration::ZERO)));
+            }
         }
 
         // Together the members look about seven times in a window, however many they are. A light tree rests until

@@ -40,6 +40,8 @@ const MOST_PROMOTED_TOPS: usize = 32;
 enum Failure {
     /// The number of a file that is lost or damaged.
     Unreadable(u64),
+    /// A giant cell has too many long branches.
+    TooLarge,
     Other(Error),
 }
 
@@ -60,7 +62,7 @@ pub async fn run(
         let memory = memory.reserve(bytes).await;
         let mut written = take_steps(tree, merge).await?;
         let tops = worth_rows(std::mem::take(&mut written.tops), &rules_of_jobs(tree));
-        let stored = Stored::upload(writer, cells.clone(), written).map(|stored| (stored, memory).0);
+        let stored = Stored::upload(writer, written).map(|stored| (stored, memory).0);
         let rows = async {
             let made = spine::rows_for(tree, manifest, &tops).await?;
             Ok((writer.run(made.rows).await?, made.put_off))
@@ -75,6 +77,7 @@ pub async fn run(
             tokio::time::sleep(tree.storage.settings.window_interval).await;
             Ok(Output::Unreadable(file))
         }
+        Err(Failure::TooLarge) => Ok(Output::TooLarge),
         Err(Failure::Other(error)) => Err(error),
     }
 }
@@ -127,9 +130,7 @@ async fn plan(
         indexes.extend(read_indexes(tree, further, cells).await?);
         merge = new(&indexes);
     }
-    let steps = merge.all_wants().into_iter();
-    let largest_step =
-        steps.map(|step| step.iter().map(|page| u64::from(page.extent.len)).sum()).max().unwrap_or(0);
+    let largest_step = merge.largest_step_bytes();
     let in_flight = bytes.min((rules.step_bytes * STEPS_IN_A_READ * (READS_IN_FLIGHT + 1)) as u64);
     Ok((merge, (bytes + in_flight + GROWTH * largest_step).min(most_bytes)))
 }
@@ -157,22 +158,26 @@ async fn read_indexes<'a>(
 
 async fn take_steps(tree: &Arc<Tree>, mut merge: Merge) -> Result<Written, Failure> {
     let runtime = &tree.storage.runtime;
-    let reads = merge.all_wants().chunks(STEPS_IN_A_READ).map(<[_]>::to_vec).collect_vec();
-    let start = |steps| runtime.spawn_child(read_steps(tree.clone(), steps));
-    let mut reads = stream::iter(reads).map(start).buffered(READS_IN_FLIGHT);
-    while let Some(steps) = reads.next().await {
-        for (addresses, frames) in steps? {
-            let (bytes, taken) = (frames.iter().map(Bytes::len).sum::<usize>(), frames.clone());
-            let outcome;
-            (outcome, merge) =
-                runtime.compute(GROWTH as usize * bytes, move || (merge.take(&taken), merge)).await;
-            if let Err(Damaged(address)) = outcome {
-                let read = addresses.iter().position(|own| *own == address).map(|at| &frames[at]);
-                return Err(judge(tree, address, read).await);
+    while merge.wants().is_some() {
+        let reads = merge.next_wants().chunks(STEPS_IN_A_READ).map(<[_]>::to_vec).collect_vec();
+        let start = |steps| runtime.spawn_child(read_steps(tree.clone(), steps));
+        let mut reads = stream::iter(reads).map(start).buffered(READS_IN_FLIGHT);
+        'reads: while let Some(steps) = reads.next().await {
+            for (addresses, frames) in steps? {
+                let (bytes, taken) = (frames.iter().map(Bytes::len).sum::<usize>(), frames.clone());
+                let outcome;
+                (outcome, merge) =
+                    runtime.compute(GROWTH as usize * bytes, move || (merge.take(&taken), merge)).await;
+                if let Err(Damaged(address)) = outcome {
+                    let read = addresses.iter().position(|own| *own == address).map(|at| &frames[at]);
+                    return Err(judge(tree, address, read).await);
+                } else if merge.wants().is_none() {
+                    break 'reads;
+                }
             }
         }
     }
-    Ok(runtime.compute(usize::MAX, || merge.finish()).await)
+    runtime.compute(usize::MAX, || merge.finish()).await.ok_or(Failure::TooLarge)
 }
 
 /// Each step's addresses with their bytes, which are not verified yet.

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! A `window` sorts some slots of every partition into a run. Once a tier has enough runs, the manifest lists their `merge`
-//! as ranges of cells, each of which is a job. `schedule` says what is due, `builder` claims and starts it, and `root` takes
+//! as `ranges` of cells, each of which is a job. `schedule` says what is due, `builder` claims and starts it, and `root` takes
 //! its output into the manifest. `retry` comes back to what could not be read, and `repair` has the changes that
 //! `rootline verify --repair` makes. `history` has what an earlier release's tree needs besides.
 //!
@@ -19,13 +19,12 @@ mod builder;
 mod history;
 mod merge;
 mod progress;
+mod ranges;
 pub mod repair;
 mod retry;
 mod root;
 mod schedule;
 mod window;
-
-use std::ops::RangeInclusive;
 
 pub use builder::Builder;
 pub use progress::behind_since_ms;
@@ -34,7 +33,6 @@ use rootline_protocol::Result;
 
 use crate::base::Budget;
 use crate::cells::format::Written;
-use crate::cells::label::Cell;
 use crate::format::cell_runs::CellFile;
 use crate::lsm::table::Writer;
 
@@ -50,15 +48,14 @@ struct Stored {
 
 impl Stored {
     /// A file with no pages is not worth a request.
-    async fn upload(writer: &Writer, cells: RangeInclusive<Cell>, written: Written) -> Result<Stored> {
+    async fn upload(writer: &Writer, written: Written) -> Result<Stored> {
         let Written { bytes, index, index_at, .. } = written;
-        if index.pages.is_empty() {
+        let Some((first, last)) = index.pages.first().zip(index.pages.last()) else {
             return Ok(Stored::default());
-        }
+        };
         writer.files.storage.metrics.packed_bytes.inc_by(bytes.len() as u64);
         let (number, (cell, nodes)) = (writer.file(0, |number| (number, bytes)).await?, index.largest_cell());
-        let file =
-            CellFile { number, cells: cells.start().0..=cells.end().0, index_at, nodes: index.nodes() };
+        let file = CellFile { number, cells: first.first.0..=last.last.0, index_at, nodes: index.nodes() };
         Ok(Stored { files: vec![file], largest_cell: (cell.0, nodes) })
     }
 

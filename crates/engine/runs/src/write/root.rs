@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 
+use super::ranges::Weights;
 use super::window::MOST_TOPS;
 use super::{Stored, repair, retry, schedule};
 use crate::base::fault::Outcome;
@@ -16,11 +17,16 @@ use crate::jobs::Root;
 use crate::lsm::table::{self, Files, MergeTable, ReadTable};
 use crate::skiptree::Link;
 
+/// It bounds how long a member whose uploads hang can keep a job.
+const LARGEST_SIZE: u64 = 8;
+
 pub enum Output {
     Window(Sorted),
     Merged(Merged),
     /// A merge has found this file lost or damaged, and has written nothing.
     Unreadable(u64),
+    /// A merge has found a cell that it can neither hold nor thin, and has written nothing.
+    TooLarge,
     Spine(table::Merged<SpineRow>),
     Rows(Rows),
     Tried(retry::Tried),
@@ -91,6 +97,7 @@ impl Root for RunJobs {
                 add_merged(root, inputs, cells, &merged.stored)
             }
             (Work::Merge { .. }, Output::Unreadable(file)) => forget_run(root, *file),
+            (Work::Merge { inputs, .. }, Output::TooLarge) => make_final(root, inputs),
             (Work::Spine(merge), Output::Spine(merged)) => {
                 root.spine.publish(merge, merged);
                 root.jobs.discard_files(merged.replaced.iter().copied());
@@ -116,6 +123,13 @@ impl Root for RunJobs {
             (Work::Window(one), Work::Window(other)) => Slots::of(one).overlaps(&Slots::of(other)),
             _ => one == other,
         }
+    }
+
+    /// A large cell makes a large job, which would take another member as long.
+    fn size(root: &RunsManifest, work: &Work, settings: &Settings) -> u32 {
+        let Work::Merge { inputs, cells } = work else { return 1 };
+        let bytes = Weights::of(inputs.iter().filter_map(|&id| root.run(id))).bytes_in(cells);
+        (bytes / settings.runs.merge_bytes).clamp(1, LARGEST_SIZE) as u32
     }
 
     fn lease(holder: u64, settings: &Settings) -> Duration {
@@ -193,6 +207,13 @@ fn add_merged(root: &mut RunsManifest, inputs: &[u64], cells: &RangeInclusive<u3
     if let Some(all) = replaced.into_iter().reduce(join).filter(|_| !files.is_empty()) {
         root.runs.insert(last + 1 - inputs.len(), CellRun { tier: all.tier + 1, largest_cell, files, ..all });
     }
+}
+
+/// Ends the merge of these runs, and keeps them from any other.
+fn make_final(root: &mut RunsManifest, inputs: &[u64]) {
+    let Some(ended) = root.merges.extract_if(.., |merging| merging.inputs == inputs).next() else { return };
+    discard(root, &ended.output);
+    root.runs.iter_mut().filter(|run| inputs.contains(&run.id())).for_each(CellRun::make_final);
 }
 
 /// Leaves the slots of the run with this `file` to be taken again. It does nothing if a merge has replaced that run.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use itertools::Itertools;
 
 use super::progress::written_ms;
+use super::ranges::Weights;
 use super::{history, retry};
 use crate::base::{RunSettings, Settings};
 use crate::format::cell_runs::{CellRun, Merging, RunsManifest, Slots, Work};
@@ -23,6 +24,8 @@ const LAST_TIER: u8 = 2;
 const CROWDED_TIER: usize = 4;
 /// The jobs of a merge that is not large.
 const FEW_JOBS: u64 = 64;
+/// A merge at rest has at most the bytes of so many full windows.
+const FEW_WINDOWS: u64 = 32;
 /// A node with 2 GiB can hold such a cell whole.
 const SMALL_CELL_BYTES: u64 = 32 << 20;
 /// Where jobs are tiny, it is no larger than so many of them.
@@ -224,6 +227,7 @@ pub fn due_merge(manifest: &RunsManifest, settings: &Settings) -> Option<Merging
             slots.last().is_none_or(|last| last.end <= end)
         };
         (0..).zip(&run.slots.0).all(is_whole)
+            && !run.is_final()
             && manifest.merges.iter().all(|merging| !merging.inputs.contains(&run.id()))
     };
     let highest = manifest.runs.iter().map(|run| run.tier).max()?;
@@ -252,11 +256,12 @@ fn merge_of(runs: &[CellRun], tier: u8, settings: &Settings) -> Option<Merging> 
 /// The last windows of a tree that has no other work left, if they are of the size of a usual merge. No more may ever come, and a path that grew
 /// fast is in shreds until they are merged: each partition's part of a window ends at another time.
 pub fn merge_at_rest(manifest: &RunsManifest, settings: &Settings) -> Option<Merging> {
-    let windows = manifest.runs.rsplit(|run| run.tier > 0).next()?;
-    let RunSettings { merge_bytes, fan_in, least_window_bytes, .. } = settings.runs;
+    let windows = manifest.runs.rsplit(|run| run.tier > 0 || run.is_final()).next()?;
+    // Nodes of all sizes must agree on it. Where `merge_bytes` depends on the memory, it is the lesser of the lower bounds.
+    let RunSettings { merge_bytes, window_bytes, fan_in, least_window_bytes, .. } = settings.runs;
     let bytes = windows.iter().map(CellRun::bytes).sum::<u64>();
     let is_usual =
-        bytes > merge_bytes.max(fan_in as u64 * least_window_bytes) && bytes <= FEW_JOBS * merge_bytes;
+        bytes > merge_bytes.max(fan_in as u64 * least_window_bytes) && bytes <= FEW_WINDOWS * window_bytes;
     let is_due = manifest.merges.is_empty() && windows.len() > 1 && is_usual;
     (is_due && has_only_small_cells(windows, settings)).then(|| merging(windows, settings))
 }
@@ -284,12 +289,36 @@ fn giant_nodes(settings: &Settings) -> u64 {
 }
 
 fn merging(inputs: &[CellRun], settings: &Settings) -> Merging {
-    // Cells are hashes, so equal ranges hold about as much. These end where the inputs' files do.
-    let width = (1u64 << 32) / jobs_for(inputs, settings).next_power_of_two().min(1 << 12);
     Merging {
         inputs: inputs.iter().map(CellRun::id).collect(),
-        left: (0..(1 << 32) / width).map(|at| (at * width) as u32..=((at + 1) * width - 1) as u32).collect(),
+        left: Weights::of(inputs).ranges(settings.runs.merge_bytes),
         output: Vec::new(),
         largest_cell: (0, 0),
+    }
+}
+
+#[test]
+fn nodes_of_all_sizes_agree_on_the_merge_at_rest() {
+    use crate::format::cell_runs::CellFile;
+    use crate::format::file::Extent;
+
+    for (mebibytes, is_due) in [(10, false), (30, true), (300, true), (2000, false)] {
+        let run = |number| {
+            let index_at = Extent { start: mebibytes << 20, len: 1 };
+            let files = vec![CellFile { number, cells: 0..=u32::MAX, index_at, nodes: 1 << 20 }];
+            CellRun {
+                tier: 0,
+                slots: Slots::default(),
+                seconds: 0..=0,
+                appended: 0,
+                largest_cell: (0, 1),
+                files,
+            }
+        };
+        let manifest = RunsManifest { runs: (0..10).map(run).collect(), ..RunsManifest::default() };
+        for memory in [256 << 20, 1 << 30, 16 << 30] {
+            let merge = merge_at_rest(&manifest, &Settings::for_memory(memory));
+            assert_eq!(merge.is_some(), is_due, "{mebibytes} MiB in each window, and {memory} of memory");
+        }
     }
 }

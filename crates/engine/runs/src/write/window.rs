@@ -107,10 +107,9 @@ pub async fn run(tree: &Arc<Tree>, slots: &[Range<u64>], memory: &Budget, writer
     let bytes = windows.iter().map(Window::memory_bytes).sum::<usize>();
     let parts = Window::divide(windows, bytes / (PART_FILES * tree.storage.settings.file_bytes));
     let write = |part: Part| async move {
-        let cells = part.cells.clone();
         let mut written = runtime.compute(part.memory_bytes(), || part.finish()).await;
         let tops = std::mem::take(&mut written.tops);
-        Result::<_>::Ok((Stored::upload(writer, cells, written).await?, tops))
+        Result::<_>::Ok((Stored::upload(writer, written).await?, tops))
     };
     let mut stored = Stored::default();
     let files: Vec<_> = stream::iter(parts).map(write).buffered(FILES_IN_FLIGHT).try_collect().await?;

@@ -125,7 +125,8 @@ impl<T: Root> Driver<T> {
     /// Whether this member takes a job over from a holder that serves, if something waits for it.
     pub fn is_overdue(&self, root: &T::Record, claim: &Claim<T::Work>) -> bool {
         let membership = &self.outbox.membership;
-        membership.roster().serves(membership.me.id) && self.standing.is_overdue(root, claim)
+        let size = T::size(root, &claim.work, &self.tree.storage.settings);
+        membership.roster().serves(membership.me.id) && self.standing.is_overdue_at_size(root, claim, size)
     }
 
     /// Whether another member has held a claim for long. The claim may stand only in an old version of the root.

@@ -115,7 +115,12 @@ impl<T: Root> Standing<T> {
 
     /// Whether another member has had this claim's job for too long.
     pub fn is_overdue(&self, root: &T::Record, claim: &Claim<T::Work>) -> bool {
-        let patience = |losses| self.patience.saturating_mul(PATIENCE_GROWTH.saturating_pow(losses));
+        self.is_overdue_at_size(root, claim, 1)
+    }
+
+    /// The same for a job of this [size](Root::size).
+    pub(super) fn is_overdue_at_size(&self, root: &T::Record, claim: &Claim<T::Work>, size: u32) -> bool {
+        let patience = |losses| (size * self.patience).saturating_mul(PATIENCE_GROWTH.saturating_pow(losses));
         let held = self.find(root, &claim.work).filter(|held| held.holder == claim.holder);
         claim.holder != self.me && held.is_some_and(|held| held.since.elapsed() >= patience(held.losses))
     }

@@ -58,6 +58,11 @@ pub trait Root: Send + Sync + 'static {
         one == other
     }
 
+    /// How many times the usual patience its holder gets, before another member takes the job over.
+    fn size(_: &Self::Record, _: &Self::Work, _: &Settings) -> u32 {
+        1
+    }
+
     /// How long a claim stands whose holder is not in the roster. A new member may be in the root first.
     fn lease(_holder: u64, settings: &Settings) -> Duration {
         settings.housekeeping_interval

@@ -344,6 +344,22 @@ fn a_logs_collector_leaves_many_partitions_that_have_just_moved_to_their_success
     stories(0..1, |world| async move {
         let (cluster, _) = scene_with(&world, [2, 1, 0], Settings::for_memory(4 << 30)).await;
         cluster.kill("ingest-1");
+        light_trees(&cluster, 100).await;
+        wait(35.0).await;
+        cluster.restart("ingest-1").await;
+        for (seconds, ends_epochs) in [(25.0, false), (20.0, true)] {
+            let requests = world.store.requests_during(wait(seconds)).await;
+            let swaps = |it: &Request| it.is_from("ingest-0") && it.writes(Object::Manifest);
+            assert_eq!(requests.iter().any(swaps), ends_epochs);
+        }
+    });
+}
+
+#[test]
+fn a_logs_collector_leaves_moved_partitions_to_their_successor_while_their_writers_may_come() {
+    stories(0..1, |world| async move {
+        let (cluster, _) = scene_with(&world, [2, 1, 0], Settings::for_memory(4 << 30)).await;
+        cluster.kill("ingest-1");
         let mut pens = light_trees(&cluster, 100).await;
         // By this pace, they seem to have stopped after 30 s.
         for _ in 0..2 {

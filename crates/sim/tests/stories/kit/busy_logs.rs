@@ -10,7 +10,6 @@ pub fn busy_logs() -> Settings {
         recent_run_bytes: 80 << 10,
         full_run_files: 24,
         file_bytes: 16 << 10,
-        runs: RunSettings { window_bytes: 256 << 10, merge_bytes: 96 << 10, ..Settings::tiny().runs },
         block_nodes: 64,
         block_bytes: 16 << 10,
         merge_interval: Duration::from_secs(1),

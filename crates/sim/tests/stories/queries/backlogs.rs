@@ -6,13 +6,14 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use rootline_engine::{RunSettings, Settings};
+use rootline_engine_base::format::cell_runs::Work;
 use rootline_protocol::{Event, NodeId, Payloads, Role};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
 use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, Trap, World};
 
-use crate::cell_jobs::watch_publishing;
+use crate::cell_jobs::{manifest, watch_publishing};
 use crate::kit::*;
 
 const PENS: usize = 16;
@@ -153,6 +154,57 @@ fn a_backlog_is_shared_among_the_builders_and_a_slow_one_does_less() {
         let bytes = files.map(|file| (was_published(file), file.uploaded_bytes)).into_grouping_map().sum();
         let (kept, wasted) = (bytes[&true], bytes.get(&false).copied().unwrap_or(0));
         assert!(wasted <= kept / 4, "{kept} bytes were published, and {wasted} were not");
+    });
+}
+
+#[test]
+fn the_merge_of_one_large_cell_is_one_job_and_does_not_begin_again() {
+    stories(0..1, |world| async move {
+        let settings = Settings { runs: RunSettings { fan_in: 12, ..settings().runs }, ..settings() };
+        let (tree, tips, stuck) = braid(&world, 3, settings, |_| 256).await;
+        let builders = tree.cluster.named(|role| role == Role::Compact);
+        builders.iter().for_each(|builder| world.network.links.limit(builder, Some(400_000)));
+        stuck.release();
+        let mut seen = Vec::new();
+        while tree.describe("query-0").await.unwrap().pack_lag_s > 0.0 {
+            wait(1.0).await;
+            for claim in manifest(&tree).jobs.claims {
+                if let Work::Merge { inputs, .. } = claim.work {
+                    seen.push((inputs, claim.job));
+                }
+            }
+        }
+        let merges = seen.into_iter().into_group_map().into_values().collect_vec();
+        assert!(merges.iter().all(|jobs| jobs.iter().all_equal()), "{merges:?}");
+        assert!(merges.iter().any(|seconds| seconds.len() > 22), "no merge has outlasted the patience");
+        builders.iter().for_each(|builder| world.network.links.limit(builder, None));
+        assert_built(&tree, &tips).await;
+    });
+}
+
+#[test]
+fn a_giant_cell_of_long_branches_is_left_unmerged_and_its_paths_stay_in_the_levels() {
+    stories(0..2, |world| async move {
+        let settings = Settings { stored_levels: [2, 4, 24, 27], ..Settings::tiny() };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let (mut pen, mut tips) = (Pen::open(&tree, "query-0").await, [None; 20]);
+        for _ in 0..120 {
+            let first = tree.model.lock().next_id(pen.stream);
+            for (lineage, _) in (0..tips.len()).cartesian_product(0..4) {
+                let mut payload = Payloads::default();
+                payload.push(None, [Event { kind: "log", time: None, body: b"step" }]);
+                tips[lineage] = Some(tree.model.lock().add(pen.stream, tips[lineage], payload));
+            }
+            pen.send(first..first + 4 * tips.len() as u64).await;
+            wait(0.2).await;
+        }
+        fall_silent(&cluster).await;
+        assert!(manifest(&tree).runs.iter().any(|run| run.is_final()));
+        for tip in tips.into_iter().flatten() {
+            let blocks = reads_of(&cold_path(&tree, tip).await, Object::Data);
+            assert!(blocks <= 10, "{blocks} reads of blocks");
+        }
+        assert_intact(&tree).await;
     });
 }
 

@@ -175,15 +175,18 @@ fn the_last_nodes_of_a_path_cost_a_small_part_of_the_whole_and_others_cost_their
 
         let last = share_from(cells.len() - 101).await;
         assert!(last < 1.0 / 3.0, "the last nodes cost {last:.2} of the whole");
-        let mut shares = Vec::new();
+        let (mut shares, mut all_cells) = (Vec::new(), 0.0);
         for first in (0..cells.len() - 101).step_by(100) {
             let touched = BTreeSet::from_iter(&cells[first..=first + 100]);
             let in_those = cells.iter().filter(|cell| touched.contains(cell)).count();
             let (share, of_cells) = (share_from(first).await, in_those as f64 / cells.len() as f64);
             assert!(share < of_cells + 0.1, "from {first}: {share:.2}, in cells of {of_cells:.2}");
             shares.push(share);
+            all_cells += of_cells;
         }
-        assert!(shares.iter().sum::<f64>() < shares.len() as f64 / 5.0, "{shares:.2?}");
+        // The dice may have drawn cells that alone come to more than a fifth.
+        let most = (shares.len() as f64 / 5.0).max(all_cells + shares.len() as f64 / 40.0);
+        assert!(shares.iter().sum::<f64>() < most, "{shares:.2?}, in cells of {all_cells:.2} in all");
     });
 }
 

@@ -8,7 +8,6 @@ use std::time::Duration;
 use rootline_engine::Settings;
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
-use rootline_sim::workload::fall_silent;
 use rootline_sim::world::{Mishap, Request, Trap, World};
 
 use crate::kit::*;
@@ -75,6 +74,27 @@ fn a_swap_that_lands_in_the_store_and_again_in_the_copy_lets_no_lost_file_be_pub
     }
 }
 
+#[test]
+fn a_window_whose_file_the_copy_lacks_is_made_again_unasked() {
+    stories(0..2, |world| async move {
+        let (_, tree) = scene(&world, [1, 1, 1]).await;
+        let upload = hold(&world, "compact-0", |request| request.writes(Object::Cells));
+        Pen::start(&tree, 100).await;
+        upload.sprung().await;
+        wait(3.0).await;
+        let swap = hold(&world, "compact-0", |request| request.writes(Object::RunsManifest));
+        let copy = Backup::of(&tree);
+        upload.release();
+        swap.sprung().await;
+        wait(0.5).await;
+        assert!(!world.stored(Object::Cells).is_empty());
+        copy.restore_unwitnessed(&tree);
+        swap.release();
+        wait(3.0).await;
+        assert_intact(&tree).await;
+    });
+}
+
 /// The owner's merges raise the copy's manifest past the version that the keeper's swap was meant for.
 #[test]
 fn a_swap_that_loses_to_others_in_the_copy_publishes_no_lost_file() {
@@ -99,11 +119,6 @@ fn a_swap_that_loses_to_others_in_the_copy_publishes_no_lost_file() {
             cluster.restart("ingest-0").await;
             keep_writing(&tree, &mut pen, 5).await;
             swap.release();
-            wait(3.0).await;
-            // A window's file may be lost too. The levels have no seals, and make it again once a query has missed it.
-            cluster.restart_all().await;
-            fall_silent(&cluster).await;
-            cold_path(&tree, pen.leaf()).await;
             wait(3.0).await;
             assert_intact(&tree).await;
         });

@@ -33,7 +33,7 @@ pub struct Work {
 
 #[derive(Default)]
 pub struct Runs {
-    /// The windows, and then those that were merged once and twice. The oldest of each is first.
+    /// The windows, and then those that were merged once, and twice or never. The oldest of each is first.
     pub tiers: [Vec<Run>; 3],
     pub files: FxHashMap<u64, (Index, Bytes)>,
     /// All that the jobs have named.
@@ -76,7 +76,13 @@ impl Runs {
                 (work.read, work.most_held) = (work.read + bytes, work.most_held.max(bytes));
                 merge.take(&frames).unwrap();
             }
-            files.push(self.store(merge.finish(), &mut work));
+            let Some(written) = merge.finish() else {
+                let merged = self.tiers[tier].len() - ahead;
+                let unmerged = self.tiers[tier].drain(..merged).collect_vec();
+                self.tiers[2].extend(unmerged);
+                return work;
+            };
+            files.push(self.store(written, &mut work));
         }
         let merged = self.tiers[tier].len() - ahead;
         let merged = self.tiers[tier].drain(..merged).collect_vec();

@@ -187,7 +187,7 @@ impl Membership {
         self.until_takeovers_are_done().await;
     }
 
-    fn owners_changed(&self) -> Instant {
+    pub fn owners_changed(&self) -> Instant {
         *self.owners_changed.lock()
     }
 
