@@ -51,6 +51,8 @@ The first is a release build and the second a test build, so only the counts com
 | before | 35 / 31 | 4,390 / 4,200 | 2,870 | 325 MB | 402 MB |
 | after | 7 / 4 | 169 / 108 | 83 | 34 MB | 0 |
 
+`search` has no merge even with 1 GiB. One run of it took 7 / 3 rounds and 398 / 371 reads.
+
 The sweep had three faults. They were mended together, and each has a test in `cells/tests/cells/costs.rs`.
 
 | fault | now |
