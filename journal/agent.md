@@ -93,6 +93,8 @@ The first is the intake's only change, and the second is the keeper's, but for t
 | nodes a second by the clock, 16 workers | 330,000, 322,000, 353,000 | 383,000, 367,000, 407,000 |
 | the same, one worker | 344,000, 305,000, 218,000 | 327,000, 391,000, 365,000 |
 
-All six runs are within the target's 2,000 ns. The rates by the clock are those of a shared core, and say little. One worker cannot reach 500,000 anyway, since it needs 2.1 µs for a node itself.
+Three more pairs with 16 workers, at a load of 60, gave 2,186, 2,236 and 2,176 ns before, and **2,111**, 1,723 and 1,847 after. By the clock they had 390,000, 388,000 and 343,000 nodes a second before, and 407,000, 509,000 and 428,000 after. In the worst of them the keeper took 618 ns, which was not traced.
+
+So eight of nine runs are within the target's 2,000 ns. The rates by the clock are those of a shared core, and say little. One worker cannot reach 500,000 anyway, since it needs 2.1 µs for a node itself.
 
 The kernel now has two thirds of the agent's time, and 54 of those 66 points are the reads of the sockets.
