@@ -134,7 +134,7 @@ impl Keeper {
                     Some(ticket)
                 }
                 Entry::Numbered { node, ticket, .. } => {
-                    node.identity().into_iter().for_each(|identity| window.replay(number, identity));
+                    window.replay(number, node.identity());
                     ticket.inspect(|ticket| drop(still_parked.remove(ticket)))
                 }
                 Entry::Refused { ticket } => Some(ticket).inspect(|ticket| drop(still_parked.remove(ticket))),

@@ -79,10 +79,11 @@ impl Window {
         &mut self.ring[place]
     }
 
-    pub fn replay(&mut self, number: u64, Identity { key, content }: Identity) {
+    /// A node without a key clears its slot, where the file may have a lost node of that number.
+    pub fn replay(&mut self, number: u64, identity: Option<Identity>) {
         let slot = self.slot(number);
         if slot.number == EMPTY.number || slot.number <= number {
-            *slot = Slot { key, content, number };
+            *slot = identity.map_or(EMPTY, |Identity { key, content }| Slot { key, content, number });
         }
     }
 
@@ -145,4 +146,18 @@ impl Window {
         self.stored = synced;
         Ok(())
     }
+}
+
+#[test]
+fn a_lost_nodes_key_does_not_name_the_keyless_node_that_has_taken_its_number() {
+    let (folder, lost) = (tempfile::tempdir().unwrap(), Identity { key: 7, content: 1 });
+    let restart = |replayed: &[Option<Identity>]| {
+        let mut window = Window::open(folder.path(), 4).unwrap();
+        (0..).zip(replayed).for_each(|(number, &identity)| window.replay(number, identity));
+        window.resume(1);
+        window
+    };
+    restart(&[Some(lost)]).store(1).unwrap();
+    assert!(restart(&[]).get(lost.key).is_some());
+    assert!(restart(&[None]).get(lost.key).is_none());
 }

@@ -45,8 +45,6 @@ pub struct Sender {
     numbering: Numbering,
     needs_stream: bool,
     has_unkept_refusals: bool,
-    /// No node from this number on has been sent.
-    sent: u64,
     checks: u64,
     batch_nodes: usize,
     closure: Option<Error>,
@@ -67,13 +65,11 @@ impl Sender {
         keeper: mpsc::Sender<Message>,
         metrics: Arc<Metrics>,
     ) -> Sender {
-        let sent = demand.borrow().synced;
         Sender {
             client,
             numbering,
             needs_stream: true,
             has_unkept_refusals: false,
-            sent,
             checks: 0,
             batch_nodes: BATCH_NODES,
             closure: None,
@@ -154,7 +150,6 @@ impl Sender {
             if !is_pausing && next < demand.synced && in_flight.len() < BATCHES_IN_FLIGHT {
                 let batch = self.cut(&mut reader, &mut next, demand.synced).await?;
                 let (client, tree, end) = (&client, &tree, next);
-                self.sent = self.sent.max(end);
                 in_flight.push_back(async move {
                     let nodes = batch.len();
                     if nodes == 0 {

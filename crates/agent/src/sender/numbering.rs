@@ -40,6 +40,9 @@ pub struct Numbering {
     pub incarnation: Incarnation,
     /// The nodes below this number are saved or gone. On disk it lags.
     pub saved: u64,
+    /// Where the spool ended at the first start since the last stream was opened. That stream has none of the later nodes,
+    /// although it may have others with their numbers, which the spool has lost.
+    pub left_at: Option<u64>,
     spans: Vec<Span>,
     /// The numbers of nodes that were refused or lost.
     gone: RangeSet<u64>,
@@ -106,7 +109,9 @@ impl Numbering {
         );
         self.saved = self.saved.clamp(spooled.start, spooled.end);
         self.gone.remove(spooled.end..u64::MAX);
-        Ok(())
+        self.left_at = Some(self.left_at.map_or(spooled.end, |earlier| earlier.min(spooled.end)));
+        // Before a new node can take the number of a lost one.
+        Ok(self.store()?)
     }
 
     pub fn gone(&self) -> &RangeSet<u64> {

@@ -83,7 +83,7 @@ impl Sender {
             let next_id = self.seal(last).await?;
             let end = self.numbering.unsaved(last, next_id).next().expect("the last span has no end").start;
             // The stream has more than the spool only if the disk has lost synced writes.
-            let end = end.min(self.sent);
+            let end = end.min(self.numbering.left_at.unwrap_or(u64::MAX));
             may_have_lost |= end < self.numbering.saved;
             lost.push(end..self.numbering.saved);
             self.numbering.saved = self.numbering.saved.max(end);
@@ -117,7 +117,10 @@ impl Sender {
         if self.closure.is_none() {
             self.client = self.client.fork();
             match self.client.open_stream(&self.numbering.tree).await {
-                Ok(stream) => self.numbering.assign(self.numbering.saved, stream, stream),
+                Ok(stream) => {
+                    self.numbering.assign(self.numbering.saved, stream, stream);
+                    self.numbering.left_at = None;
+                }
                 Err(error) if matches!(error.code, Code::Closed | Code::Removed) => self.close(error),
                 Err(error) => return Err(error),
             }

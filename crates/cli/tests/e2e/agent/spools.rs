@@ -180,6 +180,23 @@ async fn a_confirmed_last_record_that_is_cut_off_or_damaged_stops_the_agent() {
     assert_tree(&world, &lines).await;
 }
 
+/// New nodes get the numbers of the lost ones, which the old stream has saved.
+#[tokio::test]
+async fn lines_that_follow_an_accepted_loss_are_not_taken_for_the_lost_ones() {
+    let (mut world, old, new) = (world().await, chain("a", 2, 1), chain("b", 2, 1));
+    let (path, whole, first_record) = two_unsaved_records(&mut world, &old).await;
+    assert_eq!(pipe(&world, "", &[]).await.code, Some(0));
+    fs::write(&path, &whole[..first_record]).unwrap();
+
+    begin_outage(&mut world).await;
+    let mut agent = Agent::start(&world, "piped", &["--accept-loss"]).await;
+    agent.worker().await.send(&new[..1], "spooled").await;
+    agent.end(Signal::SIGKILL).await;
+    end_outage(&mut world).await;
+    assert_eq!(pipe(&world, text_of(&new[1..]), &[]).await.code, Some(0));
+    assert_tree(&world, &[old, new].concat()).await;
+}
+
 #[tokio::test]
 async fn a_file_that_is_lost_together_with_others_stops_the_agent() {
     let (mut world, lines) = (world().await, chain("a", 2, 1));
