@@ -830,3 +830,4 @@ No second reader has checked these yet. The entries above that eased them no lon
 `the_last_nodes_of_a_path_cost_a_small_part_…` is a test of cost, and is **looser for some trees.** Its tree is drawn with the dice that time the requests, and the builder's look changed the draw. One cell then had over a third of the path,
 and the mean came to 0.215, where a fifth is allowed. A climb reads whole cells, so no merge could meet that. The mean may now be the cells' own mean share plus 0.025, if that is more than a fifth. Its other bounds stay, and they too depend on the draw:
 one of six other rounds of seeds failed the bound for each hundred depths, by 0.01.
+It has since been [fixed](bugs/very-many-kinds.md#again-with-cells), and the mark is gone. Stricter: the clients ask once while no compact node runs, and again once the levels are built. The limit is the same.

@@ -1,18 +1,16 @@
-"""One path of 120,000 nodes, each with 100 coverage hits whose kinds are among 100,000 places in a program. The levels are built.
-Then 64 clients ask for the path's one `crash` event, which is a reply of a few hundred bytes. --memory 256MiB, no fault.
+"""One path of 120,000 nodes, each with 100 coverage hits whose kinds are among 100,000 places in a program.
+64 clients ask for the path's one `crash` event, which is a reply of a few hundred bytes. They do so while no compact node runs,
+and again once the levels are built. --memory 256MiB.
 
 Promises: M1 (a node keeps to --memory, and a quarter more is enough for a hard limit), Q7 (a path streams in bounded memory) and
 M6 (heavy queries run a few at a time, and the others get 429).
 Expected: the query node stays under 320 MiB. Instead its memory grows with the path and the clients.
 
-Cause: a span's head lists all its kinds, uncompressed (format/contents.rs), which is megabytes here. query/resolve.rs,
-Resolver::finish and open_spans_meanwhile, open the heads of all the spans of up to 2^20 depths at once, and Allowance::expect is
-told only of the blocks' stays. So the query counts as light, and once the heads outgrow the cache each query holds its own.
+Cause: a head lists all its kinds, uncompressed (format/contents.rs), which is 80 KB for a block here and megabytes for a span.
+A query held hundreds of those at once, and its Allowance was told only of the blocks' stays. So it counted as light.
 
 --control has 100 kinds.
 """
-
-# Open: while the levels lag, such queries pass the budget. It shows only on a busy machine.
 
 import collections
 import functools
@@ -23,6 +21,7 @@ from rig_arrow import *
 KINDS, DEPTH, HITS, CLIENTS, MIB = 100 if "--control" in sys.argv else 100_000, 120_000, 100, 64, 256
 c = Cluster(*SMALL, *INSTANT, "--memory", f"{MIB}MiB")
 ingest, query = c.url("ingest0"), c.url("query0")
+c.stop("compact0")
 must(ingest, "PUT", "/v1/trees/t")
 first, kinds = (
     stream(ingest, "t"),
@@ -46,14 +45,10 @@ for at in range(first, first + DEPTH, 200):
     must(ingest, "POST", "/v1/trees/t/nodes", sink.getvalue().to_pybytes(), {"Content-Type": ARROW})
 leaf = first + DEPTH
 append(ingest, "t", [node(leaf, leaf - 1, ("crash", "assertion failed"))])
-print("settled:", settle(query, "t"))
-c.stop("query0")
-c.start("query0")
-path, end = f"/v1/trees/t/nodes/{leaf}/path?kinds=crash&nodes=matching", time.time() + 12
-ask(c, "query0", path)
+path = f"/v1/trees/t/nodes/{leaf}/path?kinds=crash&nodes=matching"
 
 
-def client(number):
+def client(number, end):
     time.sleep(number / 20)
     statuses = []
     while time.time() < end and c.mib("query0") < 6 * MIB:
@@ -62,12 +57,22 @@ def client(number):
     return statuses
 
 
-print(
-    collections.Counter(
-        functools.reduce(operator.iadd, ThreadPoolExecutor(CLIENTS).map(client, range(CLIENTS)), [])
-    )
-)
+def crowd():
+    """Gives the most memory that a new query node took, and whether it is still alive."""
+    c.stop("query0")
+    c.start("query0")
+    ask(c, "query0", path)
+    answers = ThreadPoolExecutor(CLIENTS).map(client, range(CLIENTS), [time.time() + 12] * CLIENTS)
+    print(collections.Counter(functools.reduce(operator.iadd, answers, [])))
+    return c.mib("query0"), c.alive("query0")
+
+
+without_levels = crowd()
+c.start("compact0")
+print("settled:", settle(query, "t"))
+with_levels = crowd()
+print("MiB:", without_levels[0], "and", with_levels[0])
 verdict(
-    c.mib("query0") > 1.25 * MIB or not c.alive("query0"),
-    f"the query node took {c.mib('query0')} MiB of --memory {MIB}MiB",
+    any(mib > 1.25 * MIB or not is_alive for mib, is_alive in (without_levels, with_levels)),
+    f"the query node took {max(without_levels, with_levels)[0]} MiB of --memory {MIB}MiB",
 )

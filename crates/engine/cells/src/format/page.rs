@@ -25,6 +25,8 @@ use crate::stored::span::{self, Form, Frames, SpanHead};
 
 /// Far more than any page is given.
 const MOST_NODES: usize = 1 << 20;
+/// Of the names of a copy's kinds. Its head lists them, and a query holds the heads of all its path's copies at once.
+const MOST_KIND_BYTES: usize = 128 << 10;
 
 /// A part of a chain.
 #[derive(Clone, Debug, PartialEq)]
@@ -71,7 +73,7 @@ impl Outline {
         cells.clone().min().zip(cells.max())
     }
 
-    /// The body for these nodes' payloads. Only one fragment can be a copy.
+    /// The body for these nodes' payloads. Only one fragment can be a copy, and only if it has few kinds.
     pub(crate) fn body(&self, payloads: &Payloads, form: Form) -> Body {
         if let [only] = &self.fragments[..]
             && form != Form::Rows
@@ -79,7 +81,9 @@ impl Outline {
             let depths = (only.depth..).take(self.ids.len()).collect();
             let rows = Rows { depths, ids: self.ids.clone(), payloads: payloads.clone(), ..Rows::default() };
             let Frames { head, keys, body } = span::encode(only.parent, rows, form);
-            return Body::Copy([head, keys.of_digest, keys.all, body].map(Bytes::from));
+            if lists_few_kinds(&head) {
+                return Body::Copy([head, keys.of_digest, keys.all, body].map(Bytes::from));
+            }
         }
         let (keys, mut body) =
             (payloads.iter().map(Payload::raw_key), Vec::with_capacity(payloads.byte_len() / 2));
@@ -173,6 +177,11 @@ impl Outline {
     }
 }
 
+fn lists_few_kinds(head: &[u8]) -> bool {
+    let kind_bytes = |head: SpanHead| head.contents.kinds().map(|kind| kind.name.len()).sum::<usize>();
+    head.len() <= MOST_KIND_BYTES || SpanHead::decode(head).map(kind_bytes) <= Some(MOST_KIND_BYTES)
+}
+
 pub(crate) enum Body {
     /// It is empty where only a copy's outline was read.
     Plain(Bytes),
@@ -255,4 +264,19 @@ impl Page {
         let events = Payloads::from_encoded(ends, bytes)?;
         if keys.is_empty() { Some(events) } else { Some(KeyList::decode(keys, nodes)?.add_to(&events, 0..)) }
     }
+}
+
+#[test]
+fn a_chain_with_very_many_kinds_is_no_copy() {
+    let is_copy = |kinds: u64| {
+        let (fragment, mut payloads) =
+            (Fragment { cell: Cell(0), depth: 0, parent: None, nodes: 0..2000 }, Payloads::default());
+        for node in 0..2000 {
+            let kind = &format!("{:0100}", node % kinds);
+            payloads.push(None, [rootline_protocol::Event { kind, time: None, body: b"" }]);
+        }
+        let outline = Outline { fragments: vec![fragment], ids: (0..2000).collect(), ..Outline::default() };
+        matches!(outline.body(&payloads, Form::ColumnsAndKinds), Body::Copy(_))
+    };
+    assert!(is_copy(1300) && !is_copy(1400));
 }

@@ -9,6 +9,9 @@ use crate::admission::Admission;
 
 /// What a depth takes at worst, which is when each node is in another block.
 const DEPTH_BYTES: usize = 2 * size_of::<Piece>();
+/// Of the lists of kinds and the digests in the heads that a path looks up at once, while it has no place. Usual heads
+/// have a kilobyte of those, so they stay far below this.
+pub const LIGHT_HEAD_BYTES: usize = 1 << 20;
 
 pub struct Allowance {
     /// `None` for work that is admitted already.
@@ -40,6 +43,19 @@ impl Allowance {
         match self.paths > 1 && heads > 1 {
             true => Err(Code::TooLarge.error("too many large heads at once")),
             false => Ok(admission.most_bytes()),
+        }
+    }
+
+    /// How many blocks a path may look up at once, if each head has contents of this size.
+    pub fn most_heads(&self, head_bytes: usize) -> usize {
+        let in_place = self.admission.as_ref().map_or(0, |admission| admission.most_bytes() / self.paths);
+        (in_place.max(LIGHT_HEAD_BYTES) / head_bytes.max(1)).max(1)
+    }
+
+    /// To be called before a path's lookups hold this much of heads' contents.
+    pub async fn expect_heads(&self, bytes: usize) {
+        if let Some(admission) = self.admission.as_ref().filter(|_| bytes > LIGHT_HEAD_BYTES) {
+            admission.enter().await;
         }
     }
 

@@ -204,7 +204,7 @@ impl<'a> Resolver<'a> {
         let (mut link, mut answer, mut round) = (path.leaf.link, Answer::Block(leaf), self.trace.rounds());
         loop {
             self.take(link, answer, round)?;
-            self.plan(path.tree.storage.settings.lookups_in_flight.saturating_sub(lookups.len()), round)?;
+            self.plan(self.stays.most_lookups().saturating_sub(lookups.len()), round)?;
             let pieces = self.stays.pieces.len() + self.in_runs.len();
             path.allowance.expect(2 * size_of::<Piece>() * pieces).await?;
             if self.coverage.is_whole() {
@@ -220,6 +220,7 @@ impl<'a> Resolver<'a> {
                     (link, answer.await, trace.rounds())
                 });
             }
+            self.stays.expect_lookups(lookups.len()).await;
             tokio::task::coop::consume_budget().await;
             let next = match poll_immediate(lookups.next()).await {
                 Some(next) => next,

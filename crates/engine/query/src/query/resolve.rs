@@ -14,7 +14,7 @@ use itertools::Itertools;
 use rootline_protocol::{Code, Error, Keys, NodeId, Result};
 
 use super::Queries;
-use super::allowance::Allowance;
+use super::allowance::{Allowance, LIGHT_HEAD_BYTES};
 use super::path::prefetch::Prefetch;
 use super::piece::{Nodes, Piece, check_gap_free};
 use super::recall::Recall;
@@ -125,11 +125,24 @@ pub(super) struct Stays<'a> {
     keys: Vec<RemoteHandle<()>>,
     /// The blocks that `prefetch` has not been told of, each with one of its nodes and the round that found it.
     found: Vec<(NodeId, Arc<Head>, u32)>,
+    /// The largest contents of a head so far. They list every kind, so they may be as large as the block.
+    head_bytes: usize,
 }
 
 impl<'a> Stays<'a> {
     pub fn new(path: Path<'a>, trace: Trace) -> Self {
-        Stays { path, trace, pieces: Vec::new(), keys: Vec::new(), found: Vec::new() }
+        let head_bytes = path.leaf.head.contents.byte_len();
+        Stays { path, trace, pieces: Vec::new(), keys: Vec::new(), found: Vec::new(), head_bytes }
+    }
+
+    /// How many lookups may be in flight. Each may hold a head.
+    pub fn most_lookups(&self) -> usize {
+        self.path.allowance.most_heads(self.head_bytes).min(self.path.tree.storage.settings.lookups_in_flight)
+    }
+
+    /// To be called before so many lookups are in flight.
+    pub async fn expect_lookups(&self, lookups: usize) {
+        self.path.allowance.expect_heads(lookups * self.head_bytes).await;
     }
 
     /// Keeps the stay that ends at this node if its depths are wanted, and gives its entry's ancestry.
@@ -141,6 +154,7 @@ impl<'a> Stays<'a> {
     ) -> Result<Ancestry> {
         let (entry, ids) = head.topology.follow(*link).ok_or_else(|| broken_links(link.id))?;
         let depths = entry.depth..link.depth + 1;
+        self.head_bytes = self.head_bytes.max(head.contents.byte_len());
         if is_wanted(depths.clone()) {
             self.read_keys(link.id, head, &ids, rounds);
             let node_bytes = (head.contents.bytes / head.topology.nodes()) as u32;
@@ -148,7 +162,9 @@ impl<'a> Stays<'a> {
             self.pieces.push(Piece { depths, nodes });
             if let Some(prefetch) = self.path.prefetch {
                 prefetch.learn_from(head);
-                self.found.push((link.id, head.clone(), rounds));
+                if self.found.len() * self.head_bytes < LIGHT_HEAD_BYTES {
+                    self.found.push((link.id, head.clone(), rounds));
+                }
             }
         }
         Ok(entry)
@@ -245,7 +261,7 @@ impl<'a> Resolver<'a> {
                 drop(lookups);
                 return self.finish(found_in).await;
             }
-            while lookups.len() < path.tree.storage.settings.lookups_in_flight
+            while lookups.len() < self.stays.most_lookups()
                 && let Some(lookup) = self.descent.next_lookup()
             {
                 let trace = self.trace.fork_at(rounds);
@@ -255,6 +271,7 @@ impl<'a> Resolver<'a> {
                     (look_up(Path { prefetch, ..path }, lookup, old_below, &trace).await, trace.rounds())
                 });
             }
+            self.stays.expect_lookups(lookups.len()).await;
             tokio::task::coop::consume_budget().await;
             let next = match poll_immediate(lookups.next()).await {
                 Some(next) => next,

@@ -2,15 +2,19 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use rootline_engine::{Caller, Node, Settings};
 use rootline_protocol::{Code, Event, EventFilter, Format, NodeId, PathQuery, Payloads, Result, SearchQuery};
 use rootline_protocol::{Leaves, PathsQuery, reply};
 use rootline_sim::Tree;
 use rootline_sim::layout::Object;
+use rootline_sim::workload::fall_silent;
 use tokio::time::Instant;
 
 use crate::kit::*;
@@ -61,6 +65,48 @@ fn paths_of_very_many_blocks_are_finished_or_refused_in_time() {
             Ok(())
         };
         assert_sheds_load(&tree, root, path).await;
+    });
+}
+
+#[test]
+fn a_path_reads_few_heads_at_once_if_they_list_very_many_kinds() {
+    stories(0..1, |world| async move {
+        let sizes = Settings { block_nodes: 1, file_bytes: 1 << 20, slot_bytes: 1 << 20, ..Settings::tiny() };
+        let settings = Settings { page_rows: 1024, table: Settings::for_memory(0).table, ..sizes };
+        let (cluster, tree) = scene_with(&world, [1, 1, 1], settings).await;
+        let (mut pen, mut payload) = (Pen::start(&tree, 1).await, Payloads::default());
+        let kinds = Vec::from_iter((0..400).map(|number| format!("{number:0250}")));
+        payload.push(None, kinds.iter().map(|kind| Event { kind, time: None, body: b"" }));
+        for _ in 0..100 {
+            let start = tree.model.lock().next_id(pen.stream);
+            (0..10).for_each(|_| pen.tip = Some(tree.model.lock().add(pen.stream, pen.tip, payload.clone())));
+            pen.send(start..start + 10).await;
+        }
+        fall_silent(&cluster).await;
+        lose_levels(&tree).await;
+        cluster.restart("ingest-0").await;
+        cluster.restart("query-0").await;
+
+        // By then the descent knows of more blocks than it may read. Each head has 100 kB.
+        let (reads, held) = (AtomicUsize::new(0), Arc::new(Mutex::new(BTreeSet::new())));
+        let noted = held.clone();
+        let trap = hold(&world, "query-0", move |request| {
+            let is_held = request.reads(Object::Data) && reads.fetch_add(1, Relaxed) >= 500;
+            noted.lock().extend(is_held.then(|| request.to_string()));
+            is_held
+        });
+        let count = async {
+            while held.lock().is_empty() {
+                wait(0.01).await;
+            }
+            wait(0.3).await;
+            trap.release();
+            held.lock().len()
+        };
+        let query = PathQuery { filter: EventFilter::of_kinds(["crash"]), ..PathQuery::default() };
+        let (reply, at_once) =
+            tokio::join!(tree.narrowed_path("query-0", pen.leaf(), &query, Format::Arrow), count);
+        assert!(reply.is_ok() && (2..=32).contains(&at_once), "{at_once} heads at once");
     });
 }
 

@@ -160,8 +160,9 @@ impl Step {
             let ids = ids.slice(depths.start - depth..depths.end - depth);
             let head = ids.iter().next().and_then(|id| tree.storage.cached_head(tree.id, id));
             // Only a block of one node is larger than `block_bytes`.
-            bytes +=
-                head.map_or(block_bytes.max(node_bytes), |head| StoredBlock::decoded_bytes(&head, wants));
+            bytes += head.map_or(block_bytes.max(node_bytes), |head| {
+                StoredBlock::decoded_bytes(&head, wants).max(head.contents.byte_len())
+            });
             stays.push(Stay { depth: depths.start, ids });
             let stay_follows = matches!(pieces.peek(), Some(Piece { nodes: Nodes::Stay { .. }, .. }));
             if !stay_follows || is_cut || bytes >= STEP_BLOCKS * block_bytes || stays.len() >= STEP_STAYS {
