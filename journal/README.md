@@ -143,6 +143,7 @@ Each file records one design decision: the problem, the options with their numbe
 - [The final design on separate machines](separate-machines.md)
 - [The figures of 0.10.0](figures-of-0.10.0.md): nine shapes, links and a rolling restart on one machine, against 0.9.0.
 - [0.10.0 on separate machines](machines-of-0.10.0.md)
+- [Where a large tree's paths spend their reads](reads-of-a-large-tree.md): on promotions below the last trunk, and not on the number of runs.
 - [Where the time goes](where-the-time-goes.md)
 
 ## Clients

@@ -58,7 +58,7 @@ The first column had other hosts and more generator cores, 42 against 36.
 
 ### What stands in the way
 
-1. **A cold path makes 330 reads, and a warm one 42 on average.** The small tree's make 29 and about 2. The tree ended with 16 runs of the second tier, each in 512 files, since large runs are merged only at four times the usual number. A path has a part in each. That this causes the reads is a guess, and the first thing to trace.
+1. **A cold path makes 330 reads, and a warm one 42 on average.** The small tree's make 29 and about 2. The tree ended with 16 runs of the second tier, each in 512 files, since large runs are merged only at four times the usual number. A path has a part in each. That this causes the reads was a guess, and [a scaled tree says otherwise](reads-of-a-large-tree.md).
 2. **Query machines compute for 29 ms a path,** against 11 on the small tree. With the tunnels that fills two thirds of their cores.
 3. **The levels keep 16 bytes for each node,** 480 GB in all, and the whole tree takes 97 bytes a node. Spans took about 91.
 4. **The levels' lag was flat, but its median was 28 s in the load and 18 to 21 s in the main job.** The target is 15. The log's merge alone lagged by 11 to 13 s.

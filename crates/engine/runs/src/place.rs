@@ -31,6 +31,12 @@ pub fn is_fresh(tree: &Tree, manifest: &RunsManifest, head: &Head, id: NodeId) -
     tree.known_partition_of(id).is_none_or(|partition| !manifest.taken.contains(partition, head.slot_of(id)))
 }
 
+/// A time by which the block's nodes and all their ancestors had been appended, if it has stamps.
+pub fn latest_ms(head: &Head) -> Option<u64> {
+    let stamps = (!head.stamps.0.is_empty()).then(|| head.stamps.iter(head.topology.len(), Stamp::default()));
+    Some(stamps?.map(|(_, stamp)| stamp.ms).max()? + 1000 * SKEW_SECONDS)
+}
+
 /// When the node was appended. A block has no stamps until it is merged, so then this is the time of the run that has it.
 pub fn seconds(tree: &Tree, manifest: &RunsManifest, head: &Head, id: NodeId) -> Option<RangeInclusive<u64>> {
     if head.stamps.0.is_empty() {

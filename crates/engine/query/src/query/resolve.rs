@@ -27,6 +27,7 @@ use crate::format::block::Head;
 use crate::format::file::BlockEntry;
 use crate::format::span_row::{SpanCopy, SpanRow};
 use crate::lsm::{BodyPart, WithHead};
+use crate::runs::place;
 use crate::runs::span::Span;
 use crate::skiptree::{Ancestry, Coverage, Descent, IdRuns, Link, Lookup, STORED_LEVELS};
 
@@ -45,7 +46,7 @@ pub async fn find(tree: &Tree, id: NodeId, trace: &Trace) -> Result<Found> {
 pub async fn find_for(tree: &Tree, id: NodeId, selector: Option<&Selector>, trace: &Trace) -> Result<Found> {
     // A writer mostly extends its own nodes, so the path's next blocks are probably those before the leaf's.
     let earlier_heads = selector.map_or(0, |_| tree.storage.settings.heads_with_leaf);
-    let with = WithHead { keys: &wants_keys(selector), earlier_heads };
+    let with = WithHead { keys: &wants_keys(selector), earlier_heads, appended_by_ms: None };
     let head = match tree.recent_head(id, wants_any_keys(selector), trace).await? {
         None => tree.head_with(id, with, trace).await?,
         head => head,
@@ -466,7 +467,10 @@ pub(super) async fn look_up_block(
     };
     let head = match recall {
         Some(recall) => recall.head(tree, link.id, with_keys, trace).await?,
-        None => tree.head_with(link.id, WithHead::keys(&with_keys), trace).await?,
+        None => {
+            let appended_by_ms = place::latest_ms(&path.leaf.head);
+            tree.head_with(link.id, WithHead { appended_by_ms, ..WithHead::keys(&with_keys) }, trace).await?
+        }
     };
     Ok(Found { link, head: head.ok_or_else(|| broken_links(link.id))? })
 }

@@ -31,14 +31,22 @@ pub struct WithHead<'a> {
     pub keys: &'a (dyn Fn(&BlockEntry) -> bool + Sync),
     /// Up to so many of its stream's heads before it.
     pub earlier_heads: usize,
+    /// If it is known: a time by which the node had been appended. A wrong one costs only rounds.
+    pub appended_by_ms: Option<u64>,
 }
 
 impl<'a> WithHead<'a> {
     pub const NOTHING: Self = WithHead::keys(&|_| false);
 
     pub const fn keys(keys: &'a (dyn Fn(&BlockEntry) -> bool + Sync)) -> Self {
-        WithHead { keys, earlier_heads: 0 }
+        WithHead { keys, earlier_heads: 0, appended_by_ms: None }
     }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Hints {
+    wants_head: bool,
+    appended_by_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -77,7 +85,8 @@ impl Partition {
             if let Some(head) = cached() {
                 return Ok(Some(head));
             }
-            let Some(at) = self.locate_for(id, true, trace).await? else { return Ok(None) };
+            let hints = Hints { wants_head: true, appended_by_ms: with.appended_by_ms };
+            let Some(at) = self.locate_for(id, hints, trace).await? else { return Ok(None) };
             let keys = at.entry.keys().filter(|_| (with.keys)(&at.entry));
             let wanted = WantedHead { id, with_keys: keys.is_some(), with_events: false };
             match cached() {
@@ -109,17 +118,18 @@ impl Partition {
 
     /// The last entry of `id`'s stream that starts at or before `id`.
     pub async fn entry_up_to(&self, view: &View, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
-        self.entry_for(view, id, false, trace).await
+        self.entry_for(view, id, Hints::default(), trace).await
     }
 
     /// A stream's ids rise from older files to newer ones, so each index at hand rules out the files on
     /// one side of it. The indexes that remain are read in one batch, and the archive is asked beside them.
+    /// For a node that is older than all recent runs, they wait for the archive's answer.
     #[boxed]
     async fn entry_for(
         &self,
         view: &View,
         id: NodeId,
-        wants_head: bool,
+        Hints { wants_head, appended_by_ms }: Hints,
         trace: &Trace,
     ) -> Outcome<Option<Location>> {
         let mut best = in_tail(view, id);
@@ -138,8 +148,11 @@ impl Partition {
                 }
             }
         }
-        // `None` stands for the archive.
-        let unread = unread.into_iter().map(Some).chain((best.is_none() && is_archived).then_some(None));
+        // `None` stands for the archive. It is first, so that an answer from the cache starts no other read.
+        let archive_is_asked = best.is_none() && is_archived;
+        let sources = archive_is_asked.then_some(None).into_iter().chain(unread.into_iter().map(Some));
+        let recent = view.manifest.runs.first().filter(|_| archive_is_asked);
+        let is_old = appended_by_ms.zip(recent).is_some_and(|(ms, run)| ms < run.first_ms);
         let read = async |source: Option<Source>, trace: Trace| {
             let source = if source.is_some() {
                 source
@@ -150,7 +163,8 @@ impl Partition {
             let index = source.index(&self.storage, &trace).await?;
             Ok(index.around(id).0.map(|&entry| Location { file: source.file, entry }))
         };
-        let mut reads: FuturesUnordered<_> = unread.map(|source| read(source, trace.fork())).collect();
+        let mut later = sources.map(|source| read(source, trace.fork()));
+        let mut reads = FuturesUnordered::from_iter(later.by_ref().take(if is_old { 1 } else { usize::MAX }));
         let mut failure = None;
         while !best.is_some_and(|best| best.entry.ids().contains(&id)) {
             match reads.next().await {
@@ -160,25 +174,28 @@ impl Partition {
                 Some(Err(fault)) => failure = Some(fault),
                 None => return failure.map_or(Ok(best), Err),
             }
+            if !best.is_some_and(|best| best.entry.ids().contains(&id)) {
+                reads.extend(later.by_ref());
+            }
         }
         Ok(best)
     }
 
     /// Looks in the view at hand, then in the newest slots from the owner and from the store, then in a proven view.
     pub async fn locate(self: &Arc<Self>, id: NodeId, trace: &Trace) -> Outcome<Option<Location>> {
-        self.locate_for(id, false, trace).await
+        self.locate_for(id, Hints::default(), trace).await
     }
 
     #[boxed]
     async fn locate_for(
         self: &Arc<Self>,
         id: NodeId,
-        wants_head: bool,
+        hints: Hints,
         trace: &Trace,
     ) -> Outcome<Option<Location>> {
         let holds = |location: &Location| location.entry.ids().contains(&id);
         let view = self.view(trace).await?;
-        if let Some(location) = self.entry_for(&view, id, wants_head, trace).await?.filter(holds) {
+        if let Some(location) = self.entry_for(&view, id, hints, trace).await?.filter(holds) {
             return Ok(Some(location));
         }
         self.replace_stale_manifest(trace).await?;

@@ -1,5 +1,6 @@
 //! A query pays for what it touches, in few rounds.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -223,6 +224,34 @@ fn a_cold_path_in_many_long_archives_takes_two_rounds_for_each_step() {
         let rounds = rounds_in_the_archive(&world, 24, paged).await;
         // With pages so small, a step often finds that one of its pointers is on the next.
         assert!(rounds.iter().all(|&rounds| rounds <= 12), "{rounds:?}");
+    });
+}
+
+#[test]
+fn the_ancestor_of_an_old_leaf_is_found_without_the_indexes_of_recent_runs() {
+    stories(0..2, |world| async move {
+        let settings = Settings { log_bytes: 512, full_run_bytes: 512, ..settings() };
+        let cluster = Cluster::start(&world, settings, [1, 1, 1]).await;
+        wait(2.0).await;
+        let tree = Tree::create(&cluster, "main", 2).await;
+        let (mut child, mut others) =
+            (pen_in(&tree, 0).await, [pen_in(&tree, 1).await, pen_in(&tree, 1).await]);
+        // So the parent's id lies within the range of each later run.
+        others.sort_by_key(|pen| pen.stream);
+        child.tip = Some(write_keyed(&mut others[1], 20).await);
+        let leaf = write_keyed(&mut child, 20).await;
+        for _ in 0..20 {
+            wait(3.0).await;
+            join_all(others.iter_mut().map(|pen| write_keyed(pen, 100))).await;
+        }
+        fall_silent(&cluster).await;
+        lose_levels(&tree).await;
+        cluster.restart("ingest-0").await;
+        let mut requests = cold_path(&tree, leaf).await;
+        requests.retain(|request| request.key.as_ref().contains("/1/data/"));
+        let files = BTreeSet::from_iter(requests.iter().map(|request| &request.key));
+        // The parent's file, and the archive's pointers. There are eight recent runs.
+        assert!((2..=5).contains(&files.len()), "{files:#?}");
     });
 }
 
