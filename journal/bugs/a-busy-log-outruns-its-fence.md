@@ -24,3 +24,5 @@ The load only made the store slow. In a story with 40 writers, `recover` failed 
 **Cost.** None for a dead or quiet owner. Against a busy one, a listing, and a read and a write of each key.
 
 **Test.** `a_failover_stops_an_owner_that_wins_every_race_for_its_logs_next_place`.
+
+With the fix, the commands of all four tests in `cli/tests/chaos.rs` passed with all their processes on one shared core, with and without SQL, at a load of 55 to 105. In one of those runs an owner's log showed the halt. The old build was not squeezed that way. The fencer also halts a writer that passes twelve places between its listing and its reads, and no test is known to need that.
