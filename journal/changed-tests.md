@@ -818,7 +818,7 @@ No second reader has checked these yet.
 
 ## Four fault tests, restored
 
-No second reader has checked these yet. The entries above that eased them no longer hold.
+No second reader has checked these yet. The entries above that eased them no longer hold. The collector's story and the new one of a lost file each failed with its change taken out.
 
 | test | now | the change to the system |
 |---|---|---|

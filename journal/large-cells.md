@@ -51,9 +51,10 @@ The first is a release build and the second a test build, so only the counts com
 | before | 35 / 31 | 4,390 / 4,200 | 2,870 | 325 MB | 402 MB |
 | after | 7 / 4 | 169 / 108 | 83 | 34 MB | 0 |
 
-`search` has no merge even with 1 GiB. One run of it took 7 / 3 rounds and 398 / 371 reads.
+`search` has no merge even with 1 GiB. One run of it took 7 / 3 rounds and 398 / 371 reads. A new tree of `beam` with 30 million nodes took 8 / 5 rounds before and after, and was merged in both runs.
+But its largest cell had only 27,000 nodes, so a giant of dead ends has met the new sweep only in tests with tiny sizes.
 
-The sweep had three faults. They were mended together, and each has a test in `cells/tests/cells/costs.rs`.
+The sweep had three faults. They were mended together, and `cells/tests/cells/costs.rs` has tests for the first two. The third was read from the code.
 
 | fault | now |
 |---|---|
