@@ -63,3 +63,8 @@ None of these was built.
 - **Put a loose stay's nodes where its cell is,** once that cell has lasted. It would save more than half of a promotion's reads, and needs no lookup of a block.
 - **Promote half as often.** That halves the part, but a cell of this tree would then near the 3 million nodes of a giant.
 - **Let several jobs make trunks,** so that they lag by less. Even with no lag a path ends 16,384 nodes below its last high node on average, which is four promotions.
+
+## The query node's CPU
+
+A release build from before these changes was profiled for 12 s in `search`, with 10 million nodes, 8 queriers and 100,000 appends a second, at a load of 70.
+The kernel had 46% of the samples, and its copy into the sockets 12%. No function of Rootline's own had over 0.7%, and the cache's lookups had 2.5% together. So nothing was changed.
