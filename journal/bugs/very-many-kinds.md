@@ -29,7 +29,7 @@
 | no levels | 603 MiB | 95 | A block's head has 80 KB here. A query looked up 256 at once, and kept them while it waited for a place | Both resolvers count the largest head's contents for each lookup. Past 1 MiB they need a place, and they stay within its size. A step counts its cached heads too |
 | levels with copies | 1,081 MiB | 143 | A copy's head lists its kinds, and a query holds the heads of all its path's copies | A chain whose kinds' names pass 128 KiB is stored as rows |
 
-These are single runs of development builds, at a load of 40 to 100. The second "before" had the first fix. In the last "after" the levels had not quite settled.
+These are single runs of development builds, at a load of 40 to 100. The second "before" had the first fix. Two more runs took 106 MiB without levels, and 142 and 151 with them. In all three the levels had not settled within the 90 s of the script. In a run without the first crowd they settled in 37 s, with a merge, and the node took 147 MiB.
 
 **Cost.** Such paths take a place from their start, so a node of 256 MiB serves two at a time and refuses the rest at once. It answered 2 to 4 of the crowd's queries, where it had answered 16 in a far longer time.
 A merge makes the copy before it sees the size, and throws it away. To count kinds first would cost every usual copy a hash for each event.
