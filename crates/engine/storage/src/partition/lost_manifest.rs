@@ -144,9 +144,9 @@ impl Partition {
     ) -> Outcome<()> {
         let (afresh, end) = (Partition::new(self.storage.clone(), self.key), seen.end_of_commits());
         afresh.install_manifest(manifest)?;
-        afresh.read_to_end(trace).await?;
-        let mut view = View::clone(&afresh.known());
-        if afresh.epoch_before(&view, end, trace).await? != seen.epoch_before(end) {
+        // The pieces may be merged and collected anew meanwhile, which only a later manifest shows.
+        let mut view = View::clone(&*afresh.prove_up_to_a_hole(trace).await?);
+        if !view.is_closed() && afresh.epoch_before(&view, end, trace).await? != seen.epoch_before(end) {
             return Err(self.storage.store.has_lost(&self.key.manifest()).into());
         }
         let mut state = self.state.lock();

@@ -78,9 +78,8 @@ fn a_manifest_that_is_lost_before_anything_is_collected_is_written_again_by_node
     }
 }
 
-/// A known issue: the pieces that it reads again have been merged and collected anew by then, and it takes them for lost.
+/// The pieces that it reads again have been merged and collected anew by then.
 #[test]
-#[should_panic(expected = "has lost a write")]
 fn a_node_that_is_slow_to_follow_a_manifest_that_was_written_again_does_not_stop() {
     story(|world| async move {
         let [collection_grace, store_deadline] = [5, 60].map(Duration::from_secs);
@@ -110,6 +109,9 @@ fn a_node_that_is_slow_to_follow_a_manifest_that_was_written_again_does_not_stop
         }
         reads.release();
         wait(5.0).await;
+        tree.describe("query-1").await.unwrap();
+        tree.path("query-1", pen.leaf()).await.unwrap();
+        assert_intact(&tree).await;
     });
 }
 
