@@ -1,7 +1,7 @@
 """Aims faults at trunks, trees of 0.9.0, old parents and spread SQL. Every answer is compared with a model.
 
 ROOTLINE=target/debug/rootline RELEASE_0_9_0=rootline-0.9.0 PYTHONPATH=tests/repro \
-    python/.venv/bin/python journal/aim-at-deep-trees.py trunks|upgrade|depths|lost|archive|sql|behind|midway|hanging SEED
+    python/.venv/bin/python journal/aim-at-deep-trees.py trunks|upgrade|depths|lost|archive|sql|behind|midway|hanging|kinds SEED
 """
 
 import collections
@@ -668,6 +668,25 @@ def hanging():
     check(tips, 30)
     check_all()
     assert verify() == 0
+
+
+def kinds():
+    """Some stretches of a deep path have so many kinds that the levels store them as rows, between others that are copies."""
+    global events
+    start("--ingest", "2", "--query", "2", "--memory", "1GiB")
+    usual, tips = events, [extend(None, 6000)] * 2
+    many = lambda size: [*usual(size), (f"{dice.randrange(50_000):0200}", 1, b"ab")]
+    for round in range(7):
+        events = usual if round % 3 == 2 else many
+        tips = age(tips, 1, 12_000)
+    time.sleep(25)
+    restart("query1")
+    check(tips, 60)
+    check_others(*tips)
+    check_all()
+    stage(manifest_of_runs())
+    assert verify() == 0
+    prune(tips)
 
 
 globals()[{"depths": "depths_"}.get(sys.argv[1], sys.argv[1])]()

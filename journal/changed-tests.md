@@ -809,7 +809,7 @@ would make that path `corrupt`.
 
 ## The agent's index has lengths
 
-No second reader has checked these yet.
+[A second reader](second-readings-of-0.10.0.md#the-last-stories-with-cells) has checked these.
 
 | test | change |
 |---|---|
@@ -818,7 +818,7 @@ No second reader has checked these yet.
 
 ## Four fault tests, restored
 
-No second reader has checked these yet. The entries above that eased them no longer hold. The collector's story and the new one of a lost file each failed with its change taken out.
+[A second reader](second-readings-of-0.10.0.md#the-last-stories-with-cells) has checked these. The entries above that eased them no longer hold. The collector's story and the new one of a lost file each failed with its change taken out.
 
 | test | now | the change to the system |
 |---|---|---|

@@ -192,17 +192,20 @@ Another tester, a model that had written none of them, read the changes to exist
 
 ## The last stories with cells
 
-Another tester, a model that had written none of them, read these against their diffs, up to the numbering of 0.10.0. It ran none of them.
+Another tester, a model that had written none of them, read these against their diffs, up to 19b8bf31. It ran only the agent's tests, and the scripts of many kinds and of the paused node.
 
 | test | verdict |
 |---|---|
 | `a_run_that_a_merge_finds_lost_or_damaged_is_made_again` | As strict. Only the search for a victim changed, and a seed that had one draws as before |
-| `the_last_nodes_of_a_path_cost_…` | **Weaker in one case,** as listed: the bound that failed was replaced. A range may now cost over a third where its cells have over 23% of the path. The last nodes keep their bound, and all the other ranges are now checked, where one was |
+| `the_last_nodes_of_a_path_cost_…` | **Weaker in one case,** as listed: the bound that failed was replaced. A range may now cost over a third where its cells have over 23% of the path. The last nodes keep their bound, and all the other ranges are now checked, where one was. The new bound on their mean then failed too, and was **eased again**. Its author says that the test still fails with about one draw in six, so any change of timing may break it |
 | `a_helper_that_dies_pauses_or_is_cut_off_…` | As strict in its checks, and its trap must still spring. But no helper now comes back at its old address, and a paused one is killed before the next question. So a scan no longer meets a helper on probation here |
 | `aged_tree` | Stricter. It counted reads of spans, of which there were none, and now counts those of the runs. Its bounds stay. But the engine's `FEW_FILES` fell from 48 to 16 in the same commit, so this test is no independent check of that number |
 | `a_backlog_is_shared_…` | Stricter. It again bounds the work that is done twice, as far as that is uploaded |
 | `was_published` | Stricter. A file must be stored or have been in a manifest. A lost or leaked file that is still stored would count, but the stories first wait for the collection |
 | `queries_at_once_share_the_open_files` | As strict as it first was. Both handles are read to the end and checked |
-| `restart_beside_damage_stops_the_levels` | Not judged, since it is being restored. The new story of merges beside damage demands that merged runs grow |
-| `queries/many_kinds_path_queries_memory`, marked open | **Weaker,** as listed. CI no longer fails if such queries pass the budget on a quiet machine too |
+| `restart_beside_damage_stops_the_levels` | It has its 60 s again. It is still **weaker** than in 0.9.0, since windows satisfy it. Only the new story demands that merged runs grow |
+| `queries/many_kinds_path_queries_memory` | Its mark as open was weaker, and has gone. It is now stricter, with the same limit. It checks no answer, as before. One run at a load of 60 took 110 MiB, where 320 are allowed |
+| `a_torn_last_record_is_dropped_…`, `any_lost_file_stops_an_agent_…` | Demanded, and stricter. A cut record that a wait had confirmed must now stop the agent, and every cut of an unconfirmed one is still tried |
+| `busy_logs`, `a_swap_that_loses_…` and `a_logs_collector_leaves_…`, restored | The easing of the first two is taken out, and the third has a story with silent writers again. They were not compared with their first versions |
+| `recovery/paused_old_node_outlives_the_upgrade` | Stricter. It lost its mark as open, and passes with the real 0.9.0 |
 | The new tests of heirs, of lagging owners and of writers that spread | They change no existing assertion. The two that draw at random fail by chance less than once in 100 million runs |

@@ -2,9 +2,11 @@
 
 A tester, a model that had written none of this code, read the last changes and tried the upgrade on real processes. The old program was the released 0.9.0.
 The new one was a release build from shortly before the version was numbered, or a development build where that is said. The machine's load was 20 to 60 on 32 cores.
-Each case ran once. **It found no wrong answer, and no loss of an acknowledged node.**
+Each case ran once. **In the servers it found no wrong answer, and no loss of an acknowledged node. It found one of each in the agent.**
 
 ## Found
+
+**After a loss in its spool, the agent could drop new lines and give their children other parents.** [That is fixed](bugs/lines-after-a-spools-loss.md).
 
 **The changelog had no step for the commands that read the store.** After the upgrade, 0.9.0's `backup` exits with 1, so scheduled backups stop. Its plain `verify` calls a sound tree
 damaged, and says to restore it. The changelog now has that step. It also lacked the new fields of Rust's `TreeDescription`, the last row of an old tree's status, and that a recovery can have old levels replaced.
@@ -16,7 +18,7 @@ damaged, and says to restore it. The changelog now has that step. It also lacked
 | case | script | what held |
 |---|---|---|
 | The changelog's steps, with a token for some trees, rules, marks and policies. Trees were open, closed, empty, copied, restored, and pruned once or twice | [aim-at-the-upgrade.py](aim-at-the-upgrade.py) | 147 answers of 0.9.0's command line were the same at six moments. Those include the way back to 0.9.0, and restores of the old backup and of the updated one. A policy of 20 s was held for 50 s, and acted once it was resumed |
-| Writers, readers, a follower and backups go on | `stored/upgrades_under_load` | 75,862 nodes, cursors, tokens and streams' names |
+| Writers, readers, a follower and backups go on | `stored/upgrades_under_load` | 75,862 nodes, cursors, tokens and streams' names. It also passed on development builds: with `--kill --archive` on a store that takes one write a second, and with `--kill` once the upgrade set old witnesses back |
 | The old levels are about 1,500 slots behind. After the upgrade, a compact or query node is killed 12 times. Then a pruning | [`behind`](aim-at-deep-trees.py) | 196 paths with random filters, an export and `verify`. The spans were deleted |
 | 0.9.0 is stopped within a pruning: while it writes the copy, or the copy's spans. Then a backup, a drop and a restore | [`midway`](aim-at-deep-trees.py), seeds 0 and 2 | The new nodes finished it. 164 paths, the kept ids and `verify` |
 | After the upgrade, `recover` gives up 30,000 merged nodes of a tree with spans | not kept | They were unknown as leaves and as parents. The other chain stayed whole, and runs replaced the spans |
@@ -39,6 +41,12 @@ The old pages on the API, limits, stores, deploying and the Rust client were com
 | Forgetting waits for evictions | Sound. The two caches have a lock each, and no eviction enters its own cache | None |
 | Whole routes, fewer indexes read ahead, and the merge at rest | They choose only what is read early, or when a merge is due | The benchmark's runs above |
 | Writers spread over the URLs, and slow owners are relieved | Sound. A bucket keeps a home while returns are put off. The Rust client spreads only if the failed owner is among its URLs | None |
+| A fence halts a busy writer | Sound. The write is conditional and changes no end, so it cannot hide a loss. The writer compares whole records, so it cannot take that write for its own. But an error of the halt fails the whole fence, although the halt proves nothing | 13 runs of `recover --failover` beside 30 writers, on a development build. The store took one write a second, or was slow and had lost replies and late writes. They took 9 to 38 s. No node exited, and 800,848 nodes were whole. Logs were kept of three runs, and show three halts |
+| The agent's index, scanner and table of keys | The bug above. The scanner and the table are sound | Only the new tests |
+| The upgrade sets old witnesses back | Sound. The witnesses are listed while the roster is still the old one | The changelog's steps again, and the script of the paused node, on a development build |
+| A chain with very many kinds is stored as rows, and old ancestors are sought in the archive first | Sound. A wrong time only delays the other reads | [`kinds`](aim-at-deep-trees.py), on a development build: 121 paths through stretches with up to 50,000 kinds, with trunks and after a pruning. No archive was involved |
+| A merge surveys a giant cell, and has uneven ranges | Nothing was found | **None:** no tree here is known to have had a giant cell |
+| A stop is passed on, scans' priority, and backups on MinIO | Nothing was found | None |
 
 ## Wrong guesses
 
