@@ -3,6 +3,7 @@
 import multiprocessing
 import os
 import queue
+import tempfile
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -21,8 +22,6 @@ class Burst:
     kinds: str
     connections: int
     processes: int
-    #: With the client's default cache of decoded batches, which is empty when the burst begins.
-    client_cache: bool
 
 
 @dataclass
@@ -42,16 +41,18 @@ class Outcome:
 def run(addresses: list[str], tree: Tree, leaves: list[int], burst: Burst) -> Outcome:
     """The queries share the connections, so latency includes the wait for one.
 
-    Answers are checked for those leaves whose digests the tree has.
+    The clients' caches, in memory and on disk, start empty. Answers are checked for those leaves whose digests the tree has.
     """
     fork = multiprocessing.get_context("fork")
     together = fork.Barrier(burst.processes, timeout=TIMEOUT_S)
     outcomes: multiprocessing.Queue[Outcome] = fork.Queue()
+    cache = tempfile.TemporaryDirectory()
     kinds = None if burst.kinds == "all" else burst.kinds
 
     def process(number: int) -> None:
         url = f"http://{addresses[number % len(addresses)]}"
-        client = rootline.Client(url) if burst.client_cache else rootline.Client(url, cache_bytes=0)
+        os.environ["ROOTLINE_PATH_CACHE"] = cache.name
+        client = rootline.Client(url)
         remote, threads = client.tree(NAME), len(range(number, burst.connections, burst.processes))
         waiting: queue.SimpleQueue[int | None] = queue.SimpleQueue()
         for leaf in [*leaves[number :: burst.processes], *[None] * threads]:
@@ -89,5 +90,6 @@ def run(addresses: list[str], tree: Tree, leaves: list[int], burst: Burst) -> Ou
     parts = [outcomes.get(timeout=TIMEOUT_S) for _ in clients]
     for client in clients:
         client.join()
+    cache.cleanup()
     answers = [answer for part in parts for answer in part.answers]
     return Outcome(min(part.began for part in parts), sum(part.cpu_s for part in parts), answers)

@@ -70,8 +70,8 @@ def time_rootline(cluster: Cluster, tree: Tree) -> dict[Burst, float]:
 
     others, p99s = tree.other_leaves(), {}
     clients = ((CORES, 1), (len(tree.leaves), 1), (len(tree.leaves), CORES))
-    for kinds, client, client_cache in product(KINDS, clients, (True, False)):
-        burst = Burst(kinds, *client, client_cache)
+    for kinds, client in product(KINDS, clients):
+        burst = Burst(kinds, *client)
         cluster.replace_query_nodes()
         ask(others, burst)
         p99s[burst] = report_burst(burst, "warm", ask(tree.leaves, burst))
@@ -85,6 +85,7 @@ def time_peers(command: str, work: Path) -> dict[str, float]:
     subprocess.run(command, shell=True, check=True)
     lines = map(json.loads, results.read_text().splitlines()[earlier:])
     bursts = [line for line in lines if line["what"] == "burst" and line["finished"] == line["asked"]]
+    print("peers:", *(f"{it['peer'][:4]} {it['kinds']} {it['workers']} {it['p99']:.2f};" for it in bursts))
     return {kinds: min(burst["p99"] for burst in bursts if burst["kinds"] == kinds) for kinds in KINDS}
 
 
@@ -95,8 +96,8 @@ def compare(cluster: Cluster, tree: Tree, arguments: argparse.Namespace) -> None
         peers.append(time_peers(arguments.peers, arguments.work))
         for burst, p99 in time_rootline(cluster, tree).items():
             ours[burst].append(p99)
-    print("| kinds | connections | processes | client cache | p99 (s) | the better peer's | times better |")
-    print("|---" * 7 + "|")
+    print("| kinds | connections | processes | p99 (s) | the better peer's | times better |")
+    print("|---" * 6 + "|")
     for burst, p99s in ours.items():
         theirs = [best[burst.kinds] for best in peers]
         columns = (p99s, theirs, np.divide(theirs, p99s))
