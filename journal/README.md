@@ -194,6 +194,7 @@ Each file records one design decision: the problem, the options with their numbe
 ## Measurements
 
 - [Rootline beside ClickHouse and LMDB](peers.md)
+- [Figures of 0.8.0 and 0.9.0](figures-before-0.10.0.md): what the manual had until 0.10.0.
 - [The figures of 0.2.0](performance-0.2.0.md)
 - [The levels against 0.2.0, run by run](levels-against-0.2.0.md)
 - [The new write path against 0.3.0, run by run](against-0.3.0.md)

@@ -8,6 +8,8 @@ answer sooner while they take more appends. It took three changes: copies, trunk
 
     journal/compare-levels target/release/rootline cells search --seconds 45
 
+The script has since lost the argument `cells`, since only that design is left.
+
 Each run loads 20 million nodes with keys, 400,000 deep. Then 4,000 writers offer 1.5M nodes/s for 45 s, beside 200 queriers whose caches are off.
 Two cold bursts follow. Every answer is checked. The machine has 32 AMD EPYC cores, and runs two nodes of each role, the store and the load.
 

@@ -58,7 +58,7 @@ Ingest took 7.8 and 7.9 cores, against 6.8 and 7.2. The load's levels took 1.4 Â
 
 ## Other shapes
 
-    journal/compare-levels target/release/rootline cells shuffle --seed 5381 --seconds 25 --phases mixed,burst-mixed
+    journal/compare-levels target/release/rootline shuffle --seed 5381 --seconds 25 --phases mixed,burst-mixed
 
 **Each row is one run** of 0.10.0. The targets are those of `relay` for the first two, and of `search` for the rest. The levels' target is 2 Âµs a node. Dollars are for all requests, the queries' too.
 
@@ -103,6 +103,26 @@ A third of nine owners are restarted in turn, as in [the fleet's table](fleet-ta
 | 10,000 | 1.2 | 0.38 | 99% | 4,251 | **55** |
 
 No second had a p99 over 1.5 s. With 10,000 trees, partitions were still moving back when the load ended, 75 s after the first restart.
+
+## Links, three times
+
+At fdb3a1b5, with seed 6113. The runs at 10 Gbit/s had 6 s of warm-up and 12 s measured. Under a second was stolen in each pair of the first two rows, and 22, 6 and 63 s in the runs of the rest.
+
+| | roofline, s | median, s | p99, s | queries/s | MB a query |
+|---|---|---|---|---|---|
+| 1 Gbit/s, nothing held | 14.49, 14.32, 14.28 | 14.35, 14.01, 14.02 | 15.75, 15.38, 15.49 | 14 | 9.05, 8.95, 8.92 |
+| 10 Gbit/s | 1.448, 1.437, 1.434 | 1.457, 1.429, 1.434 | 1.693, 1.609, 1.657 | 137, 140, 139 | 9.05, 8.98, 8.96 |
+| new clients, 4 s after 4 s | 1.22, 1.53, 2.91 | 0.50, 0.31, 0.12 | **6.7, 8.2, 15.5** | 219, 214, 155 | 0.76, 0.95, 1.82 |
+| new clients, 10 s after 20 s | 0.38, 0.40, 0.50 | 0.81, 0.75, 0.86 | **1.37, 1.49, 1.52** | 241, 257, 228 | 0.24, 0.25, 0.31 |
+
+The guess above was half right. The 8.6 s were the first fetches. But the median was not held up by a full link: it is *longer* with a filled cache, since all 200 queriers are then at work.
+The generator used 394 to 428 CPU seconds for 6,341 to 6,691 queries, which is 62 to 64 ms each, with its checks and its writers. The bytes of a query may include the warm-up's, so the last row's roofline may be too high.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| `rootline path`, nothing held, s | 0.59, 0.59, 0.58, 0.55 | 0.60, 0.60, 0.58, 0.56 | 0.60, 0.59, 0.57, 0.57 |
+| with the cache, which the first fills | 0.63, 0.12, 0.14, 0.15 | 0.63, 0.12, 0.15, 0.15 | 0.64, 0.13, **0.16**, 0.15 |
+| the import, s; its CPU | 8.44; 21.4 | 8.71; 21.5 | 8.03; 22.9 |
 
 ## Not measured
 

@@ -38,7 +38,7 @@ The first plan had 0.07 bytes a node, with neither slots nor debts.
 The stories in `appends/parents.rs` count the reads that it saves. **The rate of `old-forks` has not been measured with it.** This does so, and prints the share of parents from depths and from the store:
 
 ```sh
-journal/compare-levels target/release/rootline cells old-forks --nodes 70M --memory 1GiB --phases ingest
+journal/compare-levels target/release/rootline old-forks --nodes 70M --memory 1GiB --phases ingest
 ```
 
 ## What is left
