@@ -266,6 +266,7 @@ impl Partition {
                 };
                 let cursor = self.cursor(open, |cursor| (cursor.released, cursor.fence) = (released, fence));
                 cursor.reader.note_told(released.unwrap_or(0));
+                released.inspect(|_| self.released.notify_waiters());
             }
             let ((view, reached), manifest) =
                 try_join(self.prove_end(trace), self.storage.store.hold(&self.key.manifest())).await?;

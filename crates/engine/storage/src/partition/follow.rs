@@ -291,7 +291,7 @@ impl Partition {
             (_, Some(end)) if end.piece <= self.known().end() => return Ok((end.piece, Stop::Over)),
             _ => {}
         }
-        let mut fence = None;
+        let (mut fence, is_released) = (None, self.released.notified());
         let Cursor { reader, released, .. } = self.cursor(logged, |cursor| fence = cursor.fence.take());
         let (next, damaged) = (self.known().end(), Fault::Damaged(self.key.manifest().into()));
         if next <= logged.epoch.start {
@@ -304,7 +304,13 @@ impl Partition {
             (None, None, None) => {
                 // A lookup ends as soon as its piece is there, and a killed writer often leaves half a slot behind it.
                 let read_ahead = |until| async move { self.read_pieces(logged, until, &trace.fork()).await };
-                reader.find_end_beside(trace, read_ahead).await.map(|end| (end.slot, Stop::LogEnds(end)))?
+                tokio::select! {
+                    biased;
+                    end = reader.find_end_beside(trace, read_ahead) => end.map(|end| (end.slot, Stop::LogEnds(end)))?,
+                    // The takeover's own reading waits for this one, and the end of a log that goes on is slow to find.
+                    // guard releases-end-the-search: `is_released` -> `is_released, if false`
+                    () = is_released => return self.read_epoch(logged, trace).await,
+                }
             }
         };
         loop {

@@ -62,6 +62,8 @@ pub struct Partition {
     pub extended: Notify,
     /// Told when a takeover here has chosen its log, and has only its opening and its swap left.
     pub opening: Notify,
+    /// Told when an epoch's writer has released it to this node.
+    released: Notify,
     manifest_reads: Refresher<()>,
     unwritten: Unwritten,
     log_reads: Refresher<Reached>,
@@ -97,6 +99,7 @@ impl Partition {
             state: Mutex::new(State { view, manifest_read: None, renewing: false, is_assumed: false }),
             extended: Notify::new(),
             opening: Notify::new(),
+            released: Notify::new(),
             manifest_reads: Refresher::default(),
             unwritten: Unwritten::default(),
             log_reads: Refresher::default(),

@@ -3,6 +3,7 @@
 #[path = "../kit/mod.rs"]
 mod kit;
 
+mod busy_logs;
 mod checkpoints;
 mod cut_off_compactors;
 mod fleets;
