@@ -41,7 +41,7 @@ pub enum Health {
     Doubtful,
     /// Its slots take far longer than its peers'. With no work it shows nothing, so this never suspends it.
     Lagging,
-    /// It answers late, but can still commit, and so can release its partitions.
+    /// It answers late or fails its probes, but can still commit, and so can release its partitions.
     Late,
     Slow,
     /// It gets nothing done, so a few peers that reach the store do better.
@@ -287,6 +287,10 @@ impl Watch {
         // guard committing-owners-stay: `own.gets_on` -> `false`
         if own.gets_on && !is_lasting {
             Health::Doubtful
+        // guard slow-commits-are-no-failure: if $ && false
+        } else if own.commits {
+            // It can release its partitions, and a fence would stop them all at once.
+            if better >= peers.len().div_ceil(2).max(1) { Health::Late } else { Health::Doubtful }
         } else if own.wait > 2 * STUCK_AFTER && better >= least_better {
             Health::WithoutStore
         } else if most(peers, does_better) {

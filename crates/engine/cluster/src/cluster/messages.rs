@@ -323,6 +323,8 @@ pub struct Progress {
     pub passed: Option<(Duration, Duration)>,
     /// The large ones that share its link.
     pub uploads: usize,
+    /// Its log has lately acknowledged a slot, however slowly.
+    pub commits: bool,
     /// With its real work: its log has lately acknowledged a slot promptly, or very many of its requests succeed.
     pub gets_on: bool,
 }

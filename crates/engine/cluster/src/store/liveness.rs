@@ -89,9 +89,15 @@ impl Store {
         Some(Stall { exchange: Exchange { bytes, ..exchange }, store: stripe_of(&path, self.0.stripes) })
     }
 
-    pub fn note_commit(&self, took: Duration) {
+    pub fn note_cut(&self, cut: Instant) {
+        *self.0.traffic.open_slot.lock() = Some(cut);
+    }
+
+    /// For the slot that was `cut` at that time.
+    pub fn note_commit(&self, cut: Instant) {
+        self.0.traffic.open_slot.lock().take_if(|newest| *newest <= cut);
         *self.0.traffic.last_commit.lock() = Some(Instant::now());
-        if took < PROMPT {
+        if cut.elapsed() < PROMPT {
             *self.0.traffic.prompt_commit.lock() = Some(Instant::now());
         }
     }
@@ -103,6 +109,10 @@ impl Store {
 
     pub fn usual_first_copy(&self) -> Option<Duration> {
         self.0.traffic.first_copies.lock().usual()
+    }
+
+    pub fn has_committed_all(&self) -> bool {
+        self.0.traffic.open_slot.lock().is_none()
     }
 
     pub fn last_commit(&self) -> Option<Instant> {

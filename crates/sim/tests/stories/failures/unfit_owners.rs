@@ -12,6 +12,7 @@ use rootline_sim::world::{Mishap, Request, Trap, Verb, World};
 use tokio::time::Instant;
 
 use crate::kit::*;
+use crate::stalls::fenced_logs;
 
 /// One of three ingest nodes is its `owner`.
 async fn pen_at(world: &Arc<World>, owner: &str) -> Pen {
@@ -103,7 +104,7 @@ fn an_owner_that_has_lost_one_of_several_stores_loses_its_partitions() {
 }
 
 /// Fails these nodes' probes, and other requests that no commit waits for.
-fn fail_probes_of(world: &World, nodes: Vec<String>) -> Trap {
+pub fn fail_probes_of(world: &World, nodes: Vec<String>) -> Trap {
     world.store.trap_all(Mishap::Error, move |request| {
         matches!(Object::at(request.key.as_ref()), Some(Object::Probe | Object::Witness))
             && request.is_write()
@@ -122,6 +123,43 @@ fn an_owner_that_commits_promptly_keeps_its_partitions_while_other_requests_stal
         }
         assert!((20..40).contains(&began.elapsed().as_secs()), "it kept them for {:?}", began.elapsed());
     });
+}
+
+#[test]
+fn an_owner_whose_probes_fail_is_not_suspended_as_soon_as_its_writers_stop() {
+    for_each_victim(1, |world, mut pen, victim| async move {
+        let _failing = fail_probes_of(&world, vec![victim.into()]);
+        let began = Instant::now();
+        while began.elapsed().as_secs() < 18 {
+            wait(0.1).await;
+            if began.elapsed().as_secs() < 10 {
+                pen.write(1).await;
+            }
+            assert!(serves(&world, victim), "after {:?}", began.elapsed());
+        }
+    });
+}
+
+#[test]
+fn an_owner_whose_probes_fail_and_whose_commits_are_slow_releases_its_partitions() {
+    for_each_victim(1, |world, mut pen, victim| async move {
+        let _failing = fail_probes_of(&world, vec![victim.into()]);
+        let began = Instant::now();
+        while pen.owner == victim {
+            // Its first copies are quick, so it does not lag.
+            let records = hold(&world, victim, |request| request.writes(Object::Acks));
+            tokio::join!(biased; pen.write(1), async {
+                wait(0.7).await;
+                records.release();
+            });
+            assert!(serves(&world, victim) && began.elapsed().as_secs() < 10, "after {:?}", began.elapsed());
+        }
+        assert_eq!(fenced_logs(&world), 0);
+    });
+}
+
+fn serves(world: &World, node: &str) -> bool {
+    world.network.listener("query-0").unwrap().1.cluster_status().members.iter().any(|it| it.url == node)
 }
 
 #[test]

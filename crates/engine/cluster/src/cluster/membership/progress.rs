@@ -37,7 +37,12 @@ impl Probing {
         // After an outage, the first to find the store back is no better than the others.
         let is_steady = self.failed.is_none_or(|failed| failed.elapsed() > 2 * SLOW_WINDOW);
         let passed = self.passed.filter(|_| is_steady).map(|(began, took)| (began.elapsed(), took));
-        let commits = store.last_prompt_commit().is_some_and(|at| at.elapsed() < STUCK_AFTER);
+        // An owner that has committed during the wait is no worse for running out of appends.
+        // guard idle-owners-stay: `store.has_committed_all()` -> `$ && false`
+        let idle_since = self.waiting_since.filter(|_| store.has_committed_all());
+        let counts = |commit: Instant| {
+            commit.elapsed() < STUCK_AFTER || idle_since.is_some_and(|since| commit > since)
+        };
         let answers = store.answers() - self.answers_before;
         // guard busy-owners-stay: `BUSY_ANSWERS` -> `1e9 * $`
         let is_busy = answers as f64 > BUSY_ANSWERS * self.wait().as_secs_f64();
@@ -47,7 +52,8 @@ impl Probing {
             wait: self.wait(),
             passed,
             uploads: store.uploads_in_flight(),
-            gets_on: commits || is_busy,
+            commits: store.last_commit().is_some_and(counts),
+            gets_on: store.last_prompt_commit().is_some_and(counts) || is_busy,
         })
     }
 

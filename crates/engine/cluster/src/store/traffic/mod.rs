@@ -156,6 +156,8 @@ pub struct Traffic {
     /// When a request last succeeded.
     pub answered: Mutex<Instant>,
     pub answers: AtomicUsize,
+    /// When the newest slot was cut, until it is acknowledged.
+    pub open_slot: Mutex<Option<Instant>>,
     pub last_commit: Mutex<Option<Instant>>,
     pub prompt_commit: Mutex<Option<Instant>>,
     pub first_copies: Mutex<FirstCopies>,
@@ -197,6 +199,7 @@ impl Traffic {
             next_hedge_on_a_full_link: Instant::now().into(),
             answered: Instant::now().into(),
             answers: 0.into(),
+            open_slot: Mutex::default(),
             last_commit: Mutex::default(),
             prompt_commit: Mutex::default(),
             first_copies: Mutex::default(),

@@ -477,7 +477,7 @@ impl Writer {
             self.keys.witness.note_use();
             let took = sent.took.max(sent.recorded.unwrap_or_else(Instant::now) - sent.cut - sent.took);
             self.end_stage(&mut sent, "record");
-            self.keys.store.note_commit(sent.cut.elapsed());
+            self.keys.store.note_commit(sent.cut);
             state.starts.append(&mut sent.starts);
             self.checkpoints.note_acknowledged(directory.place, &mut state.starts);
             let _or_nobody_waits = sent.acknowledged.send((directory.into(), took));
@@ -525,6 +525,7 @@ impl Writer {
             starts: Vec::new(),
         };
         self.end_stage(&mut sent, "gather");
+        self.keys.store.note_cut(sent.cut);
         state.sent.push_back(sent);
         self.clone().write(directory, pieces, marks, began, silence).boxed()
     }
